@@ -1,0 +1,1 @@
+//! The freight workload generator, load driver and history checker.

@@ -1,0 +1,1 @@
+//! Compilation of query plans to constraint programs and witnesses.

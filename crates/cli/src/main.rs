@@ -1,0 +1,3 @@
+//! The `tallyhouse` command.
+
+fn main() {}

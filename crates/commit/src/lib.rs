@@ -1,0 +1,1 @@
+//! Reference string, ceremony, hiding commitments and openings.

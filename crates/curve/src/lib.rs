@@ -1,0 +1,1 @@
+//! BLS12-381 points, multi-scalar multiplication and pairings.

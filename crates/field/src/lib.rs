@@ -1,0 +1,1 @@
+//! Scalar and packed arithmetic in the BLS12-381 scalar field.

@@ -1,0 +1,1 @@
+//! Sequencing, replication and repair of appended rows.

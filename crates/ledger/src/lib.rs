@@ -1,0 +1,1 @@
+//! The replicated state machine, headers, certificates and state proofs.

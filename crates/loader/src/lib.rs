@@ -1,0 +1,1 @@
+//! Readers for CSV, Parquet and JSON Lines files.

@@ -1,0 +1,1 @@
+//! The node process: configuration and service start-up.

@@ -1,0 +1,1 @@
+//! Provable query plans and the grant policy.

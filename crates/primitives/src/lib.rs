@@ -1,0 +1,15 @@
+//! Canonical encoding, digests, signatures and integer vectors.
+
+pub mod codec;
+mod digest;
+mod geometry;
+mod identity;
+mod node_id;
+mod vector;
+
+pub use digest::Digest;
+pub use ethnum::I256;
+pub use geometry::{Geometry, Level};
+pub use identity::{Identity, Signable, Signature, SignatureError, Signed, SigningKey};
+pub use node_id::{ClusterId, NodeId};
+pub use vector::{IntSlice, IntVector};

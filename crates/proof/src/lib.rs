@@ -1,0 +1,1 @@
+//! Zero-knowledge proofs of constraint programs over committed vectors.

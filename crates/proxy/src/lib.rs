@@ -1,0 +1,1 @@
+//! A PostgreSQL-protocol front end to the verifying client.

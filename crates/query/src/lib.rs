@@ -1,0 +1,1 @@
+//! Query coordination and piece proving.

@@ -1,0 +1,1 @@
+//! Authenticated transport and the messages between nodes and clients.

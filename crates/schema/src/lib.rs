@@ -1,0 +1,1 @@
+//! Table schemas, values and their encoding as integer vectors.

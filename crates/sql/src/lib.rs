@@ -1,0 +1,1 @@
+//! SQL planning and local evaluation over verified groups.

@@ -1,0 +1,1 @@
+//! Durable storage of rows and their commitments.

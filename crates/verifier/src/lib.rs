@@ -1,0 +1,1 @@
+//! Verification of answers and receipts, without I/O.
