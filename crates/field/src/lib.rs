@@ -1,1 +1,11 @@
 //! Scalar and packed arithmetic in the BLS12-381 scalar field.
+
+mod challenge;
+mod multilinear;
+mod scalar;
+
+pub use blstrs::Scalar;
+pub use challenge::Challenge;
+pub use ff::{Field, PrimeField};
+pub use multilinear::{build_eq_table, compute_dot_product, evaluate_eq, evaluate_multilinear};
+pub use scalar::{ScalarExt, invert_batch};
