@@ -1,0 +1,254 @@
+//! Tables and the polynomial expressions over their columns.
+
+use std::{borrow::Cow, collections::HashMap};
+
+use serde::Serialize;
+use tallyhouse_field::{Field, Scalar, ScalarExt};
+use tallyhouse_primitives::{I256, codec::wide_integer};
+
+use super::Column;
+
+/// A polynomial in the columns of the [`Table`] that created it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize)]
+pub struct Expr(u32);
+
+impl Expr {
+    /// Returns the index into [`Table::nodes`].
+    pub fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// A node of a table's expression graph. Operands precede their users.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize)]
+pub enum Node {
+    /// An index into [`Table::columns`].
+    Column(usize),
+    Constant(#[serde(with = "wide_integer")] I256),
+    Add(Expr, Expr),
+    Sub(Expr, Expr),
+    Mul(Expr, Expr),
+}
+
+/// A polynomial that is zero on every row of its table, padding included.
+#[derive(Debug, Clone)]
+pub struct Constraint {
+    /// Appears in diagnostics only.
+    pub label: Cow<'static, str>,
+    pub expression: Expr,
+}
+
+/// Adds `weights` to the entry `key` of a bus, once for every row of its table.
+///
+/// A bus balances if, for every key and every weight position, the sum over all its interactions
+/// and rows is zero in the field. Shorter key and weight tuples are extended with zeros.
+#[derive(Debug, Clone, Serialize)]
+pub struct Interaction {
+    pub bus: u32,
+    pub key: Vec<Expr>,
+    pub weights: Vec<Expr>,
+}
+
+/// `2^row_bits` rows of columns, with constraints on each row.
+///
+/// The methods that create an [`Expr`] fold constants and share equal nodes.
+#[derive(Debug, Clone)]
+pub struct Table {
+    /// Appears in diagnostics only.
+    pub label: Cow<'static, str>,
+    /// At least [`MIN_ROW_BITS`](super::MIN_ROW_BITS).
+    pub row_bits: u32,
+    pub constraints: Vec<Constraint>,
+    pub interactions: Vec<Interaction>,
+    columns: Vec<Column>,
+    nodes: Vec<Node>,
+    degrees: Vec<u32>,
+    expression_by_node: HashMap<Node, Expr>,
+}
+
+impl Table {
+    pub fn new(label: impl Into<Cow<'static, str>>, row_bits: u32) -> Self {
+        Self {
+            label: label.into(),
+            row_bits,
+            constraints: Vec::new(),
+            interactions: Vec::new(),
+            columns: Vec::new(),
+            nodes: Vec::new(),
+            degrees: Vec::new(),
+            expression_by_node: HashMap::new(),
+        }
+    }
+
+    pub fn columns(&self) -> &[Column] {
+        &self.columns
+    }
+
+    pub fn nodes(&self) -> &[Node] {
+        &self.nodes
+    }
+
+    pub fn row_count(&self) -> usize {
+        1 << self.row_bits
+    }
+
+    /// Returns an upper bound on the total degree of `expression`.
+    pub fn get_degree(&self, expression: Expr) -> u32 {
+        (self.degrees.get(expression.index())).map_or(u32::MAX, |degree| *degree)
+    }
+
+    /// Returns the value of `expression` if it is a constant.
+    pub fn get_constant(&self, expression: Expr) -> Option<I256> {
+        match self.nodes.get(expression.index()) {
+            Some(Node::Constant(value)) => Some(*value),
+            _ => None,
+        }
+    }
+
+    /// Returns the expression that reads `column`, which is added unless the table has it.
+    pub fn add_column(&mut self, column: Column) -> Expr {
+        let existing = self.columns.iter().position(|other| *other == column);
+        let index = existing.unwrap_or_else(|| {
+            self.columns.push(column);
+            self.columns.len() - 1
+        });
+        self.intern_node(Node::Column(index), 1)
+    }
+
+    pub fn add_constant(&mut self, value: impl Into<I256>) -> Expr {
+        self.intern_node(Node::Constant(value.into()), 0)
+    }
+
+    pub fn add(&mut self, left: Expr, right: Expr) -> Expr {
+        match (self.get_constant(left), self.get_constant(right)) {
+            (Some(x), Some(y)) => self.fold_constants(x, y, |x, y| x + y),
+            (Some(I256::ZERO), _) => right,
+            (_, Some(I256::ZERO)) => left,
+            _ => {
+                let degree = self.get_degree(left).max(self.get_degree(right));
+                self.intern_node(Node::Add(left.min(right), left.max(right)), degree)
+            }
+        }
+    }
+
+    pub fn subtract(&mut self, left: Expr, right: Expr) -> Expr {
+        match (self.get_constant(left), self.get_constant(right)) {
+            (Some(x), Some(y)) => self.fold_constants(x, y, |x, y| x - y),
+            (_, Some(I256::ZERO)) => left,
+            _ if left == right => self.add_constant(0),
+            _ => {
+                let degree = self.get_degree(left).max(self.get_degree(right));
+                self.intern_node(Node::Sub(left, right), degree)
+            }
+        }
+    }
+
+    pub fn multiply(&mut self, left: Expr, right: Expr) -> Expr {
+        match (self.get_constant(left), self.get_constant(right)) {
+            (Some(x), Some(y)) => self.fold_constants(x, y, |x, y| x * y),
+            (Some(I256::ZERO), _) | (_, Some(I256::ONE)) => left,
+            (_, Some(I256::ZERO)) | (Some(I256::ONE), _) => right,
+            _ => {
+                let degree = self.get_degree(left).saturating_add(self.get_degree(right));
+                self.intern_node(Node::Mul(left.min(right), left.max(right)), degree)
+            }
+        }
+    }
+
+    pub fn negate(&mut self, expression: Expr) -> Expr {
+        let zero = self.add_constant(0);
+        self.subtract(zero, expression)
+    }
+
+    pub fn scale(&mut self, expression: Expr, factor: impl Into<I256>) -> Expr {
+        let factor = self.add_constant(factor);
+        self.multiply(expression, factor)
+    }
+
+    pub fn assert_zero(&mut self, label: impl Into<Cow<'static, str>>, expression: Expr) {
+        if self.get_constant(expression) != Some(I256::ZERO) {
+            let label = label.into();
+            self.constraints.push(Constraint { label, expression });
+        }
+    }
+
+    pub fn add_interaction(&mut self, bus: u32, key: Vec<Expr>, weights: Vec<Expr>) {
+        self.interactions.push(Interaction { bus, key, weights });
+    }
+
+    /// Returns, for each node, whether one of `roots` depends on it.
+    pub fn mark_operands(&self, roots: impl IntoIterator<Item = Expr>) -> Vec<bool> {
+        let mut is_used = vec![false; self.nodes.len()];
+        for root in roots {
+            is_used[root.index()] = true;
+        }
+        for (index, node) in self.nodes.iter().enumerate().rev() {
+            if let (true, Node::Add(x, y) | Node::Sub(x, y) | Node::Mul(x, y)) =
+                (is_used[index], node)
+            {
+                is_used[x.index()] = true;
+                is_used[y.index()] = true;
+            }
+        }
+        is_used
+    }
+
+    /// Returns the value of every node on a row, given the value of each column by index.
+    pub fn evaluate_nodes(&self, get_column: impl Fn(usize) -> Scalar) -> Vec<Scalar> {
+        let mut values: Vec<Scalar> = Vec::with_capacity(self.nodes.len());
+        for node in &self.nodes {
+            values.push(match *node {
+                Node::Column(index) => get_column(index),
+                Node::Constant(value) => Scalar::from_i256(value),
+                Node::Add(x, y) => values[x.index()] + values[y.index()],
+                Node::Sub(x, y) => values[x.index()] - values[y.index()],
+                Node::Mul(x, y) => values[x.index()] * values[y.index()],
+            });
+        }
+        values
+    }
+
+    /// Expands `expression`, of degree at most 1, to a constant and a coefficient for each column
+    /// index that it reads.
+    pub fn expand_affine(&self, expression: Expr) -> (Scalar, Vec<(usize, Scalar)>) {
+        let mut weights = vec![Scalar::ZERO; expression.index() + 1];
+        weights[expression.index()] = Scalar::ONE;
+        let (mut constant, mut terms) = (Scalar::ZERO, Vec::new());
+        while let Some(weight) = weights.pop() {
+            match self.nodes[weights.len()] {
+                _ if weight == Scalar::ZERO => {}
+                Node::Column(index) => terms.push((index, weight)),
+                Node::Constant(value) => constant += weight * Scalar::from_i256(value),
+                Node::Add(x, y) => {
+                    weights[x.index()] += weight;
+                    weights[y.index()] += weight;
+                }
+                Node::Sub(x, y) => {
+                    weights[x.index()] += weight;
+                    weights[y.index()] -= weight;
+                }
+                Node::Mul(x, y) => {
+                    // Constants are folded, so an operand of degree 0 is a constant node.
+                    for (factor, operand) in [(x, y), (y, x)] {
+                        if let Some(factor) = self.get_constant(factor) {
+                            weights[operand.index()] += weight * Scalar::from_i256(factor);
+                        }
+                    }
+                }
+            }
+        }
+        (constant, terms)
+    }
+
+    fn fold_constants(&mut self, x: I256, y: I256, apply: fn(Scalar, Scalar) -> Scalar) -> Expr {
+        self.add_constant(apply(Scalar::from_i256(x), Scalar::from_i256(y)).to_i256())
+    }
+
+    fn intern_node(&mut self, node: Node, degree: u32) -> Expr {
+        *self.expression_by_node.entry(node).or_insert_with(|| {
+            self.nodes.push(node);
+            self.degrees.push(degree);
+            Expr(self.nodes.len() as u32 - 1)
+        })
+    }
+}

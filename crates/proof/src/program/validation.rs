@@ -1,0 +1,243 @@
+//! The structural rules and size limits of a program.
+
+use tallyhouse_primitives::{Geometry, Level};
+
+use super::{Column, Expr, MIN_ROW_BITS, Node, Program, Table, UnitShape, VectorId};
+
+/// Inclusive upper bounds that [`Program::validate`] enforces. Counts are totals over all tables.
+pub mod limits {
+    pub const ROW_BITS: usize = 30;
+    pub const DEGREE: usize = 24;
+    pub const TABLE_COUNT: usize = 1 << 10;
+    pub const VECTOR_COUNT: usize = 1 << 14;
+    pub const COLUMN_COUNT: usize = 1 << 14;
+    pub const NODE_COUNT: usize = 1 << 18;
+    /// Constraints, interactions, and the keys and weights of interactions.
+    pub const TERM_COUNT: usize = 1 << 16;
+    /// Units of declared vectors, units read by columns, and ranges of indicator columns.
+    pub const UNIT_COUNT: usize = 1 << 20;
+    /// Values of one look-up table.
+    pub const LOOKUP_LENGTH: usize = 1 << 20;
+    /// Values of explicit columns and look-up tables.
+    pub const PUBLIC_VALUE_COUNT: usize = 1 << 24;
+    /// Rows times interactions and look-ups.
+    pub const LEAF_COUNT: usize = 1 << 32;
+}
+
+/// A program that can be neither proved nor verified.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ProgramError {
+    #[error("{quantity} is {actual}, above the limit of {limit}")]
+    LimitExceeded {
+        quantity: &'static str,
+        limit: usize,
+        actual: usize,
+    },
+    #[error("unsupported geometry {0:?}")]
+    UnsupportedGeometry(Geometry),
+    #[error("the unit levels of input {input} increase")]
+    UnsortedUnits { input: usize },
+    #[error("table `{table}` has row_bits {actual}, expected at least {MIN_ROW_BITS}")]
+    TooFewRows { table: String, actual: u32 },
+    #[error("table `{table}` uses an expression of another table")]
+    ForeignExpression { table: String },
+    #[error("column {column} of table `{table}` is invalid: {reason}")]
+    InvalidColumn {
+        table: String,
+        column: usize,
+        reason: &'static str,
+    },
+}
+
+fn check_limit(quantity: &'static str, actual: usize, limit: usize) -> Result<(), ProgramError> {
+    if actual > limit {
+        return Err(ProgramError::LimitExceeded {
+            quantity,
+            limit,
+            actual,
+        });
+    }
+    Ok(())
+}
+
+/// The running totals that [`limits`] bound.
+#[derive(Default)]
+struct Totals {
+    columns: usize,
+    nodes: usize,
+    terms: usize,
+    units: usize,
+    public_values: usize,
+    leaves: usize,
+}
+
+impl Totals {
+    fn check_limits(&self) -> Result<(), ProgramError> {
+        check_limit("the column count", self.columns, limits::COLUMN_COUNT)?;
+        check_limit("the node count", self.nodes, limits::NODE_COUNT)?;
+        check_limit("the term count", self.terms, limits::TERM_COUNT)?;
+        check_limit("the unit count", self.units, limits::UNIT_COUNT)?;
+        check_limit("the leaf count", self.leaves, limits::LEAF_COUNT)?;
+        let limit = limits::PUBLIC_VALUE_COUNT;
+        check_limit("the public value count", self.public_values, limit)
+    }
+}
+
+impl Program {
+    /// Checks the program's structure and [`limits`].
+    pub fn validate(&self, geometry: Geometry) -> Result<(), ProgramError> {
+        if !geometry.is_supported() {
+            return Err(ProgramError::UnsupportedGeometry(geometry));
+        }
+        check_limit("the table count", self.tables.len(), limits::TABLE_COUNT)?;
+        let vector_count = self.inputs.len() + self.witnesses.len();
+        check_limit("the vector count", vector_count, limits::VECTOR_COUNT)?;
+        let mut totals = Totals::default();
+        for (input, units) in self.inputs.iter().enumerate() {
+            totals.units += units.len();
+            if !units.is_sorted_by(|left, right| left.level >= right.level) {
+                return Err(ProgramError::UnsortedUnits { input });
+            }
+            for unit in units {
+                let capacity = geometry.row_capacity(unit.level);
+                check_limit("a unit's row count", unit.row_count, capacity)?;
+            }
+        }
+        for witness in &self.witnesses {
+            let limit = 1 << limits::ROW_BITS;
+            check_limit("a witness's row count", witness.row_count, limit)?;
+            totals.units += (witness.row_count).div_ceil(geometry.row_capacity(Level::Page));
+        }
+        totals.check_limits()?;
+        (self.tables.iter()).try_for_each(|table| self.validate_table(geometry, table, &mut totals))
+    }
+
+    fn validate_table(
+        &self,
+        geometry: Geometry,
+        table: &Table,
+        totals: &mut Totals,
+    ) -> Result<(), ProgramError> {
+        check_limit("row_bits", table.row_bits as usize, limits::ROW_BITS)?;
+        if table.row_bits < MIN_ROW_BITS {
+            return Err(ProgramError::TooFewRows {
+                table: table.label.to_string(),
+                actual: table.row_bits,
+            });
+        }
+        let roots = list_roots(table);
+        totals.columns += table.columns().len();
+        totals.nodes += table.nodes().len();
+        totals.terms += roots.len() + table.interactions.len();
+        totals.leaves += table.interactions.len() << table.row_bits;
+        totals.check_limits()?;
+
+        let are_operands_earlier =
+            table
+                .nodes()
+                .iter()
+                .enumerate()
+                .all(|(index, node)| match node {
+                    Node::Add(x, y) | Node::Sub(x, y) | Node::Mul(x, y) => x.max(y).index() < index,
+                    Node::Column(_) | Node::Constant(_) => true,
+                });
+        if !are_operands_earlier || roots.iter().any(|root| root.index() >= table.nodes().len()) {
+            let table = table.label.to_string();
+            return Err(ProgramError::ForeignExpression { table });
+        }
+        for root in roots {
+            check_limit("a degree", table.get_degree(root) as usize, limits::DEGREE)?;
+        }
+
+        let reads_lookup = mark_lookup_readers(table);
+        for (index, column) in table.columns().iter().enumerate() {
+            if let Some(reason) = self.find_defect(geometry, table, column, &reads_lookup, totals) {
+                return Err(ProgramError::InvalidColumn {
+                    table: table.label.to_string(),
+                    column: index,
+                    reason,
+                });
+            }
+            if let Column::Lookup { values, .. } = column {
+                check_limit("a look-up's length", values.len(), limits::LOOKUP_LENGTH)?;
+            }
+            totals.check_limits()?;
+        }
+        Ok(())
+    }
+
+    /// Adds `column` to `totals` and returns the rule that it breaks, if any.
+    fn find_defect(
+        &self,
+        geometry: Geometry,
+        table: &Table,
+        column: &Column,
+        reads_lookup: &[bool],
+        totals: &mut Totals,
+    ) -> Option<&'static str> {
+        const TOO_LONG: &str = "it is longer than the table";
+        match column {
+            Column::Committed(vector) | Column::Next(vector) => {
+                let is_declared = match *vector {
+                    VectorId::Input(index) => index < self.inputs.len(),
+                    VectorId::Witness(index) => index < self.witnesses.len(),
+                };
+                let units = self.list_units(geometry, *vector);
+                totals.units += units.len();
+                let has_only_pages = units.iter().all(|unit| unit.level == Level::Page);
+                if !is_declared {
+                    Some("its vector is not declared")
+                } else if matches!(column, Column::Next(_)) && !has_only_pages {
+                    Some("the next row is available only for vectors of pages")
+                } else {
+                    let row_bits = UnitShape::compute_row_bits(geometry, &units);
+                    (row_bits > table.row_bits).then_some(TOO_LONG)
+                }
+            }
+            Column::Indicator(ranges) => {
+                totals.units += ranges.len();
+                let bounds = ranges.iter().flat_map(|range| [range.start, range.end]);
+                let is_sorted = bounds.chain([table.row_count()]).is_sorted();
+                (!is_sorted).then_some("its ranges are not sorted, disjoint and inside the table")
+            }
+            Column::IndexBits { shift, width } => (shift.saturating_add(*width) > table.row_bits)
+                .then_some("shift + width exceeds row_bits"),
+            Column::Explicit(values) => {
+                totals.public_values += values.len();
+                (values.len() > table.row_count()).then_some(TOO_LONG)
+            }
+            Column::Lookup { index, values } => {
+                totals.public_values += values.len();
+                totals.leaves += table.row_count();
+                if values.is_empty() {
+                    Some("its look-up table is empty")
+                } else {
+                    (table.get_degree(*index) > 1 || reads_lookup[index.index()])
+                        .then_some("its index has a degree above 1 or reads a look-up")
+                }
+            }
+        }
+    }
+}
+
+/// Returns the constraints, keys and weights of `table`.
+fn list_roots(table: &Table) -> Vec<Expr> {
+    let constraints = table.constraints.iter().map(|c| &c.expression);
+    let tuples = (table.interactions.iter()).flat_map(|i| i.key.iter().chain(&i.weights));
+    constraints.chain(tuples).copied().collect()
+}
+
+/// Returns, for each node, whether it depends on a look-up column.
+fn mark_lookup_readers(table: &Table) -> Vec<bool> {
+    let mut reads_lookup: Vec<bool> = Vec::with_capacity(table.nodes().len());
+    for node in table.nodes() {
+        reads_lookup.push(match *node {
+            Node::Column(index) => matches!(table.columns()[index], Column::Lookup { .. }),
+            Node::Constant(_) => false,
+            Node::Add(x, y) | Node::Sub(x, y) | Node::Mul(x, y) => {
+                reads_lookup[x.index()] || reads_lookup[y.index()]
+            }
+        });
+    }
+    reads_lookup
+}
