@@ -1,1 +1,19 @@
 //! Provable query plans and the grant policy.
+
+mod bounds;
+mod expression;
+mod policy;
+mod query;
+pub mod reference;
+mod result;
+mod step;
+
+pub use bounds::{Interval, TableBounds};
+pub use expression::{Expr, MAX_EXPRESSION_DEPTH, Operand};
+pub use policy::{AggregatePolicy, PolicyViolation};
+pub use query::{
+    Aggregate, AggregateFunction, ContributorMinimum, Fraction, PlanError, QueryPlan, Suppression,
+    ViewDefinition,
+};
+pub use result::{Cell, QueryResult, ResultRow};
+pub use step::StepFunction;

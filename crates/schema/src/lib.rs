@@ -1,1 +1,17 @@
 //! Table schemas, values and their encoding as integer vectors.
+
+mod batch;
+mod dictionary;
+mod layout;
+mod table;
+mod text;
+mod unit;
+mod value;
+
+pub use batch::{BatchError, EncodedRows, MAX_BATCH_ROWS, RowBatch};
+pub use dictionary::{Dictionaries, Dictionary, MAX_DICTIONARY_TEXT_BYTES};
+pub use layout::{ColumnLayout, Digit, Encoding, Layout, VectorIndex};
+pub use table::{Column, ColumnIndex, MAX_COLUMNS, Role, SchemaError, TableSchema, validate_name};
+pub use text::{MAX_ENCODED_TEXT, decode_short_text, encode_text};
+pub use unit::{DayRange, UnitInfo};
+pub use value::{DataType, MAX_TEXT_BYTES, MICROSECONDS_PER_DAY, Value};

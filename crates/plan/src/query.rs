@@ -1,0 +1,275 @@
+//! The provable part of a query: one filtered GROUP BY over one table.
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::I256;
+use tallyhouse_schema::{ColumnIndex, DayRange, MAX_COLUMNS, TableSchema};
+
+use crate::{Expr, Interval, MAX_EXPRESSION_DEPTH, TableBounds, bounds::MAX_ARITHMETIC_BITS};
+
+/// A raw `SELECT *` groups by the value and the validity of every column.
+const MAX_GROUP_KEYS: usize = 2 * MAX_COLUMNS;
+const MAX_AGGREGATES: usize = 128;
+const MAX_NODES: usize = 8192;
+const MAX_STEPS: usize = 1 << 19;
+
+/// Groups the rows that pass `filter` by `group_keys`, and computes `aggregates` for each group.
+///
+/// A group has at least one row, so the result over no rows is empty even without keys.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct QueryPlan {
+    pub filter: Expr,
+    pub group_keys: Vec<Expr>,
+    pub aggregates: Vec<Aggregate>,
+    /// Set exactly when the requester holds only an aggregate grant.
+    pub suppression: Option<Suppression>,
+}
+
+/// An aggregate over the *contributing* rows of a group: those where `filter` and `is_valid` hold.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Aggregate {
+    pub function: AggregateFunction,
+    /// Ignored by `Count`.
+    pub argument: Expr,
+    /// Whether the SQL argument is not NULL.
+    pub is_valid: Expr,
+    /// The `FILTER` clause, or the condition of a `CASE`.
+    pub filter: Expr,
+}
+
+/// Over no contributing rows, the two counts are 0 and every other function is NULL.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum AggregateFunction {
+    Count,
+    Sum,
+    Min,
+    Max,
+    CountDistinct,
+    /// The value of rank `max(1, ceil(fraction * n))`, counted from 1, among `n` sorted values.
+    PercentileDiscrete(Fraction),
+    /// The linear interpolation at index `fraction * (n - 1)`, times the fraction's denominator.
+    PercentileContinuous(Fraction),
+}
+
+/// A rational number from 0 to 1.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Fraction {
+    pub numerator: u32,
+    pub denominator: u32,
+}
+
+/// The rule by which small groups and values are withheld.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Suppression {
+    pub min_group_size: u32,
+    pub contributors: Option<ContributorMinimum>,
+}
+
+/// Requires a shown group to have `min_count` distinct non-NULL values of the dimension `column`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ContributorMinimum {
+    pub column: ColumnIndex,
+    pub min_count: u32,
+}
+
+/// A materialized view: the query whose groups are maintained.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ViewDefinition {
+    /// The defining statement, for display only.
+    pub sql: String,
+    pub plan: QueryPlan,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum PlanError {
+    #[error("the plan refers to column index {0}, which the table does not have")]
+    UnknownColumn(ColumnIndex),
+    #[error("an expression can exceed 2^{MAX_ARITHMETIC_BITS}; use narrower column types")]
+    Overflow,
+    #[error("the query has {actual} {item}; the limit is {limit}")]
+    LimitExceeded {
+        item: &'static str,
+        limit: usize,
+        actual: usize,
+    },
+    #[error("malformed plan: {0}")]
+    Malformed(&'static str),
+}
+
+impl Suppression {
+    /// Returns whether a group is shown. `contributor_count` is ignored without `contributors`.
+    pub fn shows_group(&self, row_count: u64, contributor_count: u64) -> bool {
+        row_count >= self.min_group_size.into()
+            && self
+                .contributors
+                .is_none_or(|minimum| contributor_count >= minimum.min_count.into())
+    }
+
+    /// Returns whether an aggregate of a shown group is shown. `excluded_count` is the number of
+    /// the group's rows for which the aggregate's `filter` is 0.
+    pub fn shows_value(&self, contributing_count: u64, excluded_count: u64) -> bool {
+        let minimum = self.min_group_size.into();
+        contributing_count >= minimum && (excluded_count == 0 || excluded_count >= minimum)
+    }
+}
+
+impl Aggregate {
+    /// `COUNT(*)`.
+    pub const COUNT_ROWS: Self = Self {
+        function: AggregateFunction::Count,
+        argument: Expr::Constant(0),
+        is_valid: Expr::TRUE,
+        filter: Expr::TRUE,
+    };
+
+    /// Returns `function(column)`.
+    pub fn from_column(function: AggregateFunction, column: ColumnIndex) -> Self {
+        Self {
+            function,
+            argument: Expr::Value(column),
+            is_valid: Expr::IsValid(column),
+            filter: Expr::TRUE,
+        }
+    }
+
+    fn validate(&self, bounds: &TableBounds) -> Result<(), PlanError> {
+        use AggregateFunction::{Count, CountDistinct, PercentileContinuous, PercentileDiscrete};
+        bounds.check_predicate(&self.filter)?;
+        bounds.check_predicate(&self.is_valid)?;
+        let argument = bounds.bound_expression(&self.argument)?;
+        match self.function {
+            PercentileDiscrete(fraction) | PercentileContinuous(fraction)
+                if fraction.denominator == 0 || fraction.numerator > fraction.denominator =>
+            {
+                Err(PlanError::Malformed("a percentile is not between 0 and 1"))
+            }
+            Count | CountDistinct => Ok(()),
+            _ if argument.fits_bits(MAX_ARITHMETIC_BITS) => Ok(()),
+            _ => Err(PlanError::Overflow),
+        }
+    }
+}
+
+impl QueryPlan {
+    pub fn iter_expressions(&self) -> impl Iterator<Item = &Expr> {
+        let aggregates = self.aggregates.iter();
+        let parts = aggregates
+            .flat_map(|aggregate| [&aggregate.argument, &aggregate.is_valid, &aggregate.filter]);
+        std::iter::once(&self.filter)
+            .chain(&self.group_keys)
+            .chain(parts)
+    }
+
+    /// Checks the size limits, and that every expression is well-formed and cannot overflow.
+    ///
+    /// # Soundness
+    ///
+    /// Every other function that takes a plan assumes that it has passed this check.
+    pub fn validate(&self, bounds: &TableBounds) -> Result<(), PlanError> {
+        self.validate_structure()?;
+        bounds.check_predicate(&self.filter)?;
+        for key in &self.group_keys {
+            bounds.bound_expression(key)?;
+        }
+        if let Some(minimum) = self
+            .suppression
+            .and_then(|suppression| suppression.contributors)
+        {
+            bounds.bound_expression(&Expr::Value(minimum.column))?;
+        }
+        self.aggregates
+            .iter()
+            .try_for_each(|aggregate| aggregate.validate(bounds))
+    }
+
+    fn validate_structure(&self) -> Result<(), PlanError> {
+        let (mut node_count, mut step_count, mut depth) = (0, 0, 0);
+        let mut nodes = Vec::from_iter(self.iter_expressions());
+        while !nodes.is_empty() {
+            node_count += nodes.len();
+            depth += 1;
+            for node in &nodes {
+                let Expr::Step(_, function) = node else {
+                    continue;
+                };
+                step_count += function.iter_steps().len();
+                if !function.is_canonical() {
+                    return Err(PlanError::Malformed(
+                        "a step function is not in canonical form",
+                    ));
+                }
+            }
+            nodes = nodes.into_iter().flat_map(Expr::list_operands).collect();
+        }
+        let limits = [
+            ("group keys", MAX_GROUP_KEYS, self.group_keys.len()),
+            ("aggregates", MAX_AGGREGATES, self.aggregates.len()),
+            ("expression nodes", MAX_NODES, node_count),
+            ("levels of expression nesting", MAX_EXPRESSION_DEPTH, depth),
+            ("look-up table entries", MAX_STEPS, step_count),
+        ];
+        match limits.into_iter().find(|(_, limit, actual)| actual > limit) {
+            Some((item, limit, actual)) => Err(PlanError::LimitExceeded {
+                item,
+                limit,
+                actual,
+            }),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns a range that contains the day of every row that passes the filter, or `None` if
+    /// the filter can pass a row without a day. Units that do not overlap the range are pruned.
+    pub fn compute_day_range(&self, schema: &TableSchema) -> Option<DayRange> {
+        let (time_index, time_column) = schema.find_time_column()?;
+        let ticks_per_day = I256::from(time_column.data_type.ticks_per_day()?);
+        let conjuncts = self.filter.clone().into_conjuncts();
+        if time_column.is_nullable && !conjuncts.contains(&Expr::IsValid(time_index)) {
+            return None;
+        }
+        let mut times = Interval::new(I256::MIN, I256::MAX);
+        for conjunct in &conjuncts {
+            let Expr::Step(input, function) = conjunct else {
+                continue;
+            };
+            let Some(divisor) = input.match_divided_column(time_index) else {
+                continue;
+            };
+            let Some(support) = function.find_support() else {
+                return Some(DayRange::EMPTY);
+            };
+            let divisor = I256::from(divisor);
+            times.min = times.min.max(support.min.saturating_mul(divisor));
+            times.max = times.max.min(
+                support
+                    .max
+                    .saturating_mul(divisor)
+                    .saturating_add(divisor - 1),
+            );
+        }
+        let to_day = |time: I256| {
+            time.div_euclid(ticks_per_day)
+                .clamp(i32::MIN.into(), i32::MAX.into())
+                .as_i32()
+        };
+        Some(DayRange {
+            first: to_day(times.min),
+            last: to_day(times.max),
+        })
+    }
+}
+
+impl Expr {
+    /// Returns `divisor` if this is `floor(column / divisor)`, which is 1 for the column itself.
+    pub fn match_divided_column(&self, column: ColumnIndex) -> Option<i128> {
+        match self {
+            Self::Value(index) if *index == column => Some(1),
+            Self::FloorDivide(dividend, divisor) => match **divisor {
+                Self::Constant(divisor @ 1..) => {
+                    dividend.match_divided_column(column)?.checked_mul(divisor)
+                }
+                _ => None,
+            },
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! The definition of a plan's result, as a row-at-a-time executor without proofs. Tests compare
+//! the SQL planner and the prover with it.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tallyhouse_primitives::I256;
+use tallyhouse_schema::{EncodedRows, Layout};
+
+use crate::{AggregateFunction, Cell, Expr, QueryPlan, QueryResult, ResultRow};
+
+/// Executes a validated plan over `batches`.
+pub fn execute_plan(plan: &QueryPlan, layout: &Layout, batches: &[EncodedRows]) -> QueryResult {
+    let evaluate = |expression: &Expr, (batch, row): (&EncodedRows, usize)| {
+        expression.evaluate(&|column| {
+            layout
+                .get_column(column)?
+                .read_row(|vector| batch.get_vector(vector), row)
+        })
+    };
+    let mut groups = BTreeMap::<Vec<I256>, Vec<_>>::new();
+    for row in batches
+        .iter()
+        .flat_map(|batch| (0..batch.row_count).map(move |row| (batch, row)))
+    {
+        if evaluate(&plan.filter, row) == 1 {
+            let keys = plan
+                .group_keys
+                .iter()
+                .map(|key| evaluate(key, row))
+                .collect();
+            groups.entry(keys).or_default().push(row);
+        }
+    }
+    let mut result = QueryResult::default();
+    for (keys, rows) in groups {
+        if let Some(suppression) = &plan.suppression {
+            let codes = suppression.contributors.iter().flat_map(|minimum| {
+                rows.iter()
+                    .map(|row| evaluate(&Expr::Value(minimum.column), *row))
+            });
+            let contributors = BTreeSet::from_iter(codes.filter(|code| *code != 0));
+            if !suppression.shows_group(rows.len() as u64, contributors.len() as u64) {
+                result.has_suppressed_groups = true;
+                continue;
+            }
+        }
+        let cells = plan.aggregates.iter().map(|aggregate| {
+            let (included, excluded): (Vec<_>, Vec<_>) = rows
+                .iter()
+                .partition(|row| evaluate(&aggregate.filter, **row) == 1);
+            let contributing = included
+                .into_iter()
+                .filter(|row| evaluate(&aggregate.is_valid, *row) == 1);
+            let values = Vec::from_iter(contributing.map(|row| evaluate(&aggregate.argument, row)));
+            match &plan.suppression {
+                Some(rule) if !rule.shows_value(values.len() as u64, excluded.len() as u64) => {
+                    Cell::Withheld
+                }
+                _ => aggregate_values(aggregate.function, values).map_or(Cell::Null, Cell::Value),
+            }
+        });
+        result.rows.push(ResultRow {
+            keys,
+            cells: cells.collect(),
+        });
+    }
+    result
+}
+
+fn aggregate_values(function: AggregateFunction, mut values: Vec<I256>) -> Option<I256> {
+    values.sort_unstable();
+    let count = values.len() as u64;
+    match function {
+        AggregateFunction::Count => Some(count.into()),
+        AggregateFunction::Sum => values.into_iter().reduce(|sum, value| sum + value),
+        AggregateFunction::Min => values.first().copied(),
+        AggregateFunction::Max => values.last().copied(),
+        AggregateFunction::CountDistinct => {
+            values.dedup();
+            Some((values.len() as u64).into())
+        }
+        AggregateFunction::PercentileDiscrete(fraction) => {
+            let rank =
+                (count * u64::from(fraction.numerator)).div_ceil(fraction.denominator.into());
+            values.get(rank.max(1) as usize - 1).copied()
+        }
+        AggregateFunction::PercentileContinuous(fraction) => {
+            let denominator = u64::from(fraction.denominator);
+            let scaled_index = count.checked_sub(1)? * u64::from(fraction.numerator);
+            let low = values[(scaled_index / denominator) as usize];
+            let high = values[scaled_index.div_ceil(denominator) as usize];
+            Some(
+                low * I256::from(denominator)
+                    + (high - low) * I256::from(scaled_index % denominator),
+            )
+        }
+    }
+}

@@ -1,0 +1,48 @@
+//! The result of a query plan.
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::I256;
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QueryResult {
+    /// The shown groups, in strictly increasing order of their keys.
+    pub rows: Vec<ResultRow>,
+    pub has_suppressed_groups: bool,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ResultRow {
+    /// One value for each of the plan's `group_keys`.
+    #[serde(with = "wide_integers")]
+    pub keys: Vec<I256>,
+    /// One cell for each of the plan's `aggregates`.
+    pub cells: Vec<Cell>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Cell {
+    /// No row contributes. Under suppression, such a cell is `Withheld` instead.
+    Null,
+    /// The value fails [`crate::Suppression::shows_value`].
+    Withheld,
+    Value(#[serde(with = "tallyhouse_primitives::codec::wide_integer")] I256),
+}
+
+mod wide_integers {
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+    use tallyhouse_primitives::{I256, codec::wide_integer};
+
+    #[derive(Serialize, Deserialize)]
+    struct Element(#[serde(with = "wide_integer")] I256);
+
+    pub fn serialize<S: Serializer>(values: &[I256], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(values.iter().copied().map(Element))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<I256>, D::Error> {
+        Ok(Vec::<Element>::deserialize(deserializer)?
+            .into_iter()
+            .map(|element| element.0)
+            .collect())
+    }
+}

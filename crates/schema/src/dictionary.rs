@@ -1,0 +1,86 @@
+//! Append-only dictionaries of dimension values.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::Digest;
+
+use crate::{ColumnIndex, Value};
+
+pub const MAX_DICTIONARY_TEXT_BYTES: usize = 256;
+
+/// The dictionaries of a table. A missing entry is an empty dictionary.
+pub type Dictionaries = BTreeMap<ColumnIndex, Dictionary>;
+
+/// The distinct values of a dimension. Code 0 is NULL, and entries have the codes 1 to `len()`.
+///
+/// Cloning takes constant time.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "Vec<Value>", into = "Vec<Value>")]
+pub struct Dictionary {
+    values: imbl::Vector<Value>,
+    codes: imbl::HashMap<Value, u32>,
+    digest: Digest,
+}
+
+impl Dictionary {
+    pub fn len(&self) -> u32 {
+        self.values.len() as u32
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.values.is_empty()
+    }
+
+    /// Returns the head of a hash chain over the entries, in code order.
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn get_code(&self, value: &Value) -> Option<u32> {
+        if *value == Value::Null {
+            Some(0)
+        } else {
+            self.codes.get(value).copied()
+        }
+    }
+
+    pub fn get_value(&self, code: u32) -> Option<&Value> {
+        match code.checked_sub(1) {
+            Some(index) => self.values.get(index as usize),
+            None => Some(&Value::Null),
+        }
+    }
+
+    /// Returns the entries in code order, starting at code 1.
+    pub fn iter_values(&self) -> impl ExactSizeIterator<Item = &Value> {
+        self.values.iter()
+    }
+
+    /// Returns the code of `value`, after appending it if it is new.
+    pub fn insert(&mut self, value: Value) -> u32 {
+        if let Some(code) = self.get_code(&value) {
+            return code;
+        }
+        self.digest = Digest::hash_value("tallyhouse/dictionary/v1", &(self.digest, &value));
+        self.values.push_back(value.clone());
+        self.codes.insert(value, self.len());
+        self.len()
+    }
+}
+
+impl From<Vec<Value>> for Dictionary {
+    fn from(values: Vec<Value>) -> Self {
+        let mut dictionary = Self::default();
+        for value in values {
+            dictionary.insert(value);
+        }
+        dictionary
+    }
+}
+
+impl From<Dictionary> for Vec<Value> {
+    fn from(dictionary: Dictionary) -> Self {
+        dictionary.values.into_iter().collect()
+    }
+}

@@ -1,0 +1,227 @@
+//! Table schemas and their validation.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{DataType, MAX_DICTIONARY_TEXT_BYTES, MAX_TEXT_BYTES, Value};
+
+pub const MAX_COLUMNS: usize = 256;
+const MAX_NAME_BYTES: usize = 63;
+
+/// The index of a column in [`TableSchema::columns`].
+pub type ColumnIndex = u16;
+
+/// How a column is encoded, and what an aggregate grant may do with it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Role {
+    /// Not annotated. Aggregate grants cannot use it.
+    Plain,
+    /// Grouped and filtered by. Its distinct values are public.
+    Dimension,
+    /// A number that is aggregated.
+    Measure,
+    /// The date or timestamp by which units are pruned. A table has at most one.
+    Time,
+    /// Committed as one vector: cheap to store, slow to compare. Aggregate grants cannot use it.
+    Identifier,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Column {
+    pub name: String,
+    pub data_type: DataType,
+    pub is_nullable: bool,
+    pub role: Role,
+    /// The bounds of a `CHECK` constraint on a numeric column. Narrow bounds need fewer digits.
+    pub check_range: Option<RangeInclusive<i128>>,
+}
+
+/// A validated list of columns.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "Vec<Column>", into = "Vec<Column>")]
+pub struct TableSchema {
+    columns: Vec<Column>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum SchemaError {
+    #[error("a table has 1 to {MAX_COLUMNS} columns, not {0}")]
+    ColumnCount(usize),
+    #[error("name {0:?} must have 1 to {MAX_NAME_BYTES} bytes and no control characters")]
+    InvalidName(String),
+    #[error("column {name:?} {reason}")]
+    InvalidColumn { name: String, reason: &'static str },
+}
+
+/// Checks the name of a table, view or column.
+pub fn validate_name(name: &str) -> Result<(), SchemaError> {
+    if name.is_empty() || name.len() > MAX_NAME_BYTES || name.chars().any(char::is_control) {
+        return Err(SchemaError::InvalidName(
+            name.chars().take(2 * MAX_NAME_BYTES).collect(),
+        ));
+    }
+    Ok(())
+}
+
+impl Column {
+    /// Returns a nullable column without a `CHECK` constraint.
+    pub fn new(name: impl Into<String>, data_type: DataType, role: Role) -> Self {
+        Self {
+            name: name.into(),
+            data_type,
+            is_nullable: true,
+            role,
+            check_range: None,
+        }
+    }
+
+    /// Returns the range of the column's integer values, or `None` for `Varchar`.
+    pub fn integer_range(&self) -> Option<RangeInclusive<i128>> {
+        self.check_range
+            .clone()
+            .or_else(|| self.data_type.integer_range())
+    }
+
+    /// Returns whether values are stored as dictionary codes. Booleans need no dictionary.
+    pub fn has_dictionary(&self) -> bool {
+        self.role == Role::Dimension && self.data_type != DataType::Boolean
+    }
+
+    /// Checks `value` against the type and constraints, and returns the reason if it does not fit.
+    pub fn validate_value(&self, value: &Value) -> Result<(), String> {
+        match (value, self.data_type, self.integer_range()) {
+            (Value::Null, ..) if self.is_nullable => Ok(()),
+            (Value::Null, ..) => Err("NULL violates the NOT NULL constraint".into()),
+            (Value::Integer(integer), _, Some(range)) if range.contains(integer) => Ok(()),
+            (Value::Integer(_), _, Some(_)) if self.check_range.is_some() => {
+                Err("the value violates the CHECK constraint".into())
+            }
+            (Value::Integer(_), data_type, Some(_)) => {
+                Err(format!("the value is out of range for {data_type}"))
+            }
+            (Value::Text(text), DataType::Varchar { max_length }, _) => {
+                self.validate_text(text, max_length)
+            }
+            (_, data_type, _) => Err(format!("the value is not of type {data_type}")),
+        }
+    }
+
+    fn validate_text(&self, text: &str, max_length: Option<u32>) -> Result<(), String> {
+        let max_bytes = if self.has_dictionary() {
+            MAX_DICTIONARY_TEXT_BYTES
+        } else {
+            MAX_TEXT_BYTES
+        };
+        if text.len() > max_bytes {
+            return Err(format!(
+                "the text has {} bytes; the limit is {max_bytes}",
+                text.len()
+            ));
+        }
+        if max_length.is_some_and(|length| text.chars().count() > length as usize) {
+            return Err(format!("the text is too long for {}", self.data_type));
+        }
+        if text.contains('\0') {
+            return Err("the text contains a NUL character".into());
+        }
+        Ok(())
+    }
+
+    fn find_definition_error(&self, earlier_columns: &[Column]) -> Option<&'static str> {
+        if earlier_columns
+            .iter()
+            .any(|column| column.name == self.name)
+        {
+            return Some("is defined twice");
+        }
+        if let DataType::Decimal { precision, scale } = self.data_type
+            && (!(1..=38).contains(&precision) || scale > precision)
+        {
+            return Some("needs a precision of 1 to 38 and a scale of at most the precision");
+        }
+        if let Some(range) = &self.check_range {
+            let limits = self
+                .data_type
+                .integer_range()
+                .filter(|_| self.data_type.is_numeric());
+            let is_within = |limits: RangeInclusive<i128>| {
+                limits.contains(range.start()) && limits.contains(range.end())
+            };
+            if range.is_empty() || !limits.is_some_and(is_within) {
+                return Some("needs a numeric type and a non-empty CHECK range within that type");
+            }
+        }
+        match self.role {
+            Role::Measure if !self.data_type.is_numeric() => {
+                Some("cannot be a measure because it is not numeric")
+            }
+            Role::Time if self.data_type.ticks_per_day().is_none() => {
+                Some("cannot be the time column because it is not a date or timestamp")
+            }
+            Role::Time
+                if earlier_columns
+                    .iter()
+                    .any(|column| column.role == Role::Time) =>
+            {
+                Some("is a second time column")
+            }
+            _ => None,
+        }
+    }
+}
+
+impl TableSchema {
+    pub fn new(columns: Vec<Column>) -> Result<Self, SchemaError> {
+        if columns.is_empty() || columns.len() > MAX_COLUMNS {
+            return Err(SchemaError::ColumnCount(columns.len()));
+        }
+        for (index, column) in columns.iter().enumerate() {
+            validate_name(&column.name)?;
+            if let Some(reason) = column.find_definition_error(&columns[..index]) {
+                return Err(SchemaError::InvalidColumn {
+                    name: column.name.clone(),
+                    reason,
+                });
+            }
+        }
+        Ok(Self { columns })
+    }
+
+    pub fn columns(&self) -> &[Column] {
+        &self.columns
+    }
+
+    pub fn get_column(&self, index: ColumnIndex) -> Option<&Column> {
+        self.columns.get(usize::from(index))
+    }
+
+    pub fn iter_columns(&self) -> impl Iterator<Item = (ColumnIndex, &Column)> {
+        (0..).zip(&self.columns)
+    }
+
+    pub fn find_column(&self, name: &str) -> Option<ColumnIndex> {
+        self.iter_columns()
+            .find(|(_, column)| column.name == name)
+            .map(|(index, _)| index)
+    }
+
+    pub fn find_time_column(&self) -> Option<(ColumnIndex, &Column)> {
+        self.iter_columns()
+            .find(|(_, column)| column.role == Role::Time)
+    }
+}
+
+impl TryFrom<Vec<Column>> for TableSchema {
+    type Error = SchemaError;
+
+    fn try_from(columns: Vec<Column>) -> Result<Self, SchemaError> {
+        Self::new(columns)
+    }
+}
+
+impl From<TableSchema> for Vec<Column> {
+    fn from(schema: TableSchema) -> Self {
+        schema.columns
+    }
+}
