@@ -2,7 +2,7 @@
 
 use std::sync::LazyLock;
 
-use crate::{Field, PrimeField, Scalar};
+use crate::{Field, Scalar, ScalarExt};
 
 /// One of 2^128 distinct field elements: `bits * 2^-156`.
 ///
@@ -19,14 +19,16 @@ impl Challenge {
         static FACTOR: LazyLock<Scalar> = LazyLock::new(|| Scalar::ONE.shr(156));
         Self {
             bits,
-            value: Scalar::from_u128(bits) * *FACTOR,
+            value: Scalar::from_i256(bits.into()) * *FACTOR,
         }
     }
 
+    #[inline]
     pub fn bits(&self) -> u128 {
         self.bits
     }
 
+    #[inline]
     pub fn value(&self) -> Scalar {
         self.value
     }

@@ -2,10 +2,13 @@
 
 mod challenge;
 mod multilinear;
+pub mod packed;
+pub mod pool;
 mod scalar;
 
 pub use blstrs::Scalar;
 pub use challenge::Challenge;
 pub use ff::{Field, PrimeField};
 pub use multilinear::{build_eq_table, compute_dot_product, evaluate_eq, evaluate_multilinear};
+pub use packed::Backend;
 pub use scalar::{ScalarExt, invert_batch};

@@ -24,6 +24,8 @@ pub trait ScalarExt: Sized {
     fn from_canonical_bytes(bytes: &[u8; 32]) -> Option<Self>;
     /// Reduces a little-endian 512-bit integer. Uniform `bytes` give a bias below 2^-256.
     fn from_uniform_bytes(bytes: &[u8; 64]) -> Self;
+    /// Returns the little-endian words of `self * 2^256` modulo the field's order, at no cost.
+    fn to_montgomery_words(&self) -> [u64; 4];
 }
 
 impl ScalarExt for Scalar {
@@ -64,6 +66,11 @@ impl ScalarExt for Scalar {
             let get_word = |index| digit.get(index).copied().map_or(0, u64::from_le_bytes);
             sum * *RADIX + convert_words(std::array::from_fn(get_word))
         })
+    }
+
+    #[inline]
+    fn to_montgomery_words(&self) -> [u64; 4] {
+        blst::blst_fr::from(*self).l
     }
 }
 

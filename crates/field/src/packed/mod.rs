@@ -1,0 +1,155 @@
+//! Arithmetic on eight field elements at once, on a backend chosen at run time.
+//!
+//! An algorithm is written once as a [`Kernel`], generic over [`Packed`], and started with
+//! [`Backend::run`]. The backend types are private, so code can name one only after the CPU was
+//! found to support it.
+//!
+//! # Value ranges
+//!
+//! Every operation takes and returns *reduced* values, except that [`Packed::sub_lazy`] returns a
+//! *lazy* one, which is valid only as a factor of a product. A violated range or term limit gives a
+//! wrong field element, never undefined behaviour.
+
+#[cfg(target_arch = "x86_64")]
+mod ifma;
+mod portable;
+#[cfg(test)]
+mod tests;
+
+use std::sync::LazyLock;
+
+use crate::{Challenge, Scalar};
+
+/// The number of field elements in a [`Packed`] value.
+pub const LANE_COUNT: usize = 8;
+/// The most products that a [`Packed::ProductSum`] can hold.
+pub const MAX_PRODUCT_TERMS: usize = 64;
+/// The most terms that a [`Packed::SmallSum`] can hold.
+pub const MAX_SMALL_TERMS: usize = 512;
+/// The integers in a [`Packed::SmallSum`] are below `2^SMALL_BITS`.
+pub const SMALL_BITS: u32 = 52;
+
+mod sealed {
+    /// Implemented only by types for which every bit pattern is a valid value.
+    pub trait PlainData {}
+}
+
+/// Eight field elements.
+///
+/// The operations are fast only when inlined into the closure of [`Packed::vectorize`], so every
+/// function and closure between the two must be `#[inline(always)]`.
+pub trait Packed: sealed::PlainData + Copy + Send + Sync + 'static {
+    /// An unreduced sum of at most [`MAX_PRODUCT_TERMS`] products.
+    type ProductSum: Copy;
+    /// An unreduced sum of at most [`MAX_SMALL_TERMS`] products with small integers.
+    type SmallSum: Copy;
+
+    /// Calls `body` with the backend's CPU features enabled.
+    fn vectorize<T>(body: impl FnOnce() -> T) -> T;
+
+    fn zero() -> Self;
+    fn broadcast(value: Scalar) -> Self;
+    /// Copies the element in `lane` to all lanes.
+    fn broadcast_lane(&self, lane: usize) -> Self;
+    fn from_scalars(values: &[Scalar; LANE_COUNT]) -> Self;
+    fn to_scalars(&self) -> [Scalar; LANE_COUNT];
+
+    fn add(&self, other: &Self) -> Self;
+    fn sub(&self, other: &Self) -> Self;
+    /// Returns `self - other` as a lazy value.
+    fn sub_lazy(&self, other: &Self) -> Self;
+    /// Returns `self * other`. Both may be lazy.
+    fn mul(&self, other: &Self) -> Self;
+    /// Returns `left[0] * right[0] + left[1] * right[1]`. All may be lazy.
+    fn sum_two_products(left: [&Self; 2], right: [&Self; 2]) -> Self;
+    /// Returns `self + challenge * other`. `other` may be lazy.
+    fn add_scaled(&self, challenge: &Challenge, other: &Self) -> Self;
+
+    /// Returns the value at `challenge` of the line through `self` at 0 and `other` at 1.
+    #[inline(always)]
+    fn interpolate(&self, other: &Self, challenge: &Challenge) -> Self {
+        self.add_scaled(challenge, &other.sub_lazy(self))
+    }
+
+    fn new_product_sum() -> Self::ProductSum;
+    /// Adds `left * right` to `sum`. At most one of the two may be lazy.
+    fn add_product(sum: &mut Self::ProductSum, left: &Self, right: &Self);
+    fn reduce_product_sum(sum: &Self::ProductSum) -> Self;
+
+    /// Returns the constant that [`Packed::reduce_small_sum`] divides by. Callers multiply their
+    /// factors by it in advance.
+    fn get_small_scale() -> Scalar;
+    /// Starts a sum whose first term is `factor * 1`.
+    fn new_small_sum(factor: &Self) -> Self::SmallSum;
+    /// Adds `factor * integers` to `sum`. The integers must be below `2^SMALL_BITS`.
+    fn add_small_product(sum: &mut Self::SmallSum, factor: &Self, integers: &[u64; LANE_COUNT]);
+    /// Returns `sum / get_small_scale()`.
+    fn reduce_small_sum(sum: &Self::SmallSum) -> Self;
+
+    /// Hints that the value at `address` is needed soon. The address need not be valid.
+    fn prefetch(address: *const Self);
+}
+
+/// An algorithm that can run on any backend.
+pub trait Kernel {
+    type Output;
+
+    fn run<P: Packed>(self) -> Self::Output;
+}
+
+/// An implementation of [`Packed`] that this CPU supports.
+///
+/// The default is the fastest one, or the portable one if the environment variable
+/// `TALLYHOUSE_PORTABLE` is `1`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Backend {
+    uses_ifma: bool,
+}
+
+impl Backend {
+    /// The backend that computes each lane with `blst`.
+    pub const PORTABLE: Self = Self { uses_ifma: false };
+
+    /// Returns the fastest backend that this CPU supports.
+    pub fn detect() -> Self {
+        #[cfg(target_arch = "x86_64")]
+        if ifma::is_supported() {
+            return Self { uses_ifma: true };
+        }
+        Self::PORTABLE
+    }
+
+    /// Returns every backend that this CPU supports.
+    pub fn list_supported() -> Vec<Self> {
+        let mut backends = vec![Self::PORTABLE, Self::detect()];
+        backends.dedup();
+        backends
+    }
+
+    /// Returns whether this backend uses AVX-512 IFMA, which implies that the CPU supports
+    /// AVX-512 F, DQ, BW, VL and IFMA.
+    pub fn uses_ifma(self) -> bool {
+        self.uses_ifma
+    }
+
+    pub fn run<K: Kernel>(self, kernel: K) -> K::Output {
+        #[cfg(target_arch = "x86_64")]
+        if self.uses_ifma {
+            return kernel.run::<ifma::Ifma>();
+        }
+        kernel.run::<portable::Portable>()
+    }
+}
+
+impl Default for Backend {
+    fn default() -> Self {
+        static DEFAULT: LazyLock<Backend> = LazyLock::new(|| {
+            if std::env::var_os("TALLYHOUSE_PORTABLE").is_some_and(|value| value == "1") {
+                Backend::PORTABLE
+            } else {
+                Backend::detect()
+            }
+        });
+        *DEFAULT
+    }
+}

@@ -1,0 +1,165 @@
+//! A bounded, process-wide pool of large buffers.
+//!
+//! The first touch of fresh memory can cost more than the proof that uses it, so buffers are backed
+//! by huge pages and kept for reuse.
+
+#![allow(unsafe_code, reason = "views mapped bytes as packed elements")]
+
+use std::alloc::{Layout, handle_alloc_error};
+use std::collections::VecDeque;
+use std::marker::PhantomData;
+use std::ops::{Deref, DerefMut};
+
+use memmap2::MmapMut;
+use parking_lot::Mutex;
+
+use crate::packed::Packed;
+
+/// The default of [`set_idle_limit`].
+pub const DEFAULT_IDLE_LIMIT_BYTES: usize = 2 << 30;
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// A request is not served by a mapping more than this many times its size, which a larger request
+/// would then have to create again.
+const MAX_OVERSIZE_FACTOR: usize = 4;
+
+static POOL: Mutex<Pool> = Mutex::new(Pool::new(DEFAULT_IDLE_LIMIT_BYTES));
+
+/// Sets how many bytes of unused buffers the process keeps, and frees any excess.
+pub fn set_idle_limit(limit_bytes: usize) {
+    let mut pool = POOL.lock();
+    pool.limit_bytes = limit_bytes;
+    pool.evict_excess();
+}
+
+struct Pool {
+    /// The least recently used mapping is first.
+    idle: VecDeque<MmapMut>,
+    limit_bytes: usize,
+}
+
+impl Pool {
+    const fn new(limit_bytes: usize) -> Self {
+        Self {
+            idle: VecDeque::new(),
+            limit_bytes,
+        }
+    }
+
+    /// Removes the smallest suitable mapping, preferring the most recently used.
+    fn take_mapping(&mut self, size_bytes: usize) -> Option<MmapMut> {
+        let sizes = size_bytes..=size_bytes.saturating_mul(MAX_OVERSIZE_FACTOR);
+        let candidates = self.idle.iter().map(|mapping| mapping.len()).enumerate();
+        let suitable = candidates.rev().filter(|(_, size)| sizes.contains(size));
+        let (index, _) = suitable.min_by_key(|(_, size)| *size)?;
+        self.idle.remove(index)
+    }
+
+    /// Removes mappings until the limit holds, and returns them so that the caller can unmap them
+    /// without the lock.
+    fn evict_excess(&mut self) -> Vec<MmapMut> {
+        let mut idle_bytes: usize = self.idle.iter().map(|mapping| mapping.len()).sum();
+        let mut evicted = Vec::new();
+        while idle_bytes > self.limit_bytes
+            && let Some(mapping) = self.idle.pop_front()
+        {
+            idle_bytes -= mapping.len();
+            evicted.push(mapping);
+        }
+        evicted
+    }
+}
+
+/// A slice of packed elements whose memory returns to the pool when dropped.
+pub struct Buffer<P: Packed> {
+    /// `None` only if `length` is 0.
+    mapping: Option<MmapMut>,
+    length: usize,
+    element: PhantomData<P>,
+}
+
+impl<P: Packed> Buffer<P> {
+    /// Returns `length` elements with arbitrary contents: write each before reading it.
+    pub fn new(length: usize) -> Self {
+        let layout = Layout::array::<P>(length).expect("length fits in the address space");
+        let size_bytes = layout.size().next_multiple_of(HUGE_PAGE_BYTES);
+        let mapping = (length > 0).then(|| {
+            let reused = POOL.lock().take_mapping(size_bytes);
+            reused.unwrap_or_else(|| {
+                let mapping =
+                    MmapMut::map_anon(size_bytes).unwrap_or_else(|_| handle_alloc_error(layout));
+                // A kernel without transparent huge pages refuses the advice, which costs only time.
+                #[cfg(target_os = "linux")]
+                let _ = mapping.advise(memmap2::Advice::HugePage);
+                mapping
+            })
+        });
+        Self {
+            mapping,
+            length,
+            element: PhantomData,
+        }
+    }
+}
+
+impl<P: Packed> Deref for Buffer<P> {
+    type Target = [P];
+
+    fn deref(&self) -> &[P] {
+        self.mapping.as_ref().map_or(&[], |mapping| {
+            // SAFETY: the mapping is page-aligned, initialized and holds `length` elements, and
+            // `Packed` is sealed to types for which every bit pattern is valid.
+            unsafe { std::slice::from_raw_parts(mapping.as_ptr().cast(), self.length) }
+        })
+    }
+}
+
+impl<P: Packed> DerefMut for Buffer<P> {
+    fn deref_mut(&mut self) -> &mut [P] {
+        self.mapping.as_mut().map_or(&mut [], |mapping| {
+            // SAFETY: as in `deref`, and the mapping is borrowed exclusively.
+            unsafe { std::slice::from_raw_parts_mut(mapping.as_mut_ptr().cast(), self.length) }
+        })
+    }
+}
+
+impl<P: Packed> Drop for Buffer<P> {
+    fn drop(&mut self) {
+        let Some(mapping) = self.mapping.take() else {
+            return;
+        };
+        let mut pool = POOL.lock();
+        if mapping.len() <= pool.limit_bytes {
+            pool.idle.push_back(mapping);
+        }
+        let evicted = pool.evict_excess();
+        drop(pool);
+        drop(evicted);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_pool(limit_bytes: usize, sizes: &[usize]) -> Pool {
+        let mut pool = Pool::new(limit_bytes);
+        pool.idle
+            .extend(sizes.iter().map(|size| MmapMut::map_anon(*size).unwrap()));
+        pool
+    }
+
+    #[test]
+    fn smallest_suitable_mapping_is_reused() {
+        let mut pool = create_pool(usize::MAX, &[100, 300, 200, 900]);
+        let sizes = [(); 3].map(|()| pool.take_mapping(150).map(|mapping| mapping.len()));
+        assert_eq!(sizes, [Some(200), Some(300), None]);
+    }
+
+    #[test]
+    fn oldest_mappings_are_evicted_down_to_the_limit() {
+        let mut pool = create_pool(500, &[100, 400, 200, 300]);
+        assert_eq!(pool.evict_excess().len(), 2);
+        let sizes: Vec<_> = pool.idle.iter().map(|mapping| mapping.len()).collect();
+        assert_eq!(sizes, [200, 300]);
+    }
+}
