@@ -5,6 +5,7 @@
 mod assignment;
 mod check;
 pub mod columns;
+pub mod kernels;
 pub mod program;
 
 pub use assignment::{Assignment, LengthError};
