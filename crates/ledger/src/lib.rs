@@ -1,1 +1,47 @@
 //! The replicated state machine, headers, certificates and state proofs.
+//!
+//! Everything here is deterministic and free of I/O, clocks and consensus code.
+//!
+//! - Validators build blocks with [`State::propose_block`], and check others' with
+//!   [`Block::check_records`] and [`State::apply_block`]. Followers need only the latter.
+//! - Nodes read a [`State`] through [`StateReader`], and prove reads with [`State::prove`] and
+//!   [`State::prove_manifest`].
+//! - Clients check a [`CertifiedHeader`], and then run the same [`StateReader`] methods on a
+//!   [`StateProof`] with [`StateProof::verify`].
+
+mod chain;
+mod execute;
+mod genesis;
+mod ids;
+mod placement;
+mod proofs;
+mod records;
+mod rejection;
+mod state;
+#[cfg(feature = "testing")]
+pub mod testing;
+
+pub use chain::*;
+pub use execute::Proposal;
+pub use genesis::*;
+pub use ids::*;
+pub use proofs::*;
+pub use records::*;
+pub use rejection::Rejection;
+pub use state::{
+    State,
+    accounts::{Account, Contribution, Escrow, Purchases, Revenue, Totals},
+    lanes::{Lane, SESSION_RETENTION_MS, SegmentHolders, Session, Vote},
+    reader::{Access, Outcome, StateReader},
+    snapshot::{Snapshot, SnapshotError},
+    tables::{
+        DictionaryHead, MAX_DICTIONARY_VALUES, Table, TableDefinition, TableHead, TableUsage, View,
+    },
+};
+
+/// The version of the genesis file, headers and snapshots.
+pub const FORMAT_VERSION: u16 = 1;
+
+/// A compressed G1 point that has not been validated.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+pub struct CompressedPoint(#[serde(with = "serde_bytes")] pub [u8; 48]);

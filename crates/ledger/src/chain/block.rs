@@ -1,0 +1,115 @@
+//! Headers and blocks.
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::{Digest, codec};
+
+use crate::{Genesis, Record, Rejection};
+
+/// The limit on the sum of the encoded sizes of a block's records.
+pub const MAX_BLOCK_BYTES: usize = 2 << 20;
+pub const MAX_BLOCK_RECORDS: usize = 1_024;
+
+/// What validators sign. Its digest is the payload of a Simplex proposal.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    pub version: u16,
+    pub height: u64,
+    /// The digest of the previous header; at height 0, the network id.
+    pub parent: Digest,
+    /// The consensus view in which the block was proposed.
+    pub view: u64,
+    /// The view of the previous header.
+    pub parent_view: u64,
+    /// Milliseconds since the Unix epoch. Strictly increasing with the height.
+    pub timestamp_ms: u64,
+    /// The height of the latest release point, which may be this header.
+    pub release_height: u64,
+    pub records_digest: Digest,
+    /// The root of the state after this block.
+    pub state_root: Digest,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Block {
+    pub header: Header,
+    pub records: Vec<Record>,
+}
+
+/// The header fields that a proposer chooses.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct BlockContext {
+    pub view: u64,
+    pub timestamp_ms: u64,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum BlockError {
+    #[error("the block's timestamp_ms is {actual}, expected more than its parent's {parent}")]
+    TimestampNotIncreasing { parent: u64, actual: u64 },
+    #[error(
+        "the block has {record_count} records of {byte_count} bytes, \
+         expected at most {MAX_BLOCK_RECORDS} records and {MAX_BLOCK_BYTES} bytes"
+    )]
+    TooLarge {
+        record_count: usize,
+        byte_count: usize,
+    },
+    #[error("record {index} of the block is invalid: {rejection}")]
+    InvalidRecord { index: usize, rejection: Rejection },
+    #[error("the block's header is {actual:?}, expected {expected:?}")]
+    WrongHeader {
+        expected: Box<Header>,
+        actual: Box<Header>,
+    },
+}
+
+impl Header {
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_value("tallyhouse/header/v1", self)
+    }
+
+    /// Returns whether this is the first header of its release interval. Holders of an AGGREGATE
+    /// grant get answers at such headers only.
+    pub fn is_release_point(&self) -> bool {
+        self.release_height == self.height
+    }
+}
+
+impl Block {
+    pub fn compute_records_digest(records: &[Record]) -> Digest {
+        Digest::hash_value("tallyhouse/records/v1", records)
+    }
+
+    /// Returns whether the header commits to these records.
+    pub fn has_matching_records(&self) -> bool {
+        Self::compute_records_digest(&self.records) == self.header.records_digest
+    }
+
+    /// Checks the size limits, and runs [`Record::check`] on every record for which `is_checked`
+    /// returns false. A validator calls this before it votes; followers do not need to.
+    pub fn check_records(
+        &self,
+        genesis: &Genesis,
+        mut is_checked: impl FnMut(&Record) -> bool,
+    ) -> Result<(), BlockError> {
+        let record_count = self.records.len();
+        let byte_count = self
+            .records
+            .iter()
+            .map(|record| codec::encode(record).len())
+            .sum();
+        if record_count > MAX_BLOCK_RECORDS || byte_count > MAX_BLOCK_BYTES {
+            return Err(BlockError::TooLarge {
+                record_count,
+                byte_count,
+            });
+        }
+        for (index, record) in self.records.iter().enumerate() {
+            if !is_checked(record) {
+                let result = record.check(genesis);
+                result.map_err(|rejection| BlockError::InvalidRecord { index, rejection })?;
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,181 @@
+//! Append certificates and view backfills.
+
+use std::sync::Arc;
+
+use tallyhouse_primitives::NodeId;
+
+use super::Executor;
+use crate::{
+    BatchInfo, Certificate, ChunkHeader, Lane, Rejection, SESSION_RETENTION_MS, Session,
+    StateReader, TableId, Unit, ViewBackfill, ViewId,
+    state::entry::{Contributions, Holders, Lanes, Sessions},
+};
+
+impl Executor {
+    /// Checks that `epoch` is the lane's, and that every signer is one of its candidates.
+    pub(super) fn check_candidates(
+        &self,
+        lane: &Lane,
+        epoch: u64,
+        signers: &[NodeId],
+    ) -> Result<(), Rejection> {
+        if epoch != lane.epoch {
+            return Err(Rejection::WrongEpoch {
+                expected: lane.epoch,
+                actual: epoch,
+            });
+        }
+        match signers
+            .iter()
+            .find(|signer| !lane.candidates.contains(signer))
+        {
+            Some(&node) => {
+                let segment = lane.get_open_segment(self.genesis.geometry());
+                Err(Rejection::NotAssigned { node, segment })
+            }
+            None => Ok(()),
+        }
+    }
+
+    pub(super) fn apply_chunk(
+        &mut self,
+        certificate: &Certificate<ChunkHeader>,
+    ) -> Result<(), Rejection> {
+        let chunk = &certificate.message;
+        let table = chunk.table;
+        let geometry = self.genesis.geometry();
+        let signers = certificate.list_signers();
+        let mut lane = self.state.get_lane(table, chunk.lane)?;
+        self.check_expiry_height(chunk.expires_at_height)?;
+        self.check_candidates(&lane, chunk.epoch, &signers)?;
+        if chunk.first_row > lane.row_count {
+            return Err(Rejection::ParentNotSaved {
+                first_row: chunk.first_row,
+                row_count: lane.row_count,
+            });
+        }
+        if (chunk.parent, chunk.first_row) != (lane.head, lane.row_count) {
+            return Err(Rejection::WrongParent {
+                expected: lane.head,
+                actual: chunk.parent,
+            });
+        }
+        chunk.check_shape(geometry, self.state.get_content(table)?.vector_count.into())?;
+        for batch in &chunk.batches {
+            self.save_batch(chunk, batch)?;
+        }
+        for unit in &chunk.units {
+            self.save_unit(table, unit.clone())?;
+        }
+        let mut segments = Vec::from_iter(
+            chunk
+                .units
+                .iter()
+                .map(|unit| unit.id.get_segment(geometry, table)),
+        );
+        segments.dedup();
+        for segment in segments {
+            self.state
+                .update::<Holders>(table, (segment.lane, segment.index), |holders| {
+                    holders.nodes.clone_from(&signers);
+                    holders.lost.retain(|node| !signers.contains(node));
+                });
+        }
+        lane.head = chunk.compute_digest();
+        lane.row_count += chunk.count_rows();
+        self.state.put::<Lanes>(table, chunk.lane, lane);
+        Ok(())
+    }
+
+    fn save_batch(&mut self, chunk: &ChunkHeader, batch: &BatchInfo) -> Result<(), Rejection> {
+        // From this time on the mark may be deleted, and a replayed batch would look new.
+        let expires_at_ms = batch.session.expires_at_ms;
+        if expires_at_ms.saturating_add(SESSION_RETENTION_MS) <= self.timestamp_ms {
+            return Err(Rejection::Expired {
+                expires_at_ms,
+                timestamp_ms: self.timestamp_ms,
+            });
+        }
+        let stored = self
+            .state
+            .get_session(chunk.table, batch.writer, batch.session);
+        if stored.is_none() {
+            self.state
+                .update::<Contributions>(chunk.table, batch.writer, |writer| {
+                    writer.session_count += 1
+                });
+        }
+        let mut session = stored.unwrap_or(Session::new(chunk.lane));
+        session.advance(chunk.lane, batch)?;
+        self.state
+            .put::<Sessions>(chunk.table, (batch.writer, batch.session), session);
+        self.add_contribution(chunk.table, batch.writer, batch.row_count.into())
+    }
+
+    fn list_view_ids(&self, table: TableId) -> Vec<ViewId> {
+        self.state
+            .list_views(table)
+            .iter()
+            .map(|view| view.id)
+            .collect()
+    }
+
+    /// Stores `unit` without its attestations of views that do not exist.
+    fn save_unit(&mut self, table: TableId, mut unit: Unit) -> Result<(), Rejection> {
+        if !unit.views.is_empty() {
+            let view_ids = self.list_view_ids(table);
+            unit.views
+                .retain(|attestation| view_ids.contains(&attestation.view));
+        }
+        self.edit_content(table)?.insert_unit(Arc::new(unit));
+        Ok(())
+    }
+
+    pub(super) fn apply_view_backfill(
+        &mut self,
+        certificate: &Certificate<ViewBackfill>,
+    ) -> Result<(), Rejection> {
+        let ViewBackfill {
+            table,
+            unit: id,
+            ref views,
+        } = certificate.message;
+        let geometry = self.genesis.geometry();
+        let segment = id.get_segment(geometry, table);
+        let mut assigned = self.state.list_replica_set(segment)?;
+        assigned.extend(
+            self.state
+                .get_holders(segment)
+                .iter()
+                .flat_map(|holders| &holders.nodes),
+        );
+        if let Some(&(node, _)) = certificate
+            .signatures
+            .iter()
+            .find(|(node, _)| !assigned.contains(node))
+        {
+            return Err(Rejection::NotAssigned { node, segment });
+        }
+        // A page or block that a larger unit has replaced needs no attestation.
+        let saved = self.state.get_unit(table, id).ok_or(Rejection::NoEffect)?;
+        saved.check_views(geometry, views)?;
+        let mut missing_ids = self.list_view_ids(table);
+        missing_ids.retain(|view| {
+            saved
+                .views
+                .iter()
+                .all(|attestation| attestation.view != *view)
+        });
+        let mut unit = Unit::clone(saved);
+        unit.views.extend(
+            views
+                .iter()
+                .filter(|attestation| missing_ids.contains(&attestation.view)),
+        );
+        if unit.views.len() == saved.views.len() {
+            return Err(Rejection::NoEffect);
+        }
+        unit.views.sort_by_key(|attestation| attestation.view);
+        self.save_unit(table, unit)
+    }
+}

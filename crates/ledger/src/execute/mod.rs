@@ -1,0 +1,237 @@
+//! The state transition function.
+
+mod append;
+mod payments;
+mod repair;
+mod transaction;
+
+use std::sync::Arc;
+
+use tallyhouse_primitives::codec;
+
+use crate::{
+    Block, BlockContext, BlockError, FORMAT_VERSION, Genesis, Header, MAX_BLOCK_BYTES,
+    MAX_BLOCK_RECORDS, Record, Rejection, State, StateReader, TableId,
+    state::{
+        entry::{Contributions, Entry, TableHeads},
+        tables::TableContent,
+    },
+};
+
+/// The limit on the expired entries that one block deletes.
+const MAX_DELETIONS_PER_BLOCK: usize = 4 * MAX_BLOCK_RECORDS;
+
+/// A new block with the state after it.
+#[derive(Debug, Clone)]
+pub struct Proposal {
+    pub block: Block,
+    pub state: State,
+    /// The index among the offered records, and the rejection, of each that did not apply.
+    /// Records that did not fit in the block are not listed.
+    pub rejected: Vec<(usize, Rejection)>,
+}
+
+/// A block in progress. Cloning takes constant time, which is how a failed record is undone.
+#[derive(Clone)]
+struct Executor {
+    genesis: Arc<Genesis>,
+    /// Keeps the parent's header, and the table heads of the parent, until `finish_block`.
+    state: State,
+    height: u64,
+    timestamp_ms: u64,
+    changed_tables: imbl::OrdSet<TableId>,
+}
+
+impl State {
+    /// Builds the next block from those of `records` that apply and fit. Append certificates go
+    /// first, by row, so a lane's pipelined chunks may be offered in any order. A transaction that
+    /// fails does apply: its failure is its outcome.
+    ///
+    /// # Soundness
+    ///
+    /// Every record must have passed [`Record::check`].
+    pub fn propose_block<'a>(
+        &self,
+        context: BlockContext,
+        records: impl IntoIterator<Item = &'a Record>,
+    ) -> Result<Proposal, BlockError> {
+        let mut executor = Executor::start_block(self, context.timestamp_ms)?;
+        let mut offered = Vec::from_iter(records.into_iter().enumerate());
+        offered.sort_by_key(|(_, record)| match record {
+            Record::Append(certificate) => certificate.message.first_row,
+            _ => u64::MAX,
+        });
+        let (mut records, mut rejected) = (Vec::new(), Vec::new());
+        let mut free_bytes = MAX_BLOCK_BYTES;
+        for (index, record) in offered {
+            if records.len() == MAX_BLOCK_RECORDS {
+                break;
+            }
+            let Some(remaining_bytes) = free_bytes.checked_sub(codec::encode(record).len()) else {
+                continue;
+            };
+            match executor.apply_record(record) {
+                Ok(()) => {
+                    free_bytes = remaining_bytes;
+                    records.push(record.clone());
+                }
+                Err(rejection) => rejected.push((index, rejection)),
+            }
+        }
+        let state = executor.finish_block(context.view, &records);
+        let block = Block {
+            header: state.header,
+            records,
+        };
+        Ok(Proposal {
+            block,
+            state,
+            rejected,
+        })
+    }
+
+    /// Returns the state after `block`, if its header is exactly what executing its records on this
+    /// state gives. A record that does not apply is skipped.
+    ///
+    /// # Soundness
+    ///
+    /// No signature is verified. Either the block is final, or the caller runs
+    /// [`Block::check_records`] and checks `view` and `timestamp_ms` against consensus and its clock.
+    pub fn apply_block(&self, block: &Block) -> Result<State, BlockError> {
+        let mut executor = Executor::start_block(self, block.header.timestamp_ms)?;
+        for record in &block.records {
+            _ = executor.apply_record(record);
+        }
+        let state = executor.finish_block(block.header.view, &block.records);
+        if state.header != block.header {
+            return Err(BlockError::WrongHeader {
+                expected: Box::new(state.header),
+                actual: Box::new(block.header),
+            });
+        }
+        Ok(state)
+    }
+
+    /// Returns whether `record` would apply as the first of the next block. Mempools use this to
+    /// refuse and evict records; see [`Rejection::is_retryable`].
+    pub fn simulate_record(&self, record: &Record) -> Result<(), Rejection> {
+        Executor::new(self, self.header.timestamp_ms.saturating_add(1)).apply_record(record)
+    }
+}
+
+impl Executor {
+    fn new(parent: &State, timestamp_ms: u64) -> Self {
+        Self {
+            genesis: parent.genesis.clone(),
+            state: parent.clone(),
+            height: parent.header.height + 1,
+            timestamp_ms,
+            changed_tables: imbl::OrdSet::new(),
+        }
+    }
+
+    fn start_block(parent: &State, timestamp_ms: u64) -> Result<Self, BlockError> {
+        if timestamp_ms <= parent.header.timestamp_ms {
+            return Err(BlockError::TimestampNotIncreasing {
+                parent: parent.header.timestamp_ms,
+                actual: timestamp_ms,
+            });
+        }
+        let mut executor = Self::new(parent, timestamp_ms);
+        executor.delete_expired_entries();
+        Ok(executor)
+    }
+
+    fn delete_expired_entries(&mut self) {
+        let state = &mut self.state;
+        for _ in 0..MAX_DELETIONS_PER_BLOCK {
+            let next = state
+                .deletions
+                .get_min()
+                .filter(|(time_ms, _)| *time_ms <= self.timestamp_ms);
+            let Some(&(_, path)) = next else { break };
+            state.deletions.remove_min();
+            if let Some(&Entry::Sessions(table, (writer, _), _)) =
+                state.entries.get(&path).map(|leaf| &leaf.entry)
+            {
+                state.update::<Contributions>(table, writer, |writer| writer.session_count -= 1);
+            }
+            state.entries.remove(&path);
+        }
+    }
+
+    /// Runs `change`, and undoes it if it fails.
+    fn run_atomically(
+        &mut self,
+        change: impl FnOnce(&mut Self) -> Result<(), Rejection>,
+    ) -> Result<(), Rejection> {
+        let checkpoint = self.clone();
+        change(self).inspect_err(|_| *self = checkpoint)
+    }
+
+    fn apply_record(&mut self, record: &Record) -> Result<(), Rejection> {
+        self.run_atomically(|executor| match record {
+            Record::Transaction(signed) => executor.apply_transaction(signed),
+            Record::Append(certificate) => executor.apply_chunk(certificate),
+            Record::Complaint(signed) => executor.apply_complaint(signed.node, &signed.message),
+            Record::HolderAttestation(signed) => {
+                executor.apply_attestation(signed.node, &signed.message)
+            }
+            Record::LossReport(signed) => executor.apply_loss_report(signed.node, &signed.message),
+            Record::ViewBackfill(certificate) => executor.apply_view_backfill(certificate),
+            Record::Settlement(signed) => executor.settle_voucher(signed.signer, &signed.message),
+        })
+    }
+
+    /// Returns a table's content for a change, which gives the table a new version.
+    fn edit_content(&mut self, table: TableId) -> Result<&mut TableContent, Rejection> {
+        self.changed_tables.insert(table);
+        self.state
+            .tables
+            .get_mut(&table)
+            .ok_or(Rejection::UnknownTable(table))
+    }
+
+    fn check_expiry_height(&self, expires_at_height: u64) -> Result<(), Rejection> {
+        if expires_at_height < self.height {
+            return Err(Rejection::ExpiredAtHeight {
+                expires_at_height,
+                height: self.height,
+            });
+        }
+        Ok(())
+    }
+
+    fn finish_block(self, view: u64, records: &[Record]) -> State {
+        let mut state = self.state;
+        for table in self.changed_tables {
+            if let (Ok(content), Some(head)) =
+                (state.get_content(table), state.get_table_head(table))
+            {
+                let head = content.build_head(table, head.version + 1, head.compute_digest());
+                state.put::<TableHeads>((), table, head);
+            }
+        }
+        let parent = state.header;
+        let interval_ms = self.genesis.parameters().release_interval_ms;
+        // The genesis header has no finalization, so the first block is a release point too.
+        let is_release_point = parent.height == 0
+            || self.timestamp_ms / interval_ms > parent.timestamp_ms / interval_ms;
+        state.header = Header {
+            version: FORMAT_VERSION,
+            height: self.height,
+            parent: parent.compute_digest(),
+            view,
+            parent_view: parent.view,
+            timestamp_ms: self.timestamp_ms,
+            release_height: if is_release_point {
+                self.height
+            } else {
+                parent.release_height
+            },
+            records_digest: Block::compute_records_digest(records),
+            state_root: state.compute_root(),
+        };
+        state
+    }
+}

@@ -1,0 +1,170 @@
+//! Sequencer rotation and changes of holders.
+
+use tallyhouse_primitives::NodeId;
+
+use super::Executor;
+use crate::{
+    Complaint, HolderAttestation, Lane, LossReport, MAX_VOTE_LIFETIME_BLOCKS, Rejection, Vote,
+    rejection::check_limit,
+    state::entry::{Holders, Lanes},
+};
+
+impl Executor {
+    fn check_vote_expiry(&self, expires_at_height: u64) -> Result<(), Rejection> {
+        self.check_expiry_height(expires_at_height)?;
+        check_limit(
+            "the vote's lifetime in blocks",
+            expires_at_height - self.height,
+            MAX_VOTE_LIFETIME_BLOCKS,
+        )
+    }
+
+    /// Adds `vote` to `votes`. If `f + 1` clusters then vote against its subject, removes their
+    /// votes and returns true.
+    fn count_vote(&self, votes: &mut Vec<Vote>, vote: Vote) -> Result<bool, Rejection> {
+        self.check_vote_expiry(vote.expires_at_height)?;
+        let is_same_voter =
+            |other: &Vote| (other.voter, other.subject) == (vote.voter, vote.subject);
+        if votes
+            .iter()
+            .any(|other| is_same_voter(other) && other.expires_at_height >= vote.expires_at_height)
+        {
+            return Err(Rejection::NoEffect);
+        }
+        votes.retain(|other| other.expires_at_height >= self.height && !is_same_voter(other));
+        votes.push(vote);
+        let vote_count = votes
+            .iter()
+            .filter(|other| other.subject == vote.subject)
+            .count();
+        let is_decided = vote_count > self.genesis.max_faulty_clusters();
+        if is_decided {
+            votes.retain(|other| other.subject != vote.subject);
+        }
+        Ok(is_decided)
+    }
+
+    pub(super) fn apply_complaint(
+        &mut self,
+        signer: NodeId,
+        complaint: &Complaint,
+    ) -> Result<(), Rejection> {
+        let mut lane = self.state.get_lane(complaint.table, complaint.lane)?;
+        self.check_candidates(&lane, complaint.epoch, &[signer])?;
+        let vote = Vote {
+            voter: signer.cluster,
+            subject: lane.get_sequencer(),
+            expires_at_height: complaint.expires_at_height,
+        };
+        if self.count_vote(&mut lane.complaints, vote)? || signer == vote.subject {
+            lane.epoch += 1;
+            lane.complaints.clear();
+        }
+        self.state.put::<Lanes>(lane.table, lane.id, lane);
+        Ok(())
+    }
+
+    pub(super) fn apply_attestation(
+        &mut self,
+        node: NodeId,
+        attestation: &HolderAttestation,
+    ) -> Result<(), Rejection> {
+        self.check_vote_expiry(attestation.expires_at_height)?;
+        let segment = attestation.segment;
+        let mut holders = self
+            .state
+            .get_holders(segment)
+            .ok_or(Rejection::UnknownSegment(segment))?
+            .clone();
+        let lane = self.state.get_lane(segment.table, segment.lane)?;
+        let row_count = lane.count_segment_rows(self.genesis.geometry(), segment.index);
+        if attestation.row_count != row_count {
+            return Err(Rejection::InvalidInput(format!(
+                "the attestation covers {} rows of segment {segment}, expected {row_count}",
+                attestation.row_count
+            )));
+        }
+        if holders.nodes.contains(&node) {
+            return Err(Rejection::NoEffect);
+        }
+        let replica_set = self.state.list_replica_set(segment)?;
+        if !replica_set.contains(&node) && !holders.lost.contains(&node) {
+            return Err(Rejection::NotAssigned { node, segment });
+        }
+        holders.lost.retain(|lost| *lost != node);
+        holders
+            .nodes
+            .retain(|holder| holder.cluster != node.cluster);
+        holders.nodes.push(node);
+        holders.nodes.sort_unstable();
+        // Holders outside the replica set are released once the set has enough copies by itself.
+        let replica_set = holders.select_replica_set(&self.genesis, &lane, segment);
+        let assigned_count = holders
+            .nodes
+            .iter()
+            .filter(|holder| replica_set.contains(holder))
+            .count();
+        if assigned_count >= self.genesis.append_quorum() {
+            holders.nodes.retain(|holder| replica_set.contains(holder));
+        }
+        self.state
+            .put::<Holders>(segment.table, (segment.lane, segment.index), holders);
+        Ok(())
+    }
+
+    pub(super) fn apply_loss_report(
+        &mut self,
+        signer: NodeId,
+        report: &LossReport,
+    ) -> Result<(), Rejection> {
+        let LossReport {
+            segment,
+            node,
+            expires_at_height,
+        } = *report;
+        let replica_set = self.state.list_replica_set(segment)?;
+        let mut holders = self.state.get_holders(segment).cloned().unwrap_or_default();
+        if !replica_set.contains(&node) && !holders.nodes.contains(&node) {
+            return Err(Rejection::NotAssigned { node, segment });
+        }
+        let vote = Vote {
+            voter: signer.cluster,
+            subject: node,
+            expires_at_height,
+        };
+        if self.count_vote(&mut holders.reports, vote)? {
+            // The last holder stays listed, because it may come back.
+            if holders.nodes.len() > 1 {
+                holders.nodes.retain(|holder| *holder != node);
+            }
+            holders.lost.retain(|lost| *lost != node);
+            holders.lost.push(node);
+            let lane = self.state.get_lane(segment.table, segment.lane)?;
+            if lane.get_open_segment(self.genesis.geometry()) == segment {
+                self.replace_candidate(lane, node);
+            }
+        }
+        self.state
+            .put::<Holders>(segment.table, (segment.lane, segment.index), holders);
+        Ok(())
+    }
+
+    /// Replaces the candidate `lost` by the next node of the lane's order that is not a candidate.
+    fn replace_candidate(&mut self, mut lane: Lane, lost: NodeId) {
+        let order = self.genesis.list_lane_order(lane.table, lane.id);
+        let replacement = (0..order.len())
+            .map(|offset| (usize::from(lane.replacement_index) + offset) % order.len())
+            .find(|index| !lane.candidates.contains(&order[*index]));
+        let candidate = lane
+            .candidates
+            .iter_mut()
+            .find(|candidate| **candidate == lost);
+        if let (Some(index), Some(candidate)) = (replacement, candidate) {
+            *candidate = order[index];
+            lane.replacement_index = index as u16 + 1;
+            lane.epoch += 1;
+            lane.complaints.clear();
+            self.state.put::<Lanes>(lane.table, lane.id, lane);
+        }
+    }
+}

@@ -1,0 +1,396 @@
+//! User transactions: replay protection, tables, views, grants and dictionaries.
+
+use std::sync::Arc;
+
+use tallyhouse_plan::{TableBounds, ViewDefinition};
+use tallyhouse_primitives::{Digest, Identity, Signed};
+use tallyhouse_schema::{ColumnIndex, TableSchema, Value, validate_name};
+
+use super::Executor;
+use crate::{
+    Grant, Grantee, MAX_DICTIONARY_VALUES, MAX_OPERATIONS, MAX_TRANSACTION_LIFETIME_MS, Operation,
+    Outcome, Privilege, Rejection, Revenue, StateReader, TableDefinition, TableId, TableName,
+    Transaction, TransactionId, View, ViewId,
+    rejection::check_limit,
+    state::{check_expiry, entry::*, tables::TableContent},
+};
+
+fn reject_input(reason: impl ToString) -> Rejection {
+    Rejection::InvalidInput(reason.to_string())
+}
+
+impl Executor {
+    /// Executes a transaction and stores its outcome. Fails only if it is expired or a replay.
+    pub(super) fn apply_transaction(
+        &mut self,
+        signed: &Signed<Transaction>,
+    ) -> Result<(), Rejection> {
+        let Transaction {
+            expires_at_ms,
+            ref operations,
+            ..
+        } = signed.message;
+        check_expiry(
+            "the transaction's lifetime in ms",
+            expires_at_ms,
+            self.timestamp_ms,
+            MAX_TRANSACTION_LIFETIME_MS,
+        )?;
+        let id = TransactionId::compute(signed);
+        if self.state.get_outcome(id).is_some() {
+            return Err(Rejection::NoEffect);
+        }
+        let result = self.run_atomically(|executor| {
+            check_limit("the number of operations", operations.len(), MAX_OPERATIONS)?;
+            operations
+                .iter()
+                .try_for_each(|operation| executor.apply_operation(signed.signer, operation))
+        });
+        self.state.put::<Outcomes>(
+            (),
+            id,
+            Outcome {
+                height: self.height,
+                expires_at_ms,
+                result,
+            },
+        );
+        Ok(())
+    }
+
+    fn apply_operation(
+        &mut self,
+        signer: Identity,
+        operation: &Operation,
+    ) -> Result<(), Rejection> {
+        match *operation {
+            Operation::CreateTable {
+                ref name,
+                ref schema,
+            } => self.create_table(signer, name, schema),
+            Operation::DropTable { table } => self.drop_table(signer, table),
+            Operation::AddDeposit { table, amount } => self.add_deposit(signer, table, amount),
+            Operation::CreateView {
+                table,
+                ref name,
+                ref definition,
+            } => self.create_view(signer, table, name, definition),
+            Operation::DropView { table, ref name } => self.drop_view(signer, table, name),
+            Operation::Grant {
+                table,
+                grantee,
+                ref grant,
+            } => self.add_grant(signer, table, grantee, grant),
+            Operation::Revoke {
+                table,
+                grantee,
+                privilege,
+            } => self.revoke_grant(signer, table, grantee, privilege),
+            Operation::RegisterValues {
+                table,
+                column,
+                ref values,
+            } => self.register_values(signer, table, column, values),
+            Operation::Issue { recipient, amount } => {
+                self.check_treasury(signer)?;
+                self.issue_credits(recipient, amount)
+            }
+            Operation::Redeem { amount } => {
+                self.check_treasury(signer)?;
+                self.redeem_credits(signer, amount)
+            }
+            Operation::Transfer { recipient, amount } => {
+                self.transfer_credits(signer, recipient, amount)
+            }
+            Operation::FundEscrows {
+                table,
+                ref clusters,
+                balance,
+            } => self.fund_escrows(signer, table, clusters, balance),
+            Operation::CloseEscrows { table } => {
+                self.close_escrows(signer, table);
+                Ok(())
+            }
+            Operation::WithdrawEscrows { table } => self.withdraw_escrows(signer, table),
+            Operation::ClaimRevenue { table } => self.claim_revenue(signer, table),
+        }
+    }
+
+    fn load_definition(&self, table: TableId) -> Result<Arc<TableDefinition>, Rejection> {
+        let definition = self.state.get::<TableDefinitions>(&(), &table);
+        definition.cloned().ok_or(Rejection::UnknownTable(table))
+    }
+
+    /// Returns the definition of `table` if `signer` owns it.
+    fn check_owner(
+        &self,
+        signer: Identity,
+        table: TableId,
+    ) -> Result<Arc<TableDefinition>, Rejection> {
+        let definition = self.load_definition(table)?;
+        let owner = definition.name.namespace;
+        if signer != owner {
+            return Err(Rejection::NotOwner { signer, owner });
+        }
+        Ok(definition)
+    }
+
+    /// Checks that `name` is valid, and that no table or view of `namespace` has it.
+    fn check_new_name(&self, namespace: Identity, name: &String) -> Result<(), Rejection> {
+        validate_name(name).map_err(reject_input)?;
+        if self.state.get::<TableNames>(&namespace, name).is_some() {
+            return Err(Rejection::TableExists(name.clone()));
+        }
+        if self.state.get::<ViewNames>(&namespace, name).is_some() {
+            return Err(Rejection::ViewExists(name.clone()));
+        }
+        Ok(())
+    }
+
+    fn create_table(
+        &mut self,
+        owner: Identity,
+        name: &String,
+        schema: &TableSchema,
+    ) -> Result<(), Rejection> {
+        self.check_new_name(owner, name)?;
+        let parameters = self.genesis.parameters();
+        let deposit = parameters.table_deposit;
+        let table_count = u64::from(self.state.get_account(owner).table_count) + 1;
+        check_limit(
+            "the namespace's table count",
+            table_count,
+            parameters.max_tables_per_namespace,
+        )?;
+        let table = TableId(self.state.get_totals().created_table_count);
+        self.state
+            .update::<NetworkTotals>((), (), |totals| totals.created_table_count += 1);
+        self.update_account(owner, |account| account.table_count += 1);
+        let definition = TableDefinition {
+            name: TableName {
+                namespace: owner,
+                name: name.clone(),
+            },
+            schema: schema.clone(),
+            created_at_ms: self.timestamp_ms,
+        };
+        let content = TableContent::new(schema);
+        let definition_digest = Digest::hash_value("tallyhouse/table-definition/v1", &definition);
+        self.state
+            .put::<TableHeads>((), table, content.build_head(table, 0, definition_digest));
+        self.state.tables.insert(table, content);
+        self.state.put::<TableNames>(owner, name.clone(), table);
+        self.state
+            .put::<TableDefinitions>((), table, Arc::new(definition));
+        self.state.put::<Revenues>((), table, Revenue::new(owner));
+        self.add_deposit(owner, table, deposit)
+    }
+
+    fn add_deposit(
+        &mut self,
+        signer: Identity,
+        table: TableId,
+        amount: u64,
+    ) -> Result<(), Rejection> {
+        self.check_owner(signer, table)?;
+        self.debit_account(signer, amount)?;
+        self.update_account(signer, |account| account.deposited += amount);
+        self.state
+            .update::<TableUsages>((), table, |usage| usage.deposit += amount);
+        Ok(())
+    }
+
+    /// Sessions stay until they expire; revenue, contributions and escrows are never deleted.
+    fn drop_table(&mut self, signer: Identity, table: TableId) -> Result<(), Rejection> {
+        let definition = self.check_owner(signer, table)?;
+        let deposit = self
+            .state
+            .get_table_usage(table)
+            .unwrap_or_default()
+            .deposit;
+        self.update_account(signer, |account| {
+            account.balance += deposit;
+            account.deposited -= deposit;
+            account.table_count -= 1;
+        });
+        let state = &mut self.state;
+        for view in state.list_views(table) {
+            state.remove::<ViewNames>(&signer, &view.name);
+        }
+        state.tables.remove(&table);
+        state.remove::<TableNames>(&signer, &definition.name.name);
+        state.remove::<TableDefinitions>(&(), &table);
+        state.remove::<TableHeads>(&(), &table);
+        state.remove::<TableUsages>(&(), &table);
+        state.remove_group::<Views>(&table);
+        state.remove_group::<Grants>(&table);
+        state.remove_group::<DictionaryUsages>(&table);
+        state.remove_group::<Lanes>(&table);
+        state.remove_group::<Holders>(&table);
+        Ok(())
+    }
+
+    fn create_view(
+        &mut self,
+        signer: Identity,
+        table: TableId,
+        name: &String,
+        definition: &ViewDefinition,
+    ) -> Result<(), Rejection> {
+        let schema = &self.check_owner(signer, table)?.schema;
+        self.check_new_name(signer, name)?;
+        let view_count = self.state.list_views(table).len() + 1;
+        check_limit(
+            "the table's view count",
+            view_count,
+            self.genesis.parameters().max_views_per_table,
+        )?;
+        // A view outlives the current dictionaries and day bounds, so it must be valid for any.
+        let bounds = TableBounds::new(schema, |_| MAX_DICTIONARY_VALUES, None);
+        definition.plan.validate(&bounds).map_err(reject_input)?;
+        let id = self
+            .state
+            .get_table_usage(table)
+            .unwrap_or_default()
+            .created_view_count;
+        check_limit("the view id", id, u32::MAX - 1)?;
+        self.state
+            .update::<TableUsages>((), table, |usage| usage.created_view_count += 1);
+        let view = View {
+            id: ViewId(id),
+            name: name.clone(),
+            definition: definition.clone(),
+        };
+        self.state.put::<Views>(table, name.clone(), Arc::new(view));
+        self.state.put::<ViewNames>(signer, name.clone(), table);
+        Ok(())
+    }
+
+    fn drop_view(
+        &mut self,
+        signer: Identity,
+        table: TableId,
+        name: &String,
+    ) -> Result<(), Rejection> {
+        self.check_owner(signer, table)?;
+        validate_name(name).map_err(reject_input)?;
+        self.state
+            .get::<Views>(&table, name)
+            .ok_or_else(|| Rejection::UnknownView(name.clone()))?;
+        self.state.remove::<Views>(&table, name);
+        self.state.remove::<ViewNames>(&signer, name);
+        Ok(())
+    }
+
+    fn add_grant(
+        &mut self,
+        signer: Identity,
+        table: TableId,
+        grantee: Grantee,
+        grant: &Grant,
+    ) -> Result<(), Rejection> {
+        let definition = self.check_owner(signer, table)?;
+        if let Grant::Aggregate(terms) = grant {
+            terms
+                .policy
+                .validate(&definition.schema)
+                .map_err(reject_input)?;
+        }
+        let key = (grantee, grant.privilege());
+        if self.state.get::<Grants>(&table, &key).is_none() {
+            let grant_count = u64::from(
+                self.state
+                    .get_table_usage(table)
+                    .unwrap_or_default()
+                    .grant_count,
+            );
+            check_limit(
+                "the table's grant count",
+                grant_count + 1,
+                self.genesis.parameters().max_grants_per_table,
+            )?;
+            self.state
+                .update::<TableUsages>((), table, |usage| usage.grant_count += 1);
+        }
+        self.state.put::<Grants>(table, key, grant.clone());
+        Ok(())
+    }
+
+    fn revoke_grant(
+        &mut self,
+        signer: Identity,
+        table: TableId,
+        grantee: Grantee,
+        privilege: Privilege,
+    ) -> Result<(), Rejection> {
+        self.check_owner(signer, table)?;
+        if self
+            .state
+            .get::<Grants>(&table, &(grantee, privilege))
+            .is_some()
+        {
+            self.state.remove::<Grants>(&table, &(grantee, privilege));
+            self.state
+                .update::<TableUsages>((), table, |usage| usage.grant_count -= 1);
+        }
+        Ok(())
+    }
+
+    fn register_values(
+        &mut self,
+        writer: Identity,
+        table: TableId,
+        index: ColumnIndex,
+        values: &[Value],
+    ) -> Result<(), Rejection> {
+        self.state
+            .check_privilege(table, writer, Privilege::Insert)?;
+        let definition = self.load_definition(table)?;
+        let column = definition
+            .schema
+            .get_column(index)
+            .filter(|column| column.has_dictionary());
+        let column = column
+            .ok_or_else(|| reject_input(format!("column index {index} has no dictionary")))?;
+        let name = &column.name;
+        let dictionaries = &self.state.get_content(table)?.dictionaries;
+        let mut dictionary = dictionaries.get(&index).cloned().unwrap_or_default();
+        let old_length = dictionary.len();
+        for value in values {
+            column
+                .validate_value(value)
+                .map_err(|reason| reject_input(format!("column {name:?}: {reason}")))?;
+            dictionary.insert(value.clone());
+        }
+        let new_count = dictionary.len() - old_length;
+        if new_count == 0 {
+            return Ok(());
+        }
+        check_limit(
+            &format!("the distinct values of column {name:?}"),
+            dictionary.len(),
+            MAX_DICTIONARY_VALUES,
+        )?;
+        if writer != definition.name.namespace {
+            // Keys are free, so all writers that rely on a PUBLIC grant share one quota.
+            let own_grant = self
+                .state
+                .get::<Grants>(&table, &(Grantee::Key(writer), Privilege::Insert));
+            let key = (
+                index,
+                own_grant.map_or(Grantee::Public, |_| Grantee::Key(writer)),
+            );
+            let count = self
+                .state
+                .get::<DictionaryUsages>(&table, &key)
+                .unwrap_or(&0)
+                + new_count;
+            let percent = u32::from(self.genesis.parameters().dictionary_quota_percent);
+            let subject = format!("the values of column {name:?} registered by {}", key.1);
+            check_limit(&subject, count, MAX_DICTIONARY_VALUES * percent / 100)?;
+            self.state.put::<DictionaryUsages>(table, key, count);
+        }
+        Arc::make_mut(&mut self.edit_content(table)?.dictionaries).insert(index, dictionary);
+        Ok(())
+    }
+}

@@ -1,0 +1,332 @@
+//! The genesis file: the only trust anchor of nodes and clients.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::{ClusterId, Digest, Geometry, Identity, NodeId};
+
+use crate::{FORMAT_VERSION, ValidatorPublicKey};
+
+/// The content of a genesis file. [`Genesis::new`] validates it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GenesisConfig {
+    /// Must be [`FORMAT_VERSION`].
+    pub version: u16,
+    /// The timestamp of the header at height 0, in milliseconds since the Unix epoch.
+    pub timestamp_ms: u64,
+    /// Indexed by [`ClusterId`].
+    pub clusters: Vec<ClusterConfig>,
+    /// `f`: the number of clusters that may be Byzantine.
+    pub max_faulty_clusters: u16,
+    pub geometry: Geometry,
+    /// The encoded verifier key of the reference string.
+    #[serde(with = "serde_bytes")]
+    pub verifier_key: Vec<u8>,
+    /// The key that issues and redeems credits.
+    pub treasury: Identity,
+    pub initial_balances: Vec<(Identity, u64)>,
+    pub parameters: Parameters,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClusterConfig {
+    /// The account that receives the cluster's revenue.
+    pub operator: Identity,
+    /// Indexed by [`NodeId::index`]. Node 0 is the validator.
+    pub nodes: Vec<NodeConfig>,
+    pub validator_key: ValidatorPublicKey,
+    /// The `host:port` of the validator's consensus listener.
+    pub consensus_address: String,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeConfig {
+    pub identity: Identity,
+    /// The `host:port` of the node's RPC listener.
+    pub address: String,
+}
+
+/// The time limits, quotas and payment terms of a network.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Parameters {
+    /// The largest accepted difference between a header's timestamp and a validator's clock.
+    pub max_clock_skew_ms: u64,
+    /// The largest age of the header that an answer names, at delivery.
+    pub max_header_age_ms: u64,
+    /// The first header of each interval of this length is a release point.
+    pub release_interval_ms: u64,
+    /// The number of consecutive segments of a lane that share a replica set.
+    pub run_length: u32,
+    pub stream_lane_count: u8,
+    pub bulk_lane_count: u16,
+    /// The credits that `CreateTable` locks until the table is dropped.
+    pub table_deposit: u64,
+    /// A table's row quota is its deposit times this number.
+    pub rows_per_deposit_credit: u64,
+    pub max_tables_per_namespace: u32,
+    pub max_grants_per_table: u32,
+    pub max_views_per_table: u32,
+    /// The limit on one writer's unexpired sessions in one table.
+    pub max_sessions_per_writer: u32,
+    /// The share of a dictionary's capacity that one writer other than the owner may register.
+    pub dictionary_quota_percent: u8,
+    /// The share of each settlement that goes to the cluster's operator.
+    pub operator_share_percent: u8,
+    /// The answers that a cluster gives a buyer for one table ahead of the buyer's vouchers.
+    pub credit_window_answers: u64,
+    /// The time between `CloseEscrow` and `WithdrawEscrow`, in which operators settle.
+    pub escrow_withdrawal_delay_ms: u64,
+}
+
+impl Default for Parameters {
+    fn default() -> Self {
+        Self {
+            max_clock_skew_ms: 1_000,
+            max_header_age_ms: 10_000,
+            release_interval_ms: 1_000,
+            run_length: 8,
+            stream_lane_count: 2,
+            bulk_lane_count: 4_096,
+            table_deposit: 1_000,
+            rows_per_deposit_credit: 25_000_000,
+            max_tables_per_namespace: 1_000,
+            max_grants_per_table: 10_000,
+            max_views_per_table: 16,
+            max_sessions_per_writer: 100_000,
+            dictionary_quota_percent: 40,
+            operator_share_percent: 20,
+            credit_window_answers: 32,
+            escrow_withdrawal_delay_ms: 300_000,
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum GenesisError {
+    #[error("genesis {name} is {actual}, expected {min} to {max}")]
+    OutOfRange {
+        name: &'static str,
+        actual: u64,
+        min: u64,
+        max: u64,
+    },
+    #[error("genesis geometry {0:?} is not supported")]
+    UnsupportedGeometry(Geometry),
+    #[error("genesis lists the node identity {0} more than once")]
+    DuplicateNode(Identity),
+    #[error("the validator key of cluster {cluster} {reason}")]
+    InvalidValidatorKey {
+        cluster: ClusterId,
+        reason: &'static str,
+    },
+    #[error("the sum of the genesis initial_balances exceeds {}", u64::MAX)]
+    SupplyOverflow,
+}
+
+/// A validated genesis file.
+#[derive(Debug)]
+pub struct Genesis {
+    config: GenesisConfig,
+    network_id: Digest,
+    pub(crate) validator_keys: Vec<blst::min_sig::PublicKey>,
+}
+
+impl GenesisConfig {
+    /// Returns the default `f` of a network of `cluster_count` clusters.
+    pub fn compute_default_max_faulty(cluster_count: usize) -> u16 {
+        let limit = cluster_count.saturating_sub(1) / 3;
+        (cluster_count / 10).max(1).min(limit) as u16
+    }
+
+    fn check_ranges(&self) -> Result<(), GenesisError> {
+        let check = |name, actual: u64, min, max| match (min..=max).contains(&actual) {
+            true => Ok(()),
+            false => Err(GenesisError::OutOfRange {
+                name,
+                actual,
+                min,
+                max,
+            }),
+        };
+        let version = FORMAT_VERSION.into();
+        check("version", self.version.into(), version, version)?;
+        let cluster_count = self.clusters.len() as u64;
+        check("cluster count", cluster_count, 4, 1_024)?;
+        for cluster in &self.clusters {
+            check("nodes per cluster", cluster.nodes.len() as u64, 1, 1_024)?;
+        }
+        let faulty = self.max_faulty_clusters.into();
+        check("max_faulty_clusters", faulty, 1, (cluster_count - 1) / 3)?;
+        let parameters = &self.parameters;
+        let age_ms = parameters.max_header_age_ms;
+        check("max_header_age_ms", age_ms, 1_000, 86_400_000)?;
+        check(
+            "max_clock_skew_ms",
+            parameters.max_clock_skew_ms,
+            1,
+            age_ms / 2,
+        )?;
+        check(
+            "release_interval_ms",
+            parameters.release_interval_ms,
+            1,
+            age_ms / 2,
+        )?;
+        check("run_length", parameters.run_length.into(), 1, 1 << 20)?;
+        check(
+            "stream_lane_count",
+            parameters.stream_lane_count.into(),
+            1,
+            64,
+        )?;
+        check(
+            "dictionary_quota_percent",
+            parameters.dictionary_quota_percent.into(),
+            1,
+            100,
+        )?;
+        check(
+            "operator_share_percent",
+            parameters.operator_share_percent.into(),
+            0,
+            100,
+        )?;
+        check(
+            "credit_window_answers",
+            parameters.credit_window_answers,
+            1,
+            1 << 20,
+        )
+    }
+}
+
+impl Genesis {
+    /// Validates `config`, including every validator's proof of possession (about 1 ms each).
+    pub fn new(config: GenesisConfig) -> Result<Self, GenesisError> {
+        let genesis = Self::from_trusted(config)?;
+        for (cluster, key) in genesis.list_clusters().zip(&genesis.validator_keys) {
+            let encoded = &genesis.config.clusters[usize::from(cluster.0)].validator_key;
+            if !encoded.verify_possession(key) {
+                let reason = "has an invalid proof of possession";
+                return Err(GenesisError::InvalidValidatorKey { cluster, reason });
+            }
+        }
+        Ok(genesis)
+    }
+
+    /// Validates `config` except for the proofs of possession, for short-lived clients.
+    ///
+    /// # Soundness
+    ///
+    /// [`Genesis::new`] must have accepted the same `config` before. Otherwise one validator can
+    /// choose a key that forges finalizations.
+    pub fn from_trusted(config: GenesisConfig) -> Result<Self, GenesisError> {
+        config.check_ranges()?;
+        if !config.geometry.is_supported() {
+            return Err(GenesisError::UnsupportedGeometry(config.geometry));
+        }
+        let mut balances = config.initial_balances.iter();
+        balances
+            .try_fold(0u64, |sum, (_, balance)| sum.checked_add(*balance))
+            .ok_or(GenesisError::SupplyOverflow)?;
+        let mut identities = BTreeSet::new();
+        let mut encoded_keys = BTreeSet::new();
+        let mut validator_keys = Vec::new();
+        for (cluster, entry) in (0..).map(ClusterId).zip(&config.clusters) {
+            for node in &entry.nodes {
+                if !identities.insert(node.identity) {
+                    return Err(GenesisError::DuplicateNode(node.identity));
+                }
+            }
+            let reject = |reason| GenesisError::InvalidValidatorKey { cluster, reason };
+            if !encoded_keys.insert(entry.validator_key.key) {
+                return Err(reject("equals that of another cluster"));
+            }
+            let key = blst::min_sig::PublicKey::uncompress(&entry.validator_key.key);
+            validator_keys.push(key.map_err(|_| reject("is not a point of G2"))?);
+        }
+        Ok(Self {
+            network_id: Digest::hash_value("tallyhouse/genesis/v1", &config),
+            config,
+            validator_keys,
+        })
+    }
+
+    pub fn config(&self) -> &GenesisConfig {
+        &self.config
+    }
+
+    pub fn parameters(&self) -> &Parameters {
+        &self.config.parameters
+    }
+
+    pub fn geometry(&self) -> Geometry {
+        self.config.geometry
+    }
+
+    /// The digest of the genesis file, which every signature covers.
+    pub fn network_id(&self) -> &Digest {
+        &self.network_id
+    }
+
+    pub fn cluster_count(&self) -> usize {
+        self.config.clusters.len()
+    }
+
+    /// `f`.
+    pub fn max_faulty_clusters(&self) -> usize {
+        self.config.max_faulty_clusters.into()
+    }
+
+    /// The validators that a finalization needs: `n - (n - 1) / 3`, as in Simplex.
+    pub fn validator_quorum(&self) -> usize {
+        self.cluster_count() - (self.cluster_count() - 1) / 3
+    }
+
+    /// The clusters that an append certificate needs, and the holders that a segment needs: `f + 2`.
+    pub fn append_quorum(&self) -> usize {
+        self.max_faulty_clusters() + 2
+    }
+
+    /// The size of a replica set: `2f + 2`, which never exceeds the number of clusters.
+    pub fn candidate_count(&self) -> usize {
+        2 * self.max_faulty_clusters() + 2
+    }
+
+    /// Returns the namespace to construct the Simplex signing scheme with.
+    pub fn get_consensus_namespace(&self) -> Vec<u8> {
+        [b"tallyhouse/consensus/v1/".as_slice(), &self.network_id.0].concat()
+    }
+
+    pub fn get_cluster(&self, cluster: ClusterId) -> Option<&ClusterConfig> {
+        self.config.clusters.get(usize::from(cluster.0))
+    }
+
+    pub fn get_node(&self, node: NodeId) -> Option<&NodeConfig> {
+        self.get_cluster(node.cluster)?
+            .nodes
+            .get(usize::from(node.index))
+    }
+
+    /// Returns the node whose key is `identity`, by a linear search.
+    pub fn find_node(&self, identity: &Identity) -> Option<NodeId> {
+        let (id, _) = self
+            .list_nodes()
+            .find(|(_, node)| node.identity == *identity)?;
+        Some(id)
+    }
+
+    pub fn list_clusters(&self) -> impl Iterator<Item = ClusterId> + use<> {
+        (0..self.cluster_count() as u16).map(ClusterId)
+    }
+
+    pub fn list_nodes(&self) -> impl Iterator<Item = (NodeId, &NodeConfig)> {
+        let clusters = self.list_clusters().zip(&self.config.clusters);
+        clusters.flat_map(|(cluster, entry)| {
+            (0..)
+                .zip(&entry.nodes)
+                .map(move |(index, node)| (NodeId { cluster, index }, node))
+        })
+    }
+}

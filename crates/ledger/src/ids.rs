@@ -1,0 +1,126 @@
+//! Identifiers of tables and their parts.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::{Geometry, Identity, Level};
+
+/// Assigned in order of creation and never reused, so a re-created name has a new id.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableId(pub u64);
+
+/// Unique within a table and never reused.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ViewId(pub u32);
+
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableName {
+    /// The key that created the table, which is its owner.
+    pub namespace: Identity,
+    pub name: String,
+}
+
+/// An append-only row sequence of a table. It enters the state on first use.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum LaneId {
+    /// For current rows. The index is below `Parameters::stream_lane_count`.
+    Stream(u8),
+    /// For streamed rows of earlier days, which would widen the day bounds of a stream lane.
+    Late,
+    /// For bulk loads. The index is below `Parameters::bulk_lane_count`.
+    Bulk(u16),
+}
+
+/// A full or open segment: the unit of storage and repair.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SegmentId {
+    pub table: TableId,
+    pub lane: LaneId,
+    pub index: u64,
+}
+
+/// An aligned row range of a lane. A full unit's content never changes; a partial page's content
+/// is determined by its id and row count.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct UnitId {
+    pub lane: LaneId,
+    /// The index of the unit's first row within the lane.
+    pub first_row: u64,
+    pub level: Level,
+}
+
+/// Names a sequence of one writer's batches in one lane. Chosen by the writer.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct SessionId {
+    /// Replicas accept no batch of the session from this time on, which lets the state delete it.
+    pub expires_at_ms: u64,
+    /// A random value.
+    pub nonce: [u8; 16],
+}
+
+impl UnitId {
+    pub fn get_segment(self, geometry: Geometry, table: TableId) -> SegmentId {
+        SegmentId {
+            table,
+            lane: self.lane,
+            index: self.first_row >> geometry.row_bits(Level::Segment),
+        }
+    }
+}
+
+/// Returns the id and row count of each unit of a lane of `end_row` rows that contains a row at
+/// or after `first_row`, in row order. These are the units that a chunk of the rows
+/// `first_row..end_row` carries; they replace every earlier unit that they overlap.
+pub fn list_changed_units(
+    geometry: Geometry,
+    lane: LaneId,
+    first_row: u64,
+    end_row: u64,
+) -> impl Iterator<Item = (UnitId, u64)> {
+    let mut row = first_row;
+    std::iter::from_fn(move || {
+        if row >= end_row {
+            return None;
+        }
+        let is_full =
+            |level: &Level| row >> geometry.row_bits(*level) < end_row >> geometry.row_bits(*level);
+        let level = [Level::Segment, Level::Block]
+            .into_iter()
+            .find(is_full)
+            .unwrap_or(Level::Page);
+        let capacity = geometry.row_capacity(level) as u64;
+        let first_row = row - row % capacity;
+        let row_count = capacity.min(end_row - first_row);
+        row = first_row + row_count;
+        Some((
+            UnitId {
+                lane,
+                first_row,
+                level,
+            },
+            row_count,
+        ))
+    })
+}
+
+impl fmt::Display for TableId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}
+
+impl fmt::Display for LaneId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Stream(index) => write!(formatter, "stream-{index}"),
+            Self::Late => formatter.write_str("late"),
+            Self::Bulk(index) => write!(formatter, "bulk-{index}"),
+        }
+    }
+}
+
+impl fmt::Display for SegmentId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}/{}/{}", self.table, self.lane, self.index)
+    }
+}

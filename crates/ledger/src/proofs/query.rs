@@ -1,0 +1,153 @@
+//! The reads that a client can ask a node to prove.
+
+use std::cell::RefCell;
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::Identity;
+
+use crate::{
+    EscrowId, Rejection, SessionId, State, StateProof, StateReader, TableId, TableName,
+    TransactionId,
+    rejection::check_limit,
+    state::{entry::Entry, reader::EntrySource},
+};
+
+/// The limit on the queries of one proof.
+pub const MAX_STATE_QUERIES: usize = 4_096;
+
+/// Each variant names the [`StateReader`] methods that succeed on its proof.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum StateQuery {
+    /// `get_totals`.
+    Totals,
+    /// `get_account`.
+    Account(Identity),
+    /// `get_outcome`.
+    Outcome(TransactionId),
+    /// `find_table`, and `get_table` for the table found.
+    Table(TableName),
+    /// `find_table`, and `get_table`, `get_access` and `check_privilege` for the table found.
+    TableAccess {
+        name: TableName,
+        requester: Identity,
+    },
+    /// `get_table_head`.
+    TableHead(TableId),
+    /// `get_table` and `get_table_usage`.
+    TableById(TableId),
+    /// `list_tables`.
+    Tables(Identity),
+    /// `find_view_table`, and `get_table` and `list_views` for the table found.
+    View(TableName),
+    /// `list_views`.
+    Views(TableId),
+    /// `list_grants`.
+    Grants(TableId),
+    /// `get_access` and `check_privilege`.
+    Access { table: TableId, requester: Identity },
+    /// `get_session` and `get_table_head`: a write receipt.
+    Session {
+        table: TableId,
+        writer: Identity,
+        session: SessionId,
+    },
+    /// `get_escrow`.
+    Escrow(EscrowId),
+    /// `list_escrows`, and `get_escrow` for any cluster.
+    Escrows { table: TableId, buyer: Identity },
+    /// `get_contribution` and `get_revenue`.
+    Contribution { table: TableId, writer: Identity },
+    /// `get_revenue`, `list_contributions` and `list_purchases`.
+    Audit(TableId),
+}
+
+/// A view of a state that records the prefix of every read.
+struct RecordingState<'a> {
+    state: &'a State,
+    prefixes: RefCell<Vec<Vec<u8>>>,
+}
+
+impl EntrySource for RecordingState<'_> {
+    fn list_entries(&self, prefix: &[u8]) -> impl Iterator<Item = &Entry> {
+        self.prefixes.borrow_mut().push(prefix.to_vec());
+        self.state.list_entries(prefix)
+    }
+}
+
+impl StateQuery {
+    fn run_reads(&self, state: &RecordingState) {
+        match *self {
+            Self::Totals => _ = state.get_totals(),
+            Self::Account(key) => _ = state.get_account(key),
+            Self::Outcome(transaction) => _ = state.get_outcome(transaction),
+            Self::Table(ref name) => _ = state.find_table(name),
+            Self::TableAccess {
+                ref name,
+                requester,
+            } => {
+                _ = state
+                    .find_table(name)
+                    .map(|table| state.get_access(table.id, requester));
+            }
+            Self::TableHead(table) => _ = state.get_table_head(table),
+            Self::TableById(table) => _ = (state.get_table(table), state.get_table_usage(table)),
+            Self::Tables(namespace) => _ = state.list_tables(namespace),
+            Self::View(ref name) => {
+                _ = state
+                    .find_view_table(name)
+                    .map(|table| (state.get_table(table), state.list_views(table)));
+            }
+            Self::Views(table) => _ = state.list_views(table),
+            Self::Grants(table) => _ = state.list_grants(table),
+            Self::Access { table, requester } => _ = state.get_access(table, requester),
+            Self::Session {
+                table,
+                writer,
+                session,
+            } => {
+                _ = (
+                    state.get_session(table, writer, session),
+                    state.get_table_head(table),
+                );
+            }
+            Self::Escrow(id) => _ = state.get_escrow(id),
+            Self::Escrows { table, buyer } => _ = state.list_escrows(table, buyer),
+            Self::Contribution { table, writer } => {
+                _ = (
+                    state.get_contribution(table, writer),
+                    state.get_revenue(table),
+                );
+            }
+            Self::Audit(table) => {
+                _ = (
+                    state.get_revenue(table),
+                    state.list_contributions(table),
+                    state.list_purchases(table),
+                );
+            }
+        }
+    }
+}
+
+impl State {
+    /// Returns one proof of the results of all `queries`, absent entries included.
+    pub fn prove(&self, queries: &[StateQuery]) -> Result<StateProof, Rejection> {
+        check_limit(
+            "the number of state queries",
+            queries.len(),
+            MAX_STATE_QUERIES,
+        )?;
+        let recording = RecordingState {
+            state: self,
+            prefixes: RefCell::default(),
+        };
+        let mut distinct_queries = std::collections::HashSet::new();
+        for query in queries
+            .iter()
+            .filter(|query| distinct_queries.insert(*query))
+        {
+            query.run_reads(&recording);
+        }
+        Ok(StateProof::build(self, &recording.prefixes.into_inner()))
+    }
+}

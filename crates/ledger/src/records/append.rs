@@ -1,0 +1,188 @@
+//! The records that add rows and view attestations to a table.
+
+use crate::CompressedPoint;
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::{Digest, Geometry, Identity, Level, Signable};
+use tallyhouse_schema::{DayRange, UnitInfo};
+
+use crate::{
+    LaneId, Rejection, SessionId, TableId, UnitId, ViewId, list_changed_units,
+    rejection::check_limit,
+};
+
+pub const MAX_CHUNK_BATCHES: usize = 1_024;
+/// A chunk has at most as many rows as this many segments.
+pub const MAX_CHUNK_SEGMENTS: usize = 64;
+/// The limit on how far a session's `expires_at_ms` may be ahead of the chain's time.
+pub const MAX_SESSION_LIFETIME_MS: u64 = 7 * 86_400_000;
+
+/// What replicas sign about a chunk: consecutive batches of one lane.
+///
+/// # Soundness
+///
+/// The ledger sees no rows. A replica signs only after it has checked each writer's signature and
+/// [`State::check_batch`](crate::State::check_batch), computed `units` from the rows itself, and
+/// durably stored every row of the segments that the chunk touches.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ChunkHeader {
+    pub table: TableId,
+    pub lane: LaneId,
+    pub epoch: u64,
+    /// The digest of the lane's previous chunk, or zero for the first.
+    pub parent: Digest,
+    /// The lane's row count before this chunk.
+    pub first_row: u64,
+    /// The last height at which a block can save the chunk.
+    pub expires_at_height: u64,
+    /// A salted digest of the chunk's secret content. Opaque to the ledger.
+    pub payload_digest: Digest,
+    /// In row order.
+    pub batches: Vec<BatchInfo>,
+    /// Exactly the units that [`list_changed_units`] returns for the chunk's rows.
+    pub units: Vec<Unit>,
+}
+
+/// The public description of a writer's batch.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BatchInfo {
+    pub writer: Identity,
+    pub session: SessionId,
+    /// Contiguous within the session, from 0.
+    pub sequence: u64,
+    /// A salted digest of the rows.
+    pub content_digest: Digest,
+    /// At least 1.
+    pub row_count: u32,
+}
+
+/// An aligned range of a lane's rows with its commitments.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unit {
+    pub id: UnitId,
+    pub row_count: u32,
+    /// The bounds of the non-NULL values of the time column, or [`DayRange::EMPTY`].
+    pub days: DayRange,
+    /// A salted digest of the object that holders store for the unit. Opaque to the ledger.
+    pub content: Digest,
+    /// One for each vector of the table's layout. The ledger does not decompress them.
+    pub commitments: Vec<CompressedPoint>,
+    /// Sorted by view id. Only full units have any.
+    pub views: Vec<ViewAttestation>,
+}
+
+/// The commitment to a materialized view's rows for one unit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewAttestation {
+    pub view: ViewId,
+    /// The Merkle root over the view's pages. Opaque to the ledger.
+    pub root: Digest,
+    pub page_count: u32,
+}
+
+/// Adds view attestations to a saved full unit. Signed by holders or replicas of its segment.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewBackfill {
+    pub table: TableId,
+    pub unit: UnitId,
+    /// Sorted by view id. An attestation never replaces an earlier one of the same view.
+    pub views: Vec<ViewAttestation>,
+}
+
+impl Signable for ChunkHeader {
+    const NAMESPACE: &'static str = "tallyhouse/chunk/v1";
+}
+
+impl Signable for ViewBackfill {
+    const NAMESPACE: &'static str = "tallyhouse/view-backfill/v1";
+}
+
+impl Unit {
+    pub fn info(&self) -> UnitInfo {
+        UnitInfo {
+            level: self.id.level,
+            row_count: self.row_count,
+            days: self.days,
+        }
+    }
+
+    /// Checks that `views` can be attested for this unit.
+    pub(crate) fn check_views(
+        &self,
+        geometry: Geometry,
+        views: &[ViewAttestation],
+    ) -> Result<(), Rejection> {
+        let is_full = self.row_count as usize == geometry.row_capacity(self.id.level);
+        if views.is_empty() || is_full && views.is_sorted_by(|left, right| left.view < right.view) {
+            return Ok(());
+        }
+        Err(Rejection::InvalidInput(format!(
+            "unit {:?} of {} rows has view attestations, expected a full unit and ascending view ids",
+            self.id, self.row_count
+        )))
+    }
+}
+
+impl ChunkHeader {
+    /// Returns the digest that the next chunk names as its parent.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_value("tallyhouse/chunk-id/v1", self)
+    }
+
+    pub fn count_rows(&self) -> u64 {
+        self.batches
+            .iter()
+            .map(|batch| u64::from(batch.row_count))
+            .sum()
+    }
+
+    /// Checks the limits, and that `units` has the shape that the row range implies.
+    pub fn check_shape(&self, geometry: Geometry, vector_count: usize) -> Result<(), Rejection> {
+        let reject = |reason: String| Err(Rejection::InvalidInput(reason));
+        check_limit(
+            "the chunk's batch count",
+            self.batches.len(),
+            MAX_CHUNK_BATCHES,
+        )?;
+        if self.batches.is_empty() || self.batches.iter().any(|batch| batch.row_count == 0) {
+            return reject(
+                "the chunk or one of its batches has 0 rows, expected at least 1".into(),
+            );
+        }
+        let max_row_count = MAX_CHUNK_SEGMENTS * geometry.row_capacity(Level::Segment);
+        check_limit("the chunk's row count", self.count_rows(), max_row_count)?;
+        check_limit("the chunk's first_row", self.first_row, 1u64 << 62)?;
+        let end_row = self.first_row + self.count_rows();
+        let expected = Vec::from_iter(list_changed_units(
+            geometry,
+            self.lane,
+            self.first_row,
+            end_row,
+        ));
+        let actual = self
+            .units
+            .iter()
+            .map(|unit| (unit.id, u64::from(unit.row_count)));
+        if !actual.eq(expected.iter().copied()) {
+            return reject(format!(
+                "the chunk's units differ from the expected {expected:?}"
+            ));
+        }
+        for unit in &self.units {
+            if unit.commitments.len() != vector_count {
+                let actual = unit.commitments.len();
+                return reject(format!(
+                    "unit {:?} has {actual} commitments, expected {vector_count}",
+                    unit.id
+                ));
+            }
+            if unit.days.is_empty() && unit.days != DayRange::EMPTY {
+                return reject(format!(
+                    "unit {:?} has reversed day bounds {:?}",
+                    unit.id, unit.days
+                ));
+            }
+            unit.check_views(geometry, &unit.views)?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,87 @@
+//! The records that blocks contain, and the checks that need no state.
+
+mod append;
+mod node_signed;
+mod repair;
+mod transaction;
+mod voucher;
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::{Digest, Identity, Signed, codec};
+
+pub use append::{
+    BatchInfo, ChunkHeader, MAX_CHUNK_BATCHES, MAX_CHUNK_SEGMENTS, MAX_SESSION_LIFETIME_MS, Unit,
+    ViewAttestation, ViewBackfill,
+};
+pub use node_signed::{Certificate, NodeSigned};
+pub use repair::{Complaint, HolderAttestation, LossReport, MAX_VOTE_LIFETIME_BLOCKS};
+pub use transaction::{
+    AggregateTerms, Grant, Grantee, MAX_OPERATIONS, MAX_TRANSACTION_BYTES,
+    MAX_TRANSACTION_LIFETIME_MS, OUTCOME_RETENTION_MS, Operation, Privilege, Transaction,
+    TransactionId,
+};
+pub use voucher::{EscrowId, Voucher};
+
+use crate::{Genesis, LaneId, MAX_BLOCK_BYTES, Rejection, TableId, rejection::check_limit};
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Record {
+    Transaction(Signed<Transaction>),
+    Append(Certificate<ChunkHeader>),
+    Complaint(NodeSigned<Complaint>),
+    HolderAttestation(NodeSigned<HolderAttestation>),
+    LossReport(NodeSigned<LossReport>),
+    ViewBackfill(Certificate<ViewBackfill>),
+    /// Pays a voucher out of its escrow. Anyone may submit it.
+    Settlement(Signed<Voucher>),
+}
+
+/// The party that a record is charged to in a mempool's fairness accounting.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum RecordSource {
+    User(Identity),
+    Lane(TableId, LaneId),
+    Node(tallyhouse_primitives::NodeId),
+}
+
+impl Record {
+    /// Returns a digest of the whole record, signatures included.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_value("tallyhouse/record/v1", self)
+    }
+
+    pub fn get_source(&self) -> RecordSource {
+        match self {
+            Self::Transaction(signed) => RecordSource::User(signed.signer),
+            Self::Settlement(signed) => RecordSource::User(signed.signer),
+            Self::Append(Certificate { message, .. }) => {
+                RecordSource::Lane(message.table, message.lane)
+            }
+            Self::ViewBackfill(Certificate { message, .. }) => {
+                RecordSource::Lane(message.table, message.unit.lane)
+            }
+            Self::Complaint(NodeSigned { node, .. })
+            | Self::HolderAttestation(NodeSigned { node, .. })
+            | Self::LossReport(NodeSigned { node, .. }) => RecordSource::Node(*node),
+        }
+    }
+
+    /// Checks the size and every signature. The result depends only on `genesis` and the record,
+    /// so it can be cached by [`Record::compute_digest`].
+    pub fn check(&self, genesis: &Genesis) -> Result<(), Rejection> {
+        let byte_count = codec::encode(self).len();
+        check_limit("record bytes", byte_count, MAX_BLOCK_BYTES)?;
+        match self {
+            Self::Transaction(signed) => {
+                check_limit("transaction bytes", byte_count, MAX_TRANSACTION_BYTES)?;
+                Ok(signed.verify_signature(genesis.network_id())?)
+            }
+            Self::Settlement(signed) => Ok(signed.verify_signature(genesis.network_id())?),
+            Self::Append(certificate) => certificate.verify(genesis),
+            Self::ViewBackfill(certificate) => certificate.verify(genesis),
+            Self::Complaint(signed) => signed.verify(genesis),
+            Self::HolderAttestation(signed) => signed.verify(genesis),
+            Self::LossReport(signed) => signed.verify(genesis),
+        }
+    }
+}

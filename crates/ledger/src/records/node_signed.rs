@@ -1,0 +1,81 @@
+//! Messages signed by nodes of the genesis file.
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::{NodeId, Signable, Signature, SigningKey};
+
+use crate::{Genesis, Rejection};
+
+/// A message with one node's signature, which has not necessarily been verified.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeSigned<T> {
+    pub message: T,
+    pub node: NodeId,
+    pub signature: Signature,
+}
+
+/// A message with the signatures of at least `f + 2` nodes in distinct clusters, in any order.
+/// Each signature is `SigningKey::sign_detached(network_id, &message)`.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Certificate<T> {
+    pub message: T,
+    pub signatures: Vec<(NodeId, Signature)>,
+}
+
+impl Genesis {
+    /// Checks that `signature` is the signature of `node` on `message`.
+    pub fn verify_node_signature<T: Signable>(
+        &self,
+        node: NodeId,
+        message: &T,
+        signature: &Signature,
+    ) -> Result<(), Rejection> {
+        let identity = self
+            .get_node(node)
+            .ok_or(Rejection::UnknownNode(node))?
+            .identity;
+        Ok(identity.verify_signature(self.network_id(), message, signature)?)
+    }
+}
+
+impl<T: Signable> NodeSigned<T> {
+    pub fn sign(genesis: &Genesis, node: NodeId, key: &SigningKey, message: T) -> Self {
+        Self {
+            signature: key.sign_detached(genesis.network_id(), &message),
+            message,
+            node,
+        }
+    }
+
+    pub fn verify(&self, genesis: &Genesis) -> Result<(), Rejection> {
+        genesis.verify_node_signature(self.node, &self.message, &self.signature)
+    }
+}
+
+impl<T: Signable> Certificate<T> {
+    /// Returns the signers in ascending order.
+    pub fn list_signers(&self) -> Vec<NodeId> {
+        let mut signers: Vec<NodeId> = self.signatures.iter().map(|(node, _)| *node).collect();
+        signers.sort_unstable();
+        signers
+    }
+
+    /// Checks the signatures and their number. The state machine checks who may sign.
+    pub fn verify(&self, genesis: &Genesis) -> Result<(), Rejection> {
+        let signers = self.list_signers();
+        if let Some(pair) = signers
+            .windows(2)
+            .find(|pair| pair[0].cluster == pair[1].cluster)
+        {
+            return Err(Rejection::DuplicateCluster(pair[0].cluster));
+        }
+        if signers.len() < genesis.append_quorum() {
+            return Err(Rejection::TooFewSignatures {
+                expected: genesis.append_quorum() as u64,
+                actual: signers.len() as u64,
+            });
+        }
+        self.signatures.iter().try_for_each(|(node, signature)| {
+            genesis.verify_node_signature(*node, &self.message, signature)
+        })
+    }
+}

@@ -1,0 +1,180 @@
+//! Transactions signed by users.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_plan::{AggregatePolicy, ViewDefinition};
+use tallyhouse_primitives::{ClusterId, Digest, Identity, Signable, Signed};
+use tallyhouse_schema::{TableSchema, Value};
+
+use crate::TableId;
+
+pub const MAX_TRANSACTION_BYTES: usize = 512 << 10;
+pub const MAX_OPERATIONS: usize = 1_024;
+/// The limit on how far `expires_at_ms` may be ahead of the block that includes the transaction.
+pub const MAX_TRANSACTION_LIFETIME_MS: u64 = 600_000;
+/// How long after a transaction's expiry the state keeps its outcome.
+pub const OUTCOME_RETENTION_MS: u64 = 300_000;
+
+/// Operations that succeed or fail together. A transaction executes at most once.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Transaction {
+    /// A random value, so that processes that share a key need no coordination.
+    pub nonce: [u8; 16],
+    /// No block with this or a later timestamp includes the transaction.
+    pub expires_at_ms: u64,
+    pub operations: Vec<Operation>,
+}
+
+/// The digest of a transaction and its signer, under which the state keeps its outcome.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TransactionId(pub Digest);
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Creates a table in the signer's namespace and locks `Parameters::table_deposit`.
+    CreateTable {
+        name: String,
+        schema: TableSchema,
+    },
+    /// Deletes a table with its rows, views and grants, and returns its deposit. Owner only.
+    DropTable {
+        table: TableId,
+    },
+    /// Raises a table's row quota. Owner only.
+    AddDeposit {
+        table: TableId,
+        amount: u64,
+    },
+    /// Owner only.
+    CreateView {
+        table: TableId,
+        name: String,
+        definition: ViewDefinition,
+    },
+    /// Owner only.
+    DropView {
+        table: TableId,
+        name: String,
+    },
+    /// Replaces the grantee's grant of the same privilege, if any. Owner only.
+    Grant {
+        table: TableId,
+        grantee: Grantee,
+        grant: Grant,
+    },
+    /// Succeeds even if there is no such grant. Owner only.
+    Revoke {
+        table: TableId,
+        grantee: Grantee,
+        privilege: Privilege,
+    },
+    /// Appends those `values` that the dictionary of `column` lacks. Needs INSERT.
+    RegisterValues {
+        table: TableId,
+        column: u16,
+        values: Vec<Value>,
+    },
+    /// Treasury only.
+    Issue {
+        recipient: Identity,
+        amount: u64,
+    },
+    /// Destroys credits of the treasury's own balance. Treasury only.
+    Redeem {
+        amount: u64,
+    },
+    Transfer {
+        recipient: Identity,
+        amount: u64,
+    },
+    /// Raises the signer's escrow with each of `clusters` to `balance`, and reopens it if closed.
+    FundEscrows {
+        table: TableId,
+        clusters: Vec<ClusterId>,
+        balance: u64,
+    },
+    /// Stops paid answers from the signer's escrows for `table`, and starts the withdrawal delay.
+    CloseEscrows {
+        table: TableId,
+    },
+    /// Returns the signer's closed escrows for `table` to its balance, after the delay.
+    WithdrawEscrows {
+        table: TableId,
+    },
+    /// Moves the signer's share of a table's revenue to its balance.
+    ClaimRevenue {
+        table: TableId,
+    },
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Grantee {
+    Public,
+    Key(Identity),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Privilege {
+    Insert,
+    Select,
+    Aggregate,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grant {
+    Insert,
+    Select,
+    Aggregate(AggregateTerms),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AggregateTerms {
+    pub policy: AggregatePolicy,
+    /// Credits per answer.
+    pub price: u64,
+    /// The limit on the answers that one buyer gets from one cluster over the table's lifetime.
+    pub query_budget: Option<u64>,
+}
+
+impl Signable for Transaction {
+    const NAMESPACE: &'static str = "tallyhouse/transaction/v1";
+}
+
+impl TransactionId {
+    pub fn compute(signed: &Signed<Transaction>) -> Self {
+        Self(Digest::hash_value(
+            "tallyhouse/transaction-id/v1",
+            &(signed.signer, &signed.message),
+        ))
+    }
+}
+
+impl Grant {
+    pub fn privilege(&self) -> Privilege {
+        match self {
+            Self::Insert => Privilege::Insert,
+            Self::Select => Privilege::Select,
+            Self::Aggregate(_) => Privilege::Aggregate,
+        }
+    }
+}
+
+impl fmt::Display for Grantee {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Public => formatter.write_str("PUBLIC"),
+            Self::Key(identity) => identity.fmt(formatter),
+        }
+    }
+}
+
+impl fmt::Display for Privilege {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Insert => "INSERT",
+            Self::Select => "SELECT",
+            Self::Aggregate => "AGGREGATE",
+        })
+    }
+}

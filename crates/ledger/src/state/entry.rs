@@ -1,0 +1,153 @@
+//! The typed entries of the state tree and their paths.
+//!
+//! An entry belongs to a collection and is addressed by a group and a key. Its path is the hash of
+//! the collection and group followed by the hash of the key, so a group is one subtree, which can
+//! be listed with a proof of completeness or deleted in logarithmic time.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::{ClusterId, Digest, Identity};
+
+use super::trie::Item;
+use crate::{
+    Account, Contribution, Escrow, Grant, Grantee, Lane, LaneId, Outcome, Privilege, Purchases,
+    Revenue, SegmentHolders, Session, SessionId, TableDefinition, TableHead, TableId, TableUsage,
+    Totals, TransactionId, View,
+};
+
+pub(crate) type Path = [u8; 64];
+
+/// A kind of entry in the state tree.
+pub trait Collection {
+    const NAME: &'static str;
+    type Group: Serialize;
+    type Key: Serialize + 'static;
+    type Value: 'static;
+
+    fn build_entry(group: Self::Group, key: Self::Key, value: Self::Value) -> Entry;
+    fn match_entry(entry: &Entry) -> Option<(&Self::Key, &Self::Value)>;
+
+    fn compute_prefix(group: &Self::Group) -> [u8; 32] {
+        Digest::hash_value("tallyhouse/state-group/v1", &(Self::NAME, group)).0
+    }
+
+    fn compute_path(group: &Self::Group, key: &Self::Key) -> [u8; 64] {
+        let mut path = [0; 64];
+        path[..32].copy_from_slice(&Self::compute_prefix(group));
+        path[32..].copy_from_slice(&Digest::hash_value("tallyhouse/state-key/v1", key).0);
+        path
+    }
+}
+
+macro_rules! define_collections {
+    ($($(#[$doc:meta])* $name:ident: $group:ty, $key:ty => $value:ty;)*) => {
+        /// The variant index is part of the format, so new collections go last.
+        #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+        pub enum Entry {
+            $($name($group, $key, $value),)*
+        }
+
+        impl Entry {
+            pub(crate) fn compute_path(&self) -> Path {
+                match self {
+                    $(Self::$name(group, key, _) => $name::compute_path(group, key),)*
+                }
+            }
+        }
+
+        $(
+            $(#[$doc])*
+            pub struct $name;
+
+            impl Collection for $name {
+                const NAME: &'static str = stringify!($name);
+                type Group = $group;
+                type Key = $key;
+                type Value = $value;
+
+                fn build_entry(group: $group, key: $key, value: $value) -> Entry {
+                    Entry::$name(group, key, value)
+                }
+
+                fn match_entry(entry: &Entry) -> Option<(&$key, &$value)> {
+                    match entry {
+                        Entry::$name(_, key, value) => Some((key, value)),
+                        _ => None,
+                    }
+                }
+            }
+        )*
+    };
+}
+
+define_collections! {
+    NetworkTotals: (), () => Totals;
+    Accounts: (), Identity => Account;
+    Outcomes: (), TransactionId => Outcome;
+    /// Grouped by namespace.
+    TableNames: Identity, String => TableId;
+    /// The table of each view, grouped by namespace.
+    ViewNames: Identity, String => TableId;
+    TableDefinitions: (), TableId => Arc<TableDefinition>;
+    TableHeads: (), TableId => TableHead;
+    TableUsages: (), TableId => TableUsage;
+    Views: TableId, String => Arc<View>;
+    Grants: TableId, (Grantee, Privilege) => Grant;
+    /// The number of values registered in a column's dictionary under each INSERT grant.
+    DictionaryUsages: TableId, (u16, Grantee) => u32;
+    Lanes: TableId, LaneId => Lane;
+    /// Keyed by lane and segment index.
+    Holders: TableId, (LaneId, u64) => SegmentHolders;
+    /// Keyed by writer and session.
+    Sessions: TableId, (Identity, SessionId) => Session;
+    Contributions: TableId, Identity => Contribution;
+    Revenues: (), TableId => Revenue;
+    /// Grouped by table and buyer.
+    Escrows: (TableId, Identity), ClusterId => Escrow;
+    BuyerPurchases: TableId, Identity => Purchases;
+}
+
+/// An entry with its path.
+pub(crate) struct Leaf {
+    pub path: Path,
+    pub entry: Entry,
+}
+
+impl Entry {
+    pub(crate) fn compute_digest(&self) -> Digest {
+        Digest::hash_value("tallyhouse/state-entry/v1", self)
+    }
+
+    /// Returns the chain time at which the state deletes this entry, if it ever does by itself.
+    pub(crate) fn get_deletion_time_ms(&self) -> Option<u64> {
+        let (expires_at_ms, retention_ms) = match self {
+            Self::Outcomes(_, _, outcome) => (outcome.expires_at_ms, crate::OUTCOME_RETENTION_MS),
+            Self::Sessions(_, (_, session), _) => {
+                (session.expires_at_ms, crate::SESSION_RETENTION_MS)
+            }
+            _ => return None,
+        };
+        Some(expires_at_ms.saturating_add(retention_ms))
+    }
+}
+
+pub(crate) fn hash_leaf(path: &Path, entry_digest: &Digest) -> Digest {
+    Digest::hash_value("tallyhouse/state-leaf/v1", &(path.as_slice(), entry_digest))
+}
+
+impl Item for Leaf {
+    type Summary = Digest;
+
+    fn path(&self) -> &[u8] {
+        &self.path
+    }
+
+    fn summarize_leaf(&self) -> Digest {
+        hash_leaf(&self.path, &self.entry.compute_digest())
+    }
+
+    fn summarize_branch(bit: u16, children: [&Digest; 2]) -> Digest {
+        Digest::hash_value("tallyhouse/state-branch/v1", &(bit, children))
+    }
+}

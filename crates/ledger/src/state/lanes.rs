@@ -1,0 +1,156 @@
+//! The state of lanes, sessions and segment holders.
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::{ClusterId, Digest, Geometry, Level, NodeId};
+
+use crate::{BatchInfo, Genesis, LaneId, Rejection, SegmentId, TableId};
+
+/// How long after a session's expiry the state keeps it. Chunks signed before the expiry are still
+/// accepted, and receipts are still provable, during this time.
+pub const SESSION_RETENTION_MS: u64 = 600_000;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lane {
+    pub table: TableId,
+    pub id: LaneId,
+    /// Increases when the sequencer or a candidate is replaced.
+    pub epoch: u64,
+    /// The digest of the last saved chunk, or zero.
+    pub head: Digest,
+    pub row_count: u64,
+    /// The `2f + 2` nodes, in distinct clusters, that may sign the lane's chunks.
+    pub candidates: Vec<NodeId>,
+    /// The complaints of this epoch.
+    pub complaints: Vec<Vote>,
+    /// The index in the lane's order at which the search for a replacement candidate starts.
+    pub(crate) replacement_index: u16,
+}
+
+/// A complaint or loss report that has not reached its threshold.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Vote {
+    pub voter: ClusterId,
+    /// The sequencer or holder that the vote is against.
+    pub subject: NodeId,
+    pub expires_at_height: u64,
+}
+
+/// A session's high-water mark.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Session {
+    pub lane: LaneId,
+    /// The number of saved batches: exactly those with a lower sequence are saved.
+    pub next_sequence: u64,
+    pub row_count: u64,
+    /// A hash chain over the saved batches, which the writer can recompute with `advance`.
+    pub batches_digest: Digest,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SegmentHolders {
+    /// The nodes, in distinct clusters, that signed for all saved rows of the segment. Sorted.
+    pub nodes: Vec<NodeId>,
+    /// The nodes that `f + 1` clusters reported. A node leaves this list by attesting again.
+    pub lost: Vec<NodeId>,
+    pub reports: Vec<Vote>,
+}
+
+impl Lane {
+    /// Returns a lane as it is before any record names it.
+    pub fn new(genesis: &Genesis, table: TableId, id: LaneId) -> Self {
+        let mut candidates = genesis.list_lane_order(table, id);
+        candidates.truncate(genesis.candidate_count());
+        Self {
+            table,
+            id,
+            epoch: 0,
+            head: Digest::default(),
+            row_count: 0,
+            replacement_index: candidates.len() as u16,
+            candidates,
+            complaints: Vec::new(),
+        }
+    }
+
+    /// Returns the candidate that orders this epoch's batches. Lanes that share their candidates
+    /// start at different ones.
+    pub fn get_sequencer(&self) -> NodeId {
+        let offset = match self.id {
+            LaneId::Stream(index) => 1 + u64::from(index),
+            LaneId::Late | LaneId::Bulk(_) => 0,
+        };
+        self.candidates[((self.epoch + offset) % self.candidates.len() as u64) as usize]
+    }
+
+    /// Returns the segment that the next row goes to. It may have no rows yet.
+    pub fn get_open_segment(&self, geometry: Geometry) -> SegmentId {
+        SegmentId {
+            table: self.table,
+            lane: self.id,
+            index: self.row_count >> geometry.row_bits(Level::Segment),
+        }
+    }
+
+    /// Returns the number of saved rows in segment `index`.
+    pub fn count_segment_rows(&self, geometry: Geometry, index: u64) -> u64 {
+        let capacity = geometry.row_capacity(Level::Segment) as u64;
+        self.row_count
+            .saturating_sub(index.saturating_mul(capacity))
+            .min(capacity)
+    }
+}
+
+impl Session {
+    /// Returns the mark of a session with no saved batch.
+    pub fn new(lane: LaneId) -> Self {
+        Self {
+            lane,
+            next_sequence: 0,
+            row_count: 0,
+            batches_digest: Digest::default(),
+        }
+    }
+
+    /// Records `batch` as saved in `lane`, if it is the session's next batch.
+    pub fn advance(&mut self, lane: LaneId, batch: &BatchInfo) -> Result<(), Rejection> {
+        if lane != self.lane {
+            return Err(Rejection::WrongLane {
+                expected: self.lane,
+                actual: lane,
+            });
+        }
+        if batch.sequence != self.next_sequence {
+            return Err(Rejection::WrongSequence {
+                expected: self.next_sequence,
+                actual: batch.sequence,
+            });
+        }
+        self.next_sequence += 1;
+        self.row_count += u64::from(batch.row_count);
+        self.batches_digest = Digest::hash_value(
+            "tallyhouse/session-batches/v1",
+            &(self.batches_digest, batch),
+        );
+        Ok(())
+    }
+}
+
+impl SegmentHolders {
+    /// Returns the `2f + 2` nodes that are assigned `segment`: the lane's candidates while it is
+    /// open, and then the first nodes of its repair order that are not lost.
+    pub(crate) fn select_replica_set(
+        &self,
+        genesis: &Genesis,
+        lane: &Lane,
+        segment: SegmentId,
+    ) -> Vec<NodeId> {
+        if lane.get_open_segment(genesis.geometry()) == segment {
+            return lane.candidates.clone();
+        }
+        let mut order = genesis.list_repair_order(segment);
+        // Nodes that are not lost come first, then lost nodes by the age of their report.
+        order.sort_by_key(|node| self.lost.iter().position(|lost| lost == node));
+        order.truncate(genesis.candidate_count());
+        order
+    }
+}

@@ -1,0 +1,299 @@
+//! The state after a block, and the reads that only nodes need.
+
+pub(crate) mod accounts;
+pub(crate) mod entry;
+pub(crate) mod lanes;
+pub(crate) mod manifest;
+pub(crate) mod reader;
+pub(crate) mod snapshot;
+pub(crate) mod tables;
+pub(crate) mod trie;
+
+use std::{fmt, sync::Arc};
+
+use tallyhouse_primitives::{Digest, Level, NodeId};
+use tallyhouse_schema::{ColumnIndex, Dictionaries, Value};
+
+use self::{
+    entry::{Accounts, Collection, Entry, Holders, Lanes, Leaf, NetworkTotals, Path},
+    reader::EntrySource,
+    tables::TableContent,
+    trie::Trie,
+};
+use crate::{
+    BatchInfo, Block, FORMAT_VERSION, Genesis, Header, Lane, LaneId, MAX_SESSION_LIFETIME_MS,
+    Privilege, Rejection, SegmentHolders, SegmentId, StateReader, TableId, Unit, UnitId,
+    rejection::check_limit,
+};
+
+/// The state after one block. It is immutable, and cloning takes constant time.
+#[derive(Clone)]
+pub struct State {
+    pub(crate) genesis: Arc<Genesis>,
+    pub(crate) header: Header,
+    pub(crate) entries: Trie<Leaf>,
+    pub(crate) tables: imbl::OrdMap<TableId, TableContent>,
+    /// The deletion time and path of each entry that expires. Derived from `entries`.
+    pub(crate) deletions: imbl::OrdSet<(u64, Path)>,
+}
+
+impl State {
+    /// Returns the state at height 0. Its header has no finalization.
+    pub fn from_genesis(genesis: Arc<Genesis>) -> Self {
+        let header = Header {
+            version: FORMAT_VERSION,
+            height: 0,
+            parent: *genesis.network_id(),
+            view: 0,
+            parent_view: 0,
+            timestamp_ms: genesis.config().timestamp_ms,
+            release_height: 0,
+            records_digest: Block::compute_records_digest(&[]),
+            state_root: Digest::default(),
+        };
+        let mut state = Self::new_empty(genesis.clone(), header);
+        state.put::<NetworkTotals>((), (), Default::default());
+        for &(key, balance) in &genesis.config().initial_balances {
+            state.update::<NetworkTotals>((), (), |totals| totals.issued += balance);
+            state.update::<Accounts>((), key, |account| {
+                account.balance += balance;
+                account.received += balance;
+            });
+        }
+        state.header.state_root = state.compute_root();
+        state
+    }
+
+    fn new_empty(genesis: Arc<Genesis>, header: Header) -> Self {
+        Self {
+            genesis,
+            header,
+            entries: Trie::default(),
+            tables: imbl::OrdMap::new(),
+            deletions: imbl::OrdSet::new(),
+        }
+    }
+
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.genesis
+    }
+
+    /// The header of the block that produced this state. Its `state_root` is this state's root.
+    pub fn header(&self) -> &Header {
+        &self.header
+    }
+
+    pub(crate) fn compute_root(&self) -> Digest {
+        self.entries
+            .root()
+            .map_or_else(Digest::default, |root| *root.summarize())
+    }
+
+    fn insert_entry(&mut self, entry: Entry) {
+        let path = entry.compute_path();
+        if let Some(time_ms) = entry.get_deletion_time_ms() {
+            self.deletions.insert((time_ms, path));
+        }
+        self.entries.insert(Leaf { path, entry });
+    }
+
+    pub(crate) fn put<C: Collection>(&mut self, group: C::Group, key: C::Key, value: C::Value) {
+        self.insert_entry(C::build_entry(group, key, value));
+    }
+
+    /// Changes an entry, starting from the default value if it is absent.
+    pub(crate) fn update<C: Collection<Value: Clone + Default>>(
+        &mut self,
+        group: C::Group,
+        key: C::Key,
+        update: impl FnOnce(&mut C::Value),
+    ) {
+        let mut value = self.get::<C>(&group, &key).cloned().unwrap_or_default();
+        update(&mut value);
+        self.put::<C>(group, key, value);
+    }
+
+    pub(crate) fn remove<C: Collection>(&mut self, group: &C::Group, key: &C::Key) {
+        self.entries.remove(&C::compute_path(group, key));
+    }
+
+    pub(crate) fn remove_group<C: Collection>(&mut self, group: &C::Group) {
+        self.entries.remove(&C::compute_prefix(group));
+    }
+
+    pub(crate) fn get_content(&self, table: TableId) -> Result<&TableContent, Rejection> {
+        self.tables
+            .get(&table)
+            .ok_or(Rejection::UnknownTable(table))
+    }
+
+    /// Returns the ids of all tables of the network, in ascending order.
+    pub fn list_table_ids(&self) -> impl Iterator<Item = TableId> {
+        self.tables.keys().copied()
+    }
+
+    pub fn get_dictionaries(&self, table: TableId) -> Option<&Arc<Dictionaries>> {
+        Some(&self.tables.get(&table)?.dictionaries)
+    }
+
+    /// Returns the values of a dictionary that follow its first `prefix_length`, for
+    /// [`TableHead::verify_dictionary`](crate::TableHead::verify_dictionary).
+    pub fn list_dictionary_values(
+        &self,
+        table: TableId,
+        column: ColumnIndex,
+        prefix_length: u32,
+    ) -> impl Iterator<Item = &Value> {
+        let dictionary = self
+            .get_dictionaries(table)
+            .and_then(|dictionaries| dictionaries.get(&column));
+        (prefix_length..u32::MAX).map_while(move |index| dictionary?.get_value(index + 1))
+    }
+
+    /// Returns a lane of an existing table, in its initial state if no record has named it.
+    pub fn get_lane(&self, table: TableId, lane: LaneId) -> Result<Lane, Rejection> {
+        self.get_content(table)?;
+        if !self.genesis.has_lane(lane) {
+            return Err(Rejection::UnknownLane(lane));
+        }
+        let stored = self.get::<Lanes>(&table, &lane).cloned();
+        Ok(stored.unwrap_or_else(|| Lane::new(&self.genesis, table, lane)))
+    }
+
+    /// Returns the lanes of `table` that a record has named.
+    pub fn list_lanes(&self, table: TableId) -> Vec<Lane> {
+        self.list::<Lanes>(&table)
+            .into_iter()
+            .map(|(_, lane)| lane)
+            .collect()
+    }
+
+    pub fn get_unit(&self, table: TableId, id: UnitId) -> Option<&Arc<Unit>> {
+        self.tables.get(&table)?.units.get(&id)
+    }
+
+    /// Returns the units of `segment` in row order: one if it is full, else blocks and pages.
+    pub fn list_segment_units(&self, segment: SegmentId) -> Vec<Arc<Unit>> {
+        let capacity = self.genesis.geometry().row_capacity(Level::Segment) as u64;
+        let first = UnitId {
+            lane: segment.lane,
+            first_row: segment.index.saturating_mul(capacity),
+            level: Level::Segment,
+        };
+        let content = self.tables.get(&segment.table).into_iter();
+        content
+            .flat_map(|content| content.list_units_from(first, capacity))
+            .cloned()
+            .collect()
+    }
+
+    /// Returns the holders of a segment that has saved rows.
+    pub fn get_holders(&self, segment: SegmentId) -> Option<&SegmentHolders> {
+        let holders = self.get::<Holders>(&segment.table, &(segment.lane, segment.index))?;
+        (!holders.nodes.is_empty()).then_some(holders)
+    }
+
+    /// Returns every segment of `table` that has saved rows, in no particular order.
+    pub fn list_segments(
+        &self,
+        table: TableId,
+    ) -> impl Iterator<Item = (SegmentId, &SegmentHolders)> {
+        let leaves = self.entries.list_items(&Holders::compute_prefix(&table));
+        leaves
+            .filter_map(|leaf| Holders::match_entry(&leaf.entry))
+            .filter(|(_, holders)| !holders.nodes.is_empty())
+            .map(move |(&(lane, index), holders)| (SegmentId { table, lane, index }, holders))
+    }
+
+    /// Returns the `2f + 2` nodes that may fetch `segment` and attest to it, in repair order: the
+    /// lane's candidates while it is open, then its run's replica set with lost nodes replaced.
+    pub fn list_replica_set(&self, segment: SegmentId) -> Result<Vec<NodeId>, Rejection> {
+        let lane = self.get_lane(segment.table, segment.lane)?;
+        if segment.index > lane.get_open_segment(self.genesis.geometry()).index {
+            return Err(Rejection::UnknownSegment(segment));
+        }
+        let no_holders = SegmentHolders::default();
+        let holders = self.get_holders(segment).unwrap_or(&no_holders);
+        Ok(holders.select_replica_set(&self.genesis, &lane, segment))
+    }
+
+    /// Returns whether `node` may delete its copy of saved rows of `segment`: the table was
+    /// dropped, or the node is neither holder nor replica and `f + 2` others hold the segment.
+    pub fn can_delete_segment(&self, segment: SegmentId, node: NodeId) -> bool {
+        match (self.list_replica_set(segment), self.get_holders(segment)) {
+            (Err(Rejection::UnknownTable(table)), _) => self.is_table_dropped(table),
+            (Ok(replica_set), Some(holders)) => {
+                holders.nodes.len() >= self.genesis.append_quorum()
+                    && !holders.nodes.contains(&node)
+                    && !replica_set.contains(&node)
+            }
+            _ => false,
+        }
+    }
+
+    /// Tells a dropped table from one that a later block may create.
+    pub fn is_table_dropped(&self, table: TableId) -> bool {
+        table.0 < self.get_totals().created_table_count && !self.tables.contains_key(&table)
+    }
+
+    /// Checks the writer's grant, the session's expiry and the quotas for a new batch. Replicas call
+    /// this before they sign; the ledger does not repeat it, so that a revocation cannot invalidate
+    /// a certified chunk. The caller checks the sequence with [`Session::advance`](crate::Session),
+    /// because it depends on pending chunks.
+    pub fn check_batch(&self, table: TableId, batch: &BatchInfo) -> Result<(), Rejection> {
+        self.check_privilege(table, batch.writer, Privilege::Insert)?;
+        let expires_at_ms = batch.session.expires_at_ms;
+        check_expiry(
+            "the session's lifetime in ms",
+            expires_at_ms,
+            self.header.timestamp_ms,
+            MAX_SESSION_LIFETIME_MS,
+        )?;
+        let parameters = self.genesis.parameters();
+        if self
+            .get_session(table, batch.writer, batch.session)
+            .is_none()
+        {
+            let session_count = u64::from(self.get_contribution(table, batch.writer).session_count);
+            check_limit(
+                "the writer's session count",
+                session_count + 1,
+                parameters.max_sessions_per_writer,
+            )?;
+        }
+        let deposit = self.get_table_usage(table).unwrap_or_default().deposit;
+        check_limit(
+            "the table's row count, which its deposit limits,",
+            self.get_content(table)?.row_count + u64::from(batch.row_count),
+            deposit.saturating_mul(parameters.rows_per_deposit_credit),
+        )
+    }
+}
+
+/// Checks that `expires_at_ms` is after `timestamp_ms`, by at most `max_lifetime_ms`.
+pub(crate) fn check_expiry(
+    name: &str,
+    expires_at_ms: u64,
+    timestamp_ms: u64,
+    max_lifetime_ms: u64,
+) -> Result<(), Rejection> {
+    if expires_at_ms <= timestamp_ms {
+        return Err(Rejection::Expired {
+            expires_at_ms,
+            timestamp_ms,
+        });
+    }
+    check_limit(name, expires_at_ms - timestamp_ms, max_lifetime_ms)
+}
+
+impl EntrySource for State {
+    fn list_entries(&self, prefix: &[u8]) -> impl Iterator<Item = &Entry> {
+        self.entries.list_items(prefix).map(|leaf| &leaf.entry)
+    }
+}
+
+impl fmt::Debug for State {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.debug_tuple("State").field(&self.header).finish()
+    }
+}

@@ -1,0 +1,209 @@
+//! Typed reads that work on a node's full state and on a client's verified proof alike.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::{ClusterId, Identity};
+
+use super::entry::*;
+use crate::{
+    Account, AggregateTerms, Contribution, Escrow, EscrowId, Grant, Grantee, Privilege, Purchases,
+    Rejection, Revenue, Session, SessionId, Table, TableHead, TableId, TableName, TableUsage,
+    Totals, TransactionId, View,
+};
+
+/// The result of an executed transaction.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Outcome {
+    /// The height of the block that executed it.
+    pub height: u64,
+    pub expires_at_ms: u64,
+    /// The first failure, in which case no operation took effect.
+    pub result: Result<(), Rejection>,
+}
+
+/// What one key may do with one table, after ownership and PUBLIC grants.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Access {
+    /// The owner can insert and select without grants.
+    pub is_owner: bool,
+    pub can_insert: bool,
+    pub can_select: bool,
+    /// The key's own AGGREGATE grant, or else that of PUBLIC.
+    pub aggregate: Option<AggregateTerms>,
+}
+
+/// The untyped reads that [`StateReader`] is built on.
+pub trait EntrySource {
+    /// Returns the entries whose path starts with `prefix`: a group's 32 bytes or a whole path.
+    fn list_entries(&self, prefix: &[u8]) -> impl Iterator<Item = &Entry>;
+}
+
+impl<T: EntrySource> StateReader for T {}
+
+/// Reads of the state. Lists are sorted by their keys.
+pub trait StateReader: EntrySource {
+    #[doc(hidden)]
+    fn get<C: Collection>(&self, group: &C::Group, key: &C::Key) -> Option<&C::Value> {
+        let entry = self.list_entries(&C::compute_path(group, key)).next()?;
+        C::match_entry(entry).map(|(_, value)| value)
+    }
+
+    #[doc(hidden)]
+    fn list<C: Collection<Key: Clone + Ord, Value: Clone>>(
+        &self,
+        group: &C::Group,
+    ) -> Vec<(C::Key, C::Value)> {
+        let prefix = C::compute_prefix(group);
+        let entries = self.list_entries(&prefix).filter_map(C::match_entry);
+        let mut entries = Vec::from_iter(entries.map(|(key, value)| (key.clone(), value.clone())));
+        entries.sort_by(|(left, _), (right, _)| left.cmp(right));
+        entries
+    }
+
+    fn get_totals(&self) -> Totals {
+        self.get::<NetworkTotals>(&(), &())
+            .copied()
+            .unwrap_or_default()
+    }
+
+    fn get_account(&self, key: Identity) -> Account {
+        self.get::<Accounts>(&(), &key).copied().unwrap_or_default()
+    }
+
+    /// Returns every account that ever held credits or a table.
+    fn list_accounts(&self) -> Vec<(Identity, Account)> {
+        self.list::<Accounts>(&())
+    }
+
+    /// Returns a transaction's outcome. `None` at a header whose timestamp is at or after the
+    /// transaction's expiry, and within `OUTCOME_RETENTION_MS` of it, means that it never executes.
+    fn get_outcome(&self, transaction: TransactionId) -> Option<Outcome> {
+        self.get::<Outcomes>(&(), &transaction).cloned()
+    }
+
+    fn find_table(&self, name: &TableName) -> Option<Table> {
+        self.get_table(*self.get::<TableNames>(&name.namespace, &name.name)?)
+    }
+
+    fn get_table(&self, id: TableId) -> Option<Table> {
+        Some(Table {
+            id,
+            definition: self.get::<TableDefinitions>(&(), &id)?.clone(),
+            head: self.get_table_head(id)?.clone(),
+        })
+    }
+
+    fn get_table_head(&self, table: TableId) -> Option<&TableHead> {
+        self.get::<TableHeads>(&(), &table)
+    }
+
+    fn get_table_usage(&self, table: TableId) -> Option<TableUsage> {
+        self.get::<TableUsages>(&(), &table).copied()
+    }
+
+    /// Returns the name and head of every table of a namespace.
+    fn list_tables(&self, namespace: Identity) -> Vec<(String, TableHead)> {
+        let names = self.list::<TableNames>(&namespace).into_iter();
+        names
+            .filter_map(|(name, id)| Some((name, self.get_table_head(id)?.clone())))
+            .collect()
+    }
+
+    /// Returns the table that the view `name` is defined on. Views and tables share a namespace.
+    fn find_view_table(&self, name: &TableName) -> Option<TableId> {
+        self.get::<ViewNames>(&name.namespace, &name.name).copied()
+    }
+
+    fn list_views(&self, table: TableId) -> Vec<Arc<View>> {
+        self.list::<Views>(&table)
+            .into_iter()
+            .map(|(_, view)| view)
+            .collect()
+    }
+
+    fn list_grants(&self, table: TableId) -> Vec<(Grantee, Grant)> {
+        let grants = self.list::<Grants>(&table).into_iter();
+        grants
+            .map(|((grantee, _), grant)| (grantee, grant))
+            .collect()
+    }
+
+    /// Returns what `requester` may do with `table`, or `None` if the table does not exist.
+    fn get_access(&self, table: TableId, requester: Identity) -> Option<Access> {
+        let is_owner = self.get::<TableDefinitions>(&(), &table)?.name.namespace == requester;
+        let find_grant = |privilege| {
+            let get_grant = |grantee| self.get::<Grants>(&table, &(grantee, privilege));
+            get_grant(Grantee::Key(requester)).or_else(|| get_grant(Grantee::Public))
+        };
+        Some(Access {
+            is_owner,
+            can_insert: is_owner || find_grant(Privilege::Insert).is_some(),
+            can_select: is_owner || find_grant(Privilege::Select).is_some(),
+            aggregate: match find_grant(Privilege::Aggregate) {
+                Some(Grant::Aggregate(terms)) => Some(terms.clone()),
+                _ => None,
+            },
+        })
+    }
+
+    /// Succeeds if `requester` owns `table` or has `privilege` on it. Reads what `get_access` does.
+    fn check_privilege(
+        &self,
+        table: TableId,
+        requester: Identity,
+        privilege: Privilege,
+    ) -> Result<(), Rejection> {
+        let access = self
+            .get_access(table, requester)
+            .ok_or(Rejection::UnknownTable(table))?;
+        let is_allowed = match privilege {
+            Privilege::Insert => access.can_insert,
+            Privilege::Select => access.can_select,
+            Privilege::Aggregate => access.is_owner || access.aggregate.is_some(),
+        };
+        match self.get::<TableDefinitions>(&(), &table) {
+            Some(definition) if !is_allowed => Err(Rejection::MissingGrant {
+                requester,
+                privilege,
+                table: definition.name.name.clone(),
+            }),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns a session's high-water mark. Read from a verified proof, it is the receipt for every
+    /// batch with a sequence below `next_sequence`.
+    fn get_session(&self, table: TableId, writer: Identity, session: SessionId) -> Option<Session> {
+        self.get::<Sessions>(&table, &(writer, session)).copied()
+    }
+
+    /// Returns an escrow, which is all zero if it was never funded or settled.
+    fn get_escrow(&self, id: EscrowId) -> Escrow {
+        self.get::<Escrows>(&(id.table, id.buyer), &id.cluster)
+            .copied()
+            .unwrap_or_default()
+    }
+
+    fn list_escrows(&self, table: TableId, buyer: Identity) -> Vec<(ClusterId, Escrow)> {
+        self.list::<Escrows>(&(table, buyer))
+    }
+
+    fn get_revenue(&self, table: TableId) -> Option<Revenue> {
+        self.get::<Revenues>(&(), &table).copied()
+    }
+
+    fn get_contribution(&self, table: TableId, writer: Identity) -> Contribution {
+        self.get::<Contributions>(&table, &writer)
+            .copied()
+            .unwrap_or_default()
+    }
+
+    fn list_contributions(&self, table: TableId) -> Vec<(Identity, Contribution)> {
+        self.list::<Contributions>(&table)
+    }
+
+    fn list_purchases(&self, table: TableId) -> Vec<(Identity, Purchases)> {
+        self.list::<BuyerPurchases>(&table)
+    }
+}

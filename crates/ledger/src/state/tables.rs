@@ -1,0 +1,194 @@
+//! The state of tables.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_plan::ViewDefinition;
+use tallyhouse_primitives::{Digest, Level};
+use tallyhouse_schema::{
+    ColumnIndex, DayRange, Dictionaries, Dictionary, Layout, TableSchema, Value,
+};
+
+use super::{manifest::ManifestLeaf, trie::Trie};
+use crate::{ProofError, TableId, TableName, Unit, UnitId, ViewId};
+
+/// The capacity of one column's dictionary.
+pub const MAX_DICTIONARY_VALUES: u32 = (1 << 18) - 1;
+
+/// The immutable part of a table.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableDefinition {
+    pub name: TableName,
+    pub schema: TableSchema,
+    pub created_at_ms: u64,
+}
+
+/// One version of a table's content. Its digest is the table's commitment.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableHead {
+    pub table: TableId,
+    /// 0 at creation, and one more after each block that changes units or dictionaries.
+    pub version: u64,
+    /// The digest of the previous version; at version 0, the digest of the definition.
+    pub previous: Digest,
+    pub row_count: u64,
+    /// The union of all units' day bounds.
+    pub days: DayRange,
+    /// The non-empty dictionaries.
+    pub dictionaries: BTreeMap<ColumnIndex, DictionaryHead>,
+    pub vector_count: u16,
+    /// The root of the tree of units, or zero if there are none.
+    pub manifest_root: Digest,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DictionaryHead {
+    pub length: u32,
+    pub digest: Digest,
+}
+
+/// What a table's quotas are checked against.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableUsage {
+    pub deposit: u64,
+    pub grant_count: u32,
+    pub created_view_count: u32,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct View {
+    pub id: ViewId,
+    pub name: String,
+    pub definition: ViewDefinition,
+}
+
+/// A table's definition and current version.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Table {
+    pub id: TableId,
+    pub definition: Arc<TableDefinition>,
+    pub head: TableHead,
+}
+
+/// The parts of a table that are too large for an entry. Its [`TableHead`] commits to them.
+#[derive(Clone, Default)]
+pub(crate) struct TableContent {
+    pub vector_count: u16,
+    pub dictionaries: Arc<Dictionaries>,
+    pub units: imbl::OrdMap<UnitId, Arc<Unit>>,
+    /// The same units, ordered by day.
+    pub manifest: Trie<ManifestLeaf>,
+    pub row_count: u64,
+}
+
+impl DictionaryHead {
+    fn new(dictionary: &Dictionary) -> Self {
+        Self {
+            length: dictionary.len(),
+            digest: dictionary.digest(),
+        }
+    }
+}
+
+impl TableHead {
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_value("tallyhouse/table-head/v1", self)
+    }
+
+    pub fn get_dictionary(&self, column: ColumnIndex) -> DictionaryHead {
+        self.dictionaries.get(&column).copied().unwrap_or_default()
+    }
+
+    /// Returns this version's dictionary of `column`, given a cached prefix of it (possibly empty)
+    /// and the untrusted values that follow. Values past this version's length are ignored, so
+    /// any later state can supply them with [`State::list_dictionary_values`](crate::State).
+    pub fn verify_dictionary(
+        &self,
+        column: ColumnIndex,
+        cached_prefix: &Dictionary,
+        new_values: impl IntoIterator<Item = Value>,
+    ) -> Result<Dictionary, ProofError> {
+        let expected = self.get_dictionary(column);
+        let mut dictionary = match cached_prefix.len() <= expected.length {
+            true => cached_prefix.clone(),
+            false => Vec::from_iter(
+                cached_prefix
+                    .iter_values()
+                    .take(expected.length as usize)
+                    .cloned(),
+            )
+            .into(),
+        };
+        let missing_count = expected.length.saturating_sub(dictionary.len());
+        for value in new_values.into_iter().take(missing_count as usize) {
+            dictionary.insert(value);
+        }
+        let actual = DictionaryHead::new(&dictionary);
+        if actual != expected {
+            return Err(ProofError::WrongDictionary {
+                column,
+                expected,
+                actual,
+            });
+        }
+        Ok(dictionary)
+    }
+}
+
+impl TableContent {
+    pub fn new(schema: &TableSchema) -> Self {
+        Self {
+            vector_count: Layout::new(schema).vector_count() as u16,
+            ..Self::default()
+        }
+    }
+
+    /// Returns the units that start in the `row_count` rows from the start of `first`.
+    pub fn list_units_from(
+        &self,
+        first: UnitId,
+        row_count: u64,
+    ) -> impl Iterator<Item = &Arc<Unit>> {
+        let start = UnitId {
+            level: Level::Page,
+            ..first
+        };
+        let end = UnitId {
+            first_row: first.first_row.saturating_add(row_count),
+            ..start
+        };
+        self.units.range(start..end).map(|(_, unit)| unit)
+    }
+
+    /// Inserts `unit` in place of all units that start within its rows.
+    pub fn insert_unit(&mut self, unit: Arc<Unit>) {
+        for replaced in Vec::from_iter(
+            self.list_units_from(unit.id, unit.row_count.into())
+                .cloned(),
+        ) {
+            self.row_count -= u64::from(replaced.row_count);
+            self.units.remove(&replaced.id);
+            self.manifest.remove(&ManifestLeaf::compute_path(&replaced));
+        }
+        self.row_count += u64::from(unit.row_count);
+        self.units.insert(unit.id, unit.clone());
+        self.manifest.insert(ManifestLeaf::new(unit));
+    }
+
+    pub fn build_head(&self, table: TableId, version: u64, previous: Digest) -> TableHead {
+        let summary = self.manifest.root().map(|root| root.summarize());
+        let dictionaries = self.dictionaries.iter();
+        TableHead {
+            table,
+            version,
+            previous,
+            row_count: self.row_count,
+            days: summary.map_or(DayRange::EMPTY, |summary| summary.days),
+            dictionaries: dictionaries
+                .map(|(column, values)| (*column, DictionaryHead::new(values)))
+                .collect(),
+            vector_count: self.vector_count,
+            manifest_root: summary.map_or_else(Digest::default, |summary| summary.compute_root()),
+        }
+    }
+}

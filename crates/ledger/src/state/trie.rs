@@ -1,0 +1,183 @@
+//! A persistent crit-bit tree whose nodes cache a summary, such as a Merkle digest.
+//!
+//! The shape depends only on the set of paths, not on the order of updates. Summaries are computed
+//! on first use, so a block hashes each changed node once.
+
+use std::sync::{Arc, OnceLock};
+
+pub(crate) trait Item: Sized {
+    type Summary;
+
+    /// The key of the item. All paths have the same length.
+    fn path(&self) -> &[u8];
+    fn summarize_leaf(&self) -> Self::Summary;
+    fn summarize_branch(bit: u16, children: [&Self::Summary; 2]) -> Self::Summary;
+}
+
+pub(crate) enum Content<T: Item> {
+    Leaf(T),
+    /// All paths below agree on the bits before `bit`, and `children[b]` has those with value `b`.
+    Branch {
+        bit: u16,
+        children: [Arc<Node<T>>; 2],
+    },
+}
+
+pub(crate) struct Node<T: Item> {
+    pub content: Content<T>,
+    summary: OnceLock<T::Summary>,
+}
+
+pub(crate) struct Trie<T: Item>(Option<Arc<Node<T>>>);
+
+/// Returns bit number `bit` of `path`, most significant first, or `None` past its end.
+pub(crate) fn get_bit(path: &[u8], bit: u16) -> Option<usize> {
+    let byte = path.get(usize::from(bit / 8))?;
+    Some(usize::from(byte >> (7 - bit % 8) & 1))
+}
+
+impl<T: Item> Node<T> {
+    fn new(content: Content<T>) -> Arc<Self> {
+        Arc::new(Self {
+            content,
+            summary: OnceLock::new(),
+        })
+    }
+
+    fn new_branch(bit: u16, side: usize, child: Arc<Self>, sibling: Arc<Self>) -> Arc<Self> {
+        let children = if side == 0 {
+            [child, sibling]
+        } else {
+            [sibling, child]
+        };
+        Self::new(Content::Branch { bit, children })
+    }
+
+    pub fn summarize(&self) -> &T::Summary {
+        self.summary.get_or_init(|| match &self.content {
+            Content::Leaf(item) => item.summarize_leaf(),
+            Content::Branch { bit, children } => {
+                T::summarize_branch(*bit, children.each_ref().map(|child| child.summarize()))
+            }
+        })
+    }
+
+    /// Follows the bits of `prefix` as far as they go. Every item with that prefix is below the
+    /// result, and either all or none of the items below it have the prefix.
+    fn descend(&self, prefix: &[u8]) -> &Self {
+        let mut node = self;
+        while let Content::Branch { bit, children } = &node.content
+            && let Some(side) = get_bit(prefix, *bit)
+        {
+            node = &children[side];
+        }
+        node
+    }
+
+    pub fn get_first_item(&self) -> &T {
+        match &self.content {
+            Content::Leaf(item) => item,
+            Content::Branch { children, .. } => children[0].get_first_item(),
+        }
+    }
+
+    /// Inserts `item`, whose path first differs from its nearest one at `split`, if at all.
+    fn insert(self: &Arc<Self>, item: T, split: Option<u16>) -> Arc<Self> {
+        let get_side = |bit| get_bit(item.path(), bit).expect("all paths have the same length");
+        match (&self.content, split) {
+            (Content::Branch { bit, children }, _) if split.is_none_or(|split| *bit < split) => {
+                let side = get_side(*bit);
+                let child = children[side].insert(item, split);
+                Self::new_branch(*bit, side, child, children[1 - side].clone())
+            }
+            (_, Some(split)) => {
+                let side = get_side(split);
+                Self::new_branch(split, side, Self::new(Content::Leaf(item)), self.clone())
+            }
+            (_, None) => Self::new(Content::Leaf(item)),
+        }
+    }
+
+    /// Removes the subtree that `descend(prefix)` returns.
+    fn remove(&self, prefix: &[u8]) -> Option<Arc<Self>> {
+        let Content::Branch { bit, children } = &self.content else {
+            return None;
+        };
+        let side = get_bit(prefix, *bit)?;
+        let sibling = children[1 - side].clone();
+        Some(match children[side].remove(prefix) {
+            Some(child) => Self::new_branch(*bit, side, child, sibling),
+            None => sibling,
+        })
+    }
+}
+
+impl<T: Item> Trie<T> {
+    pub fn root(&self) -> Option<&Node<T>> {
+        self.0.as_deref()
+    }
+
+    fn find_subtree(&self, prefix: &[u8]) -> Option<&Node<T>> {
+        let node = self.root()?.descend(prefix);
+        node.get_first_item()
+            .path()
+            .starts_with(prefix)
+            .then_some(node)
+    }
+
+    pub fn get(&self, path: &[u8]) -> Option<&T> {
+        self.find_subtree(path).map(Node::get_first_item)
+    }
+
+    /// Returns the items whose path starts with `prefix`, in path order.
+    pub fn list_items(&self, prefix: &[u8]) -> impl Iterator<Item = &T> + use<'_, T> {
+        let mut first = self.find_subtree(prefix);
+        let mut stack = Vec::new();
+        std::iter::from_fn(move || {
+            loop {
+                match &first.take().or_else(|| stack.pop())?.content {
+                    Content::Leaf(item) => return Some(item),
+                    Content::Branch { children, .. } => stack.extend([&*children[1], &children[0]]),
+                }
+            }
+        })
+    }
+
+    /// Inserts `item`, replacing the one with the same path.
+    pub fn insert(&mut self, item: T) {
+        self.0 = Some(match &self.0 {
+            None => Node::new(Content::Leaf(item)),
+            Some(root) => {
+                let nearest = root.descend(item.path()).get_first_item().path();
+                let differences = nearest
+                    .iter()
+                    .zip(item.path())
+                    .map(|(left, right)| left ^ right);
+                let split = (0u16..)
+                    .zip(differences)
+                    .find(|(_, difference)| *difference != 0)
+                    .map(|(index, difference)| 8 * index + difference.leading_zeros() as u16);
+                root.insert(item, split)
+            }
+        });
+    }
+
+    /// Removes every item whose path starts with `prefix`.
+    pub fn remove(&mut self, prefix: &[u8]) {
+        if self.find_subtree(prefix).is_some() {
+            self.0 = self.root().and_then(|root| root.remove(prefix));
+        }
+    }
+}
+
+impl<T: Item> Clone for Trie<T> {
+    fn clone(&self) -> Self {
+        Self(self.0.clone())
+    }
+}
+
+impl<T: Item> Default for Trie<T> {
+    fn default() -> Self {
+        Self(None)
+    }
+}

@@ -1,0 +1,229 @@
+//! A network whose keys are all local, for in-process tests. Its keys are public knowledge.
+
+use std::sync::Arc;
+
+use blst::min_sig::AggregateSignature;
+use tallyhouse_primitives::{ClusterId, Digest, Geometry, NodeId, Signable, Signed, SigningKey};
+use tallyhouse_schema::TableSchema;
+
+use crate::{
+    Block, BlockContext, Certificate, CertifiedHeader, ClusterConfig, FORMAT_VERSION, Finalization,
+    Genesis, GenesisConfig, Header, NodeConfig, NodeSigned, Operation, Parameters, Record,
+    Rejection, State, StateReader, TableId, TableName, Transaction, TransactionId, ValidatorKey,
+    chain::MESSAGE_CIPHERSUITE,
+};
+
+/// The number of users, from index 0, that [`build_genesis_config`] funds.
+pub const FUNDED_USER_COUNT: u32 = 8;
+pub const INITIAL_BALANCE: u64 = 1_000_000;
+
+fn derive_seed(role: &str, index: impl serde::Serialize) -> [u8; 32] {
+    Digest::hash_value("tallyhouse/test-key/v1", &(role, index)).0
+}
+
+pub fn derive_user_key(index: u32) -> SigningKey {
+    SigningKey::from_seed(derive_seed("user", index))
+}
+
+pub fn derive_treasury_key() -> SigningKey {
+    SigningKey::from_seed(derive_seed("treasury", ()))
+}
+
+pub fn derive_node_key(node: NodeId) -> SigningKey {
+    SigningKey::from_seed(derive_seed("node", node))
+}
+
+pub fn derive_validator_key(cluster: ClusterId) -> ValidatorKey {
+    ValidatorKey::from_seed(derive_seed("validator", cluster))
+}
+
+/// Returns a genesis with the derived keys, [`Geometry::SMALLEST`], default parameters, an empty
+/// verifier key and empty addresses. Each cluster's operator is its node 0.
+pub fn build_genesis_config(cluster_count: u16, nodes_per_cluster: u16) -> GenesisConfig {
+    let build_cluster = |cluster| {
+        let get_identity = |index| derive_node_key(NodeId { cluster, index }).identity();
+        let build_node = |index| NodeConfig {
+            identity: get_identity(index),
+            address: String::new(),
+        };
+        ClusterConfig {
+            operator: get_identity(0),
+            nodes: (0..nodes_per_cluster).map(build_node).collect(),
+            validator_key: derive_validator_key(cluster).compute_public_key(),
+            consensus_address: String::new(),
+        }
+    };
+    let users = (0..FUNDED_USER_COUNT).map(derive_user_key);
+    GenesisConfig {
+        version: FORMAT_VERSION,
+        timestamp_ms: 1_700_000_000_000,
+        clusters: (0..cluster_count)
+            .map(ClusterId)
+            .map(build_cluster)
+            .collect(),
+        max_faulty_clusters: GenesisConfig::compute_default_max_faulty(cluster_count.into()),
+        geometry: Geometry::SMALLEST,
+        verifier_key: Vec::new(),
+        treasury: derive_treasury_key().identity(),
+        initial_balances: users.map(|key| (key.identity(), INITIAL_BALANCE)).collect(),
+        parameters: Parameters::default(),
+    }
+}
+
+/// A chain that finalizes a block whenever the test asks for one.
+#[derive(Debug, Clone)]
+pub struct TestChain {
+    pub genesis: Arc<Genesis>,
+    /// The state after the last block.
+    pub state: State,
+    /// The blocks from height 1.
+    pub blocks: Vec<Block>,
+    /// The timestamp of the next block. It advances by 100 ms per block; tests may raise it.
+    pub next_timestamp_ms: u64,
+    transaction_count: u128,
+}
+
+impl TestChain {
+    pub fn new(cluster_count: u16, nodes_per_cluster: u16) -> Self {
+        Self::from_config(build_genesis_config(cluster_count, nodes_per_cluster))
+    }
+
+    /// Starts from a modified result of [`build_genesis_config`].
+    pub fn from_config(config: GenesisConfig) -> Self {
+        let genesis = Arc::new(Genesis::new(config).expect("the test genesis is valid"));
+        Self {
+            state: State::from_genesis(genesis.clone()),
+            blocks: Vec::new(),
+            next_timestamp_ms: genesis.config().timestamp_ms + 100,
+            transaction_count: 0,
+            genesis,
+        }
+    }
+
+    /// Finalizes a block of those `records` that apply, and returns the result of each.
+    pub fn commit_records(&mut self, records: &[Record]) -> Vec<Result<(), Rejection>> {
+        let mut results = Vec::from_iter(records.iter().map(|record| record.check(&self.genesis)));
+        let checked = Vec::from_iter((0..records.len()).filter(|index| results[*index].is_ok()));
+        let context = BlockContext {
+            view: self.state.header().view + 1,
+            timestamp_ms: self.next_timestamp_ms,
+        };
+        let proposal = self
+            .state
+            .propose_block(context, checked.iter().map(|index| &records[*index]));
+        let proposal = proposal.expect("next_timestamp_ms is after the last block");
+        let handled_count = proposal.block.records.len() + proposal.rejected.len();
+        assert_eq!(
+            handled_count,
+            checked.len(),
+            "the records must fit in one block"
+        );
+        for (index, rejection) in proposal.rejected {
+            results[checked[index]] = Err(rejection);
+        }
+        self.state = proposal.state;
+        self.blocks.push(proposal.block);
+        self.next_timestamp_ms += 100;
+        results
+    }
+
+    /// Finalizes a block with `record`, or an empty block if it is rejected.
+    pub fn commit_record(&mut self, record: Record) -> Result<(), Rejection> {
+        self.commit_records(&[record]).remove(0)
+    }
+
+    /// Signs a transaction with a new nonce and a lifetime of one minute.
+    pub fn sign_transaction(
+        &mut self,
+        key: &SigningKey,
+        operations: Vec<Operation>,
+    ) -> Signed<Transaction> {
+        self.transaction_count += 1;
+        let transaction = Transaction {
+            nonce: self.transaction_count.to_le_bytes(),
+            expires_at_ms: self.next_timestamp_ms + 60_000,
+            operations,
+        };
+        key.sign(self.genesis.network_id(), transaction)
+    }
+
+    /// Finalizes a block with a transaction of `operation`, and returns its outcome.
+    pub fn execute_operation(
+        &mut self,
+        key: &SigningKey,
+        operation: Operation,
+    ) -> Result<(), Rejection> {
+        let signed = self.sign_transaction(key, vec![operation]);
+        let id = TransactionId::compute(&signed);
+        self.commit_record(Record::Transaction(signed))?;
+        self.state
+            .get_outcome(id)
+            .expect("an applied transaction has an outcome")
+            .result
+    }
+
+    pub fn create_table(&mut self, owner: &SigningKey, name: &str, schema: TableSchema) -> TableId {
+        let operation = Operation::CreateTable {
+            name: name.into(),
+            schema,
+        };
+        self.execute_operation(owner, operation)
+            .expect("the test table can be created");
+        let name = TableName {
+            namespace: owner.identity(),
+            name: name.into(),
+        };
+        self.state.find_table(&name).expect("the table exists").id
+    }
+
+    pub fn sign_as_node<T: Signable>(&self, node: NodeId, message: T) -> NodeSigned<T> {
+        NodeSigned::sign(&self.genesis, node, &derive_node_key(node), message)
+    }
+
+    pub fn sign_certificate<T: Signable>(&self, signers: &[NodeId], message: T) -> Certificate<T> {
+        let sign = |node: &NodeId| {
+            (
+                *node,
+                derive_node_key(*node).sign_detached(self.genesis.network_id(), &message),
+            )
+        };
+        Certificate {
+            signatures: signers.iter().map(sign).collect(),
+            message,
+        }
+    }
+
+    /// Returns the last header with a quorum's finalization.
+    pub fn certify_head(&self) -> CertifiedHeader {
+        self.certify_header(self.state.header(), self.genesis.validator_quorum())
+    }
+
+    /// Returns any `header` with the signatures of the first `signer_count` validators.
+    pub fn certify_header(&self, header: &Header, signer_count: usize) -> CertifiedHeader {
+        let signers = || self.genesis.list_clusters().take(signer_count);
+        let mut finalization = Finalization::new(
+            &self.genesis,
+            header.view,
+            header.parent_view,
+            signers(),
+            [0; 48],
+        );
+        let message = finalization.build_message(&self.genesis, &header.compute_digest());
+        let sign = |cluster| {
+            derive_validator_key(cluster)
+                .0
+                .sign(&message, MESSAGE_CIPHERSUITE, &[])
+        };
+        let signatures = Vec::from_iter(signers().map(sign));
+        let aggregate = AggregateSignature::aggregate(&Vec::from_iter(&signatures), false);
+        finalization.signature = aggregate
+            .expect("signer_count is positive")
+            .to_signature()
+            .compress();
+        CertifiedHeader {
+            header: *header,
+            descendants: Vec::new(),
+            finalization,
+        }
+    }
+}
