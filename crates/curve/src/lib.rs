@@ -1,1 +1,21 @@
 //! BLS12-381 points, multi-scalar multiplication and pairings.
+//!
+//! Nothing here runs in constant time.
+
+#![allow(unsafe_code, reason = "calls into blst, SIMD and memory mapping")]
+
+mod comb;
+mod compressed;
+mod mapped;
+mod msm;
+mod pairing;
+mod points;
+
+pub use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective};
+pub use comb::CombTable;
+pub use compressed::{CompressedPoint, InvalidPoint, decompress_points};
+pub use group::{Curve, CurveAffine, Group};
+pub use mapped::{MappedFile, view_as_bytes, view_as_points};
+pub use msm::{Bases, Msm, Scalars, WindowTable, compute_msm, compute_msms};
+pub use pairing::is_pairing_product_one;
+pub use points::{clear_cofactors, normalize_points};

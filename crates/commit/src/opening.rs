@@ -1,0 +1,183 @@
+//! The prover of openings: two KZH steps for the upper levels, then PST for the page.
+
+use rand::CryptoRng;
+use serde::{Deserialize, Serialize};
+use tallyhouse_curve::{CompressedPoint, G1Affine, G1Projective, Msm, compute_msms};
+use tallyhouse_field::{Field, Scalar, build_eq_table, compute_dot_product};
+use tallyhouse_primitives::{Geometry, Level};
+
+use crate::{ProverKey, UnitHint};
+
+/// Proves the value at a point of a linear combination of commitments of mixed levels.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpeningProof {
+    /// One step per level, from the page level up to the highest level in the combination.
+    pub steps: Vec<OpeningStep>,
+}
+
+/// The points of one pairing equation.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpeningStep {
+    /// One freshly blinded commitment per secret of the level: to a quotient for the page level,
+    /// and to a sub-unit for the other levels.
+    pub parts: Vec<CompressedPoint>,
+    /// Accounts for the blinders of both sides of the equation.
+    pub correction: CompressedPoint,
+}
+
+/// Returns the weights that bind the variables that `level` adds to the level below it.
+pub(crate) fn build_fold_weights(
+    geometry: Geometry,
+    level: Level,
+    point: &[Scalar],
+) -> Vec<Scalar> {
+    let end = geometry.row_bits(level) as usize;
+    build_eq_table(&point[end - usize::from(geometry.fanout_bits)..end])
+}
+
+/// The unblinded commitments and coefficients whose sums are the parts of one step.
+struct PartSums {
+    /// One list of points per part.
+    points: Vec<Vec<G1Affine>>,
+    coefficients: Vec<Scalar>,
+}
+
+impl ProverKey {
+    /// Opens the sum of `coefficient * unit` over `terms`, where a unit of level `L` is evaluated
+    /// at `point[..row_bits(L)]`. The proof reveals that value and nothing else, and needs no
+    /// challenge.
+    ///
+    /// `folded_page` is that sum with the variables above the page level bound to `point`. It is
+    /// zero-extended to a page.
+    ///
+    /// # Panics
+    ///
+    /// If `folded_page` is longer than a page, or `point` is too short for a level in `terms`.
+    pub fn open(
+        &self,
+        terms: &[(Scalar, &UnitHint)],
+        folded_page: &[Scalar],
+        point: &[Scalar],
+        rng: &mut impl CryptoRng,
+    ) -> OpeningProof {
+        let geometry = self.geometry();
+        let top_level = terms
+            .iter()
+            .map(|(_, hint)| hint.level())
+            .max()
+            .unwrap_or(Level::Page);
+        let levels = &crate::LEVELS[..=top_level as usize];
+        let quotients = compute_quotients(geometry, folded_page, point);
+        let part_sums: Vec<_> = levels[1..]
+            .iter()
+            .map(|level| collect_part_sums(geometry, *level, terms, point))
+            .collect();
+        let mut msms = Vec::new();
+        for (variable, quotient) in quotients.iter().enumerate() {
+            let bases = self.get_lagrange_bases(variable, 0..quotient.len());
+            msms.push(Msm::new(bases, &quotient[..]));
+        }
+        for sums in &part_sums {
+            msms.extend(
+                sums.points
+                    .iter()
+                    .map(|points| Msm::new(&points[..], &sums.coefficients[..])),
+            );
+        }
+        let part_blinders: Vec<_> = msms.iter().map(|_| Scalar::random(&mut *rng)).collect();
+        let (page_blinders, upper_blinders) = part_blinders.split_at(quotients.len());
+        let level_blinders: Vec<_> = [page_blinders]
+            .into_iter()
+            .chain(upper_blinders.chunks(geometry.fanout()))
+            .collect();
+        let corrections = compute_corrections(geometry, terms, point, &level_blinders);
+        for (level, correction) in levels.iter().zip(&corrections) {
+            msms.push(Msm::new(self.get_secret_bases(*level), &correction[..]));
+        }
+        let sums: Vec<G1Projective> = compute_msms(&msms);
+        // The corrections come last and get no blinder.
+        let mut parts = self.blind_points(sums, &part_blinders);
+        let corrections = parts.split_off(part_blinders.len());
+        let steps = level_blinders
+            .iter()
+            .zip(corrections)
+            .map(|(blinders, correction)| OpeningStep {
+                parts: parts.drain(..blinders.len()).collect(),
+                correction,
+            });
+        OpeningProof {
+            steps: steps.collect(),
+        }
+    }
+}
+
+/// Returns `q_j`, in the variables below `j`, such that `f(X) - f(z) = sum (X_j - z_j) q_j(X)`.
+fn compute_quotients(geometry: Geometry, page: &[Scalar], point: &[Scalar]) -> Vec<Vec<Scalar>> {
+    let (count, capacity) = (page.len(), geometry.row_capacity(Level::Page));
+    assert!(
+        count <= capacity,
+        "{count} values exceed the page capacity {capacity}"
+    );
+    let mut remainder = page.to_vec();
+    remainder.resize(capacity, Scalar::ZERO);
+    let mut quotients = vec![Vec::new(); geometry.page_bits.into()];
+    for (variable, quotient) in quotients.iter_mut().enumerate().rev() {
+        *quotient = remainder.split_off(1 << variable);
+        for (low, high) in remainder.iter_mut().zip(quotient) {
+            *high -= *low;
+            *low += point[variable] * *high;
+        }
+    }
+    quotients
+}
+
+/// Collects, for the step of `level`, the sub-units of every term of that level or above.
+fn collect_part_sums(
+    geometry: Geometry,
+    level: Level,
+    terms: &[(Scalar, &UnitHint)],
+    point: &[Scalar],
+) -> PartSums {
+    let mut sums = PartSums {
+        points: vec![Vec::new(); geometry.fanout()],
+        coefficients: Vec::new(),
+    };
+    for (coefficient, hint) in terms.iter().filter(|(_, hint)| hint.level() >= level) {
+        let upper_variables =
+            geometry.row_bits(level) as usize..geometry.row_bits(hint.level()) as usize;
+        let weights = build_eq_table(&point[upper_variables]);
+        sums.coefficients
+            .extend(weights.iter().map(|weight| weight * coefficient));
+        for (index, part) in hint.parts[level as usize - 1].iter().enumerate() {
+            sums.points[index % geometry.fanout()].push(part.0);
+        }
+    }
+    sums
+}
+
+/// Returns each level's correction as coefficients of the generator and of the level's secrets.
+fn compute_corrections(
+    geometry: Geometry,
+    terms: &[(Scalar, &UnitHint)],
+    point: &[Scalar],
+    level_blinders: &[&[Scalar]],
+) -> Vec<Vec<Scalar>> {
+    let mut corrections = vec![Vec::new(); level_blinders.len()];
+    let mut folded_blinder = Scalar::ZERO;
+    for (level, part_blinders) in crate::LEVELS.into_iter().zip(level_blinders).rev() {
+        let level_terms = terms.iter().filter(|(_, hint)| hint.level() == level);
+        let mut blinder = folded_blinder
+            + level_terms
+                .map(|(coefficient, hint)| hint.blinder() * coefficient)
+                .sum::<Scalar>();
+        if level == Level::Page {
+            blinder += compute_dot_product(part_blinders, &point[..part_blinders.len()]);
+        } else {
+            folded_blinder =
+                compute_dot_product(part_blinders, &build_fold_weights(geometry, level, point));
+        }
+        let negated_blinders = part_blinders.iter().map(|blinder| -blinder);
+        corrections[level as usize] = [blinder].into_iter().chain(negated_blinders).collect();
+    }
+    corrections
+}

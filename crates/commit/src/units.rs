@@ -1,0 +1,215 @@
+//! Incremental commitments to units of every level, and the hints that open them.
+
+use std::{
+    fmt,
+    iter::Sum,
+    ops::{Add, AddAssign},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use tallyhouse_curve::{G1Affine, G1Projective, Group, Msm, compute_msms, normalize_points};
+use tallyhouse_field::{Scalar, ScalarExt};
+use tallyhouse_primitives::{IntSlice, Level, codec};
+
+use crate::{Commitment, ProverKey};
+
+/// A commitment without a blinder. As secret as the rows, since it can test a guess about them.
+///
+/// The default commits to zeros. Commitments to disjoint rows of one unit add up to the commitment
+/// to their union. Serializes as 96 bytes; decoding checks the curve equation but not the subgroup.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub struct UnblindedCommitment(pub(crate) G1Affine);
+
+/// Consecutive values of one vector within a unit.
+#[derive(Debug, Clone, Copy)]
+pub struct RowRun<'a> {
+    pub level: Level,
+    /// The row index of the first value, counted from the start of the unit.
+    pub offset: usize,
+    pub values: IntSlice<'a>,
+}
+
+/// What a prover needs, besides the rows, to open one commitment. Secret, and cheap to clone.
+#[derive(Clone, PartialEq, Eq)]
+pub struct UnitHint {
+    level: Level,
+    blinder: Scalar,
+    /// The unit's pages and blocks, for the levels below `level`.
+    pub(crate) parts: [Arc<[UnblindedCommitment]>; 2],
+}
+
+impl UnitHint {
+    /// Returns the hint of a page: a witness page, or any version of a partial page.
+    pub fn for_page(blinder: Scalar) -> Self {
+        Self {
+            level: Level::Page,
+            blinder,
+            parts: Default::default(),
+        }
+    }
+
+    /// Returns the hint of a block, given its `fanout` page-level commitments in row order.
+    pub fn for_block(blinder: Scalar, pages: impl Into<Arc<[UnblindedCommitment]>>) -> Self {
+        Self {
+            level: Level::Block,
+            blinder,
+            parts: [pages.into(), Arc::default()],
+        }
+    }
+
+    /// Returns the hint of a segment, given its `fanout` block-level and `fanout^2` page-level
+    /// commitments in row order.
+    pub fn for_segment(
+        blinder: Scalar,
+        blocks: impl Into<Arc<[UnblindedCommitment]>>,
+        pages: impl Into<Arc<[UnblindedCommitment]>>,
+    ) -> Self {
+        Self {
+            level: Level::Segment,
+            blinder,
+            parts: [pages.into(), blocks.into()],
+        }
+    }
+
+    pub fn level(&self) -> Level {
+        self.level
+    }
+
+    pub fn blinder(&self) -> Scalar {
+        self.blinder
+    }
+}
+
+/// Derives a blinder from a secret, uniform `seed`.
+///
+/// # Soundness
+///
+/// Hiding needs a distinct `label` for every commitment that one seed blinds, such as a tuple of
+/// the level, the unit's position and the vector index.
+pub fn derive_blinder(seed: &[u8; 32], label: &impl Serialize) -> Scalar {
+    let mut hasher = blake3::Hasher::new_keyed(seed);
+    hasher.update(&codec::encode(&("tallyhouse/blinder/v1", label)));
+    let mut bytes = [0; 64];
+    hasher.finalize_xof().fill(&mut bytes);
+    Scalar::from_uniform_bytes(&bytes)
+}
+
+impl ProverKey {
+    /// Commits to each run as a unit whose other rows are zero. Runs on the calling thread, and is
+    /// faster for many short runs in one call than for one call each.
+    ///
+    /// # Panics
+    ///
+    /// If a run extends past the end of its unit.
+    pub fn commit_runs(&self, runs: &[RowRun<'_>]) -> Vec<UnblindedCommitment> {
+        let msms = runs.iter().map(|run| {
+            let rows = run.offset..run.offset + run.values.len();
+            Msm::new(self.get_bases(run.level, rows), run.values)
+        });
+        let sums = normalize_points(&compute_msms(&msms.collect::<Vec<_>>()));
+        sums.into_iter().map(UnblindedCommitment).collect()
+    }
+
+    /// Blinds each commitment. A result is hiding if its blinder is uniform, secret and used once.
+    pub fn blind_commitments(
+        &self,
+        commitments: &[(UnblindedCommitment, Scalar)],
+    ) -> Vec<Commitment> {
+        let pairs = commitments
+            .iter()
+            .map(|(point, blinder)| (G1Projective::from(point.0), *blinder));
+        let (points, blinders): (Vec<_>, Vec<_>) = pairs.unzip();
+        self.blind_points(points, &blinders)
+    }
+
+    /// Commits to `values`, zero-extended to a unit of `level`, and computes the unit's hint.
+    ///
+    /// # Panics
+    ///
+    /// If `values` is longer than the unit.
+    pub fn commit_unit(
+        &self,
+        level: Level,
+        values: IntSlice<'_>,
+        blinder: Scalar,
+    ) -> (Commitment, UnitHint) {
+        let unit = self.commit_runs(&[RowRun {
+            level,
+            offset: 0,
+            values,
+        }])[0];
+        let parts = [Level::Page, Level::Block].map(|part_level| {
+            if part_level >= level {
+                return Arc::default();
+            }
+            let capacity = self.geometry().row_capacity(part_level);
+            let starts = (0..self.geometry().row_capacity(level)).step_by(capacity);
+            let runs = starts.map(|start| RowRun {
+                level: part_level,
+                offset: 0,
+                values: values.slice(start..start + capacity),
+            });
+            self.commit_runs(&runs.collect::<Vec<_>>()).into()
+        });
+        (
+            self.blind_commitments(&[(unit, blinder)])[0],
+            UnitHint {
+                level,
+                blinder,
+                parts,
+            },
+        )
+    }
+}
+
+impl Sum for UnblindedCommitment {
+    fn sum<I: Iterator<Item = Self>>(commitments: I) -> Self {
+        Self(
+            commitments
+                .fold(G1Projective::identity(), |sum, point| sum + point.0)
+                .into(),
+        )
+    }
+}
+
+impl Add for UnblindedCommitment {
+    type Output = Self;
+
+    fn add(self, other: Self) -> Self {
+        [self, other].into_iter().sum()
+    }
+}
+
+impl AddAssign for UnblindedCommitment {
+    fn add_assign(&mut self, other: Self) {
+        *self = *self + other;
+    }
+}
+
+impl Serialize for UnblindedCommitment {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_bytes(&self.0.to_uncompressed())
+    }
+}
+
+impl<'de> Deserialize<'de> for UnblindedCommitment {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes: [u8; 96] = serde_bytes::deserialize(deserializer)?;
+        Option::from(G1Affine::from_uncompressed_unchecked(&bytes))
+            .map(Self)
+            .ok_or_else(|| D::Error::custom("unblinded commitment is not on the curve"))
+    }
+}
+
+impl fmt::Debug for UnblindedCommitment {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("UnblindedCommitment")
+    }
+}
+
+impl fmt::Debug for UnitHint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "UnitHint({:?})", self.level)
+    }
+}

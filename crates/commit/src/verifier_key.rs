@@ -1,0 +1,135 @@
+//! The part of the reference string that verifiers need.
+
+use std::{fmt, sync::Arc};
+
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
+use serde_bytes::{ByteArray, ByteBuf};
+use tallyhouse_curve::{CompressedPoint, G2Affine};
+use tallyhouse_primitives::{Digest, Geometry, codec};
+
+use crate::reference_string::{HIDING_INDEX, ReferenceString, count_secrets};
+
+/// The most values that [`BatchVerifier::add_equality`](crate::BatchVerifier::add_equality) takes.
+pub const MAX_PUBLIC_VALUE_COUNT: usize = 64;
+
+const FORMAT_VERSION: u8 = 1;
+
+/// Verifies openings and pins the [`ProverKey`](crate::ProverKey). Cheap to clone.
+///
+/// Serializes as one byte string, in hexadecimal for human-readable formats.
+///
+/// # Soundness
+///
+/// Decoding checks the shape but not the subgroups: take the key from a trusted genesis.
+#[derive(Clone, PartialEq, Eq)]
+pub struct VerifierKey {
+    pub(crate) fields: Arc<KeyFields>,
+    pub(crate) g2_secrets: Arc<[G2Affine]>,
+}
+
+#[derive(PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct KeyFields {
+    version: u8,
+    geometry: Geometry,
+    /// The digest of the points in the prover key file.
+    pub prover_digest: Digest,
+    pub hiding_base: CompressedPoint,
+    /// The first [`MAX_PUBLIC_VALUE_COUNT`] points of the page basis.
+    pub public_basis: Vec<CompressedPoint>,
+    /// Uncompressed, because square roots in G2 would dominate the load time.
+    g2_secrets: Vec<ByteArray<192>>,
+}
+
+impl VerifierKey {
+    pub(crate) fn new(string: &ReferenceString, prover_digest: Digest) -> Self {
+        let public_basis = string.bases[..MAX_PUBLIC_VALUE_COUNT].iter();
+        let g2_secrets = string.g2_secrets.iter();
+        let fields = KeyFields {
+            version: FORMAT_VERSION,
+            geometry: string.geometry,
+            prover_digest,
+            hiding_base: string.g1_secrets[HIDING_INDEX].into(),
+            public_basis: public_basis.map(|point| (*point).into()).collect(),
+            g2_secrets: g2_secrets
+                .map(|point| point.to_uncompressed().into())
+                .collect(),
+        };
+        Self {
+            fields: Arc::new(fields),
+            g2_secrets: string.g2_secrets.as_slice().into(),
+        }
+    }
+
+    /// Returns the geometry, which is always supported.
+    pub fn geometry(&self) -> Geometry {
+        self.fields.geometry
+    }
+
+    /// Returns a digest that identifies the whole reference string.
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_value("tallyhouse/verifier-key/v1", &self.fields)
+    }
+
+    fn decode_bytes(bytes: &[u8]) -> Result<Self, String> {
+        let fields: KeyFields = codec::decode(bytes).map_err(|error| error.to_string())?;
+        if fields.version != FORMAT_VERSION {
+            return Err(format!(
+                "version is {}, expected {FORMAT_VERSION}",
+                fields.version
+            ));
+        }
+        if !fields.geometry.is_supported() {
+            return Err(format!("{:?} is not supported", fields.geometry));
+        }
+        let expected = (MAX_PUBLIC_VALUE_COUNT, count_secrets(fields.geometry));
+        let actual = (fields.public_basis.len(), fields.g2_secrets.len());
+        if actual != expected {
+            return Err(format!(
+                "G1 and G2 point counts are {actual:?}, expected {expected:?}"
+            ));
+        }
+        let decode_point = |(index, bytes): (usize, &ByteArray<192>)| {
+            Option::<G2Affine>::from(G2Affine::from_uncompressed_unchecked(bytes))
+                .ok_or_else(|| format!("G2 point {index} is not on the curve"))
+        };
+        let g2_secrets = fields.g2_secrets.iter().enumerate().map(decode_point);
+        Ok(Self {
+            g2_secrets: g2_secrets.collect::<Result<_, _>>()?,
+            fields: Arc::new(fields),
+        })
+    }
+}
+
+impl Serialize for VerifierKey {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let bytes = codec::encode(&self.fields);
+        if serializer.is_human_readable() {
+            hex::serialize(bytes, serializer)
+        } else {
+            serializer.serialize_bytes(&bytes)
+        }
+    }
+}
+
+impl<'de> Deserialize<'de> for VerifierKey {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let bytes: Vec<u8> = if deserializer.is_human_readable() {
+            hex::deserialize(deserializer)?
+        } else {
+            ByteBuf::deserialize(deserializer)?.into_vec()
+        };
+        Self::decode_bytes(&bytes)
+            .map_err(|reason| D::Error::custom(format!("invalid verifier key: {reason}")))
+    }
+}
+
+impl fmt::Debug for VerifierKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(
+            formatter,
+            "VerifierKey({:?}, {:?})",
+            self.geometry(),
+            self.compute_digest()
+        )
+    }
+}

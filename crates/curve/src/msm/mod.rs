@@ -1,0 +1,58 @@
+//! Multi-scalar multiplication (MSM) in G1.
+
+mod portable;
+mod scalars;
+mod table;
+
+use blstrs::{G1Affine, G1Projective};
+pub use scalars::Scalars;
+pub use table::WindowTable;
+use tallyhouse_field::Scalar;
+
+/// The points of an MSM, with their precomputed multiples if they come from a [`WindowTable`].
+#[derive(Debug, Clone, Copy)]
+pub struct Bases<'a> {
+    /// The first `count` items are the bases.
+    points: &'a [G1Affine],
+    count: usize,
+    /// The distance in `points` from a multiple of a base to the multiple for the next window.
+    #[allow(dead_code)]
+    table_stride: Option<usize>,
+}
+
+impl<'a> From<&'a [G1Affine]> for Bases<'a> {
+    fn from(points: &'a [G1Affine]) -> Self {
+        Self {
+            points,
+            count: points.len(),
+            table_stride: None,
+        }
+    }
+}
+
+/// The sum of `scalars[i] * bases[i]`. The longer of the two is truncated.
+#[derive(Debug, Clone, Copy)]
+pub struct Msm<'a> {
+    bases: Bases<'a>,
+    scalars: Scalars<'a>,
+}
+
+impl<'a> Msm<'a> {
+    pub fn new(bases: impl Into<Bases<'a>>, scalars: impl Into<Scalars<'a>>) -> Self {
+        let bases = bases.into();
+        let scalars = scalars.into().slice(0..bases.count);
+        Self { bases, scalars }
+    }
+}
+
+/// Evaluates `msms` on the calling thread. One call for many MSMs is faster than one call each.
+///
+/// For bases outside G1, only the G1 component of a result is specified.
+pub fn compute_msms(msms: &[Msm<'_>]) -> Vec<G1Projective> {
+    msms.iter().map(portable::compute_msm).collect()
+}
+
+/// Returns the sum of `scalars[i] * points[i]`.
+pub fn compute_msm(points: &[G1Affine], scalars: &[Scalar]) -> G1Projective {
+    compute_msms(&[Msm::new(points, scalars)]).into_iter().sum()
+}
