@@ -62,14 +62,7 @@ pub fn check_program(
     }
     let mut sums = BusSums::new();
     for table in &program.tables {
-        let committed: Vec<ColumnData> = (table.columns().iter())
-            .map(|column| match column {
-                Column::Committed(vector) | Column::Next(vector) => {
-                    assignment.get_column(geometry, program, *vector)
-                }
-                _ => ColumnData::default(),
-            })
-            .collect();
+        let committed = list_committed_columns(geometry, program, table, assignment);
         for row in 0..table.row_count() {
             let nodes = evaluate_row(table, &committed, row)?;
             check_constraints(table, &nodes, row)?;
@@ -87,8 +80,25 @@ pub fn check_program(
     }
 }
 
+/// Returns the vector that each column of `table` reads, if any.
+pub(crate) fn list_committed_columns<'a>(
+    geometry: Geometry,
+    program: &Program,
+    table: &Table,
+    assignment: &Assignment<'a>,
+) -> Vec<ColumnData<'a>> {
+    (table.columns().iter())
+        .map(|column| match column {
+            Column::Committed(vector) | Column::Next(vector) => {
+                assignment.get_column(geometry, program, *vector)
+            }
+            _ => ColumnData::default(),
+        })
+        .collect()
+}
+
 /// Returns the value of every node of `table` on `row`.
-fn evaluate_row(
+pub(crate) fn evaluate_row(
     table: &Table,
     committed: &[ColumnData],
     row: usize,

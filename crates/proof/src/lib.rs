@@ -4,9 +4,21 @@
 
 mod assignment;
 mod check;
+mod closing;
 pub mod columns;
+mod fractions;
 pub mod kernels;
+mod layout;
+mod multilinear;
 pub mod program;
+mod proof;
+mod prover;
+mod relation;
+mod tape;
+#[cfg(test)]
+mod tests;
+mod transcript;
+mod verifier;
 
 pub use assignment::{Assignment, LengthError};
 pub use check::{CheckError, check_program};
@@ -14,3 +26,6 @@ pub use columns::{ValueVector, Values};
 pub use program::{
     Column, Expr, MIN_ROW_BITS, Program, ProgramError, Table, UnitShape, VectorId, WitnessShape,
 };
+pub use proof::Proof;
+pub use prover::{CommittedPage, InputUnit, ProveError, ProverOutput, prove};
+pub use verifier::{VerifyError, verify};

@@ -176,6 +176,13 @@ impl Table {
         self.interactions.push(Interaction { bus, key, weights });
     }
 
+    /// Returns the constraints, and the keys and weights of the interactions.
+    pub fn iterate_roots(&self) -> impl Iterator<Item = Expr> {
+        let constraints = self.constraints.iter().map(|c| &c.expression);
+        let tuples = (self.interactions.iter()).flat_map(|i| i.key.iter().chain(&i.weights));
+        constraints.chain(tuples).copied()
+    }
+
     /// Returns, for each node, whether one of `roots` depends on it.
     pub fn mark_operands(&self, roots: impl IntoIterator<Item = Expr>) -> Vec<bool> {
         let mut is_used = vec![false; self.nodes.len()];

@@ -125,7 +125,7 @@ impl Program {
                 actual: table.row_bits,
             });
         }
-        let roots = list_roots(table);
+        let roots: Vec<Expr> = table.iterate_roots().collect();
         totals.columns += table.columns().len();
         totals.nodes += table.nodes().len();
         totals.terms += roots.len() + table.interactions.len();
@@ -218,13 +218,6 @@ impl Program {
             }
         }
     }
-}
-
-/// Returns the constraints, keys and weights of `table`.
-fn list_roots(table: &Table) -> Vec<Expr> {
-    let constraints = table.constraints.iter().map(|c| &c.expression);
-    let tuples = (table.interactions.iter()).flat_map(|i| i.key.iter().chain(&i.weights));
-    constraints.chain(tuples).copied().collect()
 }
 
 /// Returns, for each node, whether it depends on a look-up column.

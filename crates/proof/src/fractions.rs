@@ -1,0 +1,120 @@
+//! The numerators and denominators of both fraction trees, as functions of the challenges.
+
+use tallyhouse_field::{Field, Scalar};
+
+use crate::{
+    layout::Layout,
+    multilinear::iterate_powers,
+    program::{Expr, Interaction},
+    transcript::Transcript,
+};
+
+/// `constant + sum(coefficient * expression)`, over the expressions of one table.
+pub(crate) struct Combination {
+    pub constant: Scalar,
+    pub terms: Vec<(Scalar, Expr)>,
+}
+
+/// The challenges of the bus identity, drawn after the witnesses are committed.
+pub(crate) struct BusChallenges {
+    alpha: Scalar,
+    beta: Scalar,
+    gamma: Scalar,
+    delta: Scalar,
+}
+
+fn combine_by_powers(expressions: &[Expr], base: Scalar) -> Vec<(Scalar, Expr)> {
+    (iterate_powers(base).zip(expressions.iter().copied())).collect()
+}
+
+impl BusChallenges {
+    pub fn draw(transcript: &mut Transcript) -> Self {
+        let [alpha, beta, gamma, delta] = std::array::from_fn(|_| transcript.draw_scalar());
+        Self {
+            alpha,
+            beta,
+            gamma,
+            delta,
+        }
+    }
+
+    /// Returns `sum_i gamma^i weight_i` and `alpha + delta bus + sum_i beta^i key_i`.
+    pub fn build_fraction(&self, interaction: &Interaction) -> [Combination; 2] {
+        let numerator = Combination {
+            constant: Scalar::ZERO,
+            terms: combine_by_powers(&interaction.weights, self.gamma),
+        };
+        let denominator = Combination {
+            constant: self.alpha + self.delta * Scalar::from(u64::from(interaction.bus)),
+            terms: combine_by_powers(&interaction.key, self.beta),
+        };
+        [numerator, denominator]
+    }
+
+    /// Returns one polynomial for each table. If the constraints hold, their multilinear
+    /// extensions at `point` sum to `numerator + mu * (denominator - 1)` of the tree's leaves.
+    pub fn build_row_polynomials(
+        &self,
+        layout: &Layout,
+        point: &[Scalar],
+        mu: Scalar,
+    ) -> Vec<Combination> {
+        let mut powers = iterate_powers(mu).skip(2);
+        let mut polynomials: Vec<Combination> = (layout.program.tables.iter())
+            .map(|table| Combination {
+                constant: Scalar::ZERO,
+                terms: (table.constraints.iter().zip(&mut powers))
+                    .map(|(constraint, power)| (power, constraint.expression))
+                    .collect(),
+            })
+            .collect();
+        for segment in &layout.bus_tree.segments {
+            let (table, interaction) = segment.source;
+            let (_, weight) = segment.split_point(&point[..layout.bus_tree.depth]);
+            let [numerator, mut denominator] = self.build_fraction(interaction);
+            denominator.constant -= Scalar::ONE;
+            for (part, factor) in [(numerator, weight), (denominator, weight * mu)] {
+                polynomials[table].constant += part.constant * factor;
+                let terms = part.terms.into_iter();
+                (polynomials[table].terms).extend(terms.map(|(c, term)| (c * factor, term)));
+            }
+        }
+        polynomials
+    }
+}
+
+/// The challenges of the look-up identity, drawn after the pushforwards are committed.
+pub(crate) struct LookupChallenges {
+    alpha: Scalar,
+    delta: Scalar,
+}
+
+impl LookupChallenges {
+    pub fn draw(transcript: &mut Transcript) -> Self {
+        let [alpha, delta] = std::array::from_fn(|_| transcript.draw_scalar());
+        Self { alpha, delta }
+    }
+
+    /// Returns `alpha + delta group + index`, the denominator of each row of `group`.
+    pub fn build_row_denominator(&self, layout: &Layout, group: usize) -> Combination {
+        Combination {
+            constant: self.compute_offset(group),
+            terms: vec![(Scalar::ONE, layout.lookup_groups[group].index)],
+        }
+    }
+
+    /// Returns `-(alpha + delta group + index)` for each entry of the pushforwards.
+    pub fn list_entry_denominators(&self, layout: &Layout) -> Vec<Scalar> {
+        (layout.lookup_groups.iter().enumerate())
+            .flat_map(|(index, group)| {
+                let first = -self.compute_offset(index);
+                std::iter::successors(Some(first), |previous| Some(previous - Scalar::ONE))
+                    .take(group.entries.len())
+            })
+            .collect()
+    }
+
+    fn compute_offset(&self, group: usize) -> Scalar {
+        self.alpha + self.delta * Scalar::from(group as u64)
+    }
+}

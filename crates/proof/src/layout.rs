@@ -1,0 +1,282 @@
+//! The public arrangement of a program into units, fraction trees and sumchecks.
+
+use std::{cmp::Reverse, ops::Range};
+
+use tallyhouse_field::{Scalar, ScalarExt};
+use tallyhouse_primitives::{Geometry, Level};
+
+use crate::kernels::LANE_BITS;
+use crate::multilinear::evaluate_eq_at_index;
+use crate::program::{
+    Column, Expr, Interaction, MIN_ROW_BITS, Program, ProgramError, Table, UnitShape, VectorId,
+};
+use crate::transcript::Transcript;
+
+/// An aligned range of `2^row_bits` leaves of a fraction tree.
+pub(crate) struct Segment<Source> {
+    pub source: Source,
+    pub row_bits: u32,
+    pub offset: usize,
+}
+
+/// Segments in descending size, followed by fractions 0/1 up to `2^depth` leaves.
+pub(crate) struct Tree<Source> {
+    pub segments: Vec<Segment<Source>>,
+    pub depth: usize,
+}
+
+/// The look-ups of one table that have the same index and length.
+pub(crate) struct LookupGroup {
+    pub table: usize,
+    pub index: Expr,
+    /// The group's part of the concatenated pushforwards.
+    pub entries: Range<usize>,
+    /// The rows from here on read `tail_index` by construction, and are left out of the tree.
+    pub row_count: usize,
+    pub tail_index: usize,
+}
+
+pub(crate) enum LookupSource {
+    /// The rows of an entry of [`Layout::lookup_groups`].
+    Group(usize),
+    Pushforwards,
+}
+
+pub(crate) struct Layout<'a> {
+    pub geometry: Geometry,
+    pub program: &'a Program,
+    /// The units of all inputs, then the pages of all witnesses.
+    pub units: Vec<UnitShape>,
+    /// The index into `units` at which each vector starts, and the end of the last.
+    unit_starts: Vec<usize>,
+    /// The interactions, each with the index of its table.
+    pub bus_tree: Tree<(usize, &'a Interaction)>,
+    pub lookup_groups: Vec<LookupGroup>,
+    pub lookup_tree: Tree<LookupSource>,
+    /// The highest degree among each table's constraints and interactions.
+    pub table_degrees: Vec<usize>,
+    /// The variables of the largest unit, which are those of the final opening.
+    pub opening_bits: usize,
+}
+
+impl<Source> Tree<Source> {
+    fn new(mut sources: Vec<(Source, u32)>) -> Self {
+        sources.sort_by_key(|(_, row_bits)| Reverse(*row_bits));
+        let mut end = 0usize;
+        let segments = (sources.into_iter())
+            .map(|(source, row_bits)| {
+                let offset = end;
+                end += 1 << row_bits;
+                Segment {
+                    source,
+                    row_bits,
+                    offset,
+                }
+            })
+            .collect();
+        let depth = end.next_power_of_two().ilog2() as usize;
+        Self { segments, depth }
+    }
+
+    /// Returns the messages of the tree's proof: the root's denominator and its inverse, two for
+    /// each round and four for each layer.
+    fn count_messages(&self) -> usize {
+        match self.depth {
+            0 => 0,
+            depth => 2 + depth * (depth - 1) + 4 * depth,
+        }
+    }
+}
+
+impl<'a> Layout<'a> {
+    pub fn new(geometry: Geometry, program: &'a Program) -> Result<Self, ProgramError> {
+        program.validate(geometry)?;
+        let (mut units, mut unit_starts) = (Vec::new(), vec![0]);
+        let inputs = (0..program.inputs.len()).map(VectorId::Input);
+        for vector in inputs.chain((0..program.witnesses.len()).map(VectorId::Witness)) {
+            units.extend(program.list_units(geometry, vector));
+            unit_starts.push(units.len());
+        }
+        let tables = program.tables.iter().enumerate();
+        let interactions = tables.flat_map(|(index, table)| {
+            (table.interactions.iter()).map(move |item| ((index, item), table.row_bits))
+        });
+        let lookup_groups = list_lookup_groups(geometry, program);
+        let mut sources: Vec<_> = (lookup_groups.iter().enumerate())
+            .map(|(index, group)| {
+                let row_bits = program.tables[group.table].row_bits;
+                (LookupSource::Group(index), row_bits)
+            })
+            .collect();
+        if let Some(last) = lookup_groups.last() {
+            let row_bits = last.entries.end.next_power_of_two().ilog2();
+            sources.push((LookupSource::Pushforwards, row_bits.max(MIN_ROW_BITS)));
+        }
+        let find_degree = |table: &Table| {
+            let degrees = table.iterate_roots().map(|root| table.get_degree(root));
+            degrees.max().unwrap_or(0) as usize
+        };
+        let top_level = units.iter().map(|unit| unit.level).max();
+        Ok(Self {
+            opening_bits: geometry.row_bits(top_level.unwrap_or(Level::Page)) as usize,
+            geometry,
+            program,
+            units,
+            unit_starts,
+            bus_tree: Tree::new(interactions.collect()),
+            lookup_groups,
+            lookup_tree: Tree::new(sources),
+            table_degrees: program.tables.iter().map(find_degree).collect(),
+        })
+    }
+
+    /// Returns the indexes into [`Self::units`] of `vector`.
+    pub fn get_unit_range(&self, vector: VectorId) -> Range<usize> {
+        let index = match vector {
+            VectorId::Input(index) => index,
+            VectorId::Witness(index) => self.program.inputs.len() + index,
+        };
+        self.unit_starts[index]..self.unit_starts[index + 1]
+    }
+
+    /// Returns the unit range of each output witness.
+    pub fn iterate_outputs(&self) -> impl Iterator<Item = Range<usize>> {
+        (self.program.witnesses.iter().enumerate())
+            .filter(|(_, witness)| witness.is_output)
+            .map(|(index, _)| self.get_unit_range(VectorId::Witness(index)))
+    }
+
+    pub fn count_witness_pages(&self) -> usize {
+        self.units.len() - self.unit_starts[self.program.inputs.len()]
+    }
+
+    pub fn page_bits(&self) -> usize {
+        self.geometry.row_bits(Level::Page) as usize
+    }
+
+    /// Returns the variables of the largest table.
+    pub fn count_row_bits(&self) -> usize {
+        let row_bits = self.program.tables.iter().map(|table| table.row_bits);
+        row_bits.max().unwrap_or(0) as usize
+    }
+
+    /// Returns whether `table` takes part in the row sumcheck. An affine table needs none.
+    pub fn has_row_sumcheck(&self, table: usize) -> bool {
+        self.table_degrees[table] > 1
+    }
+
+    /// Returns the coordinate and the degree of each round of the row sumcheck.
+    pub fn list_row_rounds(&self) -> Vec<(usize, usize)> {
+        let coordinates = (LANE_BITS..self.count_row_bits()).chain(0..LANE_BITS);
+        coordinates
+            .filter_map(|coordinate| {
+                let degree = (self.program.tables.iter().zip(&self.table_degrees))
+                    .filter(|(table, _)| coordinate < table.row_bits as usize)
+                    .map(|(_, degree)| *degree)
+                    .max()?;
+                (degree > 1).then_some((coordinate, degree))
+            })
+            .collect()
+    }
+
+    /// Extends the leaf point of the bus tree with challenges, to cover the largest table.
+    pub fn extend_point(&self, transcript: &mut Transcript, mut point: Vec<Scalar>) -> Vec<Scalar> {
+        point.extend(transcript.draw_point(self.count_row_bits().saturating_sub(point.len())));
+        point
+    }
+
+    /// Returns the point at which the columns of each table are evaluated.
+    pub fn list_table_points<'p>(
+        &self,
+        leaf_point: &'p [Scalar],
+        row_point: &'p [Scalar],
+    ) -> Vec<&'p [Scalar]> {
+        (self.program.tables.iter().enumerate())
+            .map(|(index, table)| match self.has_row_sumcheck(index) {
+                true => &row_point[..table.row_bits as usize],
+                false => &leaf_point[..table.row_bits as usize],
+            })
+            .collect()
+    }
+
+    /// Returns the coordinate of each round of the closing sumcheck.
+    pub fn list_closing_coordinates(&self) -> impl Iterator<Item = usize> {
+        (self.page_bits()..self.opening_bits).chain(0..self.page_bits())
+    }
+
+    pub fn count_pushforward_entries(&self) -> usize {
+        (self.lookup_groups.last()).map_or(0, |group| group.entries.end)
+    }
+
+    /// Returns the messages that the pad masks. The last is the cross term of the products.
+    pub fn count_masked_messages(&self) -> usize {
+        let rounds = self.list_row_rounds();
+        let row_messages: usize = rounds.iter().map(|(_, degree)| degree).sum();
+        self.bus_tree.count_messages() + row_messages + self.lookup_tree.count_messages() + 1
+    }
+
+    pub fn find_lookup_group(&self, table: usize, index: Expr, length: usize) -> &LookupGroup {
+        let start = (self.lookup_groups).partition_point(|group| {
+            (group.table, group.index, group.entries.len()) < (table, index, length)
+        });
+        &self.lookup_groups[start]
+    }
+}
+
+/// Returns the groups of all look-up columns, sorted by table, index and length.
+fn list_lookup_groups(geometry: Geometry, program: &Program) -> Vec<LookupGroup> {
+    let mut keys = Vec::new();
+    for (table_index, table) in program.tables.iter().enumerate() {
+        for column in table.columns() {
+            if let Column::Lookup { index, values } = column {
+                keys.push((table_index, *index, values.len()));
+            }
+        }
+    }
+    keys.sort_unstable();
+    keys.dedup();
+    let mut end = 0;
+    (keys.into_iter())
+        .map(|(table_index, index, length)| {
+            let table = &program.tables[table_index];
+            let (constant, terms) = table.expand_affine(index);
+            let column_ends = (terms.iter())
+                .map(|(column, _)| find_column_end(geometry, program, table, *column));
+            let (row_count, tail_index) = match usize::try_from(constant.to_i256()) {
+                Ok(constant) if constant < length => (column_ends.max().unwrap_or(0), constant),
+                _ => (table.row_count(), 0),
+            };
+            end += length;
+            LookupGroup {
+                table: table_index,
+                index,
+                entries: end - length..end,
+                row_count,
+                tail_index,
+            }
+        })
+        .collect()
+}
+
+/// Returns a row from which `column` of `table` is zero, whatever the assignment.
+fn find_column_end(geometry: Geometry, program: &Program, table: &Table, column: usize) -> usize {
+    match &table.columns()[column] {
+        Column::Committed(vector) | Column::Next(vector) => {
+            let units = program.list_units(geometry, *vector);
+            let ranges = UnitShape::list_row_ranges(geometry, &units);
+            ranges.last().map_or(0, |range| range.end)
+        }
+        Column::Indicator(ranges) => ranges.last().map_or(0, |range| range.end),
+        Column::Explicit(values) => values.len(),
+        Column::IndexBits { .. } | Column::Lookup { .. } => table.row_count(),
+    }
+}
+
+impl<Source> Segment<Source> {
+    /// Splits a point on the leaves into a point on this segment and the segment's weight.
+    pub fn split_point<'p>(&self, point: &'p [Scalar]) -> (&'p [Scalar], Scalar) {
+        let (inner, outer) = point.split_at(self.row_bits as usize);
+        let index = self.offset >> self.row_bits;
+        (inner, evaluate_eq_at_index(outer, index))
+    }
+}

@@ -1,0 +1,100 @@
+//! The messages that prove the products and the linear relation.
+
+use tallyhouse_commit::{OpeningProof, UnitHint};
+use tallyhouse_field::{Field, Scalar, compute_dot_product};
+
+use super::{
+    folding::{Folder, UnitValues},
+    reduction::Evaluations,
+    sender::{MessageKind, Sender},
+};
+use crate::{
+    Values,
+    closing::{ClosingClaim, count_masks},
+    kernels::{build_eq_table, combine_vectors},
+    layout::Layout,
+    multilinear::iterate_powers,
+    relation::Relation,
+    tape::{Form, Tape},
+};
+
+/// Sends the messages that `verifier::check_products` reads.
+pub(crate) fn prove_products(sender: &mut Sender, tape: &Tape, evaluations: &Evaluations) {
+    let factors = tape.evaluate_factors(|form| match form {
+        Form::Slot(slot) => sender.auxiliary[*slot],
+        Form::Auxiliary { start, weights } => {
+            let weights = weights.as_values();
+            let weights = combine_vectors(sender.backend, &[(Scalar::ONE, weights)], weights.len());
+            compute_dot_product(&weights, &sender.auxiliary[*start..])
+        }
+        // Only the row sumcheck multiplies columns.
+        Form::Vector(claim) => evaluations[&(claim.vector, claim.kind, claim.point.len())],
+    });
+    let masks = sender.draw_secrets(factors.len());
+    let results = factors.iter().map(|[left, right]| left * right);
+    let mut entries: Vec<Scalar> = results.chain(masks.iter().copied()).collect();
+    sender.send_auxiliary(MessageKind::Products, &mut entries);
+    let powers = iterate_powers(sender.transcript.draw_scalar());
+    let terms = (factors.iter().zip(&masks).zip(powers))
+        .map(|(([_, right], mask), power)| right * mask * power);
+    sender.send_masked(MessageKind::CrossTerm, &mut [terms.sum()]);
+    let e = sender.transcript.draw_scalar();
+    for ([left, _], mask) in factors.iter().zip(&masks) {
+        sender.send_scalar(left * e + mask);
+    }
+}
+
+/// Proves `relation`. `units` and `hints` list the inputs, witness pages and auxiliary pages.
+pub(super) fn prove_relation(
+    sender: &mut Sender,
+    layout: &Layout,
+    relation: &Relation,
+    units: &[UnitValues],
+    mut hints: Vec<UnitHint>,
+) -> OpeningProof {
+    let masks = sender.draw_secrets(count_masks(layout.opening_bits));
+    let mask_blinder = sender.send_pages(&[Values::Field(&masks)])[0].blinder;
+    let folder = Folder {
+        backend: sender.backend,
+        layout,
+        units,
+    };
+    let mut claim = ClosingClaim::new(-relation.constant);
+    let (point, pages) = folder.fold_groups(relation, &mut |coefficients| {
+        let masked = [0, 1].map(|index| coefficients[index] + masks[claim.weights.len() + index]);
+        masked.iter().for_each(|scalar| sender.send_scalar(*scalar));
+        let challenge = sender.transcript.draw_challenge();
+        claim.apply_round(masked, challenge.value());
+        challenge
+    });
+    let page_table = build_eq_table(sender.backend, &point[..layout.page_bits()]);
+    claim.add_masks(&page_table);
+
+    let weights = relation.evaluate_weights(&point, &page_table);
+    let terms = (weights.iter().copied().zip(&pages)).chain([(Scalar::ONE, &masks)]);
+    let page = folder.combine_pages(terms.map(|(x, page)| (x, Values::Field(page))).collect());
+    sender.send_scalar(compute_dot_product(&page, &page_table));
+    prove_masks(sender, &claim, &masks, mask_blinder);
+
+    let coefficients = relation.list_opening_coefficients(&weights, hints.len());
+    hints.push(UnitHint::for_page(mask_blinder));
+    let terms: Vec<_> = coefficients.into_iter().zip(&hints).collect();
+    sender.key.open(&terms, &page, &point, &mut sender.rng)
+}
+
+/// Sends the messages that `verifier::check_masks` reads.
+pub(crate) fn prove_masks(
+    sender: &mut Sender,
+    claim: &ClosingClaim,
+    masks: &[Scalar],
+    mask_blinder: Scalar,
+) {
+    let nonces = sender.draw_secrets(masks.len());
+    let nonce_blinder = sender.send_pages(&[Values::Field(&nonces)])[0].blinder;
+    sender.send_scalar(compute_dot_product(&claim.weights, &nonces));
+    let challenge = sender.transcript.draw_scalar();
+    for (nonce, mask) in nonces.iter().zip(masks) {
+        sender.send_scalar(nonce + challenge * mask);
+    }
+    sender.send_scalar(nonce_blinder + challenge * mask_blinder);
+}

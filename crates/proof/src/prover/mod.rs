@@ -1,0 +1,190 @@
+//! The prover.
+//!
+//! It runs the verifier's code on its own messages to learn the products and the linear relation
+//! that remain to be proved, so every check is written once.
+
+pub(crate) mod closing;
+mod columns;
+mod folding;
+pub(crate) mod reduction;
+pub(crate) mod sender;
+
+use rand::{CryptoRng, SeedableRng};
+use rand_chacha::ChaCha20Rng;
+use serde::{Deserialize, Serialize};
+use tallyhouse_commit::{Commitment, ProverKey, UnitHint};
+use tallyhouse_field::{Backend, Scalar};
+use tallyhouse_primitives::Level;
+
+use crate::{
+    Assignment, LengthError, Program, ProgramError, Proof, Values,
+    assignment::check_unit_counts,
+    layout::Layout,
+    proof::{FormatVersion, start_transcript},
+    verifier::{self, Receiver},
+};
+use folding::UnitValues;
+use sender::{Interceptor, Sender};
+
+/// A commitment to one unit of an input, and the secrets besides the rows that open it.
+#[derive(Debug, Clone)]
+pub struct InputUnit {
+    pub commitment: Commitment,
+    pub hint: UnitHint,
+}
+
+/// One page of an output. The blinder is as secret as the rows.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommittedPage {
+    pub commitment: Commitment,
+    pub blinder: Scalar,
+}
+
+impl std::fmt::Debug for CommittedPage {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "CommittedPage({:?})", self.commitment)
+    }
+}
+
+impl From<CommittedPage> for InputUnit {
+    fn from(page: CommittedPage) -> Self {
+        Self {
+            commitment: page.commitment,
+            hint: UnitHint::for_page(page.blinder),
+        }
+    }
+}
+
+#[derive(Debug, Clone)]
+pub struct ProverOutput {
+    pub proof: Proof,
+    /// The pages of each witness that is an output.
+    pub outputs: Vec<Vec<CommittedPage>>,
+}
+
+/// Arguments of [`prove`] that do not fit the program.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ProveError {
+    #[error(transparent)]
+    Program(#[from] ProgramError),
+    #[error(transparent)]
+    Length(#[from] LengthError),
+    #[error("the hint of an input unit has level {actual:?}, expected {expected:?}")]
+    HintLevel { expected: Level, actual: Level },
+}
+
+/// Proves in zero knowledge that `program` holds for `assignment`, on the calling thread.
+///
+/// `inputs` holds each unit of each input of `program`. The proof is valid for `context` only. The
+/// assignment is not checked: a false one yields a proof that [`verify`](crate::verify) rejects.
+pub fn prove(
+    key: &ProverKey,
+    context: &[u8],
+    program: &Program,
+    assignment: &Assignment,
+    inputs: &[Vec<InputUnit>],
+    rng: &mut impl CryptoRng,
+) -> Result<ProverOutput, ProveError> {
+    let prover = Prover {
+        key,
+        backend: Backend::default(),
+        rng: ChaCha20Rng::from_rng(rng),
+        interceptor: &mut |_, _| {},
+    };
+    prover.prove(context, program, assignment, inputs)
+}
+
+pub(crate) struct Prover<'a> {
+    pub key: &'a ProverKey,
+    pub backend: Backend,
+    pub rng: ChaCha20Rng,
+    pub interceptor: Interceptor<'a>,
+}
+
+impl Prover<'_> {
+    pub fn prove(
+        self,
+        context: &[u8],
+        program: &Program,
+        assignment: &Assignment,
+        inputs: &[Vec<InputUnit>],
+    ) -> Result<ProverOutput, ProveError> {
+        const OWN_MESSAGES: &str = "the prover sends every message that the verifier reads";
+        let layout = Layout::new(self.key.geometry(), program)?;
+        assignment.check_lengths(layout.geometry, program)?;
+        check_inputs(program, inputs)?;
+        let commitments: Vec<_> = inputs.iter().flatten().map(|x| x.commitment).collect();
+        let transcript = start_transcript(self.key.verifier_key(), context, program, &commitments);
+        let mut replay = Receiver::new(transcript.clone(), Default::default(), layout.page_bits());
+        let mut sender = Sender::new(
+            self.key,
+            self.backend,
+            transcript,
+            self.rng,
+            self.interceptor,
+        );
+
+        let mut units = list_unit_values(&layout, assignment);
+        let witness_values = units[commitments.len()..].iter().map(|unit| unit.values);
+        let witness_pages = sender.send_pages(&witness_values.collect::<Vec<_>>());
+        let evaluations = reduction::prove_tables(&mut sender, &layout, assignment);
+        replay.messages.clone_from(&sender.messages);
+        verifier::check_tables(&mut replay, &layout).expect(OWN_MESSAGES);
+        closing::prove_products(&mut sender, &replay.tape, &evaluations);
+        replay.messages.clone_from(&sender.messages);
+        let relation = verifier::build_relation(&mut replay, &layout).expect(OWN_MESSAGES);
+        sender.transcript = replay.transcript;
+
+        let auxiliary = std::mem::take(&mut sender.auxiliary);
+        units.extend(
+            replay
+                .auxiliary_pages
+                .into_iter()
+                .map(|entries| UnitValues {
+                    values: Values::Field(&auxiliary[entries]),
+                    upper_bits: 0,
+                }),
+        );
+        let hints = (inputs.iter().flatten().map(|unit| unit.hint.clone()))
+            .chain(sender.blinders.iter().copied().map(UnitHint::for_page))
+            .collect();
+        let opening = closing::prove_relation(&mut sender, &layout, &relation, &units, hints);
+        let outputs = (layout.iterate_outputs())
+            .map(|units| (units.map(|index| witness_pages[index - commitments.len()])).collect())
+            .collect();
+        let proof = Proof {
+            version: FormatVersion::V1,
+            messages: sender.messages,
+            opening,
+        };
+        Ok(ProverOutput { proof, outputs })
+    }
+}
+
+fn check_inputs(program: &Program, inputs: &[Vec<InputUnit>]) -> Result<(), ProveError> {
+    check_unit_counts(program, inputs)?;
+    for (shape, unit) in program.inputs.iter().flatten().zip(inputs.iter().flatten()) {
+        let (expected, actual) = (shape.level, unit.hint.level());
+        if expected != actual {
+            return Err(ProveError::HintLevel { expected, actual });
+        }
+    }
+    Ok(())
+}
+
+/// Returns the values of each of [`Layout::units`].
+fn list_unit_values<'a>(layout: &Layout, assignment: &Assignment<'a>) -> Vec<UnitValues<'a>> {
+    let capacity = layout.geometry.row_capacity(Level::Page);
+    let inputs = assignment.inputs.iter().flatten().copied().map(Values::Int);
+    let witnesses =
+        (layout.program.witnesses.iter().zip(&assignment.witnesses)).flat_map(|(shape, values)| {
+            let starts = (0..shape.row_count).step_by(capacity);
+            starts.map(move |start| values.slice(start..start + capacity))
+        });
+    (inputs.chain(witnesses).zip(&layout.units))
+        .map(|(values, unit)| UnitValues {
+            values,
+            upper_bits: layout.geometry.row_bits(unit.level) as usize - layout.page_bits(),
+        })
+        .collect()
+}

@@ -1,0 +1,117 @@
+//! True programs have proofs that verify.
+
+use tallyhouse_commit::BatchVerifier;
+use tallyhouse_field::Backend;
+use tallyhouse_primitives::{Level, codec};
+
+use super::{generator::generate_instance, instance::*};
+use crate::*;
+
+#[test]
+fn random_programs_verify_and_all_backends_give_the_same_proof() {
+    for seed in 0..24 {
+        let instance = generate_instance(seed);
+        assert_eq!(instance.check(), Ok(()), "seed {seed}");
+        let proofs: Vec<Proof> = (Backend::list_supported().into_iter())
+            .map(|backend| instance.prove_with(backend, &mut |_, _| {}).proof)
+            .collect();
+        assert!(
+            proofs.iter().all(|proof| *proof == proofs[0]),
+            "seed {seed}"
+        );
+        let decoded = codec::decode(&codec::encode(&proofs[0])).unwrap();
+        assert_eq!(instance.verify(&decoded).err(), None, "seed {seed}");
+    }
+}
+
+#[test]
+fn empty_programs_tables_and_vectors_verify() {
+    let mut instance = Instance::default();
+    assert!(instance.is_provable());
+    instance.program.tables.push(Table::new("unused", 5));
+    assert!(instance.is_provable());
+
+    let mut table = Table::new("empty", MIN_ROW_BITS);
+    let no_units = table.add_column(Column::Committed(instance.add_input(vec![])));
+    let no_rows = instance.add_input(vec![(Level::Page, create_integers([]))]);
+    let no_rows = table.add_column(Column::Next(no_rows));
+    let witness = instance.add_column(&mut table, []);
+    let lookup = table.add_column(Column::Lookup {
+        index: no_units,
+        values: create_integers([7]).into(),
+    });
+    let product = table.multiply(witness, lookup);
+    table.add_interaction(0, vec![no_rows], vec![product]);
+    table.add_interaction(1, vec![], vec![]);
+    instance.program.tables.push(table);
+    assert!(instance.is_provable());
+}
+
+#[test]
+fn mixed_levels_with_partial_pages_are_counted_exactly() {
+    let sizes = [
+        (Level::Segment, 4 * PAGE),
+        (Level::Block, 2 * PAGE),
+        (Level::Page, 5),
+        (Level::Page, PAGE),
+        (Level::Page, 77),
+    ];
+    let units = sizes.map(|(level, count)| (level, create_integers(1..=count as i64)));
+    let row_count: usize = sizes.iter().map(|(_, count)| count).sum();
+    let sum: usize = sizes.iter().map(|(_, count)| count * (count + 1) / 2).sum();
+    for (count_error, sum_error) in [(0, 0), (1, 0), (0, 1)] {
+        let mut instance = Instance::default();
+        let input = instance.add_input(units.to_vec());
+        let shapes = &instance.program.inputs[0];
+        let mut rows = Table::new("rows", UnitShape::compute_row_bits(GEOMETRY, shapes));
+        let ranges = UnitShape::list_row_ranges(GEOMETRY, shapes);
+        let weights = [Column::Indicator(ranges), Column::Committed(input)];
+        let weights = weights.map(|column| rows.add_column(column));
+        rows.add_interaction(0, vec![], weights.to_vec());
+        let mut totals = Table::new("totals", MIN_ROW_BITS);
+        let weights = [row_count + count_error, sum + sum_error].map(|total| {
+            totals.add_column(Column::Explicit(create_integers([-(total as i64)]).into()))
+        });
+        totals.add_interaction(0, vec![], weights.to_vec());
+        instance.program.tables = vec![rows, totals];
+        assert_eq!(instance.is_provable(), count_error + sum_error == 0);
+    }
+}
+
+#[test]
+fn an_output_is_the_input_of_a_later_program_in_one_batch() {
+    let first = create_example();
+    let ProverOutput { proof, outputs } = first.prove();
+    let pages: Vec<CommittedPage> = codec::decode(&codec::encode(&outputs[0])).unwrap();
+    let sums = create_integers([0, 80, 0, 10, 0, 50]);
+
+    let mut program = Program::default();
+    let mut table = Table::new("reveal", MIN_ROW_BITS);
+    let input = program.add_input(UnitShape::list_pages(GEOMETRY, sums.len()));
+    let hidden = table.add_column(Column::Committed(input));
+    let revealed = table.add_column(Column::Explicit(sums.clone().into()));
+    let difference = table.subtract(hidden, revealed);
+    table.assert_zero("reveal", difference);
+    program.tables.push(table);
+    let assignment = Assignment {
+        inputs: vec![vec![sums.as_slice()]],
+        witnesses: vec![],
+    };
+    let (key, inputs) = (TRAPDOOR.key(), [vec![pages[0].into()]]);
+    let second = prove(
+        key,
+        b"final",
+        &program,
+        &assignment,
+        &inputs,
+        &mut create_rng(2),
+    )
+    .unwrap();
+
+    let mut batch = BatchVerifier::new(key.verifier_key());
+    let inputs = first.list_commitments();
+    let commitments = verify(&mut batch, CONTEXT, &first.program, &inputs, &proof).unwrap();
+    assert_eq!(commitments, [[pages[0].commitment]]);
+    verify(&mut batch, b"final", &program, &commitments, &second.proof).unwrap();
+    assert_eq!(batch.verify(), Ok(()));
+}

@@ -1,0 +1,8 @@
+//! Tests of whole proofs, on the smallest geometry.
+
+mod completeness;
+mod generator;
+mod instance;
+mod soundness;
+mod validation;
+mod zero_knowledge;

@@ -1,0 +1,176 @@
+//! Reduces a program to assertions on the tape, and those to one linear relation.
+
+use std::{ops::Range, rc::Rc};
+
+use tallyhouse_field::{Backend, Field, Scalar, compute_dot_product};
+use tallyhouse_primitives::Level;
+
+use super::{
+    Receiver, VerifyError,
+    rows::RowEvaluator,
+    sumcheck::{check_fraction_tree, check_round},
+};
+use crate::{
+    ValueVector,
+    fractions::{BusChallenges, LookupChallenges},
+    kernels::{build_eq_table, combine_vectors},
+    layout::{Layout, LookupSource},
+    multilinear::{iterate_powers, sum_eq_products_below},
+    program::VectorId,
+    relation::{Claim, ClaimKind, Group, Relation, Weight},
+    tape::{Form, Value},
+};
+
+/// Reads the messages up to the second fraction tree, and records their checks on the tape.
+pub(crate) fn check_tables(receiver: &mut Receiver, layout: &Layout) -> Result<(), VerifyError> {
+    for _ in 0..layout.count_witness_pages() {
+        receiver.receive_commitment()?;
+    }
+    receiver.receive_pad(layout.count_masked_messages())?;
+    let challenges = BusChallenges::draw(&mut receiver.transcript);
+    let leaves = check_fraction_tree(receiver, layout.bus_tree.depth)?;
+
+    let leaf_point = layout.extend_point(&mut receiver.transcript, leaves.point);
+    let mu = receiver.transcript.draw_scalar();
+    let denominator = leaves.denominator - Scalar::ONE;
+    let mut claim = receiver.tape.add(leaves.numerator, denominator * mu);
+    let mut row_point = leaf_point.clone();
+    for (coordinate, degree) in layout.list_row_rounds() {
+        row_point[coordinate] = check_round(receiver, &mut claim, leaf_point[coordinate], degree)?;
+    }
+
+    let pushforwards = receiver.receive_auxiliary(layout.count_pushforward_entries())?;
+    let table_points = layout.list_table_points(&leaf_point, &row_point);
+    let polynomials = challenges.build_row_polynomials(layout, &leaf_point, mu);
+    let mut expected = Value::default();
+    for (table, polynomial) in polynomials.iter().enumerate() {
+        let evaluator = RowEvaluator {
+            layout,
+            table,
+            point: table_points[table].into(),
+            pushforward_start: pushforwards.start,
+        };
+        let value = evaluator.evaluate_combination(&mut receiver.tape, polynomial);
+        expected = receiver.tape.add(expected, value);
+    }
+    receiver.tape.assert_equal(claim, expected);
+    check_pushforwards(receiver, layout, &table_points, pushforwards)
+}
+
+/// Checks that each pushforward sums `eq(table point, row)` over the rows of each index.
+fn check_pushforwards(
+    receiver: &mut Receiver,
+    layout: &Layout,
+    table_points: &[&[Scalar]],
+    pushforwards: Range<usize>,
+) -> Result<(), VerifyError> {
+    let challenges = LookupChallenges::draw(&mut receiver.transcript);
+    let leaves = check_fraction_tree(receiver, layout.lookup_tree.depth)?;
+    let tape = &mut receiver.tape;
+    let (mut numerator_sum, mut denominator_sum) = (Value::default(), Value::from(Scalar::ONE));
+    for segment in &layout.lookup_tree.segments {
+        let (point, weight) = segment.split_point(&leaves.point);
+        let (numerator, denominator) = match segment.source {
+            LookupSource::Group(index) => {
+                let group = &layout.lookup_groups[index];
+                let evaluator = RowEvaluator {
+                    layout,
+                    table: group.table,
+                    point: point.into(),
+                    pushforward_start: pushforwards.start,
+                };
+                let denominator = challenges.build_row_denominator(layout, index);
+                (
+                    sum_eq_products_below(table_points[group.table], point, group.row_count).into(),
+                    evaluator.evaluate_combination(tape, &denominator),
+                )
+            }
+            LookupSource::Pushforwards => {
+                let mut weights = build_eq_table(Backend::default(), point);
+                weights.truncate(pushforwards.len());
+                let denominators = challenges.list_entry_denominators(layout);
+                let padding = Scalar::ONE - weights.iter().sum::<Scalar>();
+                let denominator = compute_dot_product(&weights, &denominators) + padding;
+                let form = Form::Auxiliary {
+                    start: pushforwards.start,
+                    weights: ValueVector::Field(weights),
+                };
+                (tape.read_form(form), denominator.into())
+            }
+        };
+        numerator_sum = tape.add(numerator_sum, numerator * weight);
+        denominator_sum = tape.add(denominator_sum, (denominator - Scalar::ONE) * weight);
+    }
+    tape.assert_equal(leaves.numerator, numerator_sum);
+    tape.assert_equal(leaves.denominator, denominator_sum);
+    Ok(())
+}
+
+/// Turns the tape's products into linear assertions, and returns the relation of all assertions.
+pub(crate) fn build_relation(
+    receiver: &mut Receiver,
+    layout: &Layout,
+) -> Result<Relation, VerifyError> {
+    check_products(receiver)?;
+    check_padding(receiver, layout);
+    let base = receiver.transcript.draw_scalar();
+    let mut relation = Relation::default();
+    let mut slot_weights = vec![Scalar::ZERO; receiver.count_auxiliary_entries()];
+    let add_form = |coefficient, form: &Form| match form {
+        Form::Slot(slot) => slot_weights[*slot] += coefficient,
+        Form::Auxiliary { start, weights } => {
+            let terms = [(coefficient, weights.as_values())];
+            let scaled = combine_vectors(Backend::default(), &terms, weights.as_values().len());
+            (slot_weights[*start..].iter_mut().zip(scaled)).for_each(|(sum, x)| *sum += x);
+        }
+        Form::Vector(claim) => relation.add_claim(layout, coefficient, claim),
+    };
+    relation.constant = receiver.tape.expand_assertions(base, add_form);
+    for (index, page) in receiver.auxiliary_pages.iter().enumerate() {
+        relation.groups.push(Group {
+            weight: Weight::from_values(slot_weights[page.clone()].to_vec()),
+            units: vec![(Scalar::ONE, layout.units.len() + index)],
+        });
+    }
+    Ok(relation)
+}
+
+/// Checks `left_i * right_i = result_i` for every product.
+///
+/// With committed masks `x_i` and `cross = sum rho^i x_i right_i`, the prover reveals
+/// `z_i = e left_i + x_i`, and `sum rho^i (z_i right_i - e result_i) = cross` is linear.
+fn check_products(receiver: &mut Receiver) -> Result<(), VerifyError> {
+    let products = receiver.tape.products().to_vec();
+    let slots = receiver.receive_auxiliary(2 * products.len())?;
+    receiver.tape.assign_product_slots(slots.start);
+    let rho = receiver.transcript.draw_scalar();
+    let cross = receiver.receive_masked()?;
+    let e = receiver.transcript.draw_scalar();
+    let mut sum = Value::default();
+    let mask_slots = slots.skip(products.len());
+    for ((product, slot), power) in products.iter().zip(mask_slots).zip(iterate_powers(rho)) {
+        let revealed = receiver.receive_scalar()?;
+        let tape = &mut receiver.tape;
+        let mask = tape.read_form(Form::Slot(slot));
+        tape.assert_equal(product.left * e, -mask + revealed);
+        let term = tape.add(product.right * revealed, product.result * -e);
+        sum = tape.add(sum, term * power);
+    }
+    receiver.tape.assert_equal(sum, cross);
+    Ok(())
+}
+
+/// Checks that the last page of each witness is zero past the witness's length.
+fn check_padding(receiver: &mut Receiver, layout: &Layout) {
+    let point: Rc<[Scalar]> = receiver.transcript.draw_point(layout.page_bits()).into();
+    for (index, witness) in layout.program.witnesses.iter().enumerate() {
+        if witness.row_count % layout.geometry.row_capacity(Level::Page) != 0 {
+            let padding = receiver.tape.read_form(Form::Vector(Claim {
+                vector: VectorId::Witness(index),
+                kind: ClaimKind::Padding,
+                point: point.clone(),
+            }));
+            receiver.tape.assert_equal(padding, Value::default());
+        }
+    }
+}
