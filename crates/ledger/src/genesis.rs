@@ -69,6 +69,9 @@ pub struct Parameters {
     pub max_views_per_table: u32,
     /// The limit on one writer's unexpired sessions in one table.
     pub max_sessions_per_writer: u32,
+    /// The number of retained transaction outcomes at which keys without credits are refused. Each
+    /// credit of a signer raises its limit by one, up to twice this number.
+    pub max_unfunded_outcomes: u32,
     /// The share of a dictionary's capacity that one writer other than the owner may register.
     pub dictionary_quota_percent: u8,
     /// The share of each settlement that goes to the cluster's operator.
@@ -94,6 +97,7 @@ impl Default for Parameters {
             max_grants_per_table: 10_000,
             max_views_per_table: 16,
             max_sessions_per_writer: 100_000,
+            max_unfunded_outcomes: 250_000,
             dictionary_quota_percent: 40,
             operator_share_percent: 20,
             credit_window_answers: 32,

@@ -58,6 +58,12 @@ pub struct SessionId {
     pub nonce: [u8; 16],
 }
 
+impl SessionId {
+    /// The `expires_at_ms` of a session that lasts as long as its table. A resumable load uses it,
+    /// because it derives its session from the input and not from a clock.
+    pub const NEVER_EXPIRES: u64 = u64::MAX;
+}
+
 impl UnitId {
     pub fn get_segment(self, geometry: Geometry, table: TableId) -> SegmentId {
         SegmentId {

@@ -38,10 +38,7 @@ pub use state::{
         DictionaryHead, MAX_DICTIONARY_VALUES, Table, TableDefinition, TableHead, TableUsage, View,
     },
 };
+pub use tallyhouse_curve::CompressedPoint;
 
 /// The version of the genesis file, headers and snapshots.
 pub const FORMAT_VERSION: u16 = 1;
-
-/// A compressed G1 point that has not been validated.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
-pub struct CompressedPoint(#[serde(with = "serde_bytes")] pub [u8; 48]);

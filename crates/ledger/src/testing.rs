@@ -1,16 +1,17 @@
 //! A network whose keys are all local, for in-process tests. Its keys are public knowledge.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use blst::min_sig::AggregateSignature;
 use tallyhouse_primitives::{ClusterId, Digest, Geometry, NodeId, Signable, Signed, SigningKey};
-use tallyhouse_schema::TableSchema;
+use tallyhouse_schema::{DayRange, TableSchema};
 
 use crate::{
-    Block, BlockContext, Certificate, CertifiedHeader, ClusterConfig, FORMAT_VERSION, Finalization,
-    Genesis, GenesisConfig, Header, NodeConfig, NodeSigned, Operation, Parameters, Record,
-    Rejection, State, StateReader, TableId, TableName, Transaction, TransactionId, ValidatorKey,
-    chain::MESSAGE_CIPHERSUITE,
+    BatchInfo, Block, BlockContext, Certificate, CertifiedHeader, ChunkHeader, ClusterConfig,
+    CompressedPoint, FORMAT_VERSION, Finalization, Genesis, GenesisConfig, Header, Lane,
+    NodeConfig, NodeSigned, Operation, Parameters, Record, Rejection, State, StateReader, TableId,
+    TableName, Transaction, TransactionId, Unit, UnitId, ValidatorKey, chain::MESSAGE_CIPHERSUITE,
+    list_changed_units,
 };
 
 /// The number of users, from index 0, that [`build_genesis_config`] funds.
@@ -174,6 +175,68 @@ impl TestChain {
             name: name.into(),
         };
         self.state.find_table(&name).expect("the table exists").id
+    }
+
+    /// Returns a chunk that extends `lane` by `batches` without real rows, and advances `lane`.
+    /// Commitments are digests, not curve points. `get_days` gives the bounds of a row range.
+    pub fn build_synthetic_chunk(
+        &self,
+        lane: &mut Lane,
+        batches: Vec<BatchInfo>,
+        get_days: impl Fn(Range<u64>) -> DayRange,
+    ) -> ChunkHeader {
+        let vector_count = self
+            .state
+            .get_table_head(lane.table)
+            .expect("the table exists")
+            .vector_count;
+        let build_unit = |(id, row_count): (UnitId, u64)| {
+            let build_point = |vector| {
+                let mut bytes = [0; 48];
+                bytes[..32].copy_from_slice(&derive_seed("point", (id, row_count, vector)));
+                CompressedPoint(bytes)
+            };
+            Unit {
+                id,
+                row_count: row_count as u32,
+                days: get_days(id.first_row..id.first_row + row_count),
+                content: Digest(derive_seed("content", (id, row_count))),
+                commitments: (0..vector_count).map(build_point).collect(),
+                views: Vec::new(),
+            }
+        };
+        let mut chunk = ChunkHeader {
+            table: lane.table,
+            lane: lane.id,
+            epoch: lane.epoch,
+            parent: lane.head,
+            first_row: lane.row_count,
+            expires_at_height: self.state.header().height + 100,
+            payload_digest: Digest::default(),
+            batches,
+            units: Vec::new(),
+        };
+        lane.row_count += chunk.count_rows();
+        let units = list_changed_units(
+            self.genesis.geometry(),
+            lane.id,
+            chunk.first_row,
+            lane.row_count,
+        );
+        chunk.units = units.map(build_unit).collect();
+        lane.head = chunk.compute_digest();
+        chunk
+    }
+
+    /// Returns the append record of `chunk`, signed by the first `f + 2` candidates of its lane.
+    pub fn certify_chunk(&self, chunk: ChunkHeader) -> Record {
+        let lane = self
+            .state
+            .get_lane(chunk.table, chunk.lane)
+            .expect("the lane exists");
+        Record::Append(
+            self.sign_certificate(&lane.candidates[..self.genesis.append_quorum()], chunk),
+        )
     }
 
     pub fn sign_as_node<T: Signable>(&self, node: NodeId, message: T) -> NodeSigned<T> {

@@ -1,11 +1,11 @@
 //! Headers and blocks.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::{Digest, codec};
+use tallyhouse_primitives::Digest;
 
 use crate::{Genesis, Record, Rejection};
 
-/// The limit on the sum of the encoded sizes of a block's records.
+/// The limit on the sum of [`Record::compute_charged_bytes`] over a block's records.
 pub const MAX_BLOCK_BYTES: usize = 2 << 20;
 pub const MAX_BLOCK_RECORDS: usize = 1_024;
 
@@ -93,11 +93,7 @@ impl Block {
         mut is_checked: impl FnMut(&Record) -> bool,
     ) -> Result<(), BlockError> {
         let record_count = self.records.len();
-        let byte_count = self
-            .records
-            .iter()
-            .map(|record| codec::encode(record).len())
-            .sum();
+        let byte_count = self.records.iter().map(Record::compute_charged_bytes).sum();
         if record_count > MAX_BLOCK_RECORDS || byte_count > MAX_BLOCK_BYTES {
             return Err(BlockError::TooLarge {
                 record_count,

@@ -7,13 +7,11 @@ mod transaction;
 
 use std::sync::Arc;
 
-use tallyhouse_primitives::codec;
-
 use crate::{
     Block, BlockContext, BlockError, FORMAT_VERSION, Genesis, Header, MAX_BLOCK_BYTES,
     MAX_BLOCK_RECORDS, Record, Rejection, State, StateReader, TableId,
     state::{
-        entry::{Contributions, Entry, TableHeads},
+        entry::{Contributions, Entry, NetworkTotals, TableHeads},
         tables::TableContent,
     },
 };
@@ -67,7 +65,8 @@ impl State {
             if records.len() == MAX_BLOCK_RECORDS {
                 break;
             }
-            let Some(remaining_bytes) = free_bytes.checked_sub(codec::encode(record).len()) else {
+            let Some(remaining_bytes) = free_bytes.checked_sub(record.compute_charged_bytes())
+            else {
                 continue;
             };
             match executor.apply_record(record) {
@@ -151,10 +150,15 @@ impl Executor {
                 .filter(|(time_ms, _)| *time_ms <= self.timestamp_ms);
             let Some(&(_, path)) = next else { break };
             state.deletions.remove_min();
-            if let Some(&Entry::Sessions(table, (writer, _), _)) =
-                state.entries.get(&path).map(|leaf| &leaf.entry)
-            {
-                state.update::<Contributions>(table, writer, |writer| writer.session_count -= 1);
+            match state.entries.get(&path).map(|leaf| &leaf.entry) {
+                Some(&Entry::Sessions(table, (writer, _), _)) => {
+                    state
+                        .update::<Contributions>(table, writer, |writer| writer.session_count -= 1);
+                }
+                Some(Entry::Outcomes(..)) => {
+                    state.update::<NetworkTotals>((), (), |totals| totals.outcome_count -= 1)
+                }
+                _ => {}
             }
             state.entries.remove(&path);
         }

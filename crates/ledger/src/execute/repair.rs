@@ -4,7 +4,8 @@ use tallyhouse_primitives::NodeId;
 
 use super::Executor;
 use crate::{
-    Complaint, HolderAttestation, Lane, LossReport, MAX_VOTE_LIFETIME_BLOCKS, Rejection, Vote,
+    Complaint, HolderAttestation, Lane, LossReport, MAX_VOTE_LIFETIME_BLOCKS, Rejection,
+    StateReader, Vote,
     rejection::check_limit,
     state::entry::{Holders, Lanes},
 };
@@ -123,7 +124,11 @@ impl Executor {
             expires_at_height,
         } = *report;
         let replica_set = self.state.list_replica_set(segment)?;
-        let mut holders = self.state.get_holders(segment).cloned().unwrap_or_default();
+        // An open segment without rows has no holders, but it can have reports.
+        let stored = self
+            .state
+            .get::<Holders>(&segment.table, &(segment.lane, segment.index));
+        let mut holders = stored.cloned().unwrap_or_default();
         if !replica_set.contains(&node) && !holders.nodes.contains(&node) {
             return Err(Rejection::NotAssigned { node, segment });
         }

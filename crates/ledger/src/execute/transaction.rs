@@ -8,8 +8,8 @@ use tallyhouse_schema::{ColumnIndex, TableSchema, Value, validate_name};
 
 use super::Executor;
 use crate::{
-    Grant, Grantee, MAX_DICTIONARY_VALUES, MAX_OPERATIONS, MAX_TRANSACTION_LIFETIME_MS, Operation,
-    Outcome, Privilege, Rejection, Revenue, StateReader, TableDefinition, TableId, TableName,
+    Grant, Grantee, MAX_DICTIONARY_VALUES, MAX_TRANSACTION_LIFETIME_MS, Operation, Outcome,
+    Privilege, Rejection, Revenue, SessionId, StateReader, TableDefinition, TableId, TableName,
     Transaction, TransactionId, View, ViewId,
     rejection::check_limit,
     state::{check_expiry, entry::*, tables::TableContent},
@@ -20,7 +20,7 @@ fn reject_input(reason: impl ToString) -> Rejection {
 }
 
 impl Executor {
-    /// Executes a transaction and stores its outcome. Fails only if it is expired or a replay.
+    /// Executes a transaction and stores its outcome. An error means that it did not execute.
     pub(super) fn apply_transaction(
         &mut self,
         signed: &Signed<Transaction>,
@@ -40,8 +40,8 @@ impl Executor {
         if self.state.get_outcome(id).is_some() {
             return Err(Rejection::NoEffect);
         }
+        self.reserve_outcome(signed.signer)?;
         let result = self.run_atomically(|executor| {
-            check_limit("the number of operations", operations.len(), MAX_OPERATIONS)?;
             operations
                 .iter()
                 .try_for_each(|operation| executor.apply_operation(signed.signer, operation))
@@ -55,6 +55,22 @@ impl Executor {
                 result,
             },
         );
+        Ok(())
+    }
+
+    /// Counts one more retained outcome. Keys are free, so the limit rises with the signer's
+    /// credits: a flood from unfunded keys bounds the state without locking out funded ones.
+    fn reserve_outcome(&mut self, signer: Identity) -> Result<(), Rejection> {
+        let account = self.state.get_account(signer);
+        let credits = account.balance + account.deposited + account.escrowed;
+        let base_limit = u64::from(self.genesis.parameters().max_unfunded_outcomes);
+        check_limit(
+            "the network's count of recent transactions, whose limit rises with the signer's credits,",
+            self.state.get_totals().outcome_count + 1,
+            base_limit + credits.min(base_limit),
+        )?;
+        self.state
+            .update::<NetworkTotals>((), (), |totals| totals.outcome_count += 1);
         Ok(())
     }
 
@@ -200,7 +216,7 @@ impl Executor {
         Ok(())
     }
 
-    /// Sessions stay until they expire; revenue, contributions and escrows are never deleted.
+    /// Revenue, contributions and escrows remain, and so do sessions until their deletion time.
     fn drop_table(&mut self, signer: Identity, table: TableId) -> Result<(), Rejection> {
         let definition = self.check_owner(signer, table)?;
         let deposit = self
@@ -216,6 +232,12 @@ impl Executor {
         let state = &mut self.state;
         for view in state.list_views(table) {
             state.remove::<ViewNames>(&signer, &view.name);
+        }
+        for (key @ (writer, session), _) in state.list::<Sessions>(&table) {
+            if session.expires_at_ms == SessionId::NEVER_EXPIRES {
+                state.remove::<Sessions>(&table, &key);
+                state.update::<Contributions>(table, writer, |writer| writer.session_count -= 1);
+            }
         }
         state.tables.remove(&table);
         state.remove::<TableNames>(&signer, &definition.name.name);

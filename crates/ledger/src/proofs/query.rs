@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::Identity;
 
 use crate::{
-    EscrowId, Rejection, SessionId, State, StateProof, StateReader, TableId, TableName,
+    EscrowId, LaneId, Rejection, SessionId, State, StateProof, StateReader, TableId, TableName,
     TransactionId,
     rejection::check_limit,
     state::{entry::Entry, reader::EntrySource},
@@ -45,6 +45,8 @@ pub enum StateQuery {
     Grants(TableId),
     /// `get_access` and `check_privilege`.
     Access { table: TableId, requester: Identity },
+    /// `find_lane`.
+    Lane { table: TableId, lane: LaneId },
     /// `get_session` and `get_table_head`: a write receipt.
     Session {
         table: TableId,
@@ -100,6 +102,7 @@ impl StateQuery {
             Self::Views(table) => _ = state.list_views(table),
             Self::Grants(table) => _ = state.list_grants(table),
             Self::Access { table, requester } => _ = state.get_access(table, requester),
+            Self::Lane { table, lane } => _ = state.find_lane(table, lane),
             Self::Session {
                 table,
                 writer,

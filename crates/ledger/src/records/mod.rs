@@ -24,6 +24,8 @@ pub use voucher::{EscrowId, Voucher};
 
 use crate::{Genesis, LaneId, MAX_BLOCK_BYTES, Rejection, TableId, rejection::check_limit};
 
+const OPERATION_CHARGE_BYTES: usize = 2_048;
+
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Record {
     Transaction(Signed<Transaction>),
@@ -50,6 +52,16 @@ impl Record {
         Digest::hash_value("tallyhouse/record/v1", self)
     }
 
+    /// Returns what the record counts toward [`MAX_BLOCK_BYTES`]: its encoded size, plus a charge
+    /// per operation, since an operation of a few bytes can update an entry for every cluster.
+    pub fn compute_charged_bytes(&self) -> usize {
+        let operation_count = match self {
+            Self::Transaction(signed) => signed.message.operations.len(),
+            _ => 0,
+        };
+        codec::encode(self).len() + operation_count * OPERATION_CHARGE_BYTES
+    }
+
     pub fn get_source(&self) -> RecordSource {
         match self {
             Self::Transaction(signed) => RecordSource::User(signed.signer),
@@ -73,6 +85,11 @@ impl Record {
         check_limit("record bytes", byte_count, MAX_BLOCK_BYTES)?;
         match self {
             Self::Transaction(signed) => {
+                check_limit(
+                    "the number of operations",
+                    signed.message.operations.len(),
+                    MAX_OPERATIONS,
+                )?;
                 check_limit("transaction bytes", byte_count, MAX_TRANSACTION_BYTES)?;
                 Ok(signed.verify_signature(genesis.network_id())?)
             }

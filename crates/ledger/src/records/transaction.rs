@@ -10,7 +10,7 @@ use tallyhouse_schema::{TableSchema, Value};
 use crate::TableId;
 
 pub const MAX_TRANSACTION_BYTES: usize = 512 << 10;
-pub const MAX_OPERATIONS: usize = 1_024;
+pub const MAX_OPERATIONS: usize = 256;
 /// The limit on how far `expires_at_ms` may be ahead of the block that includes the transaction.
 pub const MAX_TRANSACTION_LIFETIME_MS: u64 = 600_000;
 /// How long after a transaction's expiry the state keeps its outcome.

@@ -16,6 +16,8 @@ pub struct Totals {
     pub issued: u64,
     pub redeemed: u64,
     pub created_table_count: u64,
+    /// The transaction outcomes that the state retains.
+    pub outcome_count: u64,
 }
 
 /// A key's credits and its statement. The cumulative fields saturate.

@@ -128,7 +128,7 @@ impl Entry {
             }
             _ => return None,
         };
-        Some(expires_at_ms.saturating_add(retention_ms))
+        expires_at_ms.checked_add(retention_ms)
     }
 }
 

@@ -22,7 +22,7 @@ use self::{
 };
 use crate::{
     BatchInfo, Block, FORMAT_VERSION, Genesis, Header, Lane, LaneId, MAX_SESSION_LIFETIME_MS,
-    Privilege, Rejection, SegmentHolders, SegmentId, StateReader, TableId, Unit, UnitId,
+    Privilege, Rejection, SegmentHolders, SegmentId, SessionId, StateReader, TableId, Unit, UnitId,
     rejection::check_limit,
 };
 
@@ -156,7 +156,7 @@ impl State {
         if !self.genesis.has_lane(lane) {
             return Err(Rejection::UnknownLane(lane));
         }
-        let stored = self.get::<Lanes>(&table, &lane).cloned();
+        let stored = self.find_lane(table, lane);
         Ok(stored.unwrap_or_else(|| Lane::new(&self.genesis, table, lane)))
     }
 
@@ -219,6 +219,10 @@ impl State {
 
     /// Returns whether `node` may delete its copy of saved rows of `segment`: the table was
     /// dropped, or the node is neither holder nor replica and `f + 2` others hold the segment.
+    ///
+    /// # Soundness
+    ///
+    /// The node also waits until every attestation that it signed for the segment has expired.
     pub fn can_delete_segment(&self, segment: SegmentId, node: NodeId) -> bool {
         match (self.list_replica_set(segment), self.get_holders(segment)) {
             (Err(Rejection::UnknownTable(table)), _) => self.is_table_dropped(table),
@@ -242,14 +246,18 @@ impl State {
     /// because it depends on pending chunks.
     pub fn check_batch(&self, table: TableId, batch: &BatchInfo) -> Result<(), Rejection> {
         self.check_privilege(table, batch.writer, Privilege::Insert)?;
-        let expires_at_ms = batch.session.expires_at_ms;
-        check_expiry(
-            "the session's lifetime in ms",
-            expires_at_ms,
-            self.header.timestamp_ms,
-            MAX_SESSION_LIFETIME_MS,
-        )?;
         let parameters = self.genesis.parameters();
+        let mut max_session_count = u64::from(parameters.max_sessions_per_writer);
+        match batch.session.expires_at_ms {
+            // A tenth of the quota is reserved for sessions that expire, so a writer is never locked out.
+            SessionId::NEVER_EXPIRES => max_session_count = max_session_count * 9 / 10,
+            expires_at_ms => check_expiry(
+                "the session's lifetime in ms",
+                expires_at_ms,
+                self.header.timestamp_ms,
+                MAX_SESSION_LIFETIME_MS,
+            )?,
+        }
         if self
             .get_session(table, batch.writer, batch.session)
             .is_none()
@@ -258,7 +266,7 @@ impl State {
             check_limit(
                 "the writer's session count",
                 session_count + 1,
-                parameters.max_sessions_per_writer,
+                max_session_count,
             )?;
         }
         let deposit = self.get_table_usage(table).unwrap_or_default().deposit;

@@ -7,9 +7,9 @@ use tallyhouse_primitives::{ClusterId, Identity};
 
 use super::entry::*;
 use crate::{
-    Account, AggregateTerms, Contribution, Escrow, EscrowId, Grant, Grantee, Privilege, Purchases,
-    Rejection, Revenue, Session, SessionId, Table, TableHead, TableId, TableName, TableUsage,
-    Totals, TransactionId, View,
+    Account, AggregateTerms, Contribution, Escrow, EscrowId, Grant, Grantee, Lane, LaneId,
+    Privilege, Purchases, Rejection, Revenue, Session, SessionId, Table, TableHead, TableId,
+    TableName, TableUsage, Totals, TransactionId, View,
 };
 
 /// The result of an executed transaction.
@@ -170,6 +170,11 @@ pub trait StateReader: EntrySource {
             }),
             _ => Ok(()),
         }
+    }
+
+    /// Returns a lane that a record has named. Any other is in the state of [`Lane::new`].
+    fn find_lane(&self, table: TableId, lane: LaneId) -> Option<Lane> {
+        self.get::<Lanes>(&table, &lane).cloned()
     }
 
     /// Returns a session's high-water mark. Read from a verified proof, it is the receipt for every

@@ -1,0 +1,9 @@
+//! Tests of the ledger through its public API.
+
+mod chain;
+mod fixture;
+mod lanes;
+mod payments;
+mod proofs;
+mod random_history;
+mod transactions;
