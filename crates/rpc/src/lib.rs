@@ -1,1 +1,27 @@
 //! Authenticated transport and the messages between nodes and clients.
+//!
+//! A call is a type that implements [`Rpc`]. A node answers it with [`Router::register`], and
+//! anyone sends it with [`Pool::call`]. Services read finalized state through [`Chain`].
+
+mod chain;
+mod clock;
+mod context;
+mod error;
+#[cfg(feature = "testing")]
+mod local_chain;
+pub mod messages;
+mod misbehavior;
+mod pool;
+mod router;
+mod transport;
+
+pub use chain::{Chain, ChainPublisher, Finalized, RETENTION_MS, RecordSink};
+pub use clock::Clock;
+pub use context::ServiceContext;
+pub use error::{ErrorKind, RpcError};
+#[cfg(feature = "testing")]
+pub use local_chain::LocalChain;
+pub use misbehavior::{Misbehavior, MisbehaviorSwitch};
+pub use pool::{Pool, Transport};
+pub use router::{Router, Rpc};
+pub use transport::serve_router;

@@ -1,0 +1,83 @@
+//! The error of every call.
+
+use std::fmt::Display;
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_ledger::Rejection;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ErrorKind {
+    /// The request is malformed or exceeds a limit. Every honest node refuses it.
+    Invalid,
+    /// A grant or a balance does not allow the request.
+    Denied,
+    /// The node is unreachable, behind the chain, or did not answer before the timeout.
+    Unavailable,
+    /// A queue of the node is full. The caller may retry after a delay.
+    Overloaded,
+    /// The node failed, or sent a malformed response.
+    Internal,
+}
+
+/// A failed call. A remote node's error is unauthenticated text: a Byzantine node can send any kind.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct RpcError {
+    pub kind: ErrorKind,
+    pub message: String,
+}
+
+impl ErrorKind {
+    /// Returns the exit code of a command that fails with this kind.
+    pub fn to_exit_code(self) -> u8 {
+        match self {
+            Self::Invalid => 2,
+            Self::Denied => 3,
+            Self::Unavailable | Self::Overloaded | Self::Internal => 4,
+        }
+    }
+}
+
+impl RpcError {
+    pub fn new(kind: ErrorKind, message: impl Display) -> Self {
+        let message = message.to_string();
+        Self { kind, message }
+    }
+
+    pub fn invalid(message: impl Display) -> Self {
+        Self::new(ErrorKind::Invalid, message)
+    }
+
+    pub fn denied(message: impl Display) -> Self {
+        Self::new(ErrorKind::Denied, message)
+    }
+
+    pub fn unavailable(message: impl Display) -> Self {
+        Self::new(ErrorKind::Unavailable, message)
+    }
+
+    pub fn overloaded(message: impl Display) -> Self {
+        Self::new(ErrorKind::Overloaded, message)
+    }
+
+    pub fn internal(message: impl Display) -> Self {
+        Self::new(ErrorKind::Internal, message)
+    }
+
+    /// Returns whether the same request can succeed later, or on another honest node.
+    pub fn is_retryable(&self) -> bool {
+        !matches!(self.kind, ErrorKind::Invalid | ErrorKind::Denied)
+    }
+}
+
+impl From<Rejection> for RpcError {
+    fn from(rejection: Rejection) -> Self {
+        if rejection.is_denial() {
+            Self::denied(rejection)
+        } else if rejection.is_retryable() {
+            Self::unavailable(rejection)
+        } else {
+            Self::invalid(rejection)
+        }
+    }
+}

@@ -1,0 +1,86 @@
+//! A chain without consensus, for in-process tests and simulations.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+use tallyhouse_ledger::{GenesisConfig, Record, testing::TestChain};
+
+use crate::{Chain, ChainPublisher, Clock, Finalized, RecordSink, RpcError};
+
+#[derive(Default)]
+struct PendingRecords(Mutex<Vec<Record>>);
+
+impl RecordSink for PendingRecords {
+    fn submit_record(&self, record: Record) -> BoxFuture<'_, Result<(), RpcError>> {
+        self.0.lock().push(record);
+        futures::future::ok(()).boxed()
+    }
+}
+
+/// Finalizes the submitted records whenever it is told to, with valid certificates.
+pub struct LocalChain {
+    /// Has helpers that sign records. Blocks committed on it directly are never published.
+    pub ledger: TestChain,
+    pending: Arc<PendingRecords>,
+    publisher: ChainPublisher,
+}
+
+impl LocalChain {
+    /// Starts at height 1. `config` comes from `tallyhouse_ledger::testing::build_genesis_config`.
+    pub fn new(config: GenesisConfig, clock: Clock) -> Self {
+        let mut ledger = TestChain::from_config(config);
+        let pending = Arc::new(PendingRecords::default());
+        let first = commit_block(&mut ledger, &clock, &pending);
+        let publisher = ChainPublisher::new(ledger.genesis.clone(), clock, pending.clone(), first);
+        Self {
+            ledger,
+            pending,
+            publisher,
+        }
+    }
+
+    /// A handle that sees every block as soon as it is finalized.
+    pub fn chain(&self) -> &Chain {
+        self.publisher.chain()
+    }
+
+    /// Returns a separate handle at the latest block. It submits to this chain, and sees only the
+    /// blocks that the caller publishes to it, which models a node that lags.
+    pub fn create_lagging_chain(&self) -> ChainPublisher {
+        let chain = self.chain();
+        let (genesis, clock) = (chain.genesis().clone(), chain.clock().clone());
+        ChainPublisher::new(genesis, clock, self.pending.clone(), chain.get_latest())
+    }
+
+    /// Finalizes and publishes one block of the submitted records.
+    pub fn finalize_block(&mut self) -> Arc<Finalized> {
+        let block = commit_block(&mut self.ledger, self.publisher.chain().clock(), &self.pending);
+        self.publisher.publish_block(block.clone());
+        block
+    }
+
+    /// Finalizes a block after every `interval`, until the future is dropped.
+    pub async fn finalize_periodically(mut self, interval: Duration) {
+        loop {
+            tokio::time::sleep(interval).await;
+            self.finalize_block();
+        }
+    }
+}
+
+fn commit_block(ledger: &mut TestChain, clock: &Clock, pending: &PendingRecords) -> Arc<Finalized> {
+    ledger.next_timestamp_ms = clock.now_ms().max(ledger.state.header().timestamp_ms + 1);
+    let records = std::mem::take(&mut *pending.0.lock());
+    for (result, record) in ledger.commit_records(&records).into_iter().zip(records) {
+        if result.is_err_and(|rejection| rejection.is_retryable()) {
+            pending.0.lock().push(record);
+        }
+    }
+    let block = ledger.blocks.pop().expect("a block was just committed");
+    Arc::new(Finalized {
+        certified: ledger.certify_head(),
+        records: block.records,
+        state: Arc::new(ledger.state.clone()),
+    })
+}

@@ -1,0 +1,3 @@
+//! The calls, one file per service.
+
+pub mod chain;

@@ -1,0 +1,79 @@
+//! The ways in which a node of a `byzantine` build misbehaves on purpose.
+
+use std::{fmt, str::FromStr};
+
+use serde::{Deserialize, Serialize, de::IntoDeserializer};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum Misbehavior {
+    /// Query: changes a result or a piece.
+    WrongResult,
+    /// Query: leaves a unit out of an answer.
+    OmitSegment,
+    /// Answers from an old header.
+    StaleState,
+    /// Ingest: acknowledges a batch before it is final.
+    EarlyAck,
+    /// Ingest: signs chunks and does not keep them.
+    DropData,
+    /// Sends conflicting proposals, votes and chunks to different peers.
+    Equivocate,
+    /// Delays every response and proposal.
+    Slow,
+    /// Ingest: proposes commitments that do not match the rows.
+    FalseCommitment,
+    /// Ingest: collects an append certificate and never submits it.
+    WithholdCertificate,
+    /// Ignores writers' batches, and proposes only empty blocks.
+    Censor,
+    /// Consensus: proposes timestamps in the future.
+    PostDatedHeader,
+    /// Consensus: votes, and never proposes.
+    NeverPropose,
+    /// Consensus: runs two validators with one key.
+    SharedKey,
+}
+
+impl FromStr for Misbehavior {
+    type Err = serde::de::value::Error;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        Self::deserialize(text.into_deserializer())
+    }
+}
+
+impl fmt::Display for Misbehavior {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.serialize(formatter)
+    }
+}
+
+/// A node's current mode, shared by clones. It can change while the node runs, so services read it
+/// at every decision. Without the Cargo feature `byzantine` it is empty and cannot be set, and the
+/// compiler removes every branch that depends on it.
+#[derive(Debug, Clone, Default)]
+pub struct MisbehaviorSwitch {
+    #[cfg(feature = "byzantine")]
+    mode: std::sync::Arc<parking_lot::RwLock<Option<Misbehavior>>>,
+}
+
+impl MisbehaviorSwitch {
+    #[inline]
+    pub fn get_mode(&self) -> Option<Misbehavior> {
+        cfg_select! {
+            feature = "byzantine" => *self.mode.read(),
+            _ => None,
+        }
+    }
+
+    #[inline]
+    pub fn is_active(&self, mode: Misbehavior) -> bool {
+        self.get_mode() == Some(mode)
+    }
+
+    #[cfg(feature = "byzantine")]
+    pub fn set_mode(&self, mode: Option<Misbehavior>) {
+        *self.mode.write() = mode;
+    }
+}

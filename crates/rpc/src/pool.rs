@@ -1,0 +1,70 @@
+//! The calling side.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tallyhouse_ledger::Genesis;
+use tallyhouse_primitives::{NodeId, SigningKey, codec};
+
+use crate::{Rpc, RpcError, transport::TlsTransport};
+
+/// The room for the encoding of an [`RpcError`] in a response of any type.
+const MAX_ERROR_BYTES: usize = 64 << 10;
+
+/// Delivers encoded requests. Simulations implement it over [`Router::dispatch_request`].
+///
+/// [`Router::dispatch_request`]: crate::Router::dispatch_request
+pub trait Transport: Send + Sync + 'static {
+    fn send_request(
+        &self,
+        node: NodeId,
+        method: &'static str,
+        body: Bytes,
+        max_response_bytes: usize,
+    ) -> BoxFuture<'_, Result<Bytes, RpcError>>;
+}
+
+/// Connections to the nodes of a network: one per node, opened on first use and reopened after a
+/// failure. Clones share them. A connection belongs to the Tokio runtime that first used it.
+#[derive(Clone)]
+pub struct Pool {
+    transport: Arc<dyn Transport>,
+}
+
+impl Pool {
+    /// `node_key` is the key of the calling node, or `None` for a user.
+    pub fn new(genesis: Arc<Genesis>, node_key: Option<&SigningKey>) -> Self {
+        Self::from_transport(Arc::new(TlsTransport::new(genesis, node_key)))
+    }
+
+    pub fn from_transport(transport: Arc<dyn Transport>) -> Self {
+        Self { transport }
+    }
+
+    /// Sends `request` to `node` once. Dropping the future cancels the remote handler.
+    pub async fn call<R: Rpc>(
+        &self,
+        node: NodeId,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Response, RpcError> {
+        let (method, limit) = (R::METHOD, R::MAX_REQUEST_BYTES);
+        let body = codec::encode(request);
+        if body.len() > limit {
+            return Err(RpcError::invalid(format!(
+                "the {method} request has {} bytes, expected at most {limit}",
+                body.len()
+            )));
+        }
+        let max_response_bytes = R::MAX_RESPONSE_BYTES.saturating_add(MAX_ERROR_BYTES);
+        let transport = &self.transport;
+        let exchange = transport.send_request(node, method, body.into(), max_response_bytes);
+        let response = tokio::time::timeout(timeout, exchange).await.map_err(|_| {
+            RpcError::unavailable(format!("node {node} did not answer {method} within {timeout:?}"))
+        })??;
+        codec::decode::<Result<R::Response, RpcError>>(&response).map_err(|error| {
+            RpcError::internal(format!("node {node} sent a malformed response: {error}"))
+        })?
+    }
+}

@@ -1,0 +1,107 @@
+//! One lazily connected HTTP/2 channel per node.
+
+use std::{collections::HashMap, error::Error, io, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{FutureExt, future::BoxFuture};
+use hyper_util::rt::TokioIo;
+use parking_lot::Mutex;
+use rustls::{pki_types::ServerName, sign::CertifiedKey};
+use tallyhouse_ledger::{Genesis, NodeConfig};
+use tallyhouse_primitives::{NodeId, SigningKey};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+use tonic::{
+    client::Grpc,
+    codegen::http::uri::PathAndQuery,
+    transport::{Channel, Endpoint},
+};
+
+use super::{
+    BytesCodec, CONNECT_TIMEOUT, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES, tls,
+};
+use crate::{RpcError, Transport};
+
+/// A connection with requests in progress is replaced after this much silence and an unanswered
+/// ping. TCP's exponential backoff would otherwise prolong an outage after a partition heals.
+const PING_INTERVAL: Duration = Duration::from_secs(2);
+const PING_TIMEOUT: Duration = Duration::from_secs(4);
+
+pub(crate) struct TlsTransport {
+    genesis: Arc<Genesis>,
+    key: Arc<CertifiedKey>,
+    channels: Mutex<HashMap<NodeId, Channel>>,
+}
+
+impl TlsTransport {
+    /// A user authenticates with a random key, which no server finds in the genesis file.
+    pub(crate) fn new(genesis: Arc<Genesis>, node_key: Option<&SigningKey>) -> Self {
+        Self {
+            genesis,
+            key: tls::convert_key(&node_key.cloned().unwrap_or_else(SigningKey::generate)),
+            channels: Mutex::default(),
+        }
+    }
+
+    fn get_channel(&self, node: NodeId) -> Result<Channel, RpcError> {
+        let config = self.genesis.get_node(node);
+        let config = config
+            .ok_or_else(|| RpcError::invalid(format!("the genesis file has no node {node}")))?;
+        let mut channels = self.channels.lock();
+        let channel = channels.entry(node);
+        Ok(channel.or_insert_with(|| self.build_channel(config)).clone())
+    }
+
+    fn build_channel(&self, node: &NodeConfig) -> Channel {
+        let config = tls::build_client_config(node.identity, self.key.clone());
+        let connector = TlsConnector::from(Arc::new(config));
+        let address = node.address.clone();
+        let connect = tower::service_fn(move |_| {
+            let (connector, address) = (connector.clone(), address.clone());
+            async move {
+                let stream = TcpStream::connect(address).await?;
+                stream.set_nodelay(true)?;
+                let name = ServerName::from(stream.peer_addr()?.ip());
+                io::Result::Ok(TokioIo::new(connector.connect(name, stream).await?))
+            }
+        });
+        // The connector supplies the address and TLS, so the URI only names the HTTP/2 authority.
+        Endpoint::from_static("http://tallyhouse")
+            .connect_timeout(CONNECT_TIMEOUT)
+            .http2_keep_alive_interval(PING_INTERVAL)
+            .keep_alive_timeout(PING_TIMEOUT)
+            .initial_stream_window_size(STREAM_WINDOW_BYTES)
+            .initial_connection_window_size(CONNECTION_WINDOW_BYTES)
+            .max_frame_size(MAX_FRAME_BYTES)
+            .connect_with_connector_lazy(connect)
+    }
+}
+
+impl Transport for TlsTransport {
+    fn send_request(
+        &self,
+        node: NodeId,
+        method: &'static str,
+        body: Bytes,
+        max_response_bytes: usize,
+    ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
+        let describe_failure = move |mut error: &dyn Error| {
+            while let Some(source) = error.source() {
+                error = source;
+            }
+            RpcError::unavailable(format!("{method} to node {node} failed: {error}"))
+        };
+        async move {
+            let mut client =
+                Grpc::new(self.get_channel(node)?).max_decoding_message_size(max_response_bytes);
+            let readiness = client.ready().await;
+            readiness.map_err(|error| describe_failure(&error))?;
+            let path = PathAndQuery::from_static(method);
+            match client.unary(tonic::Request::new(body), path, BytesCodec).await {
+                Ok(response) => Ok(response.into_inner()),
+                Err(status) => Err(describe_failure(&status)),
+            }
+        }
+        .boxed()
+    }
+}
