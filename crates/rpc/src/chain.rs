@@ -71,7 +71,11 @@ impl Chain {
     /// Returns the highest finalized block, unless it is older than `max_header_age_ms`.
     pub fn get_fresh(&self) -> Result<Arc<Finalized>, RpcError> {
         let latest = self.get_latest();
-        let age_ms = self.0.clock.now_ms().saturating_sub(latest.header().timestamp_ms);
+        let age_ms = self
+            .0
+            .clock
+            .now_ms()
+            .saturating_sub(latest.header().timestamp_ms);
         let limit_ms = self.0.genesis.parameters().max_header_age_ms;
         if age_ms > limit_ms {
             return Err(RpcError::unavailable(format!(

@@ -31,7 +31,9 @@ impl Clock {
     pub fn now_ms(&self) -> u64 {
         let elapsed = match self.origin {
             Some(origin) => origin.elapsed(),
-            None => SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default(),
+            None => SystemTime::now()
+                .duration_since(UNIX_EPOCH)
+                .unwrap_or_default(),
         };
         (elapsed.as_millis() as u64).saturating_add_signed(self.offset_ms.load(Ordering::Relaxed))
     }

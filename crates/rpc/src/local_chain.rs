@@ -55,7 +55,11 @@ impl LocalChain {
 
     /// Finalizes and publishes one block of the submitted records.
     pub fn finalize_block(&mut self) -> Arc<Finalized> {
-        let block = commit_block(&mut self.ledger, self.publisher.chain().clock(), &self.pending);
+        let block = commit_block(
+            &mut self.ledger,
+            self.publisher.chain().clock(),
+            &self.pending,
+        );
         self.publisher.publish_block(block.clone());
         block
     }

@@ -60,9 +60,13 @@ impl Pool {
         let max_response_bytes = R::MAX_RESPONSE_BYTES.saturating_add(MAX_ERROR_BYTES);
         let transport = &self.transport;
         let exchange = transport.send_request(node, method, body.into(), max_response_bytes);
-        let response = tokio::time::timeout(timeout, exchange).await.map_err(|_| {
-            RpcError::unavailable(format!("node {node} did not answer {method} within {timeout:?}"))
-        })??;
+        let response = tokio::time::timeout(timeout, exchange)
+            .await
+            .map_err(|_| {
+                RpcError::unavailable(format!(
+                    "node {node} did not answer {method} within {timeout:?}"
+                ))
+            })??;
         codec::decode::<Result<R::Response, RpcError>>(&response).map_err(|error| {
             RpcError::internal(format!("node {node} sent a malformed response: {error}"))
         })?

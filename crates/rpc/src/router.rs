@@ -72,9 +72,8 @@ impl Router {
                 handler(peer, request).await
             };
             let encode_result = |outcome: Result<Result<R::Response, RpcError>, _>| {
-                let result = outcome.unwrap_or_else(|_| {
-                    Err(RpcError::internal(format!("{} panicked", R::METHOD)))
-                });
+                let result = outcome
+                    .unwrap_or_else(|_| Err(RpcError::internal(format!("{} panicked", R::METHOD))));
                 Bytes::from(codec::encode(&result))
             };
             let outcome = AssertUnwindSafe(handle_request).catch_unwind();
@@ -138,7 +137,9 @@ impl Router {
             None => &route.user_permits,
         };
         let permit = permits.clone().try_acquire_owned().map_err(|_| {
-            RpcError::overloaded(format!("the node has too many {method} requests in progress"))
+            RpcError::overloaded(format!(
+                "the node has too many {method} requests in progress"
+            ))
         })?;
         Ok(AdmittedRequest {
             route,

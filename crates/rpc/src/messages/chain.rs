@@ -74,7 +74,8 @@ pub fn register_chain_handlers(router: &Router, chain: &Chain) {
         };
         let wait = Duration::from_millis(request.wait_ms.min(MAX_WAIT_MS).into());
         let mut receiver = chain.subscribe();
-        let arrival = receiver.wait_for(|block| select_height(block.header()) >= request.min_height);
+        let arrival =
+            receiver.wait_for(|block| select_height(block.header()) >= request.min_height);
         let _ = tokio::time::timeout(wait, arrival).await;
         let block = chain.get_at_height(select_height(chain.get_latest().header()));
         let block = block.ok_or_else(|| RpcError::unavailable("the node has no release point"))?;

@@ -1,3 +1,4 @@
 //! The calls, one file per service.
 
 pub mod chain;
+pub mod sync;

@@ -49,7 +49,9 @@ impl TlsTransport {
             .ok_or_else(|| RpcError::invalid(format!("the genesis file has no node {node}")))?;
         let mut channels = self.channels.lock();
         let channel = channels.entry(node);
-        Ok(channel.or_insert_with(|| self.build_channel(config)).clone())
+        Ok(channel
+            .or_insert_with(|| self.build_channel(config))
+            .clone())
     }
 
     fn build_channel(&self, node: &NodeConfig) -> Channel {
@@ -97,7 +99,10 @@ impl Transport for TlsTransport {
             let readiness = client.ready().await;
             readiness.map_err(|error| describe_failure(&error))?;
             let path = PathAndQuery::from_static(method);
-            match client.unary(tonic::Request::new(body), path, BytesCodec).await {
+            match client
+                .unary(tonic::Request::new(body), path, BytesCodec)
+                .await
+            {
                 Ok(response) => Ok(response.into_inner()),
                 Err(status) => Err(describe_failure(&status)),
             }

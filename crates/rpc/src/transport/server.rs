@@ -93,7 +93,9 @@ async fn answer_request(
     admission: Result<AdmittedRequest, RpcError>,
     request: http::Request<Body>,
 ) -> http::Response<Body> {
-    let max_request_bytes = admission.as_ref().map_or(0, AdmittedRequest::max_request_bytes);
+    let max_request_bytes = admission
+        .as_ref()
+        .map_or(0, AdmittedRequest::max_request_bytes);
     let mut admission = Some(admission);
     // A client-streaming service is called before the body is read, unlike a unary one.
     let service = tower::service_fn(move |request: tonic::Request<Streaming<Bytes>>| {

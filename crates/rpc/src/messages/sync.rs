@@ -1,0 +1,75 @@
+//! The calls with which nodes follow the chain and reach validators.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tallyhouse_ledger::{Block, CertifiedHeader, MAX_BLOCK_BYTES, Record};
+use tallyhouse_primitives::Digest;
+
+use crate::Rpc;
+
+/// The limit on the blocks in one [`BlockBatch::Blocks`].
+pub const MAX_BATCH_BLOCKS: usize = 64;
+/// A batch ends with the block that takes it past this size.
+pub const TARGET_BATCH_BYTES: usize = 4 << 20;
+
+/// Returns the finalized blocks above `after_height`, after waiting up to `wait_ms` for the first.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GetBlocks {
+    pub after_height: u64,
+    pub wait_ms: u32,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum BlockBatch {
+    Empty,
+    /// Consecutive blocks, and the certificate of the last.
+    Blocks(Vec<Block>, Box<CertifiedHeader>),
+    /// The node no longer has the next block. Its latest header proves that the caller is behind.
+    Pruned(Box<CertifiedHeader>),
+}
+
+impl Rpc for GetBlocks {
+    const METHOD: &'static str = "/tallyhouse.v1.Sync/GetBlocks";
+    const MAX_RESPONSE_BYTES: usize = TARGET_BATCH_BYTES + 2 * MAX_BLOCK_BYTES;
+    const MAX_CONCURRENT_REQUESTS: usize = 4_096;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = BlockBatch;
+}
+
+/// Returns the encoding of a recent state with its certified header and its block's records.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GetSnapshot;
+
+impl Rpc for GetSnapshot {
+    const METHOD: &'static str = "/tallyhouse.v1.Sync/GetSnapshot";
+    const MAX_RESPONSE_BYTES: usize = 1 << 30;
+    const MAX_CONCURRENT_REQUESTS: usize = 8;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = Bytes;
+}
+
+/// Returns a validator's block that is not necessarily final.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GetCandidate {
+    pub digest: Digest,
+    pub view: u64,
+}
+
+impl Rpc for GetCandidate {
+    const METHOD: &'static str = "/tallyhouse.v1.Sync/GetCandidate";
+    const MAX_RESPONSE_BYTES: usize = MAX_BLOCK_BYTES;
+    const MAX_CONCURRENT_REQUESTS: usize = 128;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = Option<Block>;
+}
+
+/// Adds a record to a voting validator's mempool, from which it is sent to all validators.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ForwardRecord(pub Record);
+
+impl Rpc for ForwardRecord {
+    const METHOD: &'static str = "/tallyhouse.v1.Sync/ForwardRecord";
+    const MAX_REQUEST_BYTES: usize = MAX_BLOCK_BYTES;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = ();
+}
