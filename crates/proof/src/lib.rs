@@ -6,6 +6,7 @@ mod assignment;
 mod check;
 mod closing;
 pub mod columns;
+mod cost;
 mod fractions;
 pub mod kernels;
 mod layout;
@@ -23,6 +24,7 @@ mod verifier;
 pub use assignment::{Assignment, LengthError};
 pub use check::{CheckError, check_program};
 pub use columns::{ValueVector, Values};
+pub use cost::{ProverCost, estimate_cost};
 pub use program::{
     Column, Expr, MIN_ROW_BITS, Program, ProgramError, Table, UnitShape, VectorId, WitnessShape,
 };

@@ -73,7 +73,7 @@ pub enum ProveError {
     HintLevel { expected: Level, actual: Level },
 }
 
-/// Proves in zero knowledge that `program` holds for `assignment`, on the calling thread.
+/// Proves in zero knowledge that `program` holds for `assignment`, on the current rayon pool.
 ///
 /// `inputs` holds each unit of each input of `program`. The proof is valid for `context` only. The
 /// assignment is not checked: a false one yields a proof that [`verify`](crate::verify) rejects.

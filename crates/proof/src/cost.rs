@@ -1,0 +1,76 @@
+//! Predicts what a program costs to prove, for admission and scheduling.
+
+use std::time::Duration;
+
+use tallyhouse_primitives::{Geometry, Level};
+
+use crate::{
+    layout::Layout,
+    program::{Column, Node, Program, ProgramError, Table},
+};
+
+// Fitted on one Zen 5 core with AVX-512 IFMA; see journal/proof-system.md.
+const FIXED_NS: u64 = 10_000_000;
+const LEAF_NS: u64 = 45;
+const ROW_PRODUCT_NS: u64 = 4;
+const COMMITTED_VALUE_NS: u64 = 1;
+const WITNESS_VALUE_NS: u64 = 200;
+const FIELD_COMMITMENT_NS: u64 = 1_500;
+const FIXED_BYTES: u64 = 16 << 20;
+const LEAF_BYTES: u64 = 80;
+const ROW_COLUMN_BYTES: u64 = 24;
+const DERIVED_VALUE_BYTES: u64 = 8;
+
+/// The resources that [`prove`](crate::prove) needs besides its arguments.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ProverCost {
+    /// With AVX-512 IFMA and witnesses of small integers.
+    pub cpu_time: Duration,
+    pub peak_memory_bytes: u64,
+}
+
+/// Estimates the cost of proving `program`.
+pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost, ProgramError> {
+    let layout = Layout::new(geometry, program)?;
+    let tree_leaves = [
+        layout.bus_tree.count_leaves(),
+        layout.lookup_tree.count_leaves(),
+    ];
+    let mut time_ns = FIXED_NS + LEAF_NS * tree_leaves.iter().sum::<usize>() as u64;
+    let (mut sumcheck_bytes, mut derived_bytes) = (0, 0);
+    for (index, table) in program.tables.iter().enumerate() {
+        let row_count = table.row_count() as u64;
+        let is_derived = |column: &&Column| !matches!(column, Column::Committed(_));
+        let derived_count = table.columns().iter().filter(is_derived).count() as u64;
+        derived_bytes += DERIVED_VALUE_BYTES * derived_count * row_count;
+        if layout.has_row_sumcheck(index) {
+            let product_count = count_products(table) * layout.table_degrees[index] as u64;
+            time_ns += ROW_PRODUCT_NS * product_count * row_count;
+            sumcheck_bytes += ROW_COLUMN_BYTES * table.columns().len() as u64 * row_count;
+        }
+    }
+    let committed_values: usize = layout.units.iter().map(|unit| unit.row_count).sum();
+    let witness_values: usize = program.witnesses.iter().map(|x| x.row_count).sum();
+    time_ns += COMMITTED_VALUE_NS * committed_values as u64
+        + WITNESS_VALUE_NS * witness_values as u64
+        + FIELD_COMMITMENT_NS * layout.count_pushforward_entries() as u64;
+    // The closing sumcheck holds four pages for each distinct witness length.
+    let page_capacity = geometry.row_capacity(Level::Page);
+    let closing_bytes = 4 * 32 * page_capacity * program.witnesses.len().min(page_capacity);
+    // The two trees and the sumchecks run one after the other.
+    let tree_bytes = LEAF_BYTES * tree_leaves[0].max(tree_leaves[1]) as u64;
+    let phase_bytes = tree_bytes.max(sumcheck_bytes).max(closing_bytes as u64);
+    Ok(ProverCost {
+        cpu_time: Duration::from_nanos(time_ns),
+        peak_memory_bytes: FIXED_BYTES + derived_bytes + phase_bytes,
+    })
+}
+
+/// Counts the products of two non-constant expressions.
+fn count_products(table: &Table) -> u64 {
+    let is_product = |node: &&Node| match **node {
+        Node::Mul(x, y) => table.get_degree(x) > 0 && table.get_degree(y) > 0,
+        _ => false,
+    };
+    table.nodes().iter().filter(is_product).count() as u64
+}
