@@ -1,1 +1,30 @@
 //! Durable storage of rows and their commitments.
+//!
+//! A [`Store`] holds immutable objects by digest. The signed state names each unit's object in
+//! `Unit::content`, so a stored or downloaded copy is checked by hashing alone.
+//!
+//! - [`build_units`] turns appended rows into objects and commitments.
+//! - [`Store::open_unit`] reads a unit's vectors and opening hints for a prover.
+//! - [`pack_rows`] and [`unpack_rows`] give writers' batches the same compact encoding.
+
+mod append;
+mod batch;
+mod disk;
+mod error;
+#[cfg(feature = "testing")]
+mod memory_disk;
+mod object;
+mod packing;
+mod reader;
+mod store;
+
+pub use append::{Append, BuiltUnits, build_units};
+pub use batch::{MAX_BATCH_BYTES, get_max_batch_rows, pack_rows, unpack_rows};
+pub use disk::{Disk, LocalDisk};
+pub use error::StorageError;
+#[cfg(feature = "testing")]
+pub use memory_disk::MemoryDisk;
+pub use object::{Object, ObjectMap, Origin};
+pub use packing::{StoredVector, concatenate_vectors, find_bounds};
+pub use reader::{UnitReader, UnitVector, WriterRun};
+pub use store::{ObjectSummary, Store};

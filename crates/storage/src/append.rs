@@ -1,0 +1,335 @@
+//! The deterministic function from appended rows to objects and commitments.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+};
+
+use rayon::prelude::*;
+use tallyhouse_commit::{ProverKey, RowRun, UnblindedCommitment, derive_blinder};
+use tallyhouse_ledger::{LaneId, TableId, Unit, UnitId, list_changed_units};
+use tallyhouse_primitives::{Digest, I256, Identity, IntSlice, Level, codec};
+use tallyhouse_schema::{DayRange, EncodedRows, Layout, UnitInfo, VectorIndex, encode_text};
+
+use crate::{
+    Object, Origin, StorageError, Store, WriterRun, concatenate_vectors,
+    object::{Kind, Metadata},
+    packing::{Packing, pack_vector},
+    reader::VectorHints,
+};
+
+/// Long texts beyond this size move to a child object, which later versions of the unit share.
+const MAX_INLINE_TEXT_BYTES: usize = 256 << 10;
+/// The smallest number of values that is worth a task on another thread.
+const MIN_TASK_VALUES: usize = 1 << 16;
+
+/// The rows of one chunk.
+pub struct Append<'a> {
+    pub table: TableId,
+    pub lane: LaneId,
+    pub epoch: u64,
+    /// The lane's row count before the chunk.
+    pub first_row: u64,
+    /// The units of the open segment before the chunk, in row order. The store must hold them.
+    pub open_units: &'a [Arc<Unit>],
+    pub layout: &'a Layout,
+    /// The secret from which all blinders of the chunk derive. It must be uniform and fresh.
+    pub seed: [u8; 32],
+    /// Each batch with its writer. The rows must have been checked against `layout`.
+    pub batches: &'a [(Identity, EncodedRows)],
+}
+
+pub struct BuiltUnits {
+    /// The units that the chunk's header lists.
+    pub units: Vec<Unit>,
+    /// The new objects. A replica stores them before it signs.
+    pub objects: Vec<Object>,
+}
+
+/// Computes the units that `append` creates or changes. It reads from `store` and writes nothing.
+/// Large appends run in parallel on the current Rayon pool.
+pub fn build_units(
+    key: &ProverKey,
+    store: &Store,
+    append: &Append<'_>,
+) -> Result<BuiltUnits, StorageError> {
+    let texts = append.batches.iter().flat_map(|(_, rows)| &rows.long_texts);
+    let mut builder = Builder {
+        key,
+        store,
+        append,
+        long_texts: texts.map(|text| (encode_text(text), text)).collect(),
+        objects: Vec::new(),
+    };
+    let row_count: usize = append.batches.iter().map(|(_, rows)| rows.row_count).sum();
+    let end_row = append.first_row + row_count as u64;
+    let units = list_changed_units(key.geometry(), append.lane, append.first_row, end_row)
+        .map(|(id, row_count)| builder.build_unit(id, row_count as u32))
+        .collect();
+    Ok(BuiltUnits {
+        units: store.record_corruption(units)?,
+        objects: builder.objects,
+    })
+}
+
+struct Builder<'a> {
+    key: &'a ProverKey,
+    store: &'a Store,
+    append: &'a Append<'a>,
+    long_texts: BTreeMap<I256, &'a String>,
+    objects: Vec<Object>,
+}
+
+/// The part of one batch that falls in a unit.
+struct BatchSlice<'a> {
+    writer: Identity,
+    batch: &'a EncodedRows,
+    rows: Range<usize>,
+}
+
+/// An object with the unblinded commitment to each of its vectors.
+type CommittedObject = (Object, Vec<UnblindedCommitment>);
+
+impl<'a> Builder<'a> {
+    fn build_unit(&mut self, id: UnitId, row_count: u32) -> Result<Unit, StorageError> {
+        let (object, unblinded) = match id.level {
+            Level::Segment => self.build_segment(id)?,
+            _ => self.build_rows(id, row_count)?,
+        };
+        let days = match &object.metadata.kind {
+            Kind::Segment { info } => info.days,
+            _ => object.get_info()?.days,
+        };
+        let add_blinder = |(vector, point): (VectorIndex, _)| {
+            (point, derive_blinder(&object.metadata.seed, &vector))
+        };
+        let pairs = Vec::from_iter((0..).zip(unblinded).map(add_blinder));
+        let unit = Unit {
+            id,
+            row_count,
+            days,
+            content: object.digest(),
+            commitments: self.key.blind_commitments(&pairs),
+            views: Vec::new(),
+        };
+        self.objects.push(object);
+        Ok(unit)
+    }
+
+    fn build_metadata(&self, id: UnitId, row_count: u32, kind: Kind) -> Metadata {
+        let Append {
+            table,
+            lane,
+            epoch,
+            seed,
+            ..
+        } = *self.append;
+        let origin = Origin {
+            table,
+            lane,
+            epoch,
+            end_row: id.first_row + u64::from(row_count),
+        };
+        Metadata {
+            origin,
+            seed: Digest::hash_value("tallyhouse/unit-seed/v1", &(seed, origin, id)).0,
+            kind,
+            children: Vec::new(),
+        }
+    }
+
+    /// Returns the stored units of `level` that the unit `id` starts with.
+    fn load_prefix(&self, id: UnitId, level: Level) -> Result<Vec<Arc<Object>>, StorageError> {
+        let units = self.append.open_units.iter();
+        units
+            .filter(|unit| unit.id.first_row >= id.first_row && unit.id.level == level)
+            .map(|unit| self.store.get_object(unit.content))
+            .collect()
+    }
+
+    /// Returns the parts of the batches that fall in the lane's `rows`.
+    fn slice_batches(&self, rows: Range<u64>) -> Vec<BatchSlice<'a>> {
+        let mut slices = Vec::new();
+        let mut batch_start = self.append.first_row;
+        for (writer, batch) in self.append.batches {
+            let clip = |row: u64| (row.saturating_sub(batch_start) as usize).min(batch.row_count);
+            let rows = clip(rows.start)..clip(rows.end);
+            if !rows.is_empty() {
+                slices.push(BatchSlice {
+                    writer: *writer,
+                    batch,
+                    rows,
+                });
+            }
+            batch_start += batch.row_count as u64;
+        }
+        slices
+    }
+
+    fn build_segment(&mut self, id: UnitId) -> Result<CommittedObject, StorageError> {
+        let geometry = self.key.geometry();
+        let block_rows = geometry.row_capacity(Level::Block);
+        let stored_blocks = self.load_prefix(id, Level::Block)?;
+        let mut new_blocks = Vec::new();
+        for index in stored_blocks.len()..geometry.fanout() {
+            let block = UnitId {
+                first_row: id.first_row + (index * block_rows) as u64,
+                level: Level::Block,
+                ..id
+            };
+            new_blocks.push(self.build_rows(block, block_rows as u32)?.0);
+        }
+        let blocks = Vec::from_iter(stored_blocks.iter().map(Arc::as_ref).chain(&new_blocks));
+        let mut days = DayRange::EMPTY;
+        for block in &blocks {
+            days = days.union(block.get_info()?.days);
+        }
+        let sum_terms = |vector| {
+            let get_term =
+                |block: &&Object| Ok(block.read_hints(vector)?.block.unwrap_or_default()[1]);
+            blocks.iter().map(get_term).sum::<Result<_, StorageError>>()
+        };
+        let vectors = 0..self.append.layout.vector_count() as VectorIndex;
+        let unblinded = vectors.map(sum_terms).collect::<Result<_, _>>()?;
+        let row_count = geometry.row_capacity(Level::Segment) as u32;
+        let info = UnitInfo {
+            level: id.level,
+            row_count,
+            days,
+        };
+        let mut metadata = self.build_metadata(id, row_count, Kind::Segment { info });
+        metadata.children = blocks.iter().map(|block| block.digest()).collect();
+        self.objects.extend(new_blocks);
+        Ok((Object::build(metadata, &[]), unblinded))
+    }
+
+    /// Builds a page or a block from its stored pages and the new rows that follow them.
+    fn build_rows(&mut self, id: UnitId, row_count: u32) -> Result<CommittedObject, StorageError> {
+        let pages = self.load_prefix(id, Level::Page)?;
+        let slices = self.slice_batches(id.first_row..id.first_row + u64::from(row_count));
+        let vectors = (0..self.append.layout.vector_count() as VectorIndex)
+            .into_par_iter()
+            .with_min_len(MIN_TASK_VALUES.div_ceil(row_count as usize))
+            .map(|vector| self.build_vector(id, &pages, &slices, vector))
+            .collect::<Result<Vec<_>, _>>()?;
+        let (mut sections, mut packings, mut unblinded) = (Vec::new(), Vec::new(), Vec::new());
+        for (packing, bytes, hints) in vectors {
+            packings.push(packing);
+            unblinded.push(hints.block.map_or(hints.pages[0], |[block, _]| block));
+            sections.extend([bytes, codec::encode(&hints)]);
+        }
+
+        let (mut days, mut writers) = (DayRange::EMPTY, Vec::new());
+        let (mut texts, mut children) = (BTreeSet::new(), Vec::new());
+        for page in &pages {
+            days = days.union(page.get_info()?.days);
+            writers.extend(page.read_writers()?);
+            texts.extend(page.read_texts()?);
+            children.extend(&page.metadata.children);
+        }
+        for BatchSlice {
+            writer,
+            batch,
+            rows,
+        } in slices
+        {
+            days = days.union(batch.compute_day_range(self.append.layout, rows.clone()));
+            let row_count = rows.len() as u32;
+            match writers.last_mut() {
+                Some(run) if run.writer == writer => run.row_count += row_count,
+                _ => writers.push(WriterRun { writer, row_count }),
+            }
+            self.collect_long_texts(batch, rows, &mut texts);
+        }
+        if texts.iter().map(String::len).sum::<usize>() > MAX_INLINE_TEXT_BYTES {
+            let metadata = self.build_metadata(id, row_count, Kind::Texts);
+            let object = Object::build(metadata, &[codec::encode(&std::mem::take(&mut texts))]);
+            children.push(object.digest());
+            self.objects.push(object);
+        }
+        sections.extend([codec::encode(&writers), codec::encode(&texts)]);
+
+        let info = UnitInfo {
+            level: id.level,
+            row_count,
+            days,
+        };
+        let mut metadata = self.build_metadata(id, row_count, Kind::Rows { info, packings });
+        metadata.children = children;
+        Ok((Object::build(metadata, &sections), unblinded))
+    }
+
+    fn collect_long_texts(
+        &self,
+        batch: &EncodedRows,
+        rows: Range<usize>,
+        texts: &mut BTreeSet<String>,
+    ) {
+        if batch.long_texts.is_empty() {
+            return;
+        }
+        for vector in &batch.vectors {
+            if let IntSlice::Wide(values) = vector.as_slice().slice(rows.clone()) {
+                for text in values.iter().filter_map(|value| self.long_texts.get(value)) {
+                    if !texts.contains(*text) {
+                        texts.insert(String::clone(text));
+                    }
+                }
+            }
+        }
+    }
+
+    fn build_vector(
+        &self,
+        id: UnitId,
+        pages: &[Arc<Object>],
+        slices: &[BatchSlice<'_>],
+        vector: VectorIndex,
+    ) -> Result<(Packing, Vec<u8>, VectorHints), StorageError> {
+        let (mut stored_values, mut hints) = (Vec::new(), VectorHints::default());
+        for page in pages {
+            stored_values.push(page.read_values(vector)?);
+            hints.pages.extend(page.read_hints(vector)?.pages);
+        }
+        let mut parts = Vec::from_iter(stored_values.iter().map(|values| values.as_slice()));
+        let stored_row_count: usize = parts.iter().map(|part| part.len()).sum();
+        parts.extend(
+            slices
+                .iter()
+                .map(|slice| slice.batch.get_vector(vector).slice(slice.rows.clone())),
+        );
+        let values = concatenate_vectors(&parts);
+        let values = values.as_slice();
+
+        let geometry = self.key.geometry();
+        let page_rows = geometry.row_capacity(Level::Page);
+        let first_page = stored_row_count / page_rows;
+        let mut runs = Vec::from_iter((first_page..values.len().div_ceil(page_rows)).map(|page| {
+            let start = stored_row_count.max(page * page_rows);
+            RowRun {
+                level: Level::Page,
+                offset: start % page_rows,
+                values: values.slice(start..(page + 1) * page_rows),
+            }
+        }));
+        let page_run_count = runs.len();
+        if id.level == Level::Block {
+            let segment_offset = id.first_row % geometry.row_capacity(Level::Segment) as u64;
+            let positions = [(Level::Block, 0), (Level::Segment, segment_offset as usize)];
+            runs.extend(positions.map(|(level, offset)| RowRun {
+                level,
+                offset,
+                values,
+            }));
+        }
+        let mut points = self.key.commit_runs(&runs);
+        hints.block = points.split_off(page_run_count).try_into().ok();
+        if let Some(partial_page) = hints.pages.drain(first_page..).next() {
+            points[0] += partial_page;
+        }
+        hints.pages.extend(points);
+        let (packing, bytes) = pack_vector(values);
+        Ok((packing, bytes, hints))
+    }
+}

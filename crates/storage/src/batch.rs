@@ -1,0 +1,171 @@
+//! The encoding of a batch's rows between writers and replicas, and its validation.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::{Geometry, I256, IntSlice, Level, codec};
+use tallyhouse_schema::{
+    Column, ColumnLayout, Dictionaries, Dictionary, EncodedRows, Encoding, Layout, MAX_BATCH_ROWS,
+    TableSchema, Value, decode_short_text, encode_text,
+};
+
+use crate::{
+    find_bounds,
+    packing::{Packing, pack_vector},
+};
+
+/// The limit on the result of [`pack_rows`].
+pub const MAX_BATCH_BYTES: usize = 24 << 20;
+/// Bounds the memory that a batch unpacks to, however well it is packed.
+const MAX_BATCH_VALUES: usize = 1 << 22;
+
+#[derive(Serialize, Deserialize)]
+enum PackedRows {
+    V1 {
+        vectors: Vec<(Packing, Bytes)>,
+        long_texts: BTreeSet<String>,
+    },
+}
+
+/// Returns the limit on the rows of a batch or chunk of a table with `layout`: a power of two.
+pub fn get_max_batch_rows(geometry: Geometry, layout: &Layout) -> usize {
+    let row_count = MAX_BATCH_VALUES / layout.vector_count().next_power_of_two();
+    row_count
+        .min(MAX_BATCH_ROWS)
+        .min(geometry.row_capacity(Level::Segment))
+}
+
+/// Encodes `rows`. The result depends only on their values.
+pub fn pack_rows(rows: &EncodedRows) -> Bytes {
+    let vectors = rows
+        .vectors
+        .iter()
+        .map(|vector| pack_vector(vector.as_slice()));
+    codec::encode(&PackedRows::V1 {
+        vectors: vectors
+            .map(|(packing, bytes)| (packing, bytes.into()))
+            .collect(),
+        long_texts: rows.long_texts.clone(),
+    })
+    .into()
+}
+
+/// Decodes untrusted `bytes`, and checks that they are the encoding of `row_count` valid rows of
+/// `schema`. The error never contains a value.
+///
+/// # Soundness
+///
+/// Proofs assume every bound that is checked here: digit ranges, zero under NULL, and registered
+/// dictionary codes. The caller limits `row_count` with [`get_max_batch_rows`].
+pub fn unpack_rows(
+    bytes: &[u8],
+    row_count: usize,
+    schema: &TableSchema,
+    dictionaries: &Dictionaries,
+) -> Result<EncodedRows, String> {
+    let PackedRows::V1 {
+        vectors,
+        long_texts,
+    } = codec::decode(bytes).map_err(|error| error.to_string())?;
+    let layout = Layout::new(schema);
+    let (expected, actual) = (layout.vector_count(), vectors.len());
+    if actual != expected {
+        return Err(format!(
+            "the batch has {actual} vectors, expected {expected}"
+        ));
+    }
+    let unpack = |(index, (packing, bytes)): (usize, (Packing, Bytes))| {
+        let vector = packing
+            .unpack(bytes, row_count)
+            .map(|vector| vector.into_vector());
+        vector.ok_or_else(|| format!("vector {index} does not have {row_count} values"))
+    };
+    let rows = EncodedRows {
+        row_count,
+        vectors: vectors
+            .into_iter()
+            .enumerate()
+            .map(unpack)
+            .collect::<Result<_, _>>()?,
+        long_texts,
+    };
+    let long_texts =
+        BTreeMap::from_iter(rows.long_texts.iter().map(|text| (encode_text(text), text)));
+    for ((index, column), column_layout) in schema.iter_columns().zip(layout.columns()) {
+        let max_code = dictionaries.get(&index).map_or(0, Dictionary::len);
+        check_column(&rows, column, column_layout, max_code, &long_texts)
+            .map_err(|reason| format!("column {:?}: {reason}", column.name))?;
+    }
+    Ok(rows)
+}
+
+fn check_bounds(name: &str, values: IntSlice<'_>, min: i128, max: i128) -> Result<(), String> {
+    let (low, high) = find_bounds(values);
+    match values.is_empty() || low >= min && high <= max {
+        true => Ok(()),
+        false => Err(format!("a {name} is outside {min}..={max}")),
+    }
+}
+
+fn check_column(
+    rows: &EncodedRows,
+    column: &Column,
+    layout: &ColumnLayout,
+    max_code: u32,
+    long_texts: &BTreeMap<I256, &String>,
+) -> Result<(), String> {
+    let mut is_null = vec![false; rows.row_count];
+    if let Some(validity) = layout.validity.map(|vector| rows.get_vector(vector)) {
+        check_bounds("validity bit", validity, 0, 1)?;
+        is_null = validity.iter().map(|bit| bit == 0).collect();
+        let vectors = Vec::from_iter(
+            layout
+                .list_vectors()
+                .into_iter()
+                .map(|v| rows.get_vector(v)),
+        );
+        let mut null_rows = (0..rows.row_count).filter(|row| is_null[*row]);
+        if null_rows.any(|row| vectors.iter().any(|values| values.get_padded(row) != 0)) {
+            return Err("a NULL row has a non-zero value".into());
+        }
+    }
+    let mut present_rows = (0..rows.row_count).filter(|row| !is_null[*row]);
+    match &layout.encoding {
+        Encoding::Code(vector) => {
+            let min_code = i128::from(!column.is_nullable);
+            check_bounds(
+                "dictionary code",
+                rows.get_vector(*vector),
+                min_code,
+                max_code.into(),
+            )
+        }
+        Encoding::Digits(digits) => {
+            let (mut lowest, mut highest) = (I256::ZERO, I256::ZERO);
+            for digit in digits {
+                let values = rows.get_vector(digit.vector);
+                check_bounds("digit", values, digit.min, digit.max)?;
+                let (low, high) = find_bounds(values);
+                (lowest, highest) = (lowest + low * digit.weight, highest + high * digit.weight);
+            }
+            let range = column.integer_range().unwrap_or(0..=0);
+            let is_in_range = |value: I256| value >= *range.start() && value <= *range.end();
+            let read_row = |row| layout.read_row(|vector| rows.get_vector(vector), row);
+            // The digits' bounds usually settle the range without a pass over the rows.
+            match is_in_range(lowest) && is_in_range(highest)
+                || present_rows.all(|row| read_row(row).is_some_and(is_in_range))
+            {
+                true => Ok(()),
+                false => Err("a value violates the type's range or the CHECK constraint".into()),
+            }
+        }
+        Encoding::Text(vector) => present_rows.try_for_each(|row| {
+            let encoded = rows.get_vector(*vector).get_padded(row);
+            let text = decode_short_text(encoded)
+                .or_else(|| long_texts.get(&encoded).map(|text| String::clone(text)))
+                .ok_or("a value is neither a short text nor the digest of an attached text")?;
+            column.validate_value(&Value::Text(text))
+        }),
+    }
+}

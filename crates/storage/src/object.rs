@@ -1,0 +1,254 @@
+//! The immutable, content-addressed file format.
+//!
+//! An object is `MAGIC`, the header's length as a little-endian `u32`, the header, and the
+//! sections. Each section starts at a multiple of 8 bytes. The header holds the digest of every
+//! section, so the header's digest names the whole object and a read hashes only what it uses.
+
+use std::{
+    ops::Range,
+    sync::atomic::{AtomicBool, Ordering},
+};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tallyhouse_ledger::{LaneId, SegmentId, TableId};
+use tallyhouse_primitives::{Digest, Geometry, Level, codec};
+use tallyhouse_schema::UnitInfo;
+
+use crate::{StorageError, packing::Packing};
+
+const MAGIC: &[u8; 8] = b"TALLYOB1";
+const HEADER_START: usize = MAGIC.len() + size_of::<u32>();
+const SECTION_ALIGNMENT: usize = 8;
+const HEADER_NAMESPACE: &str = "tallyhouse/object/v1";
+const SECTION_NAMESPACE: &str = "tallyhouse/object-section/v1";
+
+/// The append that created an object. It decides when an unfinalized object may be deleted.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Origin {
+    pub table: TableId,
+    pub lane: LaneId,
+    pub epoch: u64,
+    /// The index within the lane of the row after the object's last.
+    pub end_row: u64,
+}
+
+impl Origin {
+    pub fn get_segment(&self, geometry: Geometry) -> SegmentId {
+        SegmentId {
+            table: self.table,
+            lane: self.lane,
+            index: self.end_row.saturating_sub(1) >> geometry.row_bits(Level::Segment),
+        }
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Kind {
+    /// A page or a block, with one packing per vector. `reader.rs` defines its sections.
+    Rows {
+        info: UnitInfo,
+        packings: Vec<Packing>,
+    },
+    /// A full segment. It has no sections, and its children are its blocks.
+    Segment { info: UnitInfo },
+    /// One section of long texts that outgrew their page.
+    Texts,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Metadata {
+    pub origin: Origin,
+    /// Secret. It derives the unit's blinders and salts the object's digest.
+    pub seed: [u8; 32],
+    pub kind: Kind,
+    /// The objects that every holder of this one must also hold. Transfer, audit and garbage
+    /// collection follow these references, so derived data only has to be listed here.
+    pub children: Vec<Digest>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Header {
+    metadata: Metadata,
+    /// The length and the digest of each section.
+    sections: Vec<(u64, Digest)>,
+}
+
+struct Section {
+    padding_start: usize,
+    range: Range<usize>,
+    digest: Digest,
+    is_verified: AtomicBool,
+}
+
+/// An object whose header matches its digest. Sections are verified on first use.
+pub struct Object {
+    digest: Digest,
+    bytes: Bytes,
+    pub(crate) metadata: Metadata,
+    sections: Vec<Section>,
+}
+
+impl Object {
+    pub(crate) fn build(metadata: Metadata, sections: &[Vec<u8>]) -> Self {
+        let describe = |bytes: &Vec<u8>| {
+            (
+                bytes.len() as u64,
+                Digest::hash_bytes(SECTION_NAMESPACE, bytes),
+            )
+        };
+        let header = codec::encode(&Header {
+            metadata,
+            sections: sections.iter().map(describe).collect(),
+        });
+        let mut bytes = [MAGIC, &(header.len() as u32).to_le_bytes()[..], &header].concat();
+        bytes.reserve(
+            sections
+                .iter()
+                .map(|bytes| bytes.len() + SECTION_ALIGNMENT)
+                .sum(),
+        );
+        for section in sections {
+            bytes.resize(bytes.len().next_multiple_of(SECTION_ALIGNMENT), 0);
+            bytes.extend_from_slice(section);
+        }
+        let digest = Digest::hash_bytes(HEADER_NAMESPACE, &header);
+        let mut object = Self::parse(digest, bytes.into()).expect("a built object is well formed");
+        for section in &mut object.sections {
+            *section.is_verified.get_mut() = true;
+        }
+        object
+    }
+
+    pub(crate) fn parse(digest: Digest, bytes: Bytes) -> Result<Self, StorageError> {
+        let (metadata, sections, expected) = parse_header(digest, &bytes)?;
+        if bytes.len() != expected {
+            let reason = format!("it has {} bytes, expected {expected}", bytes.len());
+            return Err(StorageError::Corrupt { digest, reason });
+        }
+        Ok(Self {
+            digest,
+            bytes,
+            metadata,
+            sections,
+        })
+    }
+
+    /// Checks all of the untrusted `bytes` against `digest`.
+    pub fn verify_bytes(digest: Digest, bytes: Bytes) -> Result<Self, StorageError> {
+        let object = Self::parse(digest, bytes)?;
+        object.verify_sections()?;
+        Ok(object)
+    }
+
+    pub(crate) fn verify_sections(&self) -> Result<(), StorageError> {
+        if self.sections.iter().any(|section| {
+            self.bytes[section.padding_start..section.range.start]
+                .iter()
+                .any(|byte| *byte != 0)
+        }) {
+            return Err(self.report_corrupt("its padding is not zero"));
+        }
+        (0..self.sections.len()).try_for_each(|index| self.read_section(index).map(drop))
+    }
+
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    pub fn bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    pub(crate) fn read_section(&self, index: usize) -> Result<Bytes, StorageError> {
+        let section = self.sections.get(index);
+        let section = section.ok_or_else(|| self.report_absent(format!("section {index}")))?;
+        let bytes = self.bytes.slice(section.range.clone());
+        if !section.is_verified.load(Ordering::Relaxed) {
+            if Digest::hash_bytes(SECTION_NAMESPACE, &bytes) != section.digest {
+                return Err(self.report_corrupt(format!("section {index} fails its checksum")));
+            }
+            section.is_verified.store(true, Ordering::Relaxed);
+        }
+        Ok(bytes)
+    }
+
+    pub(crate) fn report_corrupt(&self, reason: impl ToString) -> StorageError {
+        StorageError::Corrupt {
+            digest: self.digest,
+            reason: reason.to_string(),
+        }
+    }
+
+    pub(crate) fn report_absent(&self, part: impl ToString) -> StorageError {
+        StorageError::NoSuchPart {
+            digest: self.digest,
+            part: part.to_string(),
+        }
+    }
+}
+
+/// The structure of an object, from the verified header at the start of an untrusted download.
+pub struct ObjectMap {
+    pub byte_count: usize,
+    pub children: Vec<Digest>,
+    sections: Vec<Section>,
+}
+
+impl ObjectMap {
+    /// Fails unless `prefix` holds the whole header of the object `digest`.
+    pub fn parse(digest: Digest, prefix: &[u8]) -> Result<Self, StorageError> {
+        let (metadata, sections, byte_count) = parse_header(digest, prefix)?;
+        Ok(Self {
+            byte_count,
+            children: metadata.children,
+            sections,
+        })
+    }
+
+    /// Returns the byte range of each non-empty section.
+    pub fn list_section_ranges(&self) -> Vec<Range<usize>> {
+        let ranges = self.sections.iter().map(|section| section.range.clone());
+        ranges.filter(|range| !range.is_empty()).collect()
+    }
+
+    /// Returns whether `bytes` is the content of the section at `range`.
+    pub fn is_section(&self, range: &Range<usize>, bytes: &[u8]) -> bool {
+        let digest = Digest::hash_bytes(SECTION_NAMESPACE, bytes);
+        (self.sections.iter()).any(|section| section.range == *range && section.digest == digest)
+    }
+}
+
+/// Returns the metadata, the sections and the total length.
+fn parse_header(
+    digest: Digest,
+    bytes: &[u8],
+) -> Result<(Metadata, Vec<Section>, usize), StorageError> {
+    let reject = |reason: &str| StorageError::Corrupt {
+        digest,
+        reason: reason.into(),
+    };
+    let (length, rest) = (bytes.strip_prefix(MAGIC))
+        .and_then(<[u8]>::split_first_chunk)
+        .ok_or_else(|| reject("it does not start with the magic number of format 1"))?;
+    let encoded = (rest.get(..u32::from_le_bytes(*length) as usize))
+        .filter(|encoded| Digest::hash_bytes(HEADER_NAMESPACE, encoded) == digest)
+        .ok_or_else(|| reject("its header fails its checksum"))?;
+    let header: Header = codec::decode(encoded).map_err(|error| reject(&error.to_string()))?;
+    let mut end = HEADER_START + encoded.len();
+    let mut sections = Vec::with_capacity(header.sections.len());
+    for (length, digest) in header.sections {
+        let padding_start = end;
+        let start = end.next_multiple_of(SECTION_ALIGNMENT);
+        end = (start.checked_add(length as usize))
+            .filter(|end| *end <= isize::MAX as usize)
+            .ok_or_else(|| reject("its length overflows"))?;
+        sections.push(Section {
+            padding_start,
+            range: start..end,
+            digest,
+            is_verified: AtomicBool::new(false),
+        });
+    }
+    Ok((header.metadata, sections, end))
+}
