@@ -64,6 +64,8 @@ pub struct Parameters {
     pub table_deposit: u64,
     /// A table's row quota is its deposit times this number.
     pub rows_per_deposit_credit: u64,
+    /// The encoded size of a table's grants, views and dictionaries is at most its deposit times this.
+    pub metadata_bytes_per_deposit_credit: u64,
     pub max_tables_per_namespace: u32,
     pub max_grants_per_table: u32,
     pub max_views_per_table: u32,
@@ -72,7 +74,8 @@ pub struct Parameters {
     /// The number of retained transaction outcomes at which keys without credits are refused. Each
     /// credit of a signer raises its limit by one, up to twice this number.
     pub max_unfunded_outcomes: u32,
-    /// The share of a dictionary's capacity that one writer other than the owner may register.
+    /// The share of each dictionary's capacity, and of the metadata quota, that one writer other
+    /// than the owner may fill.
     pub dictionary_quota_percent: u8,
     /// The share of each settlement that goes to the cluster's operator.
     pub operator_share_percent: u8,
@@ -93,6 +96,7 @@ impl Default for Parameters {
             bulk_lane_count: 4_096,
             table_deposit: 1_000,
             rows_per_deposit_credit: 25_000_000,
+            metadata_bytes_per_deposit_credit: 128 << 10,
             max_tables_per_namespace: 1_000,
             max_grants_per_table: 10_000,
             max_views_per_table: 16,

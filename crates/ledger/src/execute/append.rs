@@ -6,9 +6,9 @@ use tallyhouse_primitives::NodeId;
 
 use super::Executor;
 use crate::{
-    BatchInfo, Certificate, ChunkHeader, Lane, Rejection, SESSION_RETENTION_MS, Session,
+    BatchInfo, Certificate, ChunkHeader, Lane, Rejection, Revenue, SESSION_RETENTION_MS, Session,
     StateReader, TableId, Unit, ViewBackfill, ViewId,
-    state::entry::{Contributions, Holders, Lanes, Sessions},
+    state::entry::{Contributions, Holders, Lanes, Revenues, Sessions},
 };
 
 impl Executor {
@@ -61,9 +61,12 @@ impl Executor {
             });
         }
         chunk.check_shape(geometry, self.state.get_content(table)?.vector_count.into())?;
+        let mut revenue = self.load_revenue(table)?;
         for batch in &chunk.batches {
-            self.save_batch(chunk, batch)?;
+            self.save_batch(chunk, batch, &revenue)?;
         }
+        revenue.row_count += chunk.count_rows();
+        self.state.put::<Revenues>((), table, revenue);
         for unit in &chunk.units {
             self.save_unit(table, unit.clone())?;
         }
@@ -87,7 +90,12 @@ impl Executor {
         Ok(())
     }
 
-    fn save_batch(&mut self, chunk: &ChunkHeader, batch: &BatchInfo) -> Result<(), Rejection> {
+    fn save_batch(
+        &mut self,
+        chunk: &ChunkHeader,
+        batch: &BatchInfo,
+        revenue: &Revenue,
+    ) -> Result<(), Rejection> {
         // From this time on the mark may be deleted, and a replayed batch would look new.
         let expires_at_ms = batch.session.expires_at_ms;
         if expires_at_ms.saturating_add(SESSION_RETENTION_MS) <= self.timestamp_ms {
@@ -99,17 +107,16 @@ impl Executor {
         let stored = self
             .state
             .get_session(chunk.table, batch.writer, batch.session);
-        if stored.is_none() {
-            self.state
-                .update::<Contributions>(chunk.table, batch.writer, |writer| {
-                    writer.session_count += 1
-                });
-        }
         let mut session = stored.unwrap_or(Session::new(chunk.lane));
         session.advance(chunk.lane, batch)?;
         self.state
             .put::<Sessions>(chunk.table, (batch.writer, batch.session), session);
-        self.add_contribution(chunk.table, batch.writer, batch.row_count.into())
+        self.state
+            .update::<Contributions>(chunk.table, batch.writer, |contribution| {
+                contribution.session_count += u32::from(stored.is_none());
+                contribution.add_rows(revenue, batch.row_count.into());
+            });
+        Ok(())
     }
 
     fn list_view_ids(&self, table: TableId) -> Vec<ViewId> {

@@ -1,6 +1,7 @@
 //! The state transition function.
 
 mod append;
+mod catalog;
 mod payments;
 mod repair;
 mod transaction;

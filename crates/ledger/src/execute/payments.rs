@@ -186,7 +186,7 @@ impl Executor {
         Ok(())
     }
 
-    fn load_revenue(&self, table: TableId) -> Result<Revenue, Rejection> {
+    pub(super) fn load_revenue(&self, table: TableId) -> Result<Revenue, Rejection> {
         self.state
             .get_revenue(table)
             .ok_or(Rejection::UnknownTable(table))
@@ -285,23 +285,6 @@ impl Executor {
                 });
             self.credit_account(writer, amount, |account| &mut account.contributor_revenue);
         }
-        Ok(())
-    }
-
-    /// Attributes `row_count` new rows of `table` to `writer`.
-    pub(super) fn add_contribution(
-        &mut self,
-        table: TableId,
-        writer: Identity,
-        row_count: u64,
-    ) -> Result<(), Rejection> {
-        let mut revenue = self.load_revenue(table)?;
-        self.state
-            .update::<Contributions>(table, writer, |contribution| {
-                contribution.add_rows(&revenue, row_count);
-            });
-        revenue.row_count += row_count;
-        self.state.put::<Revenues>((), table, revenue);
         Ok(())
     }
 }

@@ -41,7 +41,7 @@ pub enum Operation {
     DropTable {
         table: TableId,
     },
-    /// Raises a table's row quota. Owner only.
+    /// Raises a table's row and metadata quotas. Owner only.
     AddDeposit {
         table: TableId,
         amount: u64,

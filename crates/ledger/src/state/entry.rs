@@ -9,7 +9,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{ClusterId, Digest, Identity};
 
-use super::trie::Item;
+use super::{tables::DictionaryUsage, trie::Item};
 use crate::{
     Account, Contribution, Escrow, Grant, Grantee, Lane, LaneId, Outcome, Privilege, Purchases,
     Revenue, SegmentHolders, Session, SessionId, TableDefinition, TableHead, TableId, TableUsage,
@@ -94,8 +94,7 @@ define_collections! {
     TableUsages: (), TableId => TableUsage;
     Views: TableId, String => Arc<View>;
     Grants: TableId, (Grantee, Privilege) => Grant;
-    /// The number of values registered in a column's dictionary under each INSERT grant.
-    DictionaryUsages: TableId, (u16, Grantee) => u32;
+    DictionaryUsages: TableId, Grantee => DictionaryUsage;
     Lanes: TableId, LaneId => Lane;
     /// Keyed by lane and segment index.
     Holders: TableId, (LaneId, u64) => SegmentHolders;

@@ -53,6 +53,15 @@ pub struct TableUsage {
     pub deposit: u64,
     pub grant_count: u32,
     pub created_view_count: u32,
+    /// The encoded size of the grants, views and dictionary values.
+    pub metadata_bytes: u64,
+}
+
+/// The dictionary values that were registered under one INSERT grant.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DictionaryUsage {
+    pub value_counts: BTreeMap<ColumnIndex, u32>,
+    pub byte_count: u64,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -290,3 +290,36 @@ fn changed_manifest_proof_is_rejected() {
         );
     });
 }
+
+#[test]
+fn omitted_units_cannot_be_hidden_behind_false_day_bounds() {
+    let Fixture { chain, table, .. } = build_populated_fixture();
+    let (state, query) = (&chain.state, build_query(table, 13, 16));
+    // The narrower proof prunes the stream lane's segment of days 10 to 13, and nothing else in range.
+    let mut bytes = codec::encode(&state.prove_manifest(&build_query(table, 14, 16)).unwrap());
+    let verify = |bytes: &[u8]| {
+        codec::decode::<ManifestProof>(bytes)
+            .unwrap()
+            .verify(state.header(), &query)
+    };
+    assert_error!(verify(&bytes), ProofError::Incomplete);
+    let pruned_days = codec::encode(&(
+        1u8,
+        DayRange {
+            first: 10,
+            last: 13,
+        },
+    ));
+    let index = bytes
+        .windows(3)
+        .position(|window| window == pruned_days)
+        .unwrap();
+    bytes[index..index + 3].copy_from_slice(&codec::encode(&(
+        1u8,
+        DayRange {
+            first: 10,
+            last: 12,
+        },
+    )));
+    assert_error!(verify(&bytes), ProofError::WrongRoot { .. });
+}

@@ -407,3 +407,60 @@ fn dictionary_fills_to_its_capacity() {
         MAX_DICTIONARY_VALUES
     );
 }
+
+#[test]
+fn deposit_limits_the_bytes_of_metadata() {
+    let mut config = build_genesis_config(4, 1);
+    config.parameters.metadata_bytes_per_deposit_credit = 1;
+    let mut fixture = Fixture::from_config(config);
+    let table = fixture.table;
+    let create_view = |name: &str| {
+        let mut definition = build_view();
+        definition.sql = " ".repeat(600);
+        Operation::CreateView {
+            table,
+            name: name.into(),
+            definition,
+        }
+    };
+    fixture.execute_as_owner(create_view("first")).unwrap();
+    assert_error!(
+        fixture.execute_as_owner(create_view("second")),
+        Rejection::LimitExceeded { limit: 1_000, .. }
+    );
+    assert_error!(
+        fixture.execute_as_owner(build_registration(table, 0..150)),
+        Rejection::LimitExceeded { limit: 1_000, .. }
+    );
+    fixture
+        .execute_as_owner(Operation::DropView {
+            table,
+            name: "first".into(),
+        })
+        .unwrap();
+    fixture.add_grant(Grantee::Public, Grant::Insert);
+    let result = fixture
+        .chain
+        .execute_operation(&derive_user_key(1), build_registration(table, 0..150));
+    assert_error!(result, Rejection::LimitExceeded { limit: 400, .. });
+    fixture
+        .execute_as_owner(Operation::Revoke {
+            table,
+            grantee: Grantee::Public,
+            privilege: Privilege::Insert,
+        })
+        .unwrap();
+    assert_eq!(
+        fixture
+            .chain
+            .state
+            .get_table_usage(table)
+            .unwrap()
+            .metadata_bytes,
+        0
+    );
+    assert_eq!(
+        fixture.execute_as_owner(build_registration(table, 0..150)),
+        Ok(())
+    );
+}

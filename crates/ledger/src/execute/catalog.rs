@@ -1,0 +1,356 @@
+//! Operations on tables, views, grants and dictionaries.
+
+use std::sync::Arc;
+
+use serde::Serialize;
+use tallyhouse_plan::{TableBounds, ViewDefinition};
+use tallyhouse_primitives::{Digest, Identity, codec};
+use tallyhouse_schema::{ColumnIndex, TableSchema, Value, validate_name};
+
+use super::Executor;
+use crate::{
+    Grant, Grantee, MAX_DICTIONARY_VALUES, Privilege, Rejection, Revenue, SessionId, StateReader,
+    TableDefinition, TableId, TableName, View, ViewId,
+    rejection::check_limit,
+    state::{entry::*, tables::TableContent},
+};
+
+fn reject_input(reason: impl ToString) -> Rejection {
+    Rejection::InvalidInput(reason.to_string())
+}
+
+fn count_bytes(value: &impl Serialize) -> u64 {
+    codec::encode(value).len() as u64
+}
+
+impl Executor {
+    fn compute_metadata_quota(&self, table: TableId) -> u64 {
+        let deposit = self
+            .state
+            .get_table_usage(table)
+            .unwrap_or_default()
+            .deposit;
+        deposit.saturating_mul(self.genesis.parameters().metadata_bytes_per_deposit_credit)
+    }
+
+    /// Updates the size of a table's metadata, and checks it against the quota.
+    fn resize_metadata(
+        &mut self,
+        table: TableId,
+        removed_bytes: u64,
+        added_bytes: u64,
+    ) -> Result<(), Rejection> {
+        let mut usage = self.state.get_table_usage(table).unwrap_or_default();
+        usage.metadata_bytes = usage.metadata_bytes - removed_bytes + added_bytes;
+        self.state.put::<TableUsages>((), table, usage);
+        let subject =
+            "the bytes of the table's grants, views and dictionaries, which its deposit limits,";
+        check_limit(
+            subject,
+            usage.metadata_bytes,
+            self.compute_metadata_quota(table),
+        )
+    }
+
+    fn load_definition(&self, table: TableId) -> Result<Arc<TableDefinition>, Rejection> {
+        let definition = self.state.get::<TableDefinitions>(&(), &table);
+        definition.cloned().ok_or(Rejection::UnknownTable(table))
+    }
+
+    /// Returns the definition of `table` if `signer` owns it.
+    fn check_owner(
+        &self,
+        signer: Identity,
+        table: TableId,
+    ) -> Result<Arc<TableDefinition>, Rejection> {
+        let definition = self.load_definition(table)?;
+        let owner = definition.name.namespace;
+        if signer != owner {
+            return Err(Rejection::NotOwner { signer, owner });
+        }
+        Ok(definition)
+    }
+
+    /// Checks that `name` is valid, and that no table or view of `namespace` has it.
+    fn check_new_name(&self, namespace: Identity, name: &String) -> Result<(), Rejection> {
+        validate_name(name).map_err(reject_input)?;
+        if self.state.get::<TableNames>(&namespace, name).is_some() {
+            return Err(Rejection::TableExists(name.clone()));
+        }
+        if self.state.get::<ViewNames>(&namespace, name).is_some() {
+            return Err(Rejection::ViewExists(name.clone()));
+        }
+        Ok(())
+    }
+
+    pub(super) fn create_table(
+        &mut self,
+        owner: Identity,
+        name: &String,
+        schema: &TableSchema,
+    ) -> Result<(), Rejection> {
+        self.check_new_name(owner, name)?;
+        let parameters = self.genesis.parameters();
+        let deposit = parameters.table_deposit;
+        let table_count = u64::from(self.state.get_account(owner).table_count) + 1;
+        check_limit(
+            "the namespace's table count",
+            table_count,
+            parameters.max_tables_per_namespace,
+        )?;
+        let table = TableId(self.state.get_totals().created_table_count);
+        self.state
+            .update::<NetworkTotals>((), (), |totals| totals.created_table_count += 1);
+        self.update_account(owner, |account| account.table_count += 1);
+        let definition = TableDefinition {
+            name: TableName {
+                namespace: owner,
+                name: name.clone(),
+            },
+            schema: schema.clone(),
+            created_at_ms: self.timestamp_ms,
+        };
+        let content = TableContent::new(schema);
+        let definition_digest = Digest::hash_value("tallyhouse/table-definition/v1", &definition);
+        self.state
+            .put::<TableHeads>((), table, content.build_head(table, 0, definition_digest));
+        self.state.tables.insert(table, content);
+        self.state.put::<TableNames>(owner, name.clone(), table);
+        self.state
+            .put::<TableDefinitions>((), table, Arc::new(definition));
+        self.state.put::<Revenues>((), table, Revenue::new(owner));
+        self.add_deposit(owner, table, deposit)
+    }
+
+    pub(super) fn add_deposit(
+        &mut self,
+        signer: Identity,
+        table: TableId,
+        amount: u64,
+    ) -> Result<(), Rejection> {
+        self.check_owner(signer, table)?;
+        self.debit_account(signer, amount)?;
+        self.update_account(signer, |account| account.deposited += amount);
+        self.state
+            .update::<TableUsages>((), table, |usage| usage.deposit += amount);
+        Ok(())
+    }
+
+    /// Revenue, contributions and escrows remain, and so do sessions until their deletion time.
+    pub(super) fn drop_table(&mut self, signer: Identity, table: TableId) -> Result<(), Rejection> {
+        let definition = self.check_owner(signer, table)?;
+        let deposit = self
+            .state
+            .get_table_usage(table)
+            .unwrap_or_default()
+            .deposit;
+        self.update_account(signer, |account| {
+            account.balance += deposit;
+            account.deposited -= deposit;
+            account.table_count -= 1;
+        });
+        let state = &mut self.state;
+        for view in state.list_views(table) {
+            state.remove::<ViewNames>(&signer, &view.name);
+        }
+        for (key @ (writer, session), _) in state.list::<Sessions>(&table) {
+            if session.expires_at_ms == SessionId::NEVER_EXPIRES {
+                state.remove::<Sessions>(&table, &key);
+                state.update::<Contributions>(table, writer, |writer| writer.session_count -= 1);
+            }
+        }
+        state.tables.remove(&table);
+        state.remove::<TableNames>(&signer, &definition.name.name);
+        state.remove::<TableDefinitions>(&(), &table);
+        state.remove::<TableHeads>(&(), &table);
+        state.remove::<TableUsages>(&(), &table);
+        state.remove_group::<Views>(&table);
+        state.remove_group::<Grants>(&table);
+        state.remove_group::<DictionaryUsages>(&table);
+        state.remove_group::<Lanes>(&table);
+        state.remove_group::<Holders>(&table);
+        Ok(())
+    }
+
+    pub(super) fn create_view(
+        &mut self,
+        signer: Identity,
+        table: TableId,
+        name: &String,
+        definition: &ViewDefinition,
+    ) -> Result<(), Rejection> {
+        let schema = &self.check_owner(signer, table)?.schema;
+        self.check_new_name(signer, name)?;
+        let view_count = self.state.list_views(table).len() + 1;
+        check_limit(
+            "the table's view count",
+            view_count,
+            self.genesis.parameters().max_views_per_table,
+        )?;
+        // A view outlives the current dictionaries and day bounds, so it must be valid for any.
+        let bounds = TableBounds::new(schema, |_| MAX_DICTIONARY_VALUES, None);
+        definition.plan.validate(&bounds).map_err(reject_input)?;
+        let id = self
+            .state
+            .get_table_usage(table)
+            .unwrap_or_default()
+            .created_view_count;
+        check_limit("the view id", id, u32::MAX - 1)?;
+        self.state
+            .update::<TableUsages>((), table, |usage| usage.created_view_count += 1);
+        let view = View {
+            id: ViewId(id),
+            name: name.clone(),
+            definition: definition.clone(),
+        };
+        self.resize_metadata(table, 0, count_bytes(&view))?;
+        self.state.put::<Views>(table, name.clone(), Arc::new(view));
+        self.state.put::<ViewNames>(signer, name.clone(), table);
+        Ok(())
+    }
+
+    pub(super) fn drop_view(
+        &mut self,
+        signer: Identity,
+        table: TableId,
+        name: &String,
+    ) -> Result<(), Rejection> {
+        self.check_owner(signer, table)?;
+        validate_name(name).map_err(reject_input)?;
+        let view = self
+            .state
+            .get::<Views>(&table, name)
+            .ok_or_else(|| Rejection::UnknownView(name.clone()))?;
+        self.resize_metadata(table, count_bytes(view), 0)?;
+        self.state.remove::<Views>(&table, name);
+        self.state.remove::<ViewNames>(&signer, name);
+        Ok(())
+    }
+
+    pub(super) fn add_grant(
+        &mut self,
+        signer: Identity,
+        table: TableId,
+        grantee: Grantee,
+        grant: &Grant,
+    ) -> Result<(), Rejection> {
+        let definition = self.check_owner(signer, table)?;
+        if let Grant::Aggregate(terms) = grant {
+            terms
+                .policy
+                .validate(&definition.schema)
+                .map_err(reject_input)?;
+        }
+        let key = (grantee, grant.privilege());
+        let old_bytes = self.state.get::<Grants>(&table, &key).map(count_bytes);
+        self.resize_metadata(table, old_bytes.unwrap_or(0), count_bytes(grant))?;
+        if old_bytes.is_none() {
+            let grant_count = u64::from(
+                self.state
+                    .get_table_usage(table)
+                    .unwrap_or_default()
+                    .grant_count,
+            );
+            check_limit(
+                "the table's grant count",
+                grant_count + 1,
+                self.genesis.parameters().max_grants_per_table,
+            )?;
+            self.state
+                .update::<TableUsages>((), table, |usage| usage.grant_count += 1);
+        }
+        self.state.put::<Grants>(table, key, grant.clone());
+        Ok(())
+    }
+
+    pub(super) fn revoke_grant(
+        &mut self,
+        signer: Identity,
+        table: TableId,
+        grantee: Grantee,
+        privilege: Privilege,
+    ) -> Result<(), Rejection> {
+        self.check_owner(signer, table)?;
+        if let Some(grant) = self.state.get::<Grants>(&table, &(grantee, privilege)) {
+            self.resize_metadata(table, count_bytes(grant), 0)?;
+            self.state.remove::<Grants>(&table, &(grantee, privilege));
+            self.state
+                .update::<TableUsages>((), table, |usage| usage.grant_count -= 1);
+        }
+        Ok(())
+    }
+
+    pub(super) fn register_values(
+        &mut self,
+        writer: Identity,
+        table: TableId,
+        index: ColumnIndex,
+        values: &[Value],
+    ) -> Result<(), Rejection> {
+        self.state
+            .check_privilege(table, writer, Privilege::Insert)?;
+        let definition = self.load_definition(table)?;
+        let column = definition
+            .schema
+            .get_column(index)
+            .filter(|column| column.has_dictionary());
+        let column = column
+            .ok_or_else(|| reject_input(format!("column index {index} has no dictionary")))?;
+        let name = &column.name;
+        let dictionaries = &self.state.get_content(table)?.dictionaries;
+        let mut dictionary = dictionaries.get(&index).cloned().unwrap_or_default();
+        let old_length = dictionary.len();
+        let mut byte_count = 0;
+        for value in values {
+            column
+                .validate_value(value)
+                .map_err(|reason| reject_input(format!("column {name:?}: {reason}")))?;
+            if dictionary.get_code(value).is_none() {
+                dictionary.insert(value.clone());
+                byte_count += count_bytes(value);
+            }
+        }
+        let new_count = dictionary.len() - old_length;
+        if new_count == 0 {
+            return Ok(());
+        }
+        check_limit(
+            &format!("the distinct values of column {name:?}"),
+            dictionary.len(),
+            MAX_DICTIONARY_VALUES,
+        )?;
+        self.resize_metadata(table, 0, byte_count)?;
+        if writer != definition.name.namespace {
+            // Keys are free, so all writers that rely on a PUBLIC grant share one quota.
+            let own_grant = self
+                .state
+                .get::<Grants>(&table, &(Grantee::Key(writer), Privilege::Insert));
+            let grantee = own_grant.map_or(Grantee::Public, |_| Grantee::Key(writer));
+            let mut usage = self
+                .state
+                .get::<DictionaryUsages>(&table, &grantee)
+                .cloned()
+                .unwrap_or_default();
+            let percent = self.genesis.parameters().dictionary_quota_percent;
+            let compute_share = |quota: u64| u128::from(quota) * u128::from(percent) / 100;
+            let value_count = usage.value_counts.entry(index).or_default();
+            *value_count += new_count;
+            let subject = format!("the values of column {name:?} registered by {grantee}");
+            check_limit(
+                &subject,
+                *value_count,
+                compute_share(MAX_DICTIONARY_VALUES.into()),
+            )?;
+            usage.byte_count += byte_count;
+            let subject = format!("the bytes of dictionary values registered by {grantee}");
+            check_limit(
+                &subject,
+                usage.byte_count,
+                compute_share(self.compute_metadata_quota(table)),
+            )?;
+            self.state.put::<DictionaryUsages>(table, grantee, usage);
+        }
+        Arc::make_mut(&mut self.edit_content(table)?.dictionaries).insert(index, dictionary);
+        Ok(())
+    }
+}
