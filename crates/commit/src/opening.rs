@@ -74,7 +74,7 @@ impl ProverKey {
             .collect();
         let mut msms = Vec::new();
         for (variable, quotient) in quotients.iter().enumerate() {
-            let bases = self.get_lagrange_bases(variable, 0..quotient.len());
+            let bases = self.get_lagrange_bases(quotients.len() - 1 - variable, 0..quotient.len());
             msms.push(Msm::new(bases, &quotient[..]));
         }
         for sums in &part_sums {
@@ -111,7 +111,9 @@ impl ProverKey {
     }
 }
 
-/// Returns `q_j`, in the variables below `j`, such that `f(X) - f(z) = sum (X_j - z_j) q_j(X)`.
+/// Returns `q_j`, in the variables above `j`, such that `f(X) - f(z) = sum (X_j - z_j) q_j(X)`.
+///
+/// Binding the lowest variable first keeps the quotients of a short page short.
 fn compute_quotients(geometry: Geometry, page: &[Scalar], point: &[Scalar]) -> Vec<Vec<Scalar>> {
     let (count, capacity) = (page.len(), geometry.row_capacity(Level::Page));
     assert!(
@@ -119,16 +121,19 @@ fn compute_quotients(geometry: Geometry, page: &[Scalar], point: &[Scalar]) -> V
         "{count} values exceed the page capacity {capacity}"
     );
     let mut remainder = page.to_vec();
-    remainder.resize(capacity, Scalar::ZERO);
-    let mut quotients = vec![Vec::new(); geometry.page_bits.into()];
-    for (variable, quotient) in quotients.iter_mut().enumerate().rev() {
-        *quotient = remainder.split_off(1 << variable);
-        for (low, high) in remainder.iter_mut().zip(quotient) {
-            *high -= *low;
-            *low += point[variable] * *high;
-        }
-    }
-    quotients
+    let divide_remainder = |coordinate| {
+        let divide_pair = |pair: &[Scalar]| {
+            let slope = pair.get(1).unwrap_or(&Scalar::ZERO) - pair[0];
+            (slope, pair[0] + slope * coordinate)
+        };
+        let quotient;
+        (quotient, remainder) = remainder.chunks(2).map(divide_pair).unzip();
+        quotient
+    };
+    point[..geometry.page_bits.into()]
+        .iter()
+        .map(divide_remainder)
+        .collect()
 }
 
 /// Collects, for the step of `level`, the sub-units of every term of that level or above.

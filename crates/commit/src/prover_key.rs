@@ -4,7 +4,7 @@
 //!
 //! 1. The page, block and segment bases.
 //! 2. A window table of: the generator and the secrets of each level, then the Lagrange bases in
-//!    0, 1, ..., `page_bits` variables.
+//!    the last 0, 1, ..., `page_bits` variables of a page.
 //! 3. A comb table of the hiding base.
 
 use std::{
@@ -91,12 +91,9 @@ impl ProverKey {
         let mut lagrange_bases =
             vec![string.bases[get_basis_range(geometry, Level::Page)].to_vec()];
         for index in 0..usize::from(geometry.page_bits) {
-            // Summing over the top variable removes it, since eq(tau, 0) + eq(tau, 1) = 1.
-            let (low, high) = lagrange_bases[index].split_at(lagrange_bases[index].len() / 2);
-            let sums = low
-                .iter()
-                .zip(high)
-                .map(|(low, high)| G1Projective::from(low) + high);
+            // Summing over the lowest variable removes it, since eq(tau, 0) + eq(tau, 1) = 1.
+            let pairs = lagrange_bases[index].as_chunks().0.iter();
+            let sums = pairs.map(|[even, odd]| G1Projective::from(even) + odd);
             lagrange_bases.push(normalize_points(&sums.collect::<Vec<_>>()));
         }
         table_bases.extend(lagrange_bases.into_iter().rev().flatten());
@@ -215,7 +212,7 @@ impl ProverKey {
         }
     }
 
-    /// Returns `rows` of the Lagrange basis in the first `variable_count` variables.
+    /// Returns `rows` of the Lagrange basis in the last `variable_count` variables of a page.
     pub(crate) fn get_lagrange_bases(
         &self,
         variable_count: usize,

@@ -39,6 +39,12 @@ impl<'a> CombTable<'a> {
 
     /// Returns `scalar * base` for each of `scalars`.
     pub fn compute_multiples(self, scalars: &[Scalar]) -> Vec<G1Projective> {
+        #[cfg(target_arch = "x86_64")]
+        if let Some(ifma) = crate::ifma::Ifma::detect()
+            && scalars.len() > 1
+        {
+            return ifma.sum_points(self.0, scalars.iter().map(list_indexes));
+        }
         let compute_multiple = |scalar| {
             list_indexes(scalar).fold(G1Projective::identity(), |sum, index| sum + self.0[index])
         };

@@ -35,6 +35,10 @@ impl CompressedPoint {
 
 /// Applies [`CompressedPoint::decompress`] to every point, with the same duty for the caller.
 pub fn decompress_points(points: &[CompressedPoint]) -> Result<Vec<G1Affine>, InvalidPoint> {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(ifma) = crate::ifma::Ifma::detect() {
+        return ifma.decompress_points(points);
+    }
     points.iter().map(CompressedPoint::decompress).collect()
 }
 

@@ -6,10 +6,14 @@
 
 mod comb;
 mod compressed;
+#[cfg(target_arch = "x86_64")]
+mod ifma;
 mod mapped;
 mod msm;
 mod pairing;
 mod points;
+#[cfg(test)]
+mod tests;
 
 pub use blstrs::{G1Affine, G1Projective, G2Affine, G2Projective};
 pub use comb::CombTable;

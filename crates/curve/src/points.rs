@@ -3,7 +3,7 @@
 use std::ptr;
 
 use blstrs::{G1Affine, G1Projective};
-use group::Group;
+use group::{CurveAffine, Group};
 
 /// Converts `points` to affine coordinates with a shared inversion.
 pub fn normalize_points(points: &[G1Projective]) -> Vec<G1Affine> {
@@ -27,15 +27,38 @@ const EFFECTIVE_COFACTOR: u64 = 0xd201_0000_0001_0001;
 /// This is a homomorphism from the curve onto G1 that is injective on G1, so a linear equation
 /// holds for the results exactly if it holds for the G1 components of `points`.
 pub fn clear_cofactors(points: &[G1Projective]) -> Vec<G1Affine> {
-    let multiply_point = |point: &G1Projective| {
-        (0..u64::BITS)
-            .rev()
-            .fold(G1Projective::identity(), |sum, bit| {
-                match EFFECTIVE_COFACTOR >> bit & 1 {
-                    0 => sum.double(),
-                    _ => sum.double() + point,
-                }
-            })
+    let list_bit_sums = |point: G1Affine| -> Vec<_> {
+        let bits = (0..u64::BITS).map(|bit| EFFECTIVE_COFACTOR >> bit & 1 == 1);
+        bits.map(|is_set| if is_set { point } else { G1Affine::default() })
+            .collect()
     };
-    normalize_points(&points.iter().map(multiply_point).collect::<Vec<_>>())
+    let lists: Vec<_> = normalize_points(points)
+        .into_iter()
+        .map(list_bit_sums)
+        .collect();
+    #[cfg(target_arch = "x86_64")]
+    if let Some(ifma) = crate::ifma::Ifma::detect() {
+        return normalize_points(&ifma.evaluate_horner(&lists));
+    }
+
+    normalize_points(
+        &lists
+            .iter()
+            .map(|list| evaluate_horner(list))
+            .collect::<Vec<_>>(),
+    )
+}
+
+/// Returns the sum of `2^bit * bit_sums[bit]`.
+pub(crate) fn evaluate_horner(bit_sums: &[G1Affine]) -> G1Projective {
+    bit_sums
+        .iter()
+        .rev()
+        .fold(G1Projective::identity(), |sum, point| {
+            if point.is_identity().into() {
+                sum.double()
+            } else {
+                sum.double() + point
+            }
+        })
 }

@@ -1,6 +1,6 @@
 //! Multi-scalar multiplication (MSM) in G1.
 
-mod portable;
+pub(crate) mod portable;
 mod scalars;
 mod table;
 
@@ -8,16 +8,16 @@ use blstrs::{G1Affine, G1Projective};
 pub use scalars::Scalars;
 pub use table::WindowTable;
 use tallyhouse_field::Scalar;
+pub(crate) use {scalars::Term, table::TABLE_WINDOW_BITS};
 
 /// The points of an MSM, with their precomputed multiples if they come from a [`WindowTable`].
 #[derive(Debug, Clone, Copy)]
 pub struct Bases<'a> {
     /// The first `count` items are the bases.
-    points: &'a [G1Affine],
+    pub(crate) points: &'a [G1Affine],
     count: usize,
     /// The distance in `points` from a multiple of a base to the multiple for the next window.
-    #[allow(dead_code)]
-    table_stride: Option<usize>,
+    pub(crate) table_stride: Option<usize>,
 }
 
 impl<'a> From<&'a [G1Affine]> for Bases<'a> {
@@ -33,8 +33,8 @@ impl<'a> From<&'a [G1Affine]> for Bases<'a> {
 /// The sum of `scalars[i] * bases[i]`. The longer of the two is truncated.
 #[derive(Debug, Clone, Copy)]
 pub struct Msm<'a> {
-    bases: Bases<'a>,
-    scalars: Scalars<'a>,
+    pub(crate) bases: Bases<'a>,
+    pub(crate) scalars: Scalars<'a>,
 }
 
 impl<'a> Msm<'a> {
@@ -49,6 +49,10 @@ impl<'a> Msm<'a> {
 ///
 /// For bases outside G1, only the G1 component of a result is specified.
 pub fn compute_msms(msms: &[Msm<'_>]) -> Vec<G1Projective> {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(ifma) = crate::ifma::Ifma::detect() {
+        return ifma.compute_msms(msms);
+    }
     msms.iter().map(portable::compute_msm).collect()
 }
 

@@ -4,24 +4,23 @@ use blst::{MultiPoint, blst_p1_affine};
 use blstrs::G1Projective;
 use group::{CurveAffine, Group};
 
-use super::{Msm, scalars::count_bits};
+use super::Msm;
 
-pub(super) fn compute_msm(msm: &Msm<'_>) -> G1Projective {
-    let mut terms = msm.scalars.list_terms();
-    terms.retain(|term| !bool::from(msm.bases.points[term.index as usize].is_identity()));
-    let mut sum = G1Projective::identity();
-    if terms.is_empty() {
-        return sum;
-    }
-    let bit_count = count_bits(&terms);
-    let mut points = Vec::<blst_p1_affine>::with_capacity(terms.len());
+pub(crate) fn compute_msm(msm: &Msm<'_>) -> G1Projective {
+    let (term_count, bit_count) = msm.scalars.measure_terms();
+    let mut points = Vec::<blst_p1_affine>::with_capacity(term_count);
     let mut scalar_bytes = Vec::new();
-    for term in &terms {
-        let point = msm.bases.points[term.index as usize];
-        points.push(*if term.is_negative { -point } else { point }.as_ref());
-        let magnitude = term.magnitude.map(u64::to_le_bytes);
-        scalar_bytes.extend_from_slice(&magnitude.as_flattened()[..bit_count.div_ceil(8)]);
+    msm.scalars.visit_terms(|term| {
+        let point = msm.bases.points[term.index];
+        if !bool::from(point.is_identity()) {
+            points.push(*if term.is_negative { -point } else { point }.as_ref());
+            let magnitude = term.magnitude.map(u64::to_le_bytes);
+            scalar_bytes.extend_from_slice(&magnitude.as_flattened()[..bit_count.div_ceil(8)]);
+        }
+    });
+    let mut sum = G1Projective::identity();
+    if !points.is_empty() {
+        *sum.as_mut() = points.mult(&scalar_bytes, bit_count);
     }
-    *sum.as_mut() = points.mult(&scalar_bytes, bit_count);
     sum
 }

@@ -26,11 +26,20 @@ impl<'a> From<IntSlice<'a>> for Scalars<'a> {
 
 /// A non-zero scalar.
 #[derive(Debug, Clone, Copy)]
-pub(super) struct Term {
-    pub index: u32,
+pub(crate) struct Term {
+    pub index: usize,
     pub is_negative: bool,
     /// Little-endian limbs.
     pub magnitude: [u64; 4],
+}
+
+impl Term {
+    /// Returns the low 64 bits of `magnitude >> offset`.
+    #[inline]
+    pub fn get_bits_from(&self, offset: usize) -> u64 {
+        let get_limb = |limb| u128::from(self.magnitude.get(limb).copied().unwrap_or(0));
+        ((get_limb(offset / 64 + 1) << 64 | get_limb(offset / 64)) >> (offset % 64)) as u64
+    }
 }
 
 impl Scalars<'_> {
@@ -56,52 +65,64 @@ impl Scalars<'_> {
         }
     }
 
-    /// Lists the non-zero scalars.
-    pub(super) fn list_terms(self) -> Vec<Term> {
-        let split_small = |value: i64| (value < 0, [value.unsigned_abs(), 0, 0, 0]);
+    /// Calls `visit` for each non-zero scalar.
+    #[inline]
+    pub(crate) fn visit_terms(self, visit: impl FnMut(Term)) {
         match self {
-            Self::Field(values) => collect_terms(values, split_field_element),
-            Self::Integers(IntSlice::U8(values)) => {
-                collect_terms(values, |v| split_small(v.into()))
+            Self::Field(values) => visit_values(values, split_field_element, visit),
+            Self::Integers(IntSlice::U8(values)) => visit_values(values, split_integer, visit),
+            Self::Integers(IntSlice::U16(values)) => visit_values(values, split_integer, visit),
+            Self::Integers(IntSlice::I32(values)) => visit_values(values, split_integer, visit),
+            Self::Integers(IntSlice::I64(values)) => visit_values(values, split_integer, visit),
+            Self::Integers(IntSlice::Wide(values)) => {
+                visit_values(values, split_wide_integer, visit)
             }
-            Self::Integers(IntSlice::U16(values)) => {
-                collect_terms(values, |v| split_small(v.into()))
-            }
-            Self::Integers(IntSlice::I32(values)) => {
-                collect_terms(values, |v| split_small(v.into()))
-            }
-            Self::Integers(IntSlice::I64(values)) => collect_terms(values, split_small),
-            Self::Integers(IntSlice::Wide(values)) => collect_terms(values, |value: I256| {
-                (value < 0, split_limbs(value.unsigned_abs().to_le_bytes()))
-            }),
         }
+    }
+
+    /// Returns the number of non-zero scalars and the bit length of the largest magnitude.
+    pub(crate) fn measure_terms(self) -> (usize, usize) {
+        let (mut term_count, mut union) = (0, [0; 4]);
+        self.visit_terms(|term| {
+            term_count += 1;
+            union = std::array::from_fn(|limb| union[limb] | term.magnitude[limb]);
+        });
+        let top_limb = union.iter().rposition(|limb| *limb != 0);
+        (
+            term_count,
+            top_limb.map_or(0, |limb| {
+                64 * (limb + 1) - union[limb].leading_zeros() as usize
+            }),
+        )
     }
 }
 
-/// Returns the bit length of the largest magnitude in `terms`.
-pub(super) fn count_bits(terms: &[Term]) -> usize {
-    let union = terms.iter().fold([0; 4], |union: [u64; 4], term| {
-        std::array::from_fn(|limb| union[limb] | term.magnitude[limb])
-    });
-    let top_limb = union.iter().rposition(|limb| *limb != 0);
-    top_limb.map_or(0, |limb| {
-        64 * (limb + 1) - union[limb].leading_zeros() as usize
-    })
-}
-
-fn collect_terms<T: Copy>(values: &[T], split: impl Fn(T) -> (bool, [u64; 4])) -> Vec<Term> {
-    let mut terms = Vec::with_capacity(values.len());
-    for (index, value) in (0..).zip(values) {
+#[inline]
+fn visit_values<T: Copy>(
+    values: &[T],
+    split: impl Fn(T) -> (bool, [u64; 4]),
+    mut visit: impl FnMut(Term),
+) {
+    for (index, value) in values.iter().enumerate() {
         let (is_negative, magnitude) = split(*value);
-        if magnitude != [0; 4] {
-            terms.push(Term {
+        if magnitude.into_iter().any(|limb| limb != 0) {
+            visit(Term {
                 index,
                 is_negative,
                 magnitude,
             });
         }
     }
-    terms
+}
+
+#[inline]
+fn split_integer(value: impl Into<i64>) -> (bool, [u64; 4]) {
+    let value: i64 = value.into();
+    (value < 0, [value.unsigned_abs(), 0, 0, 0])
+}
+
+fn split_wide_integer(value: I256) -> (bool, [u64; 4]) {
+    (value < 0, split_limbs(value.unsigned_abs().to_le_bytes()))
 }
 
 /// Splits `value` into a sign and a magnitude below 2^254.

@@ -10,7 +10,7 @@ use super::Bases;
 use crate::normalize_points;
 
 /// Minimizes additions for 2^12 full-width scalars.
-pub(super) const TABLE_WINDOW_BITS: usize = 13;
+pub(crate) const TABLE_WINDOW_BITS: usize = 13;
 const WINDOW_COUNT: usize = 20;
 
 /// The points `2^(13 * window) * base`, ordered by window and then by base.
