@@ -154,3 +154,27 @@ impl CertifiedHeader {
         Ok(&self.header)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::testing::build_genesis_config;
+
+    #[test]
+    fn signed_message_has_the_simplex_layout() {
+        let genesis = Genesis::from_trusted(build_genesis_config(4, 1)).unwrap();
+        let finalization = Finalization::new(&genesis, 300, 5, [], [0; 48]);
+        let expected: [&[u8]; 6] = [
+            &[65],
+            b"tallyhouse/consensus/v1/",
+            &genesis.network_id().0,
+            b"_FINALIZE",
+            &[0, 0xac, 0x02, 5],
+            &[0xee; 32],
+        ];
+        assert_eq!(
+            finalization.build_message(&genesis, &Digest([0xee; 32])),
+            expected.concat()
+        );
+    }
+}
