@@ -300,7 +300,8 @@ impl<'a> PlanChecker<'a> {
                     self.check_classifier(argument)
                 };
             }
-            Sum if matches!(argument, Expr::Multiply(left, right) if left == right && self.is_measure(left)) => {
+            Sum if matches!(argument, Expr::Multiply(left, right) if left == right && self.is_measure(left)) =>
+            {
                 return Ok(());
             }
             Sum => {}

@@ -7,6 +7,7 @@ mod chain;
 mod clock;
 mod context;
 mod error;
+mod failover;
 #[cfg(feature = "testing")]
 mod local_chain;
 pub mod messages;
@@ -19,6 +20,7 @@ pub use chain::{Chain, ChainPublisher, Finalized, RETENTION_MS, RecordSink};
 pub use clock::Clock;
 pub use context::ServiceContext;
 pub use error::{ErrorKind, RpcError};
+pub use failover::{AttemptError, FAILURE_PENALTY, FORGERY_PENALTY, Failover};
 #[cfg(feature = "testing")]
 pub use local_chain::LocalChain;
 pub use misbehavior::{Misbehavior, MisbehaviorSwitch};

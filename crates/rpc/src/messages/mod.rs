@@ -1,4 +1,6 @@
 //! The calls, one file per service.
 
 pub mod chain;
+pub mod query;
+pub mod state;
 pub mod sync;

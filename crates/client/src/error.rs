@@ -1,0 +1,149 @@
+//! The error of every client operation.
+
+use std::{fmt::Display, time::Duration};
+
+use tallyhouse_ledger::{CertificateError, ProofError, Rejection};
+use tallyhouse_rpc::{AttemptError, FAILURE_PENALTY, FORGERY_PENALTY, RpcError};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum ErrorKind {
+    /// No node answered in time, or the signed state is too old.
+    Unavailable,
+    /// Bad usage, SQL or input, or unsupported SQL.
+    Invalid,
+    /// A grant or a balance does not allow the request.
+    Denied,
+    /// A response or a saved answer failed verification.
+    Verification,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct ClientError {
+    pub kind: ErrorKind,
+    /// The PostgreSQL error code.
+    pub sqlstate: &'static str,
+    pub message: String,
+}
+
+impl ErrorKind {
+    pub fn to_exit_code(self) -> u8 {
+        match self {
+            Self::Invalid => 2,
+            Self::Denied => 3,
+            Self::Unavailable => 4,
+            Self::Verification => 5,
+        }
+    }
+}
+
+impl ClientError {
+    pub fn new(kind: ErrorKind, message: impl Display) -> Self {
+        let sqlstate = match kind {
+            ErrorKind::Invalid => "22023",
+            ErrorKind::Denied => "42501",
+            ErrorKind::Unavailable => "57P03",
+            ErrorKind::Verification => "XX001",
+        };
+        Self {
+            kind,
+            sqlstate,
+            message: message.to_string(),
+        }
+    }
+
+    pub fn invalid(message: impl Display) -> Self {
+        Self::new(ErrorKind::Invalid, message)
+    }
+
+    pub fn denied(message: impl Display) -> Self {
+        Self::new(ErrorKind::Denied, message)
+    }
+
+    pub fn unavailable(message: impl Display) -> Self {
+        Self::new(ErrorKind::Unavailable, message)
+    }
+
+    pub fn verification(message: impl Display) -> Self {
+        Self::new(
+            ErrorKind::Verification,
+            format!("verification failed: {message}"),
+        )
+    }
+
+    pub fn with_sqlstate(self, sqlstate: &'static str) -> Self {
+        Self { sqlstate, ..self }
+    }
+
+    /// Returns whether a later attempt, or one on other nodes, can succeed.
+    pub fn is_retryable(&self) -> bool {
+        !self.is_refusal()
+    }
+
+    /// Summarizes the errors of a hedged call. A refusal counts only if more than
+    /// `max_faulty_clusters` nodes returned one, since fewer may be lying.
+    pub fn from_attempts(errors: Vec<Self>, max_faulty_clusters: usize) -> Self {
+        let is_refused =
+            errors.iter().filter(|error| error.is_refusal()).count() > max_faulty_clusters;
+        let discount = |error: Self| match error.is_refusal() && !is_refused {
+            true => Self::unavailable(error.message),
+            false => error,
+        };
+        let most_severe = errors
+            .into_iter()
+            .map(discount)
+            .max_by_key(|error| error.kind);
+        most_severe.unwrap_or_else(|| Self::unavailable("no node can serve the request"))
+    }
+}
+
+impl AttemptError for ClientError {
+    fn get_penalty(&self) -> Duration {
+        if self.kind == ErrorKind::Verification {
+            FORGERY_PENALTY
+        } else {
+            FAILURE_PENALTY
+        }
+    }
+
+    fn is_refusal(&self) -> bool {
+        matches!(self.kind, ErrorKind::Invalid | ErrorKind::Denied)
+    }
+}
+
+impl From<RpcError> for ClientError {
+    fn from(error: RpcError) -> Self {
+        match error.kind {
+            tallyhouse_rpc::ErrorKind::Invalid => Self::invalid(error),
+            tallyhouse_rpc::ErrorKind::Denied => Self::denied(error),
+            _ => Self::unavailable(error),
+        }
+    }
+}
+
+impl From<Rejection> for ClientError {
+    fn from(rejection: Rejection) -> Self {
+        let sqlstate = matches!(
+            rejection,
+            Rejection::TableExists(_) | Rejection::ViewExists(_)
+        )
+        .then_some("42P07");
+        let error = Self::from(RpcError::from(rejection));
+        Self {
+            sqlstate: sqlstate.unwrap_or(error.sqlstate),
+            ..error
+        }
+    }
+}
+
+impl From<CertificateError> for ClientError {
+    fn from(error: CertificateError) -> Self {
+        Self::verification(error)
+    }
+}
+
+impl From<ProofError> for ClientError {
+    fn from(error: ProofError) -> Self {
+        Self::verification(error)
+    }
+}

@@ -1,0 +1,325 @@
+//! One identity's connection to a network: verified state reads and transactions.
+
+use std::{collections::VecDeque, path::Path, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use tallyhouse_ledger::{
+    CertifiedHeader, Genesis, Header, Operation, ProvenState, Record, StateQuery, StateReader,
+    TableHead, Transaction, TransactionId,
+};
+use tallyhouse_primitives::{Identity, NodeId, Signable, Signed, SigningKey};
+use tallyhouse_rpc::{
+    Clock, Failover, Pool,
+    messages::{
+        chain::SubmitRecord,
+        state::{HeaderChoice, ReadState, StateEvidence},
+    },
+};
+use tokio::time::Instant;
+
+use crate::{
+    ClientError, ErrorKind,
+    high_water::{Advance, HighWaterMarks},
+    tables::DictionaryCache,
+};
+
+/// The timeout of one call that needs no proving.
+pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+pub(crate) const READ_HEDGE_DELAY: Duration = Duration::from_millis(250);
+const STATE_WAIT_MS: u32 = 2_000;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+const RESUBMIT_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_TRANSACTION_LIFETIME: Duration = Duration::from_secs(300);
+const VERIFIED_HEADER_CAPACITY: usize = 64;
+
+/// A value that was read from the state of a finalized header.
+#[derive(Debug, Clone)]
+pub struct StateRead<T> {
+    pub value: T,
+    pub evidence: StateEvidence,
+}
+
+/// Share it through an [`Arc`]. Every method may run concurrently.
+pub struct Session {
+    genesis: Arc<Genesis>,
+    pool: Pool,
+    key: SigningKey,
+    clock: Clock,
+    failover: Failover,
+    /// One random node of each of `2f + 2` random clusters.
+    read_nodes: Mutex<Vec<NodeId>>,
+    verified_headers: Mutex<VecDeque<CertifiedHeader>>,
+    marks: Arc<HighWaterMarks>,
+    pub(crate) dictionaries: DictionaryCache,
+}
+
+impl<T> StateRead<T> {
+    pub fn header(&self) -> &Header {
+        &self.evidence.certified.header
+    }
+}
+
+impl Session {
+    /// Sessions that share `state_directory` share their high-water marks, and so act as one client.
+    pub fn new(genesis: Arc<Genesis>, pool: Pool, key: SigningKey, state_directory: &Path) -> Self {
+        Self {
+            failover: Failover::new(genesis.max_faulty_clusters()),
+            read_nodes: Mutex::new(choose_read_nodes(&genesis)),
+            verified_headers: Mutex::default(),
+            marks: Arc::new(HighWaterMarks::new(
+                state_directory.join(genesis.network_id().to_string()),
+            )),
+            dictionaries: DictionaryCache::default(),
+            clock: Clock::default(),
+            genesis,
+            pool,
+            key,
+        }
+    }
+
+    pub fn with_clock(self, clock: Clock) -> Self {
+        Self { clock, ..self }
+    }
+
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.genesis
+    }
+
+    pub fn pool(&self) -> &Pool {
+        &self.pool
+    }
+
+    pub fn key(&self) -> &SigningKey {
+        &self.key
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.key.identity()
+    }
+
+    pub fn clock(&self) -> &Clock {
+        &self.clock
+    }
+
+    pub fn failover(&self) -> &Failover {
+        &self.failover
+    }
+
+    pub fn sign<T: Signable>(&self, message: T) -> Signed<T> {
+        self.key.sign(self.genesis.network_id(), message)
+    }
+
+    /// Checks a certificate, or finds it among those checked recently.
+    pub fn verify_header(&self, certified: &CertifiedHeader) -> Result<(), ClientError> {
+        if self.verified_headers.lock().contains(certified) {
+            return Ok(());
+        }
+        certified.verify(&self.genesis)?;
+        let mut headers = self.verified_headers.lock();
+        headers.push_front(certified.clone());
+        headers.truncate(VERIFIED_HEADER_CAPACITY);
+        Ok(())
+    }
+
+    /// Returns the choice of the latest header. It excludes headers in the second half of their
+    /// lifetime, so that a lagging node is skipped before an answer at its header can expire.
+    pub fn choose_recent_header(&self, is_release_point: bool, min_height: u64) -> HeaderChoice {
+        let parameters = self.genesis.parameters();
+        let max_age_ms = (parameters.max_header_age_ms / 2).max(2 * parameters.release_interval_ms);
+        let min_timestamp_ms = self.clock.now_ms().saturating_sub(max_age_ms);
+        HeaderChoice::Latest {
+            is_release_point,
+            min_height,
+            min_timestamp_ms,
+        }
+    }
+
+    /// Calls `attempt` on `nodes` with hedging, and returns the first success.
+    pub async fn call_any<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        nodes: Vec<NodeId>,
+        hedge_delay: Duration,
+        attempt: impl Fn(NodeId) -> F,
+    ) -> Result<T, ClientError> {
+        let result = self.failover.call_hedged(nodes, hedge_delay, attempt).await;
+        result.map_err(|errors| {
+            ClientError::from_attempts(errors, self.genesis.max_faulty_clusters())
+        })
+    }
+
+    /// As [`Self::call_any`], on nodes that any request may go to. A failure selects other nodes.
+    pub async fn call_any_node<T, F: Future<Output = Result<T, ClientError>>>(
+        &self,
+        hedge_delay: Duration,
+        attempt: impl Fn(NodeId) -> F,
+    ) -> Result<T, ClientError> {
+        let nodes = self.read_nodes.lock().clone();
+        let result = self.call_any(nodes, hedge_delay, attempt).await;
+        result.inspect_err(|_| *self.read_nodes.lock() = choose_read_nodes(&self.genesis))
+    }
+
+    /// Runs `read` on a verified proof of `queries`. It makes one hedged round of attempts, of a few
+    /// seconds at most: see [`retry_until`].
+    pub async fn read_state<T>(
+        &self,
+        header: HeaderChoice,
+        queries: Vec<StateQuery>,
+        read: impl Fn(&ProvenState<'_>) -> T,
+    ) -> Result<StateRead<T>, ClientError> {
+        let request = ReadState {
+            header,
+            wait_ms: STATE_WAIT_MS,
+            queries,
+        };
+        // A minimum height may be that of the next block or release point, which all nodes await.
+        let hedge_delay = match header {
+            HeaderChoice::Latest {
+                min_height: 1.., ..
+            } => 2 * READ_HEDGE_DELAY,
+            _ => READ_HEDGE_DELAY,
+        };
+        self.call_any_node(hedge_delay, |node| {
+            self.read_state_from(node, &request, &read)
+        })
+        .await
+    }
+
+    /// Sends `request` to `node` once, and runs `read` on the verified response.
+    pub async fn read_state_from<T>(
+        &self,
+        node: NodeId,
+        request: &ReadState,
+        read: impl Fn(&ProvenState<'_>) -> T,
+    ) -> Result<StateRead<T>, ClientError> {
+        let evidence = self.pool.call(node, request, CALL_TIMEOUT).await?;
+        let header = &evidence.certified.header;
+        self.verify_header(&evidence.certified)?;
+        if !request.header.accepts_header(header) {
+            return Err(ClientError::unavailable(format!(
+                "node {node} answered from the header at height {}, expected {:?}",
+                header.height, request.header
+            )));
+        }
+        let value = evidence.proof.verify(header, read)?;
+        Ok(StateRead { value, evidence })
+    }
+
+    /// Raises the high-water marks to `heads`, which were verified at `height`. Call it before
+    /// reporting a receipt or an answer that names them.
+    pub async fn advance_marks(
+        &self,
+        height: u64,
+        heads: Vec<TableHead>,
+    ) -> Result<Advance, ClientError> {
+        let marks = self.marks.clone();
+        let task = tokio::task::spawn_blocking(move || marks.advance_marks(height, &heads));
+        task.await.map_err(ClientError::unavailable)?
+    }
+
+    /// Executes `operations` atomically, and returns a finalized header that includes them.
+    ///
+    /// The transaction expires at `deadline`, so it cannot take effect long after a timeout.
+    pub async fn execute_transaction(
+        &self,
+        operations: Vec<Operation>,
+        deadline: Instant,
+    ) -> Result<Header, ClientError> {
+        let lifetime = deadline
+            .saturating_duration_since(Instant::now())
+            .min(MAX_TRANSACTION_LIFETIME);
+        let expires_at_ms = self.clock.now_ms() + lifetime.as_millis() as u64;
+        let signed = self.sign(Transaction {
+            nonce: rand::random(),
+            expires_at_ms,
+            operations,
+        });
+        let id = TransactionId::compute(&signed);
+        let request = SubmitRecord(Record::Transaction(signed));
+        request.0.check(&self.genesis)?;
+
+        let submit_repeatedly = async {
+            loop {
+                // A node may acknowledge the record and drop it, so each round tries other nodes.
+                let submit = async |node| Ok(self.pool.call(node, &request, CALL_TIMEOUT).await?);
+                match self
+                    .call_any(choose_read_nodes(&self.genesis), READ_HEDGE_DELAY, submit)
+                    .await
+                {
+                    Err(error) if !error.is_retryable() => return error,
+                    _ => tokio::time::sleep(RESUBMIT_INTERVAL).await,
+                }
+            }
+        };
+        let (header, result) = tokio::select! {
+            outcome = self.wait_for_outcome(id, deadline) => outcome?,
+            refusal = submit_repeatedly => return Err(refusal),
+        };
+        result.map(|()| header)
+    }
+
+    async fn wait_for_outcome(
+        &self,
+        id: TransactionId,
+        deadline: Instant,
+    ) -> Result<(Header, Result<(), ClientError>), ClientError> {
+        let mut min_height = 0;
+        loop {
+            let read_outcome = || {
+                let header = self.choose_recent_header(false, min_height);
+                self.read_state(header, vec![StateQuery::Outcome(id)], |state| {
+                    state.get_outcome(id)
+                })
+            };
+            let read = retry_until(deadline, read_outcome).await.map_err(|error| {
+                ClientError::new(error.kind, format!("the statement was not confirmed, and may or may not have taken effect: {error}"))
+            })?;
+            match &read.value {
+                Some(outcome) => {
+                    return Ok((*read.header(), outcome.result.clone().map_err(Into::into)));
+                }
+                None => min_height = read.header().height + 1,
+            }
+        }
+    }
+}
+
+fn choose_read_nodes(genesis: &Genesis) -> Vec<NodeId> {
+    let mut nodes = Vec::from_iter(genesis.list_nodes().map(|(node, _)| node));
+    nodes.shuffle(&mut rand::rng());
+    let mut clusters = std::collections::HashSet::new();
+    nodes
+        .into_iter()
+        .filter(|node| clusters.insert(node.cluster))
+        .take(genesis.candidate_count())
+        .collect()
+}
+
+/// Repeats `attempt` until it succeeds, is refused, or `deadline` passes.
+pub async fn retry_until<T, F: Future<Output = Result<T, ClientError>>>(
+    deadline: Instant,
+    mut attempt: impl FnMut() -> F,
+) -> Result<T, ClientError> {
+    let mut last_error = None;
+    let mut delay = RETRY_DELAY;
+    let attempts = async {
+        loop {
+            match attempt().await {
+                Err(error) if error.is_retryable() => last_error = Some(error),
+                result => return result,
+            }
+            tokio::time::sleep(delay).await;
+            delay = (2 * delay).min(RESUBMIT_INTERVAL);
+        }
+    };
+    let result = tokio::time::timeout_at(deadline, attempts).await;
+    result.unwrap_or_else(|_| {
+        Err(match last_error {
+            Some(error) if error.kind == ErrorKind::Verification => error,
+            Some(error) => {
+                ClientError::unavailable(format!("timed out; the last error was: {error}"))
+            }
+            None => ClientError::unavailable("timed out before any node answered"),
+        })
+    })
+}

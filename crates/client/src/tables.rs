@@ -1,0 +1,145 @@
+//! Verified reads of a table's definition, head, access rights and dictionaries.
+
+use std::collections::HashMap;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tallyhouse_ledger::{
+    Access, Header, ProvenState, StateQuery, StateReader, Table, TableHead, TableId, TableName,
+};
+use tallyhouse_primitives::{Identity, NodeId};
+use tallyhouse_rpc::messages::state::{HeaderChoice, ReadDictionary, StateEvidence};
+use tallyhouse_schema::{ColumnIndex, Dictionaries, Dictionary};
+
+use crate::{
+    ClientError, Session,
+    session::{CALL_TIMEOUT, READ_HEDGE_DELAY},
+};
+
+/// The longest verified prefix of each dictionary.
+#[derive(Default)]
+pub(crate) struct DictionaryCache(Mutex<HashMap<(TableId, ColumnIndex), Dictionary>>);
+
+/// A table at one finalized header, as one identity sees it.
+#[derive(Debug, Clone)]
+pub struct TableSnapshot {
+    pub table: Table,
+    pub access: Access,
+    pub dictionaries: Dictionaries,
+    pub evidence: StateEvidence,
+}
+
+impl TableSnapshot {
+    pub fn header(&self) -> &Header {
+        &self.evidence.certified.header
+    }
+}
+
+/// The read that [`StateQuery::TableAccess`] proves.
+pub(crate) fn read_table_access(
+    state: &ProvenState<'_>,
+    name: &TableName,
+    requester: Identity,
+) -> Option<(Table, Access)> {
+    let table = state.find_table(name)?;
+    let access = state.get_access(table.id, requester)?;
+    Some((table, access))
+}
+
+pub(crate) fn report_unknown_table(name: &TableName) -> ClientError {
+    let message = format!(
+        "table {:?} does not exist in the namespace {}",
+        name.name, name.namespace
+    );
+    ClientError::invalid(message).with_sqlstate("42P01")
+}
+
+impl Session {
+    /// Reads a table, with one hedged round of attempts. Fails if the table does not exist.
+    pub async fn read_table(
+        &self,
+        name: &TableName,
+        header: HeaderChoice,
+    ) -> Result<TableSnapshot, ClientError> {
+        let requester = self.identity();
+        let query = StateQuery::TableAccess {
+            name: name.clone(),
+            requester,
+        };
+        let read = self
+            .read_state(header, vec![query], |state| {
+                read_table_access(state, name, requester)
+            })
+            .await?;
+        let height = read.header().height;
+        let (table, access) = read.value.ok_or_else(|| report_unknown_table(name))?;
+        let columns = table.head.dictionaries.keys();
+        let dictionaries =
+            try_join_all(columns.map(|column| self.read_dictionary(&table.head, *column, height)))
+                .await?;
+        let dictionaries = table
+            .head
+            .dictionaries
+            .keys()
+            .copied()
+            .zip(dictionaries)
+            .collect();
+        Ok(TableSnapshot {
+            table,
+            access,
+            dictionaries,
+            evidence: read.evidence,
+        })
+    }
+
+    async fn read_dictionary(
+        &self,
+        head: &TableHead,
+        column: ColumnIndex,
+        height: u64,
+    ) -> Result<Dictionary, ClientError> {
+        let key = (head.table, column);
+        let cached = self
+            .dictionaries
+            .0
+            .lock()
+            .get(&key)
+            .cloned()
+            .unwrap_or_default();
+        if cached.len() >= head.get_dictionary(column).length {
+            return Ok(head.verify_dictionary(column, &cached, [])?);
+        }
+        let extend = |node| self.extend_dictionary(node, head, column, height, &cached);
+        let dictionary = self.call_any_node(READ_HEDGE_DELAY, extend).await?;
+        self.dictionaries.0.lock().insert(key, dictionary.clone());
+        Ok(dictionary)
+    }
+
+    async fn extend_dictionary(
+        &self,
+        node: NodeId,
+        head: &TableHead,
+        column: ColumnIndex,
+        min_height: u64,
+        prefix: &Dictionary,
+    ) -> Result<Dictionary, ClientError> {
+        let mut values = Vec::new();
+        loop {
+            let prefix_length = prefix.len() + values.len() as u32;
+            if prefix_length >= head.get_dictionary(column).length {
+                break;
+            }
+            let request = ReadDictionary {
+                table: head.table,
+                column,
+                prefix_length,
+                min_height,
+            };
+            match self.pool().call(node, &request, CALL_TIMEOUT).await? {
+                page if page.is_empty() => break,
+                page => values.extend(page),
+            }
+        }
+        Ok(head.verify_dictionary(column, prefix, values)?)
+    }
+}

@@ -1,0 +1,163 @@
+//! The calls by which clients read the signed state.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_ledger::{CertifiedHeader, Header, LaneId, StateProof, StateQuery, TableId};
+use tallyhouse_primitives::NodeId;
+use tallyhouse_schema::{ColumnIndex, Value};
+
+use super::chain::MAX_WAIT_MS;
+use crate::{Chain, Router, Rpc, RpcError};
+
+const MAX_DICTIONARY_PAGE_VALUES: usize = 16_384;
+
+/// Selects the header of a read.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum HeaderChoice {
+    /// The latest header, or the latest release point, once it reaches both minimums.
+    Latest {
+        is_release_point: bool,
+        min_height: u64,
+        min_timestamp_ms: u64,
+    },
+    /// A header of the last [`RETENTION_MS`](crate::RETENTION_MS).
+    AtHeight(u64),
+}
+
+impl HeaderChoice {
+    pub fn from_min_height(min_height: u64) -> Self {
+        Self::Latest {
+            is_release_point: false,
+            min_height,
+            min_timestamp_ms: 0,
+        }
+    }
+
+    pub fn accepts_header(self, header: &Header) -> bool {
+        match self {
+            Self::Latest {
+                is_release_point,
+                min_height,
+                min_timestamp_ms,
+            } => {
+                (!is_release_point || header.is_release_point())
+                    && header.height >= min_height
+                    && header.timestamp_ms >= min_timestamp_ms
+            }
+            Self::AtHeight(height) => header.height == height,
+        }
+    }
+}
+
+/// Proves the results of `queries`. Fails if the node has no such header within `wait_ms`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ReadState {
+    pub header: HeaderChoice,
+    pub wait_ms: u32,
+    pub queries: Vec<StateQuery>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct StateEvidence {
+    pub certified: CertifiedHeader,
+    pub proof: StateProof,
+}
+
+impl Rpc for ReadState {
+    const METHOD: &'static str = "/tallyhouse.v1.State/Read";
+    const MAX_REQUEST_BYTES: usize = 512 << 10;
+    const MAX_RESPONSE_BYTES: usize = 32 << 20;
+    const MAX_CONCURRENT_REQUESTS: usize = 8_192;
+    type Response = StateEvidence;
+}
+
+/// Returns the next values of a dictionary after its first `prefix_length`, as of `min_height` or
+/// later. The caller checks them against the digest in the table's head.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ReadDictionary {
+    pub table: TableId,
+    pub column: ColumnIndex,
+    pub prefix_length: u32,
+    pub min_height: u64,
+}
+
+impl Rpc for ReadDictionary {
+    const METHOD: &'static str = "/tallyhouse.v1.State/ReadDictionary";
+    const MAX_RESPONSE_BYTES: usize = 8 << 20;
+    type Response = Vec<Value>;
+}
+
+/// Returns the current candidates of a lane. The response is an unverified routing hint.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ListCandidates {
+    pub table: TableId,
+    pub lane: LaneId,
+}
+
+impl Rpc for ListCandidates {
+    const METHOD: &'static str = "/tallyhouse.v1.State/ListCandidates";
+    type Response = Vec<NodeId>;
+}
+
+async fn read_state(chain: Chain, request: ReadState) -> Result<StateEvidence, RpcError> {
+    let select_block = || match request.header {
+        HeaderChoice::Latest {
+            is_release_point: true,
+            ..
+        } => chain.get_latest_release(),
+        HeaderChoice::Latest { .. } => Some(chain.get_latest()),
+        HeaderChoice::AtHeight(height) => chain.get_at_height(height),
+    };
+    let mut blocks = chain.subscribe();
+    let wait = async {
+        loop {
+            match select_block().filter(|block| request.header.accepts_header(block.header())) {
+                Some(block) => return Some(block),
+                None => blocks.changed().await.ok()?,
+            }
+        }
+    };
+    let timeout = Duration::from_millis(request.wait_ms.min(MAX_WAIT_MS).into());
+    let block = tokio::time::timeout(timeout, wait)
+        .await
+        .ok()
+        .flatten()
+        .ok_or_else(|| {
+            let latest = chain.get_latest();
+            let age_ms = chain
+                .clock()
+                .now_ms()
+                .saturating_sub(latest.header().timestamp_ms);
+            let height = latest.height();
+            RpcError::unavailable(format!(
+                "the node's latest signed state, at height {height}, is {age_ms} ms old"
+            ))
+        })?;
+    Ok(StateEvidence {
+        certified: block.certified.clone(),
+        proof: block.state.prove(&request.queries)?,
+    })
+}
+
+async fn read_dictionary(chain: Chain, request: ReadDictionary) -> Result<Vec<Value>, RpcError> {
+    let latest = chain.wait_for_height(request.min_height).await;
+    let values =
+        latest
+            .state
+            .list_dictionary_values(request.table, request.column, request.prefix_length);
+    Ok(values.take(MAX_DICTIONARY_PAGE_VALUES).cloned().collect())
+}
+
+/// Answers the calls of this module from `chain`.
+pub fn register_state_handlers(router: &Router, chain: &Chain) {
+    router.register_method(chain, |chain, _, request| read_state(chain, request));
+    router.register_method(chain, |chain, _, request| read_dictionary(chain, request));
+    router.register_method(chain, async |chain: Chain, _, request: ListCandidates| {
+        Ok(chain
+            .get_latest()
+            .state
+            .get_lane(request.table, request.lane)?
+            .candidates)
+    });
+}
