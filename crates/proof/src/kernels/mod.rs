@@ -13,12 +13,43 @@
 //! the coefficients `[c1, .., cd]` of `h`. The verifier derives `c0 = claim - z_i * (c1 + .. + cd)`,
 //! and the next claim is `h(challenge)`.
 
+mod circuit;
+mod dense;
+mod graph;
+mod grid;
+mod integer;
+mod packed_slices;
+mod parallel;
+#[cfg(test)]
 mod reference;
+mod row;
+#[cfg(test)]
+mod tests;
+mod tree;
+mod vectors;
 
-use tallyhouse_field::{Backend, Challenge, Field, Scalar, packed::LANE_COUNT};
+use tallyhouse_field::packed::{Kernel, LANE_COUNT, Packed};
+use tallyhouse_field::{Backend, Challenge, Scalar};
 
 use crate::columns::{ColumnData, Values};
 use crate::program::{Expr, Table};
+
+/// Evaluates `$body` on `$backend`, with `$packed` as its packed type. The listed local variables
+/// are moved into the body.
+macro_rules! dispatch {
+    ($backend:ident, <$($lifetime:lifetime,)* $packed:ident>($($name:ident: $type:ty),*) -> $output:ty $body:block) => {{
+        struct Call<$($lifetime),*>($($type),*);
+        impl<$($lifetime),*> Kernel for Call<$($lifetime),*> {
+            type Output = $output;
+
+            fn run<$packed: Packed>(self) -> $output {
+                let Call($($name),*) = self;
+                $body
+            }
+        }
+        $backend.run(Call($($name),*))
+    }};
+}
 
 /// log2 of the rows that are processed together.
 pub const LANE_BITS: usize = LANE_COUNT.ilog2() as usize;
@@ -66,12 +97,20 @@ pub struct Segment<'a> {
 /// order, node `j` is the unreduced sum of nodes `2j` and `2j + 1` of the next layer. Layer `k`, from
 /// 0 to `variable_count() - 1`, has `k` rounds and proves `p(z) + lambda * q(z)` with the summand
 /// `p0 * q1 + p1 * q0 + lambda * q0 * q1`. Its next point is `mu` followed by its challenges.
-pub struct FractionTree<'a>(reference::FractionTree, std::marker::PhantomData<&'a ()>);
+///
+/// A challenge of 0, or another event of probability 2^-128, may make the messages wrong.
+pub struct FractionTree<'a>(Box<dyn TreeRounds + Send + 'a>);
 
 impl<'a> FractionTree<'a> {
     /// Builds the tree. `segments` must be in descending order of `row_bits`.
-    pub fn new(_backend: Backend, segments: &[Segment<'a>]) -> Self {
-        Self(reference::FractionTree::new(segments), Default::default())
+    pub fn new(backend: Backend, segments: &[Segment<'a>]) -> Self {
+        Self::with_first_stored_level(backend, segments, choose_first_stored_level(segments))
+    }
+
+    fn with_first_stored_level(backend: Backend, segments: &[Segment<'a>], level: usize) -> Self {
+        dispatch!(backend, <'a, 'b, P>(segments: &'b [Segment<'a>], level: usize) -> FractionTree<'a> {
+            FractionTree(Box::new(tree::TreeProver::<P>::new(segments, level)))
+        })
     }
 
     /// Returns log2 of the padded leaf count, which is at least [`LANE_BITS`].
@@ -110,12 +149,14 @@ impl<'a> FractionTree<'a> {
 }
 
 /// The prover for `sum_row eq(point, row) * polynomial(row)`, in `row_bits` rounds.
-pub struct RowSumcheck<'a>(reference::RowSumcheck<'a>);
+pub struct RowSumcheck<'a>(Box<dyn RowRounds + Send + 'a>);
 
 impl<'a> RowSumcheck<'a> {
     /// `point` is in index order and has one coordinate per row bit of the table.
-    pub fn new(_backend: Backend, polynomial: &Polynomial<'a>, point: &[Scalar]) -> Self {
-        Self(reference::RowSumcheck::new(polynomial, point))
+    pub fn new(backend: Backend, polynomial: &Polynomial<'a>, point: &[Scalar]) -> Self {
+        dispatch!(backend, <'a, 'b, P>(polynomial: &'b Polynomial<'a>, point: &'b [Scalar]) -> RowSumcheck<'a> {
+            RowSumcheck(Box::new(row::RowProver::<P>::new(polynomial, point)))
+        })
     }
 
     /// Returns `[c1, .., cd]` of the current round, where `d` is the highest [`Table::get_degree`]
@@ -132,49 +173,63 @@ impl<'a> RowSumcheck<'a> {
 /// Returns, for each `k` below `length`, the sum of `eq(point, row)` over the rows below `row_count`
 /// where `indexes` is `k`. Rows whose index is not below `length` are left out.
 pub fn compute_pushforward(
-    _backend: Backend,
+    backend: Backend,
     indexes: &ColumnData,
     point: &[Scalar],
     row_count: usize,
     length: usize,
 ) -> Vec<Scalar> {
-    reference::compute_pushforward(indexes, point, row_count, length)
+    dispatch!(backend, <'a, P>(indexes: &'a ColumnData<'a>, point: &'a [Scalar], row_count: usize, length: usize) -> Vec<Scalar> {
+        vectors::compute_pushforward::<P>(indexes, point, row_count, length)
+    })
 }
 
 /// Returns the first `length` values of `sum(weight * values)`, each padded with zeros.
 ///
 /// Pass all pages of a fold in one call: the cost per value falls with the number of `terms`.
-pub fn combine_vectors(
-    _backend: Backend,
-    terms: &[(Scalar, Values)],
-    length: usize,
-) -> Vec<Scalar> {
-    let combine = |index| {
-        terms
-            .iter()
-            .map(move |(weight, values)| values.get_padded(index) * weight)
-    };
-    (0..length).map(|index| combine(index).sum()).collect()
+pub fn combine_vectors(backend: Backend, terms: &[(Scalar, Values)], length: usize) -> Vec<Scalar> {
+    dispatch!(backend, <'a, P>(terms: &'a [(Scalar, Values<'a>)], length: usize) -> Vec<Scalar> {
+        vectors::combine_vectors::<P>(terms, length)
+    })
 }
 
 /// Evaluates the multilinear extension of each of `columns` at `point`, which is in index order.
 /// Rows from `2^point.len()` on are ignored.
 pub fn evaluate_columns(
-    _backend: Backend,
+    backend: Backend,
     columns: &[&ColumnData],
     point: &[Scalar],
 ) -> Vec<Scalar> {
-    let weights = build_eq_table(_backend, point);
-    let evaluate = |column: &&ColumnData| {
-        let rows = weights.iter().take(column.get_end()).enumerate();
-        rows.fold(Scalar::ZERO, |sum, (row, weight)| {
-            sum + column.get_value(row) * weight
-        })
-    };
-    columns.iter().map(evaluate).collect()
+    dispatch!(backend, <'a, P>(columns: &'a [&'a ColumnData<'a>], point: &'a [Scalar]) -> Vec<Scalar> {
+        vectors::evaluate_columns::<P>(columns, point)
+    })
 }
 
 /// Returns `eq(point, index)` for every index below `2^point.len()`.
-pub fn build_eq_table(_backend: Backend, point: &[Scalar]) -> Vec<Scalar> {
-    tallyhouse_field::build_eq_table(point)
+pub fn build_eq_table(backend: Backend, point: &[Scalar]) -> Vec<Scalar> {
+    dispatch!(backend, <'a, P>(point: &'a [Scalar]) -> Vec<Scalar> {
+        vectors::build_eq_table::<P>(point)
+    })
+}
+
+/// Returns how many of a tree's lowest levels to recompute from the columns.
+fn choose_first_stored_level(_segments: &[Segment]) -> usize {
+    2
+}
+
+/// The methods of [`FractionTree`], for any backend.
+trait TreeRounds {
+    fn variable_count(&self) -> usize;
+    fn get_root(&self) -> [Scalar; 2];
+    fn begin_layer(&mut self, lambda: Challenge);
+    fn compute_round(&mut self) -> [Scalar; 2];
+    fn bind(&mut self, challenge: Challenge);
+    fn get_children(&self) -> [Scalar; 4];
+    fn end_layer(&mut self, mu: Scalar);
+}
+
+/// The methods of [`RowSumcheck`], for any backend.
+trait RowRounds {
+    fn compute_round(&mut self) -> Vec<Scalar>;
+    fn bind(&mut self, challenge: Challenge);
 }

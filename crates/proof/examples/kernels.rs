@@ -1,0 +1,174 @@
+//! Times each kernel of the prover on generated columns.
+//!
+//! `cargo run --release -p tallyhouse-proof --example kernels -- ROW_BITS [THREADS] [NAME_PREFIX]`
+
+use std::hint::black_box;
+use std::time::Instant;
+
+use rand::RngExt;
+use tallyhouse_field::{Backend, Challenge, Field, Scalar};
+use tallyhouse_primitives::IntSlice;
+use tallyhouse_proof::columns::ColumnData;
+use tallyhouse_proof::kernels::{
+    FractionTree, Leaves, Polynomial, RowSumcheck, Segment, combine_vectors, compute_pushforward,
+    evaluate_columns,
+};
+use tallyhouse_proof::{Column, Expr, Table, Values, VectorId};
+
+const USAGE: &str = "usage: kernels ROW_BITS [THREADS] [NAME_PREFIX]";
+const RUN_COUNT: usize = 7;
+const PAGE_ROWS: usize = 4096;
+/// Three keys, six digits of values, and five filter bits.
+const COLUMN_BITS: [u32; 14] = [9, 3, 11, 11, 11, 11, 11, 11, 11, 1, 1, 1, 1, 1];
+
+fn draw_scalar() -> Scalar {
+    Scalar::random(&mut rand::rng())
+}
+
+fn draw_challenge() -> Challenge {
+    Challenge::new(rand::random())
+}
+
+fn run_tree(segments: &[Segment]) {
+    let mut tree = FractionTree::new(Backend::default(), segments);
+    for layer in 0..tree.variable_count() {
+        tree.begin_layer(draw_challenge());
+        for _ in 0..layer {
+            black_box(tree.compute_round());
+            tree.bind(draw_challenge());
+        }
+        tree.end_layer(draw_scalar());
+    }
+}
+
+fn run_row_sumcheck(polynomial: &Polynomial, point: &[Scalar]) {
+    let mut sumcheck = RowSumcheck::new(Backend::default(), polynomial, point);
+    for _ in point {
+        black_box(sumcheck.compute_round());
+        sumcheck.bind(draw_challenge());
+    }
+}
+
+fn time_kernels(row_bits: u32, name_prefix: &str) {
+    let row_count = 1 << row_bits;
+    let report = |name: &str, run: &dyn Fn()| {
+        if !name.starts_with(name_prefix) {
+            return;
+        }
+        let mut ns = [(); RUN_COUNT].map(|()| {
+            let start = Instant::now();
+            run();
+            start.elapsed().as_nanos() as f64 / row_count as f64
+        });
+        let first = ns[0];
+        ns.sort_by(f64::total_cmp);
+        let (best, median) = (ns[0], ns[RUN_COUNT / 2]);
+        println!("{name:<28} ns/row: best {best:7.2}, median {median:7.2}, first {first:7.2}");
+    };
+
+    let values = COLUMN_BITS.map(|bits| {
+        let random = rand::rng().random_iter::<u16>().take(row_count);
+        random.map(|value| value >> (16 - bits)).collect::<Vec<_>>()
+    });
+    let values = values
+        .each_ref()
+        .map(|values| Values::Int(IntSlice::U16(values)));
+    let columns = values.map(ColumnData::from);
+    let mut table = Table::new("rows", row_bits);
+    let expressions: [Expr; 14] =
+        std::array::from_fn(|index| table.add_column(Column::Committed(VectorId::Input(index))));
+    let [key, key2, key3, digits @ .., a, b, c, d, e] = expressions;
+    let [value, value2, value3] = [0, 2, 4].map(|index| {
+        let high = table.scale(digits[index + 1], 1 << 11);
+        table.add(digits[index], high)
+    });
+    let product = [b, c, d, e]
+        .into_iter()
+        .fold(a, |x, y| table.multiply(x, y));
+    let [filtered_once, filtered] = [a, product].map(|filter| table.multiply(filter, value));
+    let combine = |expressions: &[Expr]| Polynomial {
+        table: &table,
+        columns: &columns,
+        constant: draw_scalar(),
+        terms: expressions
+            .iter()
+            .map(|expression| (draw_scalar(), *expression))
+            .collect(),
+    };
+    let point: Vec<_> = (0..row_bits).map(|_| draw_scalar()).collect();
+    let create_segment = |weights: Option<&[Expr]>, keys: &[Expr]| Segment {
+        row_bits,
+        numerator: weights.map_or(
+            Leaves::Eq {
+                point: &point,
+                row_count,
+            },
+            |weights| Leaves::Polynomial(combine(weights)),
+        ),
+        denominator: Leaves::Polynomial(combine(keys)),
+    };
+
+    for (name, weights, keys) in [
+        ("tree, count and sum", Some(&[value][..]), &[key][..]),
+        ("tree, five filters", Some(&[product, filtered]), &[key]),
+        (
+            "tree, 4 weights and 3 keys",
+            Some(&[a, value, value2, value3]),
+            &[key, key2, key3],
+        ),
+        ("tree, look-up", None, &[key3]),
+    ] {
+        report(name, &|| run_tree(&[create_segment(weights, keys)]));
+    }
+    if row_bits <= 16 {
+        let create_check = |index: usize| create_segment(Some(&[]), &[digits[index % 6]]);
+        let checks: Vec<_> = (0..32).map(create_check).collect();
+        report("tree, 32 range checks", &|| run_tree(&checks));
+    }
+    for (name, terms) in [
+        ("row, one filter", [a, filtered_once, key]),
+        ("row, five filters", [product, filtered, key]),
+    ] {
+        report(name, &|| run_row_sumcheck(&combine(&terms), &point));
+    }
+    let backend = Backend::default();
+    for (name, column, length) in [
+        ("pushforward, 3 bits", 1, 8),
+        ("pushforward, 11 bits", 2, 2048),
+    ] {
+        report(name, &|| {
+            drop(compute_pushforward(
+                backend,
+                &columns[column],
+                &point,
+                row_count,
+                length,
+            ))
+        });
+    }
+    report("evaluate one column", &|| {
+        drop(evaluate_columns(backend, &[&columns[0]], &point))
+    });
+    let starts = (0..row_count).step_by(PAGE_ROWS);
+    let pages: Vec<_> = starts
+        .map(|start| (draw_scalar(), values[0].slice(start..start + PAGE_ROWS)))
+        .collect();
+    report("fold one column", &|| {
+        drop(combine_vectors(backend, &pages, PAGE_ROWS))
+    });
+}
+
+fn main() -> Result<(), Box<dyn std::error::Error>> {
+    let mut arguments = std::env::args().skip(1);
+    let row_bits: u32 = arguments.next().ok_or(USAGE)?.parse()?;
+    if !(3..=28).contains(&row_bits) {
+        return Err(format!("ROW_BITS must be from 3 to 28, not {row_bits}").into());
+    }
+    let thread_count = arguments.next().map_or(Ok(1), |count| count.parse())?;
+    let name_prefix = arguments.next().unwrap_or_default();
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(thread_count)
+        .build()?;
+    pool.install(|| time_kernels(row_bits, &name_prefix));
+    Ok(())
+}

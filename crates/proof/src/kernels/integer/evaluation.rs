@@ -1,0 +1,263 @@
+//! Evaluates forms on every group, or sums them with `eq` weights.
+
+use std::borrow::Cow;
+
+use tallyhouse_field::packed::{LANE_COUNT, MAX_SMALL_TERMS, Packed};
+use tallyhouse_field::{Field, Scalar, ScalarExt};
+
+use super::program::Program;
+use super::{BLOCK_LENGTH, Block, Form, ProgramBuilder};
+use crate::kernels::LANE_BITS;
+use crate::kernels::packed_slices::{
+    add_weighted, build_lane_weights, build_weight_table, multiply, sum_eq_prefix,
+    total_partial_sums,
+};
+use crate::kernels::parallel::map_ranges;
+
+/// log2 of the groups that [`sum_forms`] accumulates before it reduces.
+const SPAN_BITS: usize = 8;
+const _: () = assert!(1 << SPAN_BITS < MAX_SMALL_TERMS);
+
+/// A register as a non-negative integer: `blocks[block] - offset`.
+#[derive(Clone, Copy)]
+struct Operand {
+    block: usize,
+    offset: i64,
+}
+
+impl Operand {
+    #[inline(always)]
+    fn load(self, blocks: &[Block], group: usize) -> [u64; LANE_COUNT] {
+        let mut lanes = [0; LANE_COUNT];
+        for (lane, value) in lanes.iter_mut().zip(&blocks[self.block].0[group]) {
+            *lane = value.wrapping_sub(self.offset) as u64;
+        }
+        lanes
+    }
+}
+
+/// Compiles the program of `forms`, and returns the operand of each of their terms in order.
+fn compile_forms<'a>(builder: &ProgramBuilder<'a>, forms: &[Form]) -> (Program<'a>, Vec<Operand>) {
+    let terms = forms.iter().flat_map(|form| &form.terms);
+    let registers: Vec<_> = terms.map(|(_, register)| *register).collect();
+    let (program, blocks) = builder.compile(&registers);
+    let operands = registers
+        .iter()
+        .zip(blocks)
+        .map(|(register, block)| Operand {
+            block,
+            offset: builder.get_bounds(*register).min.min(0),
+        });
+    (program, operands.collect())
+}
+
+/// A [`Form`] in packed arithmetic.
+#[derive(Clone)]
+pub struct PackedForm<P> {
+    /// Multiplied by the small scale, like the coefficients, unless there are no terms.
+    constant: P,
+    coefficients: Vec<P>,
+    operands: Vec<Operand>,
+}
+
+impl<P: Packed> PackedForm<P> {
+    fn new(form: &Form, operands: Vec<Operand>) -> Self {
+        let scale = if operands.is_empty() {
+            Scalar::ONE
+        } else {
+            P::get_small_scale()
+        };
+        let mut constant = form.constant;
+        for ((coefficient, _), operand) in form.terms.iter().zip(&operands) {
+            if operand.offset != 0 {
+                constant += coefficient * Scalar::from_i64(operand.offset);
+            }
+        }
+        let pack = |value: &Scalar| P::broadcast(value * scale);
+        Self {
+            constant: pack(&constant),
+            coefficients: form
+                .terms
+                .iter()
+                .map(|(coefficient, _)| pack(coefficient))
+                .collect(),
+            operands,
+        }
+    }
+
+    pub fn scale(&mut self, factor: &P) {
+        for value in self.coefficients.iter_mut().chain([&mut self.constant]) {
+            *value = multiply(value, factor);
+        }
+    }
+
+    /// Writes the value on each group of `blocks` to `column` of the rows of `output`.
+    #[inline(always)]
+    fn evaluate(&self, blocks: &[Block], output: &mut [P], width: usize, column: usize) {
+        if self.operands.is_empty() {
+            for row in output.chunks_exact_mut(width) {
+                row[column] = self.constant;
+            }
+        }
+        let coefficients = self.coefficients.chunks(MAX_SMALL_TERMS - 1);
+        let batches = coefficients.zip(self.operands.chunks(MAX_SMALL_TERMS - 1));
+        for (batch, (coefficients, operands)) in batches.enumerate() {
+            let constant = if batch == 0 { self.constant } else { P::zero() };
+            for (group, row) in (0..BLOCK_LENGTH).zip(output.chunks_exact_mut(width)) {
+                let mut sum = P::new_small_sum(&constant);
+                for (coefficient, operand) in coefficients.iter().zip(operands) {
+                    P::add_small_product(&mut sum, coefficient, &operand.load(blocks, group));
+                }
+                let value = P::reduce_small_sum(&sum);
+                row[column] = if batch == 0 {
+                    value
+                } else {
+                    value.add(&row[column])
+                };
+            }
+        }
+    }
+}
+
+/// Evaluates a list of forms, giving one row of values per group.
+pub struct FormEvaluator<'a, P> {
+    program: Program<'a>,
+    forms: Vec<PackedForm<P>>,
+}
+
+/// One thread's working state of a [`FormEvaluator`].
+pub struct FormCursor<'b, 'a, P: Clone> {
+    program: &'b Program<'a>,
+    blocks: Vec<Block>,
+    pub forms: Cow<'b, [PackedForm<P>]>,
+}
+
+impl<'a, P: Packed> FormEvaluator<'a, P> {
+    pub fn new(builder: &ProgramBuilder<'a>, forms: &[Form]) -> Self {
+        let (program, operands) = compile_forms(builder, forms);
+        let mut operands = operands.into_iter();
+        let pack =
+            |form: &Form| PackedForm::new(form, operands.by_ref().take(form.terms.len()).collect());
+        let forms = forms.iter().map(pack).collect();
+        Self { program, forms }
+    }
+
+    pub fn get_forms(&self) -> &[PackedForm<P>] {
+        &self.forms
+    }
+
+    /// Estimates the CPU cycles that one group takes.
+    pub fn estimate_cycles(&self) -> usize {
+        let form_cycles = self.forms.iter().map(|form| match form.operands.len() {
+            0 => 5,
+            term_count => 20 + 6 * term_count,
+        });
+        self.program.count_operations() + form_cycles.sum::<usize>()
+    }
+
+    pub fn create_cursor(&self) -> FormCursor<'_, 'a, P> {
+        FormCursor {
+            program: &self.program,
+            blocks: self.program.create_blocks(),
+            forms: Cow::Borrowed(&self.forms),
+        }
+    }
+}
+
+impl<P: Packed> FormCursor<'_, '_, P> {
+    /// Fills `output` with the rows of the groups from `first_group` on.
+    pub fn evaluate(&mut self, first_group: usize, output: &mut [P]) {
+        let width = self.forms.len();
+        P::vectorize(
+            #[inline(always)]
+            || {
+                for (index, output) in output.chunks_mut(BLOCK_LENGTH * width).enumerate() {
+                    let first_group = first_group + index * BLOCK_LENGTH;
+                    self.program
+                        .run(first_group, output.len() / width, &mut self.blocks);
+                    for (column, form) in self.forms.iter().enumerate() {
+                        form.evaluate(&self.blocks, output, width, column);
+                    }
+                }
+            },
+        );
+    }
+}
+
+/// Returns, for each of `forms`, its sum over all lanes of the first `group_count` groups, weighted
+/// by `eq(point, ..)`. `point` has the coordinates of the group index, and then those of the lane.
+pub fn sum_forms<P: Packed>(
+    builder: &ProgramBuilder,
+    forms: &[Form],
+    point: &[Scalar],
+    group_count: usize,
+) -> Vec<Scalar> {
+    let (program, term_operands) = compile_forms(builder, forms);
+    let mut operands = term_operands.clone();
+    operands.sort_by_key(|operand| operand.block);
+    operands.dedup_by_key(|operand| operand.block);
+
+    let (group_point, lane_point) = point.split_at(point.len() - LANE_BITS);
+    let (inner_point, outer_point) = group_point.split_at(group_point.len().min(SPAN_BITS));
+    let inner = build_weight_table(inner_point, P::broadcast(P::get_small_scale()));
+    let outer = build_weight_table(outer_point, build_lane_weights::<P>(lane_point));
+    let span_cost_ns = inner.len() * (program.count_operations() + 6 * operands.len()) / 3;
+    let partial_sums = map_ranges(group_count.div_ceil(inner.len()), span_cost_ns, |spans| {
+        let mut blocks = program.create_blocks();
+        let mut totals = vec![P::zero(); operands.len()];
+        for span in spans {
+            let first_group = span * inner.len();
+            let weights = &inner[..inner.len().min(group_count - first_group)];
+            let sums = sum_span(&program, &operands, first_group, weights, &mut blocks);
+            add_weighted(&mut totals, &outer[span], &sums);
+        }
+        totals
+    });
+
+    let total_weight = sum_eq_prefix(group_point, group_count);
+    let mut sums = total_partial_sums(&partial_sums, operands.len());
+    for (sum, operand) in sums.iter_mut().zip(&operands) {
+        *sum += total_weight * Scalar::from_i64(operand.offset);
+    }
+    let mut term_sums = (term_operands.iter())
+        .map(|term| sums[operands.partition_point(|operand| operand.block < term.block)]);
+    let sum_form = |form: &Form| {
+        let terms = form.terms.iter().zip(term_sums.by_ref());
+        terms.fold(
+            form.constant * total_weight,
+            |total, ((coefficient, _), sum)| total + coefficient * sum,
+        )
+    };
+    forms.iter().map(sum_form).collect()
+}
+
+/// Returns the weighted sum of each of `operands` over one group per weight.
+fn sum_span<P: Packed>(
+    program: &Program,
+    operands: &[Operand],
+    first_group: usize,
+    weights: &[P],
+    blocks: &mut [Block],
+) -> Vec<P> {
+    P::vectorize(
+        #[inline(always)]
+        || {
+            let mut sums = vec![P::new_small_sum(&P::zero()); operands.len()];
+            for (index, weights) in weights.chunks(BLOCK_LENGTH).enumerate() {
+                program.run(first_group + index * BLOCK_LENGTH, weights.len(), blocks);
+                for (stored_sum, operand) in sums.iter_mut().zip(operands) {
+                    let mut sum = *stored_sum;
+                    for (group, weight) in (0..BLOCK_LENGTH).zip(weights) {
+                        P::add_small_product(&mut sum, weight, &operand.load(blocks, group));
+                    }
+                    *stored_sum = sum;
+                }
+            }
+            let mut values = Vec::with_capacity(sums.len());
+            for sum in &sums {
+                values.push(P::reduce_small_sum(sum));
+            }
+            values
+        },
+    )
+}

@@ -1,0 +1,356 @@
+//! Computes the nodes of the lowest levels of one segment from its columns.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use tallyhouse_field::packed::{LANE_COUNT, Packed};
+use tallyhouse_field::{Challenge, Field, Scalar, build_eq_table};
+
+use super::arithmetic::{NODE_WIDTH, ROW_WIDTH};
+use super::eq_leaves::{EqLeaves, SPAN_BITS, evaluate_eq_at_index};
+use super::{CHUNK_LENGTH, fill_constant};
+use crate::kernels::LANE_BITS;
+use crate::kernels::circuit::{BATCH_LENGTH, Circuit, InputKind};
+use crate::kernels::graph::{Combination, Graph};
+use crate::kernels::grid::{Grid, Interpolator, extend_to_grid};
+use crate::kernels::integer::{BLOCK_LENGTH, Form, FormEvaluator, ProgramBuilder, sum_forms};
+
+/// The number of rounds of the leaf layer that a grid answers.
+pub const GRID_ROUND_COUNT: usize = 2;
+/// The CPU cycles of one sum of fractions in field arithmetic.
+const FRACTION_SUM_CYCLES: usize = 160;
+/// A grid is faster than field arithmetic if a parent of leaves takes at most this many cycles.
+const MAX_GRID_PARENT_CYCLES: usize = 200;
+/// Segments with fewer vectors do not repay the time to compile their parents, or their grid.
+const MIN_PARENT_VECTORS: usize = 2 * CHUNK_LENGTH;
+const MIN_GRID_VECTORS: usize = 8 * CHUNK_LENGTH;
+/// Sums of fractions with more terms in the two forms are not tried in integer arithmetic.
+const MAX_CHILD_TERMS: usize = 12;
+
+/// The numerators or the denominators of a segment.
+pub struct Side<'a, P> {
+    graph: Arc<Graph<'a>>,
+    circuit: Circuit,
+    /// If present, `circuit` is the constant 1.
+    eq: Option<EqLeaves<P>>,
+    /// The value of the rows from `end` on.
+    padding: Scalar,
+    end: usize,
+}
+
+impl<'a, P: Packed> Side<'a, P> {
+    pub fn from_combination(graph: Arc<Graph<'a>>, combination: &Combination) -> Self {
+        Self {
+            circuit: Circuit::new(&graph, InputKind::Integer, combination),
+            eq: None,
+            padding: graph.evaluate_padding(combination),
+            end: graph.get_end(combination),
+            graph,
+        }
+    }
+
+    pub fn from_eq(eq: EqLeaves<P>) -> Self {
+        let (constant, terms) = (Scalar::ONE, Vec::new());
+        Self {
+            graph: Arc::new(Graph::new::<P>(&[], &[], 0, std::iter::empty())),
+            circuit: Circuit::from_input(Combination { constant, terms }),
+            padding: Scalar::ZERO,
+            end: eq.row_count,
+            eq: Some(eq),
+        }
+    }
+
+    /// Returns the circuit's inputs on the vector in `slot`.
+    fn build_forms(&self, builder: &mut ProgramBuilder<'a>, slot: usize) -> Vec<Form> {
+        match &self.eq {
+            Some(eq) => vec![Form::from_constant(
+                eq.get_slot_weight(builder.slot_bits(), slot),
+            )],
+            None => self.graph.build_forms(builder, &self.circuit.inputs, slot),
+        }
+    }
+}
+
+/// A numerator and a denominator.
+type Fraction = [Form; NODE_WIDTH];
+
+fn add_fractions(
+    builder: &mut ProgramBuilder,
+    [p0, q0]: &Fraction,
+    [p1, q1]: &Fraction,
+) -> Fraction {
+    let [mut p, mut q] = Fraction::default();
+    p.add_product(builder, p0, q1);
+    p.add_product(builder, p1, q0);
+    q.add_product(builder, q0, q1);
+    [p, q]
+}
+
+pub struct SegmentSource<'a, P> {
+    /// The index of the first vector among all leaves.
+    pub start: usize,
+    pub vector_bits: usize,
+    /// The vectors from this one on, counted from `start`, all equal the padding.
+    pub end: usize,
+    /// Forms describe the nodes above the vectors before this one, counted from `start`.
+    form_end: usize,
+    sides: [Side<'a, P>; 2],
+    /// The evaluator of each level that integer arithmetic computes faster than the level below.
+    levels: Vec<FormEvaluator<'a, P>>,
+}
+
+impl<'a, P: Packed> SegmentSource<'a, P> {
+    /// Prepares to compute the levels up to `max_level`.
+    pub fn new(
+        start: usize,
+        vector_bits: usize,
+        sides: [Side<'a, P>; 2],
+        max_level: usize,
+    ) -> Self {
+        let mut builder = ProgramBuilder::new(0);
+        let forms = sides
+            .each_ref()
+            .map(|side| side.build_forms(&mut builder, 0))
+            .concat();
+        let mut segment = Self {
+            start,
+            vector_bits,
+            end: (sides[0].end.max(sides[1].end).div_ceil(LANE_COUNT)).min(1 << vector_bits),
+            form_end: (sides[0].eq.as_ref())
+                .map_or(1 << vector_bits, |eq| eq.row_count / LANE_COUNT),
+            levels: vec![FormEvaluator::new(&builder, &forms)],
+            sides,
+        };
+        let mut term_count: usize = forms.iter().map(|form| form.terms.len()).sum();
+        let has_forms = !segment.has_gates() && segment.sides[1].eq.is_none();
+        for level in 1..=max_level {
+            if !has_forms
+                || segment.end < MIN_PARENT_VECTORS << (level - 1)
+                || term_count > MAX_CHILD_TERMS
+            {
+                break;
+            }
+            let mut builder = ProgramBuilder::new(level);
+            let mut nodes = segment.build_leaves(&mut builder);
+            while nodes.len() > 1 {
+                nodes = nodes
+                    .chunks(2)
+                    .map(|pair| add_fractions(&mut builder, &pair[0], &pair[1]))
+                    .collect();
+            }
+            let evaluator = FormEvaluator::new(&builder, &nodes[0]);
+            if evaluator.estimate_cycles() > segment.estimate_cycles(level) {
+                break;
+            }
+            term_count = nodes[0].iter().map(|form| form.terms.len()).sum();
+            segment.levels.push(evaluator);
+        }
+        segment
+    }
+
+    fn has_gates(&self) -> bool {
+        self.sides.iter().any(|side| !side.circuit.is_identity())
+    }
+
+    /// Returns the leaf in each slot. The segment must have no gates.
+    fn build_leaves(&self, builder: &mut ProgramBuilder<'a>) -> Vec<Fraction> {
+        let slots = 0..1 << builder.slot_bits();
+        let build_leaf = |slot| {
+            self.sides
+                .each_ref()
+                .map(|side| side.build_forms(builder, slot).swap_remove(0))
+        };
+        slots.map(build_leaf).collect()
+    }
+
+    pub fn get_padding(&self) -> [Scalar; NODE_WIDTH] {
+        self.sides.each_ref().map(|side| side.padding)
+    }
+
+    /// Estimates the CPU cycles that one node of `level` takes.
+    pub fn estimate_cycles(&self, level: usize) -> usize {
+        let gate_cycles: usize = self
+            .sides
+            .iter()
+            .map(|side| side.circuit.estimate_cycles())
+            .sum();
+        match self.levels.get(level) {
+            Some(evaluator) => evaluator.estimate_cycles() + gate_cycles,
+            None => 2 * self.estimate_cycles(level - 1) + FRACTION_SUM_CYCLES,
+        }
+    }
+
+    /// Returns whether [`Self::fill_nodes`] can compute `level` up to node `end_node`.
+    pub fn can_fill(&self, level: usize, end_node: usize) -> bool {
+        level == 0 || (level < self.levels.len() && end_node << level <= self.form_end)
+    }
+
+    /// Computes consecutive nodes of `level`, from `first_node` of the segment.
+    pub fn fill_nodes(&self, level: usize, first_node: usize, mut output: &mut [P]) {
+        if level == 0 {
+            let live_length = output
+                .len()
+                .min(self.end.saturating_sub(first_node) * NODE_WIDTH);
+            let (live, padding) = output.split_at_mut(live_length);
+            fill_constant(padding, &self.get_padding());
+            output = live;
+        }
+        let eq_columns = [0, self.sides[0].circuit.inputs.len()];
+        let eq_columns = eq_columns.into_iter().zip(&self.sides);
+        let eq_columns: Vec<_> = eq_columns
+            .filter_map(|(column, side)| Some((column, side.eq.as_ref()?)))
+            .collect();
+        let mut evaluate = create_weighted_cursor(&self.levels[level], level, &eq_columns);
+        if !self.has_gates() {
+            return evaluate(first_node, output);
+        }
+        let width = self.levels[0].get_forms().len();
+        let mut inputs = vec![P::zero(); BLOCK_LENGTH * width];
+        let mut circuits = self
+            .sides
+            .each_ref()
+            .map(|side| side.circuit.create_evaluator());
+        for (index, output) in output.chunks_mut(BLOCK_LENGTH * NODE_WIDTH).enumerate() {
+            let inputs = &mut inputs[..output.len() / NODE_WIDTH * width];
+            evaluate(first_node + index * BLOCK_LENGTH, inputs);
+            let batches = inputs.chunks(BATCH_LENGTH * width);
+            for (inputs, output) in batches.zip(output.chunks_mut(BATCH_LENGTH * NODE_WIDTH)) {
+                let mut columns = 0..width;
+                for (side, circuit) in circuits.iter_mut().enumerate() {
+                    let wires = &mut circuit.wires[..self.sides[side].circuit.inputs.len()];
+                    for (wire, column) in wires.iter_mut().zip(columns.by_ref()) {
+                        for (value, row) in wire.iter_mut().zip(inputs.chunks(width)) {
+                            *value = row[column];
+                        }
+                    }
+                    let values = circuit.evaluate(output.len() / NODE_WIDTH);
+                    for (node, value) in output.chunks_mut(NODE_WIDTH).zip(values) {
+                        node[side] = *value;
+                    }
+                }
+            }
+        }
+    }
+
+    /// Returns the number of leading chunks of leaves whose first rounds a grid should answer.
+    pub fn count_grid_chunks(&self) -> usize {
+        let is_cheap = self.levels.len() > 1 && self.estimate_cycles(1) <= MAX_GRID_PARENT_CYCLES;
+        let count = self
+            .end
+            .div_ceil(CHUNK_LENGTH)
+            .min(self.form_end / CHUNK_LENGTH);
+        if is_cheap && count * CHUNK_LENGTH >= MIN_GRID_VECTORS {
+            count
+        } else {
+            0
+        }
+    }
+
+    /// Returns the share of the grid chunks in the leaf layer's sum, whose point is `point`.
+    pub fn compute_grid(&self, point: &[Scalar], lambda: &Challenge) -> Grid {
+        let mut builder = ProgramBuilder::new(GRID_ROUND_COUNT + 1);
+        let rows = self.build_leaves(&mut builder).as_chunks::<2>().0.to_vec();
+        let rows = extend_to_grid(rows, |low, high| {
+            let mut slope = high.clone();
+            for (form, low) in slope.as_flattened_mut().iter_mut().zip(low.as_flattened()) {
+                form.add_scaled(&mut builder, -Scalar::ONE, low);
+            }
+            Some(vec![low.clone(), high.clone(), slope])
+        });
+        let parents = rows
+            .iter()
+            .flatten()
+            .map(|[left, right]| add_fractions(&mut builder, left, right));
+        let (numerators, denominators): (Vec<_>, Vec<_>) = parents.map(|[p, q]| (p, q)).unzip();
+
+        let (vector_point, lane_point) = point.split_at(point.len() - LANE_BITS);
+        let (local_point, high_point) = vector_point.split_at(self.vector_bits - 1);
+        let group_point = [&local_point[GRID_ROUND_COUNT..], lane_point].concat();
+        let group_count = (self.count_grid_chunks() * CHUNK_LENGTH) >> builder.slot_bits();
+        let sum =
+            |forms: &[Form], point: &[Scalar]| sum_forms::<P>(&builder, forms, point, group_count);
+        let (factor, sums) = match &self.sides[0].eq {
+            Some(eq) => {
+                let (factor, merged) = eq.merge_weights(builder.slot_bits(), &group_point);
+                (
+                    factor,
+                    [sum(&numerators, &merged), sum(&denominators, &group_point)].concat(),
+                )
+            }
+            None => (
+                Scalar::ONE,
+                sum(&[numerators, denominators].concat(), &group_point),
+            ),
+        };
+        let weight = evaluate_eq_at_index(high_point, self.start >> self.vector_bits);
+        let (p, q) = sums.split_at(sums.len() / 2);
+        let values = p
+            .iter()
+            .zip(q)
+            .map(|(p, q)| (p * factor + q * lambda.value()) * weight);
+        let interpolator = Interpolator::from_leading_coefficient();
+        Grid::new(values.collect(), &interpolator, &point[..GRID_ROUND_COUNT])
+    }
+
+    /// Returns the evaluator of rows of leaves with the grid's variables bound to `challenges`.
+    pub fn compile_bound_rows(&self, challenges: &[Challenge]) -> FormEvaluator<'a, P> {
+        let point: Vec<_> = challenges.iter().map(Challenge::value).collect();
+        let mut builder = ProgramBuilder::new(GRID_ROUND_COUNT + 1);
+        let mut bound = <[Form; ROW_WIDTH]>::default();
+        for (row, weight) in self
+            .build_leaves(&mut builder)
+            .chunks(2)
+            .zip(build_eq_table(&point))
+        {
+            for (bound, form) in bound.iter_mut().zip(row.as_flattened()) {
+                bound.push_scaled(weight, form);
+            }
+        }
+        FormEvaluator::new(&builder, &bound)
+    }
+
+    /// Computes consecutive rows with the result of [`Self::compile_bound_rows`].
+    pub fn fill_bound_rows(
+        &self,
+        evaluator: &FormEvaluator<'a, P>,
+        first_row: usize,
+        output: &mut [P],
+    ) {
+        let eq_columns = self.sides[0]
+            .eq
+            .iter()
+            .flat_map(|eq| [(0, eq), (NODE_WIDTH, eq)]);
+        let eq_columns: Vec<_> = eq_columns.collect();
+        create_weighted_cursor(evaluator, GRID_ROUND_COUNT + 1, &eq_columns)(first_row, output);
+    }
+}
+
+/// Returns a function that evaluates consecutive groups, given the first, and multiplies each of
+/// `eq_columns` by the groups' weights.
+fn create_weighted_cursor<'b, P: Packed>(
+    evaluator: &'b FormEvaluator<P>,
+    slot_bits: usize,
+    eq_columns: &'b [(usize, &EqLeaves<P>)],
+) -> impl FnMut(usize, &mut [P]) + 'b {
+    let mut cursor = evaluator.create_cursor();
+    let width = evaluator.get_forms().len();
+    let span_length = 1 << (SPAN_BITS - slot_bits);
+    move |first_group, output| {
+        // Ranges are aligned, so one that is shorter than a span lies within it.
+        for (index, output) in output.chunks_mut(span_length * width).enumerate() {
+            let first_group = first_group + index * span_length;
+            cursor.forms = Cow::Borrowed(evaluator.get_forms());
+            for (column, eq) in eq_columns {
+                cursor.forms.to_mut()[*column].scale(&eq.outer[first_group / span_length]);
+            }
+            cursor.evaluate(first_group, output);
+            for (column, eq) in eq_columns {
+                eq.apply_inner_weights(
+                    slot_bits,
+                    first_group,
+                    output[*column..].iter_mut().step_by(width),
+                );
+            }
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! Linear functions of columns: evaluations, linear combinations and pushforwards.
+
+use tallyhouse_field::packed::{LANE_COUNT, Packed};
+use tallyhouse_field::{Field, Scalar, ScalarExt};
+use tallyhouse_primitives::{IntSlice, match_int_slice};
+
+use super::LANE_BITS;
+use super::integer::{ColumnSource, Form, FormEvaluator, ProgramBuilder, sum_forms};
+use super::packed_slices::{add_assign, build_lane_weights, build_weight_table, unpack};
+use super::parallel::map_ranges;
+use crate::columns::{ColumnData, Values};
+
+/// The number of columns that are read side by side, so that their registers stay in the
+/// first-level cache.
+const COLUMN_BATCH_LENGTH: usize = 16;
+
+pub fn build_eq_table<P: Packed>(point: &[Scalar]) -> Vec<Scalar> {
+    let (lane_point, vector_point) = point.split_at(point.len().min(LANE_BITS));
+    let table = build_weight_table(vector_point, build_lane_weights::<P>(lane_point));
+    unpack(&table, 1 << point.len())
+}
+
+pub fn evaluate_columns<P: Packed>(columns: &[&ColumnData], point: &[Scalar]) -> Vec<Scalar> {
+    let mut point = point.to_vec();
+    point.resize(point.len().max(LANE_BITS), Scalar::ZERO);
+    point.rotate_left(LANE_BITS);
+    let row_count = 1 << point.len();
+    let evaluate_batch = |columns: &[&ColumnData]| {
+        let mut builder = ProgramBuilder::new(0);
+        let mut forms = vec![Form::default(); columns.len()];
+        for (form, column) in forms.iter_mut().zip(columns) {
+            let source = ColumnSource::scan::<P>(&column.chunks, row_count);
+            form.push_column(&mut builder, Scalar::ONE, &source, 0);
+        }
+        let end = columns
+            .iter()
+            .map(|column| column.get_end())
+            .max()
+            .unwrap_or(0);
+        sum_forms::<P>(
+            &builder,
+            &forms,
+            &point,
+            end.min(row_count).div_ceil(LANE_COUNT),
+        )
+    };
+    columns
+        .chunks(COLUMN_BATCH_LENGTH)
+        .flat_map(evaluate_batch)
+        .collect()
+}
+
+pub fn combine_vectors<P: Packed>(terms: &[(Scalar, Values)], length: usize) -> Vec<Scalar> {
+    let vector_count = length.div_ceil(LANE_COUNT);
+    let partial_sums = map_ranges(terms.len(), length / 3, |range| {
+        let mut totals = vec![P::zero(); vector_count];
+        let mut values = [P::zero(); 64];
+        for terms in terms[range].chunks(COLUMN_BATCH_LENGTH) {
+            let chunks: Vec<_> = terms
+                .iter()
+                .map(|(_, values)| [(0, values.slice(0..length))])
+                .collect();
+            let end = chunks
+                .iter()
+                .map(|[(_, values)]| values.len())
+                .max()
+                .unwrap_or(0);
+            let end = end.next_multiple_of(LANE_COUNT);
+            let mut builder = ProgramBuilder::new(0);
+            let mut form = Form::default();
+            for ((weight, _), chunks) in terms.iter().zip(&chunks) {
+                form.push_column(
+                    &mut builder,
+                    *weight,
+                    &ColumnSource::scan::<P>(chunks, end),
+                    0,
+                );
+            }
+            let evaluator = FormEvaluator::new(&builder, &[form]);
+            let mut cursor = evaluator.create_cursor();
+            let step = values.len();
+            for (index, totals) in totals[..end / LANE_COUNT].chunks_mut(step).enumerate() {
+                cursor.evaluate(index * step, &mut values[..totals.len()]);
+                add_assign(totals, &values);
+            }
+        }
+        totals
+    });
+    unpack(&add_partial_sums(partial_sums), length)
+}
+
+fn add_partial_sums<P: Packed>(partial_sums: Vec<Vec<P>>) -> Vec<P> {
+    let totals = partial_sums.into_iter().reduce(|mut totals, values| {
+        add_assign(&mut totals, &values);
+        totals
+    });
+    totals.unwrap_or_default()
+}
+
+/// The Montgomery form of a field element in 32-bit digits, which add without carries.
+type Digits = [u32; 8];
+
+/// Sums of [`Digits`].
+#[derive(Clone, Copy, Default)]
+#[repr(align(64))]
+struct Bucket([u64; 8]);
+
+pub fn compute_pushforward<P: Packed>(
+    indexes: &ColumnData,
+    point: &[Scalar],
+    row_count: usize,
+    length: usize,
+) -> Vec<Scalar> {
+    // The rows of a span share the weight of the high variables, which is applied once per bucket.
+    let span_bits = (length.max(1).ilog2() as usize + 3)
+        .clamp(9, 15)
+        .min(point.len());
+    let (inner_point, outer_point) = point.split_at(span_bits);
+    let inner: Vec<Digits> = (build_eq_table::<P>(inner_point).iter())
+        .map(|weight| {
+            let words = weight.to_montgomery_words();
+            std::array::from_fn(|digit| (words[digit / 2] >> (32 * (digit % 2))) as u32)
+        })
+        .collect();
+    let outer = build_eq_table::<P>(outer_point);
+    let unit = P::get_small_scale() * Scalar::ONE.shr(256);
+    let digit_weights =
+        std::iter::successors(Some(unit), |weight| Some(weight * Scalar::from(1 << 32)));
+    let digit_weights: P = super::packed_slices::pack_lanes(digit_weights);
+
+    let row_count = row_count.min(1 << point.len());
+    let partial_sums = map_ranges(row_count.div_ceil(inner.len()), inner.len(), |spans| {
+        let mut totals = vec![P::zero(); length.div_ceil(LANE_COUNT)];
+        let mut buckets = vec![Bucket::default(); totals.len() * LANE_COUNT];
+        for span in spans {
+            let first_row = span << span_bits;
+            let weights = &inner[..inner.len().min(row_count - first_row)];
+            fill_buckets::<P>(indexes, first_row, weights, &mut buckets);
+            flush_buckets(&mut buckets, &digit_weights, outer[span], &mut totals);
+        }
+        totals
+    });
+    unpack(&add_partial_sums(partial_sums), length)
+}
+
+/// Adds each of `weights` to the bucket that its row indexes, from `first_row` on.
+fn fill_buckets<P: Packed>(
+    indexes: &ColumnData,
+    first_row: usize,
+    weights: &[Digits],
+    buckets: &mut [Bucket],
+) {
+    let first_chunk =
+        (indexes.chunks).partition_point(|(start, values)| start + values.len() <= first_row);
+    let mut covered = 0;
+    for (start, values) in &indexes.chunks[first_chunk..] {
+        let offset = start.saturating_sub(first_row);
+        if offset >= weights.len() {
+            break;
+        }
+        scatter::<P, _>(
+            std::iter::repeat(0usize),
+            &weights[covered..offset],
+            buckets,
+        );
+        let values =
+            values.slice(first_row.saturating_sub(*start)..first_row + weights.len() - start);
+        let weights = &weights[offset..];
+        match values {
+            Values::Int(values) => scatter_integers::<P>(values, weights, buckets),
+            Values::Field(values) => {
+                scatter::<P, _>(values.iter().map(Scalar::to_i256), weights, buckets)
+            }
+        }
+        covered = offset + values.len();
+    }
+    scatter::<P, _>(std::iter::repeat(0usize), &weights[covered..], buckets);
+}
+
+fn scatter_integers<P: Packed>(indexes: IntSlice, weights: &[Digits], buckets: &mut [Bucket]) {
+    match_int_slice!(indexes, indexes => scatter::<P, _>(indexes.iter().copied(), weights, buckets));
+}
+
+fn scatter<P: Packed, T: TryInto<usize>>(
+    indexes: impl Iterator<Item = T>,
+    weights: &[Digits],
+    buckets: &mut [Bucket],
+) {
+    P::vectorize(
+        #[inline(always)]
+        || {
+            for (index, weight) in indexes.zip(weights) {
+                if let Some(bucket) = buckets.get_mut(index.try_into().unwrap_or(usize::MAX)) {
+                    let mut sums = bucket.0;
+                    for (sum, digit) in sums.iter_mut().zip(weight) {
+                        *sum = sum.wrapping_add((*digit).into());
+                    }
+                    bucket.0 = sums;
+                }
+            }
+        },
+    );
+}
+
+/// Adds `weight` times each bucket to `totals`, and clears it.
+fn flush_buckets<P: Packed>(
+    buckets: &mut [Bucket],
+    digit_weights: &P,
+    weight: Scalar,
+    totals: &mut [P],
+) {
+    let weight = P::broadcast(weight);
+    P::vectorize(
+        #[inline(always)]
+        || {
+            let factors = digit_weights.mul(&weight);
+            for (total, buckets) in totals
+                .iter_mut()
+                .zip(buckets.as_chunks_mut::<LANE_COUNT>().0)
+            {
+                let mut sum = P::new_small_sum(&P::zero());
+                for digit in 0..8 {
+                    let mut integers = [0; LANE_COUNT];
+                    for (integer, bucket) in integers.iter_mut().zip(buckets.iter()) {
+                        *integer = bucket.0[digit];
+                    }
+                    P::add_small_product(&mut sum, &factors.broadcast_lane(digit), &integers);
+                }
+                *total = total.add(&P::reduce_small_sum(&sum));
+                buckets.fill(Bucket::default());
+            }
+        },
+    );
+}
