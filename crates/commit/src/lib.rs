@@ -4,6 +4,7 @@
 //! point corresponds to bit `i` of the row index.
 
 mod batch;
+pub mod ceremony;
 mod opening;
 mod prover_key;
 mod reference_string;

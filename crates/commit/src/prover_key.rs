@@ -59,6 +59,15 @@ pub enum KeyError {
     },
 }
 
+impl KeyError {
+    pub(crate) fn check_geometry(geometry: Geometry) -> Result<(), Self> {
+        geometry
+            .is_supported()
+            .then_some(())
+            .ok_or(Self::UnsupportedGeometry(geometry))
+    }
+}
+
 /// Commits to vectors and opens them. Cheap to clone.
 #[derive(Debug, Clone)]
 pub struct ProverKey {
@@ -74,9 +83,7 @@ impl ProverKey {
     /// Whoever controls this process could keep the secrets. Independent operators run the
     /// ceremony instead.
     pub fn generate(geometry: Geometry) -> Result<Self, KeyError> {
-        if !geometry.is_supported() {
-            return Err(KeyError::UnsupportedGeometry(geometry));
-        }
+        KeyError::check_geometry(geometry)?;
         let secrets = Secrets::generate(geometry, &mut UnwrapErr(SysRng));
         Self::build_tables(&secrets.derive_reference_string())
     }

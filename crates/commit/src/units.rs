@@ -88,8 +88,13 @@ impl UnitHint {
 /// Hiding needs a distinct `label` for every commitment that one seed blinds, such as a tuple of
 /// the level, the unit's position and the vector index.
 pub fn derive_blinder(seed: &[u8; 32], label: &impl Serialize) -> Scalar {
-    let mut hasher = blake3::Hasher::new_keyed(seed);
-    hasher.update(&codec::encode(&("tallyhouse/blinder/v1", label)));
+    hash_to_scalar(seed, &("tallyhouse/blinder/v1", label))
+}
+
+/// Hashes `message`, which starts with a namespace, to a uniform scalar under `key`.
+pub(crate) fn hash_to_scalar(key: &[u8; 32], message: &impl Serialize) -> Scalar {
+    let mut hasher = blake3::Hasher::new_keyed(key);
+    hasher.update(&codec::encode(message));
     let mut bytes = [0; 64];
     hasher.finalize_xof().fill(&mut bytes);
     Scalar::from_uniform_bytes(&bytes)

@@ -202,8 +202,8 @@ unsafe fn finish_group(
     state: &GroupState,
     inverse: &PackedField,
 ) {
-    // SAFETY: guaranteed by the caller.
     let load_y = |side| {
+        // SAFETY: guaranteed by the caller.
         unsafe { load_coordinate(group, side, 1) }.negate_lanes(collect_sign_mask(group, side))
     };
     let (left_y, right_y) = (load_y(0), load_y(1));

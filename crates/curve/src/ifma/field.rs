@@ -82,9 +82,10 @@ impl PackedField {
     #[inline]
     #[target_feature(enable = "avx512ifma")]
     pub fn load(lanes: [&Words; LANE_COUNT]) -> Self {
-        // SAFETY: the mask selects the six words behind each reference.
-        let rows =
-            unroll!(lane => unsafe { _mm512_maskz_loadu_epi64(0x3f, lanes[lane].as_ptr().cast()) });
+        let rows = unroll!(lane => {
+            // SAFETY: the mask selects the six words behind the reference.
+            unsafe { _mm512_maskz_loadu_epi64(0x3f, lanes[lane].as_ptr().cast()) }
+        });
         let words = transpose(rows);
         Self(unroll!(limb => {
             let (word, shift) = (52 * limb / 64, (52 * limb % 64) as u64);
