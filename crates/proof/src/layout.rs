@@ -5,7 +5,7 @@ use std::{cmp::Reverse, ops::Range};
 use tallyhouse_field::{Scalar, ScalarExt};
 use tallyhouse_primitives::{Geometry, Level};
 
-use crate::kernels::LANE_BITS;
+use crate::kernels::iterate_binding_order;
 use crate::multilinear::evaluate_eq_at_index;
 use crate::program::{
     Column, Expr, Interaction, MIN_ROW_BITS, Program, ProgramError, Table, UnitShape, VectorId,
@@ -171,8 +171,7 @@ impl<'a> Layout<'a> {
 
     /// Returns the coordinate and the degree of each round of the row sumcheck.
     pub fn list_row_rounds(&self) -> Vec<(usize, usize)> {
-        let coordinates = (LANE_BITS..self.count_row_bits()).chain(0..LANE_BITS);
-        coordinates
+        iterate_binding_order(self.count_row_bits())
             .filter_map(|coordinate| {
                 let degree = (self.program.tables.iter().zip(&self.table_degrees))
                     .filter(|(table, _)| coordinate < table.row_bits as usize)
@@ -205,7 +204,10 @@ impl<'a> Layout<'a> {
 
     /// Returns the coordinate of each round of the closing sumcheck.
     pub fn list_closing_coordinates(&self) -> impl Iterator<Item = usize> {
-        (self.page_bits()..self.opening_bits).chain(0..self.page_bits())
+        let page_bits = self.page_bits();
+        let upper = iterate_binding_order(self.opening_bits - page_bits);
+        (upper.map(move |coordinate| page_bits + coordinate))
+            .chain(iterate_binding_order(page_bits))
     }
 
     pub fn count_pushforward_entries(&self) -> usize {

@@ -15,6 +15,7 @@
 
 mod circuit;
 mod dense;
+mod dot_products;
 mod graph;
 mod grid;
 mod integer;
@@ -202,6 +203,27 @@ pub fn evaluate_columns(
 ) -> Vec<Scalar> {
     dispatch!(backend, <'a, P>(columns: &'a [&'a ColumnData<'a>], point: &'a [Scalar]) -> Vec<Scalar> {
         vectors::evaluate_columns::<P>(columns, point)
+    })
+}
+
+/// Returns the coordinates of `variable_count` variables in binding order.
+pub fn iterate_binding_order(variable_count: usize) -> impl Iterator<Item = usize> {
+    (LANE_BITS..variable_count).chain(0..variable_count.min(LANE_BITS))
+}
+
+/// Sends the coefficients `[c0, c2]` of a round polynomial and returns the challenge.
+pub type SendRound<'a> = &'a mut dyn FnMut([Scalar; 2]) -> Challenge;
+
+/// Runs a sumcheck without `eq` factor for the sum of the dot products of `pairs`, which are padded
+/// with zeros. Returns its point in index order.
+pub fn prove_dot_products(
+    backend: Backend,
+    pairs: &[[&[Scalar]; 2]],
+    variable_count: usize,
+    send_round: SendRound,
+) -> Vec<Scalar> {
+    dispatch!(backend, <'a, P>(pairs: &'a [[&'a [Scalar]; 2]], variable_count: usize, send_round: SendRound<'a>) -> Vec<Scalar> {
+        dot_products::prove_dot_products::<P>(pairs, variable_count, send_round)
     })
 }
 

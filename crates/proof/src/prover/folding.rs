@@ -1,17 +1,14 @@
 //! The closing sumcheck, which folds the relation's units into one page.
 
-use tallyhouse_field::{Backend, Challenge, Field, Scalar, compute_dot_product, evaluate_eq};
+use tallyhouse_field::{Backend, Field, Scalar, compute_dot_product, evaluate_eq};
 
 use crate::{
     Values,
     columns::ColumnData,
-    kernels::{build_eq_table, combine_vectors, evaluate_columns},
+    kernels::{SendRound, build_eq_table, combine_vectors, evaluate_columns, prove_dot_products},
     layout::Layout,
     relation::{Group, Relation},
 };
-
-/// Sends `[c0, c2]` of a round polynomial and returns the challenge.
-pub(super) type SendRound<'a> = &'a mut dyn FnMut([Scalar; 2]) -> Challenge;
 
 /// A unit of any level.
 pub(super) struct UnitValues<'a> {
@@ -55,7 +52,9 @@ impl<'a> Folder<'a> {
                         self.sum_pages(group, compute_dot_product(weights, page), upper_bits);
                     [build_eq_table(self.backend, &get_point(group)), sums]
                 });
-            upper_point = prove_products(pairs.collect(), upper_bits, send_round);
+            let pairs: Vec<[Vec<Scalar>; 2]> = pairs.collect();
+            let pairs: Vec<_> = pairs.iter().map(|[x, y]| [&x[..], y]).collect();
+            upper_point = prove_dot_products(self.backend, &pairs, upper_bits, send_round);
             let tables: Vec<_> = (0..=upper_bits)
                 .map(|bits| build_eq_table(self.backend, &upper_point[..bits]))
                 .collect();
@@ -65,9 +64,12 @@ impl<'a> Folder<'a> {
                 *weights = self.combine_pages(vec![(factor, Values::Field(weights))]);
             }
         }
-        let pairs =
-            (weights.into_iter().zip(&pages)).map(|(weights, page)| [weights, page.clone()]);
-        let mut point = prove_products(pairs.collect(), page_bits, send_round);
+        let pairs: Vec<_> = weights
+            .iter()
+            .zip(&pages)
+            .map(|(x, y)| [&x[..], y])
+            .collect();
+        let mut point = prove_dot_products(self.backend, &pairs, page_bits, send_round);
         point.extend(upper_point);
         (point, pages)
     }
@@ -127,33 +129,4 @@ impl<'a> Folder<'a> {
             *page = self.combine_pages(terms);
         }
     }
-}
-
-/// Runs the sumcheck for the sum of the dot products of `pairs`, lowest variable first, and returns
-/// its point. Vectors are extended with zeros.
-fn prove_products(
-    mut pairs: Vec<[Vec<Scalar>; 2]>,
-    variable_count: usize,
-    send_round: SendRound,
-) -> Vec<Scalar> {
-    let mut point = Vec::with_capacity(variable_count);
-    for _ in 0..variable_count {
-        let mut coefficients = [Scalar::ZERO; 2];
-        for vector in pairs.iter_mut().flatten() {
-            vector.resize(vector.len().next_multiple_of(2), Scalar::ZERO);
-        }
-        for [left, right] in &pairs {
-            for ([x0, x1], [y0, y1]) in left.as_chunks().0.iter().zip(right.as_chunks().0) {
-                coefficients[0] += x0 * y0;
-                coefficients[1] += (x1 - x0) * (y1 - y0);
-            }
-        }
-        let challenge = send_round(coefficients).value();
-        for vector in pairs.iter_mut().flatten() {
-            let lines = vector.as_chunks().0.iter();
-            *vector = lines.map(|[x0, x1]| (x1 - x0) * challenge + x0).collect();
-        }
-        point.push(challenge);
-    }
-    point
 }
