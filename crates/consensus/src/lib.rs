@@ -1,1 +1,144 @@
-//! Validators and chain followers.
+//! Validators and chain followers. `docs/consensus.md` describes the protocol.
+
+mod follower;
+mod peers;
+mod replica;
+mod store;
+mod submitter;
+mod sync_server;
+mod validator;
+
+use std::{
+    net::SocketAddr,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
+
+use anyhow::Context;
+use tallyhouse_ledger::{Genesis, ValidatorKey};
+use tallyhouse_primitives::{NodeId, SigningKey};
+use tallyhouse_rpc::{
+    Chain, Clock, MisbehaviorSwitch, Pool, Router,
+    messages::chain::{GetStatus, NodeStatus},
+};
+use tokio::task::JoinSet;
+
+use crate::{follower::Fetcher, replica::Replica, store::Store, submitter::Submitter};
+pub use validator::elect_leader;
+
+/// A voting validator reports that the chain has stopped when its tip is older than this.
+const STOPPED_CHAIN_AGE_MS: u64 = 2_500;
+
+pub struct ConsensusConfig {
+    pub genesis: Arc<Genesis>,
+    pub node: NodeId,
+    pub key: SigningKey,
+    /// Set if and only if `node.index` is 0.
+    pub validator: Option<ValidatorConfig>,
+    /// The directory of the snapshot, the block logs and the vote journal.
+    pub directory: PathBuf,
+    pub pool: Pool,
+    pub clock: Clock,
+    pub misbehavior: MisbehaviorSwitch,
+}
+
+pub struct ValidatorConfig {
+    pub key: ValidatorKey,
+    pub listen_address: SocketAddr,
+}
+
+/// The state that a node's consensus tasks share.
+struct Node {
+    config: ConsensusConfig,
+    replica: Arc<Replica>,
+    store: Arc<Store>,
+    fetcher: Fetcher,
+    submitter: Arc<Submitter>,
+    started_at_ms: u64,
+    has_started_services: AtomicBool,
+}
+
+/// A running follower or validator.
+#[derive(Clone)]
+pub struct Consensus(Arc<Node>);
+
+impl Consensus {
+    /// Loads the stored chain, registers the synchronization calls on `router`, and spawns the
+    /// tasks on `tasks`. They run until they are aborted, or fail with a fatal error.
+    pub fn start(
+        config: ConsensusConfig,
+        router: &Router,
+        tasks: &mut JoinSet<anyhow::Result<()>>,
+    ) -> anyhow::Result<Self> {
+        let (genesis, pool) = (&config.genesis, &config.pool);
+        let submitter = Arc::new(Submitter::new(genesis.clone(), pool.clone(), config.node));
+        let replica = Replica::new(genesis.clone(), config.clock.clone(), submitter.clone());
+        let replica = Arc::new(replica);
+        let (store, candidates) = Store::open(&config.directory, &replica)
+            .with_context(|| format!("cannot open {}", config.directory.display()))?;
+        let height = replica.get_header().height;
+        tracing::info!(height, "loaded the stored chain");
+        let node = Arc::new(Node {
+            fetcher: Fetcher::new(replica.clone(), pool.clone()),
+            started_at_ms: config.clock.now_ms(),
+            has_started_services: AtomicBool::new(false),
+            store: Arc::new(store),
+            replica,
+            submitter,
+            config,
+        });
+        sync_server::register_sync_handlers(router, &node.replica);
+        let storing = store::store_blocks(node.store.clone(), node.replica.clone(), height);
+        let following = follower::follow_chain(node.clone());
+        tasks.spawn(async {
+            tokio::join!(storing, following);
+            Ok(())
+        });
+        if node.config.validator.is_some() {
+            tasks.spawn(validator::Validator::new(node.clone(), candidates, router)?.run());
+        }
+        let consensus = Self(node);
+        router.register_method(&consensus, async |node: Self, _, GetStatus| Ok(node.get_status()));
+        Ok(consensus)
+    }
+
+    /// Waits for a finalized header that is not older than the start of this process. A node cannot
+    /// tell an old disk from a current one, so this is the only way to obtain a [`Chain`].
+    pub async fn wait_until_caught_up(&self) -> Chain {
+        let Node { replica, started_at_ms, .. } = &*self.0;
+        replica.wait_until(|header| header.timestamp_ms >= *started_at_ms).await.clone()
+    }
+
+    /// Lets [`NodeStatus::is_ready`] become true.
+    pub fn mark_services_started(&self) {
+        self.0.has_started_services.store(true, Ordering::Relaxed);
+    }
+
+    pub fn get_status(&self) -> NodeStatus {
+        let node = &self.0;
+        let (header, header_age_ms) = (node.replica.get_header(), node.replica.get_header_age_ms());
+        let is_voting = node.submitter.is_voting();
+        NodeStatus {
+            height: header.height,
+            header_digest: header.compute_digest(),
+            header_age_ms,
+            is_ready: node.has_started_services.load(Ordering::Relaxed)
+                && node.replica.get_chain().is_some_and(Chain::is_caught_up),
+            is_voting,
+            is_chain_stopped: !is_voting || header.height == 0 || header_age_ms > STOPPED_CHAIN_AGE_MS,
+        }
+    }
+}
+
+/// Runs `work` on a blocking thread, and propagates its panic.
+async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(output) => output,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and drops this task next.
+        Err(_) => std::future::pending().await,
+    }
+}

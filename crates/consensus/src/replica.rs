@@ -1,0 +1,147 @@
+//! A node's copy of the finalized chain.
+
+use std::sync::{Arc, OnceLock};
+
+use anyhow::{Context, ensure};
+use parking_lot::Mutex;
+use tallyhouse_ledger::{Block, CertifiedHeader, Genesis, Header, Record, Snapshot, State};
+use tallyhouse_primitives::codec;
+use tallyhouse_rpc::{Chain, ChainPublisher, Clock, Finalized, RecordSink};
+use tokio::sync::watch;
+
+/// Holds the latest finalized state, whether it came from consensus, from a peer or from disk.
+pub(crate) struct Replica {
+    pub genesis: Arc<Genesis>,
+    pub clock: Clock,
+    sink: Arc<dyn RecordSink>,
+    tip: watch::Sender<Arc<State>>,
+    /// Empty at height 0, which has no certificate.
+    publisher: OnceLock<ChainPublisher>,
+    publication_lock: Mutex<()>,
+}
+
+impl Replica {
+    pub fn new(genesis: Arc<Genesis>, clock: Clock, sink: Arc<dyn RecordSink>) -> Self {
+        Self {
+            tip: watch::Sender::new(Arc::new(State::from_genesis(genesis.clone()))),
+            genesis,
+            clock,
+            sink,
+            publisher: OnceLock::new(),
+            publication_lock: Mutex::new(()),
+        }
+    }
+
+    pub fn get_tip(&self) -> Arc<State> {
+        self.tip.borrow().clone()
+    }
+
+    pub fn get_header(&self) -> Header {
+        *self.tip.borrow().header()
+    }
+
+    pub fn get_header_age_ms(&self) -> u64 {
+        self.clock.now_ms().saturating_sub(self.get_header().timestamp_ms)
+    }
+
+    pub fn subscribe(&self) -> watch::Receiver<Arc<State>> {
+        self.tip.subscribe()
+    }
+
+    pub fn get_chain(&self) -> Option<&Chain> {
+        self.publisher.get().map(ChainPublisher::chain)
+    }
+
+    /// Waits until the latest header is certified and satisfies `predicate`.
+    pub async fn wait_until(&self, predicate: impl Fn(&Header) -> bool) -> &Chain {
+        let mut tip = self.subscribe();
+        _ = tip.wait_for(|state| state.header().height > 0 && predicate(state.header())).await;
+        self.get_chain().expect("the chain is published before the tip")
+    }
+
+    /// Makes `block` the tip, unless its height has been reached.
+    ///
+    /// # Soundness
+    ///
+    /// `block.certified` is verified, and `block.state` is the state of its header.
+    pub fn publish_block(&self, block: Finalized) {
+        let _guard = self.publication_lock.lock();
+        if block.height() <= self.get_header().height {
+            return;
+        }
+        let block = Arc::new(block);
+        let publisher = self.publisher.get_or_init(|| {
+            let (genesis, clock) = (self.genesis.clone(), self.clock.clone());
+            ChainPublisher::new(genesis, clock, self.sink.clone(), block.clone())
+        });
+        publisher.publish_block(block.clone());
+        self.tip.send_replace(block.state.clone());
+    }
+
+    /// Publishes consecutive executed blocks. `last` is the verified certificate of the last one,
+    /// and the others are linked to it through their descendants' headers.
+    pub fn publish_blocks(&self, blocks: Vec<(Vec<Record>, Arc<State>)>, last: &CertifiedHeader) {
+        let mut headers = Vec::from_iter(blocks.iter().map(|(_, state)| *state.header()));
+        headers.extend(&last.descendants);
+        for (index, (records, state)) in blocks.into_iter().enumerate() {
+            let certified = CertifiedHeader {
+                header: headers[index],
+                descendants: headers[index + 1..].to_vec(),
+                finalization: last.finalization.clone(),
+            };
+            self.publish_block(Finalized { certified, records, state });
+        }
+    }
+
+    /// Verifies, executes and publishes a peer's consecutive `blocks`, of which `last` certifies
+    /// the last one.
+    pub fn import_blocks(&self, blocks: Vec<Block>, last: &CertifiedHeader) -> anyhow::Result<()> {
+        let mut digest = last.verify(&self.genesis)?.compute_digest();
+        for block in blocks.iter().rev() {
+            let height = block.header.height;
+            ensure!(
+                block.header.compute_digest() == digest && block.has_matching_records(),
+                "the block at height {height} is not the certified block {digest}"
+            );
+            digest = block.header.parent;
+        }
+        let mut state = self.get_tip();
+        let mut executed = Vec::new();
+        for block in blocks {
+            if block.header.height > state.header().height {
+                state = Arc::new(state.apply_block(&block)?);
+                executed.push((block.records, state.clone()));
+            }
+        }
+        self.publish_blocks(executed, last);
+        Ok(())
+    }
+
+    /// Verifies and publishes a result of [`encode_snapshot`].
+    pub fn import_snapshot(&self, bytes: &[u8]) -> anyhow::Result<()> {
+        let (certified, records, snapshot): (CertifiedHeader, Vec<Record>, Snapshot) =
+            codec::decode(bytes)?;
+        let header = certified.verify(&self.genesis)?;
+        ensure!(
+            header == snapshot.header()
+                && header.records_digest == Block::compute_records_digest(&records),
+            "the snapshot does not belong to its certified header at height {}",
+            header.height
+        );
+        let state = State::from_snapshot(self.genesis.clone(), snapshot);
+        let state = Arc::new(state.context("invalid snapshot")?);
+        self.publish_block(Finalized { certified, records, state });
+        Ok(())
+    }
+}
+
+pub(crate) fn encode_snapshot(block: &Finalized) -> Vec<u8> {
+    codec::encode(&(&block.certified, &block.records, block.state.to_snapshot()))
+}
+
+pub(crate) fn copy_block(block: &Finalized) -> Block {
+    Block {
+        header: *block.header(),
+        records: block.records.clone(),
+    }
+}

@@ -1,0 +1,208 @@
+//! The chain on disk: one snapshot, and logs of the blocks after it.
+//!
+//! A log is a sequence of frames: a 32-bit little-endian length, a digest, and an encoded entry. A
+//! log is never appended to after a restart or a failed write, so a torn frame can only end it.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    io::{self, Write},
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tallyhouse_ledger::{Block, CertifiedHeader};
+use tallyhouse_primitives::{Digest, codec};
+use tallyhouse_rpc::Finalized;
+
+use crate::{
+    replica::{Replica, copy_block, encode_snapshot},
+    run_blocking,
+};
+
+const SNAPSHOT_FILE: &str = "snapshot.v1";
+const LOG_EXTENSION: &str = "log-v1";
+const FRAME_NAMESPACE: &str = "tallyhouse/chain-log/v1";
+/// About 7 minutes of blocks.
+const SNAPSHOT_INTERVAL_BLOCKS: u64 = 2_048;
+const WRITE_RETRY_DELAY: Duration = Duration::from_secs(5);
+
+#[derive(Serialize, Deserialize)]
+enum Entry {
+    /// A block that this validator may have certified.
+    Candidate(Block),
+    Finalized(Block, Box<CertifiedHeader>),
+}
+
+pub(crate) struct Store {
+    directory: PathBuf,
+    logs: Mutex<Logs>,
+}
+
+#[derive(Default)]
+struct Logs {
+    /// The highest block height in each log, by log number.
+    max_heights: BTreeMap<u64, u64>,
+    next_number: u64,
+    open_log: Option<(u64, Arc<File>)>,
+    snapshot_height: u64,
+}
+
+impl Store {
+    /// Loads every intact finalized block into `replica`, and returns the candidates above them.
+    /// Damaged data is skipped, since peers have copies.
+    pub fn open(directory: &Path, replica: &Replica) -> io::Result<(Self, Vec<Block>)> {
+        fs::create_dir_all(directory)?;
+        let snapshot_path = directory.join(SNAPSHOT_FILE);
+        if snapshot_path.exists()
+            && let Err(error) = replica.import_snapshot(&fs::read(&snapshot_path)?)
+        {
+            tracing::warn!(path = %snapshot_path.display(), "ignoring the snapshot: {error:#}");
+        }
+        let mut logs = Logs {
+            snapshot_height: replica.get_header().height,
+            ..Logs::default()
+        };
+        for file in fs::read_dir(directory)? {
+            if let Some(number) = parse_log_number(&file?.path()) {
+                logs.max_heights.insert(number, 0);
+                logs.next_number = logs.next_number.max(number + 1);
+            }
+        }
+        let mut candidates = Vec::new();
+        for (number, max_height) in &mut logs.max_heights {
+            let bytes = fs::read(build_log_path(directory, *number))?;
+            let mut remaining = bytes.as_slice();
+            while let Some(entry) = read_frame(&mut remaining) {
+                *max_height = entry.height().max(*max_height);
+                match entry {
+                    Entry::Candidate(block) => candidates.push(block),
+                    Entry::Finalized(block, certified) => replay_block(replica, block, *certified),
+                }
+                let height = replica.get_header().height;
+                candidates.retain(|block| block.header.height > height);
+            }
+        }
+        let (directory, logs) = (directory.to_owned(), Mutex::new(logs));
+        Ok((Self { directory, logs }, candidates))
+    }
+
+    /// Returns after `block`, and every finalized block before it, is on stable storage.
+    pub fn persist_candidate(&self, block: &Block) -> io::Result<()> {
+        let file = self.append_entry(&Entry::Candidate(block.clone()))?;
+        // A failed fsync can drop earlier pages, which would hide every later frame of this log.
+        file.sync_data().inspect_err(|_| self.logs.lock().open_log = None)
+    }
+
+    fn append_entry(&self, entry: &Entry) -> io::Result<Arc<File>> {
+        let payload = codec::encode(entry);
+        let length = (payload.len() as u32).to_le_bytes();
+        let digest = Digest::hash_bytes(FRAME_NAMESPACE, &payload);
+        let mut logs = self.logs.lock();
+        let (number, file) = match logs.open_log.take() {
+            Some(log) => log,
+            None => {
+                let number = logs.next_number;
+                logs.next_number += 1;
+                let file = File::create_new(build_log_path(&self.directory, number))?;
+                File::open(&self.directory)?.sync_all()?;
+                (number, Arc::new(file))
+            }
+        };
+        let max_height = logs.max_heights.entry(number).or_default();
+        *max_height = entry.height().max(*max_height);
+        (&*file).write_all(&[&length[..], &digest.0, &payload].concat())?;
+        logs.open_log = Some((number, file.clone()));
+        Ok(file)
+    }
+
+    /// Replaces the snapshot, and deletes the logs that it covers.
+    pub fn write_snapshot(&self, block: &Finalized) -> io::Result<()> {
+        let temporary_path = self.directory.join("snapshot.tmp");
+        let mut file = File::create(&temporary_path)?;
+        file.write_all(&encode_snapshot(block))?;
+        file.sync_all()?;
+        fs::rename(temporary_path, self.directory.join(SNAPSHOT_FILE))?;
+        File::open(&self.directory)?.sync_all()?;
+        let mut logs = self.logs.lock();
+        logs.open_log = None;
+        logs.snapshot_height = block.height();
+        let covered = logs.max_heights.extract_if(.., |_, height| *height <= block.height());
+        let covered = Vec::from_iter(covered);
+        drop(logs);
+        let mut paths = covered.iter().map(|(number, _)| build_log_path(&self.directory, *number));
+        paths.try_for_each(fs::remove_file)
+    }
+
+    /// Stores `blocks`, which are consecutive. `stored_height` is that of the last stored block.
+    pub fn write_blocks(&self, stored_height: u64, blocks: &[Arc<Finalized>]) -> io::Result<()> {
+        let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else {
+            return Ok(());
+        };
+        let next_snapshot_height = self.logs.lock().snapshot_height + SNAPSHOT_INTERVAL_BLOCKS;
+        if first.height() > stored_height + 1 || last.height() >= next_snapshot_height {
+            return self.write_snapshot(last);
+        }
+        blocks.iter().try_for_each(|block| {
+            let entry = Entry::Finalized(copy_block(block), Box::new(block.certified.clone()));
+            self.append_entry(&entry).map(drop)
+        })
+    }
+}
+
+impl Entry {
+    fn height(&self) -> u64 {
+        let (Self::Candidate(block) | Self::Finalized(block, _)) = self;
+        block.header.height
+    }
+}
+
+/// Writes each block above `stored_height` as it is finalized. No fsync is needed: a quorum has
+/// persisted it as a candidate.
+pub(crate) async fn store_blocks(store: Arc<Store>, replica: Arc<Replica>, mut stored_height: u64) {
+    loop {
+        let chain = replica.wait_until(|header| header.height > stored_height).await;
+        let blocks = chain.list_after(stored_height);
+        let height = blocks.last().map_or(stored_height, |block| block.height());
+        let store = store.clone();
+        match run_blocking(move || store.write_blocks(stored_height, &blocks)).await {
+            Ok(()) => stored_height = height,
+            Err(error) => {
+                tracing::error!(%error, height, "cannot store finalized blocks");
+                tokio::time::sleep(WRITE_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+/// The certificate was verified before it was written, and the frame's digest matches.
+fn replay_block(replica: &Replica, block: Block, certified: CertifiedHeader) {
+    let tip = replica.get_tip();
+    if block.header.height == tip.header().height + 1
+        && let Ok(state) = tip.apply_block(&block)
+    {
+        let (records, state) = (block.records, Arc::new(state));
+        replica.publish_block(Finalized { certified, records, state });
+    }
+}
+
+fn build_log_path(directory: &Path, number: u64) -> PathBuf {
+    directory.join(format!("{number:010}.{LOG_EXTENSION}"))
+}
+
+fn parse_log_number(path: &Path) -> Option<u64> {
+    let number: u32 = path.file_stem()?.to_str()?.parse().ok()?;
+    (path.extension()? == LOG_EXTENSION).then_some(number.into())
+}
+
+fn read_frame(remaining: &mut &[u8]) -> Option<Entry> {
+    let (length, rest) = remaining.split_first_chunk()?;
+    let (digest, rest) = rest.split_first_chunk()?;
+    let (payload, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    *remaining = rest;
+    let is_intact = Digest::hash_bytes(FRAME_NAMESPACE, payload) == Digest(*digest);
+    is_intact.then(|| codec::decode(payload).ok())?
+}

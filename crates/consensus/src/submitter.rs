@@ -1,0 +1,79 @@
+//! Routes submitted records to a voting validator.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::RwLock;
+use tallyhouse_ledger::{Genesis, Record};
+use tallyhouse_primitives::{ClusterId, NodeId};
+use tallyhouse_rpc::{Pool, RecordSink, RpcError, messages::sync::ForwardRecord};
+
+use crate::peers::{choose_validator, get_validator};
+
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_FORWARD_ATTEMPTS: usize = 4;
+
+pub(crate) struct Submitter {
+    genesis: Arc<Genesis>,
+    pool: Pool,
+    node: NodeId,
+    /// This node's mempool, while it is a voting validator.
+    local_sink: RwLock<Option<Arc<dyn RecordSink>>>,
+    preferred_cluster: RwLock<ClusterId>,
+}
+
+impl Submitter {
+    pub fn new(genesis: Arc<Genesis>, pool: Pool, node: NodeId) -> Self {
+        Self {
+            genesis,
+            pool,
+            node,
+            local_sink: RwLock::new(None),
+            preferred_cluster: RwLock::new(node.cluster),
+        }
+    }
+
+    pub fn is_voting(&self) -> bool {
+        self.local_sink.read().is_some()
+    }
+
+    pub fn set_local_sink(&self, sink: Option<Arc<dyn RecordSink>>) {
+        *self.local_sink.write() = sink;
+    }
+
+    /// Makes the validator of `cluster` the first one that records are forwarded to.
+    pub fn prefer_cluster(&self, cluster: ClusterId) {
+        *self.preferred_cluster.write() = cluster;
+    }
+
+    pub async fn submit_locally(&self, record: Record) -> Result<(), RpcError> {
+        let sink = self.local_sink.read().clone();
+        let message = || format!("node {} is not a voting validator", self.node);
+        let sink = sink.ok_or_else(|| RpcError::unavailable(message()))?;
+        sink.submit_record(record).await
+    }
+
+    async fn forward_record(&self, record: Record) -> Result<(), RpcError> {
+        let request = ForwardRecord(record);
+        let mut validator = get_validator(*self.preferred_cluster.read());
+        for _ in 1..MAX_FORWARD_ATTEMPTS {
+            match self.pool.call(validator, &request, FORWARD_TIMEOUT).await {
+                Err(error) if error.is_retryable() => {
+                    validator = choose_validator(&self.genesis, validator.cluster);
+                    self.prefer_cluster(validator.cluster);
+                }
+                result => return result,
+            }
+        }
+        self.pool.call(validator, &request, FORWARD_TIMEOUT).await
+    }
+}
+
+impl RecordSink for Submitter {
+    fn submit_record(&self, record: Record) -> BoxFuture<'_, Result<(), RpcError>> {
+        match self.is_voting() {
+            true => self.submit_locally(record).boxed(),
+            false => self.forward_record(record).boxed(),
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! The interface to Simplex: proposes, verifies, persists and finalizes blocks.
+
+use std::{collections::HashSet, sync::Arc, time::Duration};
+
+use commonware_actor::Feedback;
+use commonware_consensus::{
+    Automaton, CertifiableAutomaton, Relay, Reporter, Viewable,
+    simplex::{
+        Plan,
+        types::{Activity, Context},
+    },
+    types::Round,
+};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::Recipients;
+use tallyhouse_ledger::{BlockContext, CertifiedHeader, Record};
+use tallyhouse_primitives::Digest;
+use tallyhouse_rpc::{Misbehavior, Pool};
+use tokio::{
+    sync::{oneshot, watch},
+    time::sleep,
+};
+
+use super::{
+    Validator,
+    candidates::{BlockId, Candidate, get_parent_id},
+    committee::{Payload, Scheme, SimplexFinalization},
+    engine::LEADER_TIMEOUT,
+    mesh::Mesh,
+};
+use crate::run_blocking;
+
+/// The time from a block's timestamp to the next proposal.
+const BLOCK_INTERVAL_MS: u64 = 200;
+
+type ProposalContext = Context<Payload, PublicKey>;
+
+#[derive(Clone)]
+pub(super) struct Application {
+    pub validator: Arc<Validator>,
+    pub mesh: Arc<Mesh>,
+    /// Belongs to the engine's runtime, so that busy services cannot delay a fetch.
+    pub pool: Pool,
+    /// The highest finalization that the engine has reported.
+    pub finalizations: watch::Sender<Option<SimplexFinalization>>,
+    /// Whether this is the second engine of a misbehaving validator.
+    pub is_twin: bool,
+}
+
+fn build_id(payload: Payload, view: u64) -> BlockId {
+    let digest = Digest(payload.0);
+    BlockId { digest, view }
+}
+
+/// Spawns `work`, and cancels it when the engine drops the receiver. `None` closes the channel.
+fn spawn_request<T: Send + 'static>(
+    work: impl Future<Output = Option<T>> + Send + 'static,
+) -> oneshot::Receiver<T> {
+    let (mut sender, receiver) = oneshot::channel();
+    tokio::spawn(async move {
+        let output = tokio::select! {
+            output = work => output,
+            () = sender.closed() => None,
+        };
+        output.map(|output| sender.send(output).is_ok())
+    });
+    receiver
+}
+
+impl Application {
+    async fn propose_block(self, context: ProposalContext) -> Option<Payload> {
+        let Validator { node, candidates, mempool, .. } = &*self.validator;
+        let (clock, mode) = (&node.config.clock, node.config.misbehavior.get_mode());
+        let parent_id = build_id(context.parent.1, context.parent.0.get());
+        let (_, parent) = candidates.execute_path(&parent_id, &self.pool).await?;
+        let parent_ms = parent.header().timestamp_ms;
+        let delay_ms = (parent_ms + BLOCK_INTERVAL_MS).saturating_sub(clock.now_ms());
+        sleep(Duration::from_millis(delay_ms.min(BLOCK_INTERVAL_MS))).await;
+        match mode {
+            Some(Misbehavior::NeverPropose) => std::future::pending().await,
+            Some(Misbehavior::Slow) => sleep(LEADER_TIMEOUT / 2).await,
+            _ => {}
+        }
+        let mut timestamp_ms = clock.now_ms().max(parent_ms + 1);
+        let mut offered = mempool.lock().select_records();
+        match mode {
+            Some(Misbehavior::PostDatedHeader) => timestamp_ms += 60_000,
+            Some(Misbehavior::Censor) => offered.clear(),
+            Some(_) if self.is_twin => timestamp_ms += 10,
+            _ => {}
+        }
+        let block_context = BlockContext { view: context.view().get(), timestamp_ms };
+        let (proposal, rejected) = run_blocking(move || {
+            let records = offered.iter().map(|entry| &entry.record);
+            let proposal = parent.propose_block(block_context, records).ok()?;
+            let rejected = proposal.rejected.iter().filter(|(_, error)| !error.is_retryable());
+            let rejected = HashSet::from_iter(rejected.map(|(index, _)| offered[*index].digest));
+            Some((proposal, rejected))
+        })
+        .await?;
+        mempool.lock().remove_rejected(&rejected, clock.now_ms());
+        let digest = proposal.block.header.compute_digest();
+        let candidate = candidates.insert_block(proposal.block);
+        _ = candidate.state.set(Some(Arc::new(proposal.state)));
+        tokio::spawn(self.persist_block(candidate));
+        Some(Payload::from(digest.0))
+    }
+
+    async fn verify_block(self, context: ProposalContext, payload: Payload) -> Option<bool> {
+        let Validator { node, candidates, .. } = &*self.validator;
+        let id = build_id(payload, context.view().get());
+        let candidate = candidates.wait_for_block(&id, &self.pool).await;
+        let header = candidate.block.header;
+        let (parent, now_ms) = (get_parent_id(&header), node.config.clock.now_ms());
+        let skew_ms = node.config.genesis.parameters().max_clock_skew_ms;
+        let is_in_context = header.view == id.view
+            && (parent.view, parent.digest.0) == (context.parent.0.get(), context.parent.1.0);
+        if !is_in_context || header.timestamp_ms.abs_diff(now_ms) > skew_ms {
+            tracing::warn!(?header, view = id.view, now_ms, "refusing a proposal's context or time");
+            return Some(false);
+        }
+        let (validator, checked) = (self.validator.clone(), candidate.clone());
+        let check_records = move || {
+            let is_checked = |record: &Record| {
+                let digest = record.compute_digest();
+                validator.mempool.lock().contains(&digest)
+            };
+            checked.block.check_records(&validator.node.config.genesis, is_checked)
+        };
+        if let Err(error) = run_blocking(check_records).await {
+            tracing::warn!(%error, view = id.view, "refusing a proposal's records");
+            return Some(false);
+        }
+        candidates.execute_path(&parent, &self.pool).await?;
+        let is_valid = candidates.execute_path(&id, &self.pool).await.is_some();
+        if is_valid {
+            // Overlaps the fsync with the exchange of notarize votes.
+            tokio::spawn(self.persist_block(candidate));
+        }
+        Some(is_valid)
+    }
+
+    /// A notarized block is valid, so certification only has to make it durable. A quorum certifies
+    /// every block that can become final, which therefore survives a restart of the whole network.
+    async fn certify_block(self, id: BlockId) -> Option<bool> {
+        let candidate = self.validator.candidates.wait_for_block(&id, &self.pool).await;
+        while !self.clone().persist_block(candidate.clone()).await {
+            sleep(LEADER_TIMEOUT).await;
+        }
+        Some(true)
+    }
+
+    async fn persist_block(self, candidate: Arc<Candidate>) -> bool {
+        let (store, written) = (self.validator.node.store.clone(), candidate.clone());
+        let write_block = || run_blocking(move || store.persist_candidate(&written.block));
+        let result = candidate.durability.get_or_try_init(write_block).await;
+        result.inspect_err(|error| tracing::error!(%error, "cannot store a block")).is_ok()
+    }
+
+    /// Publishes the blocks that the engine finalizes.
+    pub async fn publish_finalized_blocks(self) {
+        let Validator { node, candidates, committee, .. } = &*self.validator;
+        let mut finalizations = self.finalizations.subscribe();
+        loop {
+            let latest = finalizations.borrow_and_update().clone();
+            if let Some(latest) = latest {
+                let id = build_id(latest.proposal.payload, latest.view().get());
+                if let Some((path, state)) = candidates.execute_path(&id, &self.pool).await {
+                    let certified = CertifiedHeader {
+                        header: *state.header(),
+                        descendants: Vec::new(),
+                        finalization: committee.export_finalization(&node.config.genesis, &latest),
+                    };
+                    let blocks = path.iter().map_while(|candidate| {
+                        Some((candidate.block.records.clone(), candidate.state.get()?.clone()?))
+                    });
+                    node.replica.publish_blocks(blocks.collect(), &certified);
+                }
+            }
+            _ = finalizations.changed().await;
+        }
+    }
+
+    /// Removes finalized records and obsolete candidates as the tip advances.
+    pub async fn prune_after_finalization(self) {
+        let Validator { node, candidates, mempool, .. } = &*self.validator;
+        let mut height = node.replica.get_header().height;
+        loop {
+            let blocks = node.replica.wait_until(|tip| tip.height > height).await.list_after(height);
+            let records = blocks.iter().flat_map(|block| &block.records);
+            let finalized = HashSet::from_iter(records.map(Record::compute_digest));
+            mempool.lock().remove_finalized(&finalized, node.config.clock.now_ms());
+            if let Some(last) = blocks.last() {
+                candidates.prune_blocks(last.header().view);
+                height = last.height();
+            }
+        }
+    }
+}
+
+impl Automaton for Application {
+    type Context = ProposalContext;
+    type Digest = Payload;
+
+    async fn propose(&mut self, context: ProposalContext) -> oneshot::Receiver<Payload> {
+        spawn_request(self.clone().propose_block(context))
+    }
+
+    async fn verify(&mut self, context: ProposalContext, payload: Payload) -> oneshot::Receiver<bool> {
+        spawn_request(self.clone().verify_block(context, payload))
+    }
+}
+
+impl CertifiableAutomaton for Application {
+    async fn certify(&mut self, round: Round, payload: Payload) -> oneshot::Receiver<bool> {
+        spawn_request(self.clone().certify_block(build_id(payload, round.view().get())))
+    }
+}
+
+impl Relay for Application {
+    type Digest = Payload;
+    type PublicKey = PublicKey;
+    type Plan = Plan<PublicKey>;
+
+    fn broadcast(&mut self, payload: Payload, plan: Self::Plan) -> Feedback {
+        let recipients = match plan {
+            Plan::Prepare { .. } | Plan::Propose { .. } => Recipients::All,
+            Plan::Forward { recipients, .. } => recipients,
+        };
+        if let Some(candidate) = self.validator.candidates.get_named(&Digest(payload.0)) {
+            self.mesh.send_block(recipients, &candidate.block);
+        }
+        Feedback::Ok
+    }
+}
+
+impl Reporter for Application {
+    type Activity = Activity<Scheme, Payload>;
+
+    fn report(&mut self, activity: Self::Activity) -> Feedback {
+        match activity {
+            Activity::Finalization(finalization) => {
+                self.finalizations.send_if_modified(|latest| {
+                    let is_higher = latest.as_ref().is_none_or(|old| old.view() < finalization.view());
+                    if is_higher {
+                        *latest = Some(finalization);
+                    }
+                    is_higher
+                });
+            }
+            Activity::ConflictingNotarize(_) | Activity::ConflictingFinalize(_) | Activity::NullifyFinalize(_) => {
+                tracing::warn!(view = activity.view().get(), "a validator sent conflicting votes");
+            }
+            _ => {}
+        }
+        Feedback::Ok
+    }
+}

@@ -1,0 +1,140 @@
+//! The validator set, and conversions between the ledger's and commonware's types.
+
+use anyhow::{Context, anyhow, ensure};
+use commonware_codec::{DecodeExt, Encode, types::lazy::Lazy};
+use commonware_consensus::{
+    Viewable,
+    simplex::{
+        scheme::bls12381_multisig,
+        types::{self, Proposal},
+    },
+    types::{Epoch, Round, View},
+};
+use commonware_cryptography::{
+    bls12381::{
+        certificate::multisig::Certificate,
+        primitives::{
+            group::{G2, Private},
+            ops::aggregate,
+            variant::MinSig,
+        },
+    },
+    certificate::Signers,
+    ed25519::PublicKey,
+};
+use commonware_p2p::Address;
+use commonware_utils::{Participant, ordered::BiMap};
+use tallyhouse_ledger::{CertifiedHeader, Finalization, Genesis, ValidatorKey};
+use tallyhouse_primitives::ClusterId;
+
+use super::mesh::parse_address;
+
+pub(super) type Scheme = bls12381_multisig::Scheme<PublicKey, MinSig>;
+/// Only a container: a payload is the BLAKE3 digest of a header.
+pub(super) type Payload = commonware_cryptography::sha256::Digest;
+pub(super) type SimplexFinalization = types::Finalization<Scheme, Payload>;
+
+/// The validator set is fixed.
+pub(super) const EPOCH: Epoch = Epoch::zero();
+
+pub(super) struct Committee {
+    pub scheme: Scheme,
+    /// The validators in commonware's participant order, which is by ascending node key.
+    pub members: Vec<(PublicKey, ClusterId)>,
+    /// In participant order.
+    pub addresses: Vec<Address>,
+}
+
+impl Committee {
+    /// `genesis` comes from `Genesis::new`, which checks the proofs of possession.
+    pub fn new(genesis: &Genesis, own: ClusterId, key: &ValidatorKey) -> anyhow::Result<Self> {
+        let (mut members, mut signing_keys) = (Vec::new(), Vec::new());
+        for (cluster, config) in genesis.list_clusters().zip(&genesis.config().clusters) {
+            let node_key = PublicKey::decode(config.nodes[0].identity.0.to_vec())?;
+            signing_keys.push((node_key.clone(), G2::decode(config.validator_key.key.to_vec())?));
+            members.push((node_key, cluster));
+            ensure!(
+                cluster != own || config.validator_key.key == key.compute_public_key().key,
+                "the validator key is not that of cluster {own} in the genesis file"
+            );
+        }
+        members.sort();
+        let participants = BiMap::try_from(signing_keys).map_err(|error| anyhow!("{error}"))?;
+        let private_key = Private::decode(key.to_scalar_bytes().to_vec())?;
+        let scheme = Scheme::signer(&genesis.get_consensus_namespace(), participants, private_key);
+        let scheme = scheme.context("the validator key is not in the genesis file")?;
+        let addresses = members.iter().map(|(_, cluster)| {
+            let config = &genesis.config().clusters[usize::from(cluster.0)];
+            parse_address(&config.consensus_address)
+        });
+        let addresses = addresses.collect::<Result<_, _>>()?;
+        Ok(Self { scheme, members, addresses })
+    }
+
+    pub fn find_cluster(&self, node_key: &PublicKey) -> Option<ClusterId> {
+        let index = self.members.binary_search_by_key(&node_key, |(key, _)| key).ok()?;
+        Some(self.members[index].1)
+    }
+
+    /// Returns the participants' clusters, in participant order.
+    pub fn list_clusters(&self) -> Vec<ClusterId> {
+        self.members.iter().map(|(_, cluster)| *cluster).collect()
+    }
+
+    /// Converts a finalization that the engine has verified.
+    pub fn export_finalization(&self, genesis: &Genesis, source: &SimplexFinalization) -> Finalization {
+        let Certificate { signers, signature } = &source.certificate;
+        let clusters = signers.iter().map(|signer| self.members[usize::from(signer)].1);
+        let signature = signature.encode()[..].try_into().expect("a G1 point has 48 bytes");
+        let (view, parent_view) = (source.view().get(), source.proposal.parent.get());
+        Finalization::new(genesis, view, parent_view, clusters, signature)
+    }
+
+    /// Converts the finalization of a verified header, which may sign one of its descendants.
+    pub fn import_finalization(&self, certified: &CertifiedHeader) -> SimplexFinalization {
+        let source = &certified.finalization;
+        let digest = certified.descendants.last().unwrap_or(&certified.header).compute_digest();
+        let round = Round::new(EPOCH, View::new(source.view));
+        let clusters = Vec::from_iter(source.list_signers());
+        let participants = (0..).map(Participant::new).zip(&self.members);
+        let signers = participants.filter(|(_, (_, cluster))| clusters.contains(cluster));
+        let signers = Signers::new(self.members.len() as u32, signers.map(|(index, _)| index));
+        let signature = aggregate::Signature::<MinSig>::decode(source.signature.to_vec());
+        SimplexFinalization {
+            proposal: Proposal::new(round, View::new(source.parent_view), Payload::from(digest.0)),
+            certificate: Certificate {
+                signers: signers.expect("the signers are distinct participants"),
+                signature: Lazy::from(signature.expect("a verified signature is a G1 point")),
+            },
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use commonware_parallel::Sequential;
+    use tallyhouse_ledger::testing::{TestChain, build_genesis_config, derive_validator_key};
+
+    use super::*;
+
+    #[test]
+    fn ledger_and_commonware_agree_on_certificates() {
+        let mut config = build_genesis_config(10, 1);
+        for cluster in &mut config.clusters {
+            cluster.consensus_address = "localhost:1".into();
+        }
+        let mut chain = TestChain::from_config(config);
+        chain.commit_records(&[]);
+        let mut certified = chain.certify_head();
+        let own = ClusterId(3);
+        let committee = Committee::new(&chain.genesis, own, &derive_validator_key(own)).unwrap();
+        let verify = |finalization: &SimplexFinalization| {
+            finalization.verify(&mut rand::rng(), &committee.scheme, &Sequential)
+        };
+        let imported = committee.import_finalization(&certified);
+        assert!(verify(&imported));
+        assert_eq!(committee.export_finalization(&chain.genesis, &imported), certified.finalization);
+        certified.header.timestamp_ms += 1;
+        assert!(!verify(&committee.import_finalization(&certified)));
+    }
+}

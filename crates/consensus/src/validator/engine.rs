@@ -1,0 +1,121 @@
+//! Configures and runs commonware's Simplex.
+
+use std::{sync::Arc, time::Duration};
+
+use commonware_consensus::{
+    simplex::{Config, Engine, Floor, ForwardPolicy, SkipBudget, SkipPolicy},
+    types::ViewDelta,
+};
+use commonware_cryptography::ed25519::PublicKey;
+use commonware_p2p::{Receiver, Sender, authenticated::lookup::Oracle};
+use commonware_parallel::Sequential;
+use commonware_runtime::{
+    Handle, Runner as _, Supervisor,
+    buffer::paged::{CacheRef, page_size},
+    tokio::{self as runtime, Context},
+};
+use commonware_utils::{NZDuration, NZUsize};
+use tallyhouse_rpc::Pool;
+use tokio::sync::{oneshot, watch};
+
+use super::{
+    Validator,
+    application::Application,
+    committee::{EPOCH, Payload},
+    elector::ShuffledRotations,
+    mesh::{Connections, connect_validators},
+};
+
+/// The wait for a proposal, from the start of a view.
+pub(super) const LEADER_TIMEOUT: Duration = Duration::from_millis(600);
+/// Divided among `f` consecutive faulty leaders, to keep the gap between headers under 5 s.
+const FAULTY_LEADER_BUDGET: Duration = Duration::from_millis(4_200);
+const MIN_VIEW_TIMEOUT: Duration = Duration::from_millis(700);
+const MAX_VIEW_TIMEOUT: Duration = Duration::from_millis(2_000);
+/// A connection that delivers no ping for this long is replaced.
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(4);
+/// Part of the journal's format: commonware truncates a journal written with another page size.
+const JOURNAL_PAGE_BYTES: u32 = 4_096;
+
+/// Blocks the thread until `stop` resolves or the engine fails.
+pub(super) fn run_engine(validator: Arc<Validator>, stop: oneshot::Receiver<()>) {
+    let config = runtime::Config::new()
+        .with_worker_threads(2)
+        .with_read_write_timeout(CONNECTION_TIMEOUT)
+        .with_storage_directory(validator.get_journal_directory());
+    runtime::Runner::new(config).start(async |context| {
+        let node = &validator.node;
+        let Connections { mesh, engine_channels, blocker, network_task } =
+            connect_validators(context.child("mesh"), &validator);
+        let application = Application {
+            validator: validator.clone(),
+            mesh: mesh.clone(),
+            pool: Pool::new(node.config.genesis.clone(), Some(&node.config.key)),
+            finalizations: watch::Sender::new(None),
+            is_twin: false,
+        };
+        let engine_task = cfg_select! {
+            feature = "byzantine" => super::twins::run_engines(&context, &application, blocker, engine_channels),
+            _ => start_simplex(context.child("simplex"), application.clone(), blocker, engine_channels),
+        };
+        node.submitter.set_local_sink(Some(mesh));
+        tokio::select! {
+            _ = stop => {}
+            _ = network_task => {}
+            _ = engine_task => {}
+            _ = tokio::spawn(application.clone().publish_finalized_blocks()) => {}
+            _ = tokio::spawn(application.clone().prune_after_finalization()) => {}
+        }
+    });
+}
+
+/// Starts an engine at the tip, or at its journal's last finalization if that is higher.
+pub(super) fn start_simplex(
+    context: Context,
+    application: Application,
+    blocker: Oracle<PublicKey>,
+    channels: [(impl Sender<PublicKey = PublicKey>, impl Receiver<PublicKey = PublicKey>); 3],
+) -> Handle<()> {
+    let Validator { node, committee, .. } = &*application.validator;
+    let genesis = &node.config.genesis;
+    let tip = node.replica.get_header();
+    let floor = match node.replica.get_chain() {
+        Some(chain) => Floor::Finalized(committee.import_finalization(&chain.get_latest().certified)),
+        None => Floor::Genesis(Payload::from(tip.compute_digest().0)),
+    };
+    let view_timeout = FAULTY_LEADER_BUDGET / genesis.max_faulty_clusters() as u32;
+    let view_timeout = view_timeout.clamp(MIN_VIEW_TIMEOUT, MAX_VIEW_TIMEOUT);
+    let config = Config {
+        scheme: committee.scheme.clone(),
+        elector: ShuffledRotations {
+            genesis: genesis.clone(),
+            clusters: committee.list_clusters(),
+        },
+        blocker,
+        automaton: application.clone(),
+        relay: application.clone(),
+        reporter: application.clone(),
+        track_historical_votes: false,
+        strategy: Sequential,
+        partition: format!("v1-{}-{}", genesis.network_id(), u8::from(application.is_twin)),
+        mailbox_size: NZUsize!(1_024),
+        epoch: EPOCH,
+        floor,
+        replay_buffer: NZUsize!(64 << 10),
+        write_buffer: NZUsize!(16 << 10),
+        page_cache: CacheRef::new(page_size(JOURNAL_PAGE_BYTES), NZUsize!(64)),
+        leader_timeout: LEADER_TIMEOUT,
+        certification_timeout: view_timeout,
+        timeout_retry: Duration::from_millis(500),
+        view_retention: ViewDelta::new(16),
+        skip: SkipPolicy::Enabled {
+            timeout: view_timeout + Duration::from_millis(500),
+            budget: SkipBudget::Participants,
+        },
+        fetch_timeout: NZDuration!(Duration::from_secs(1)),
+        fetch_retry_delay: Duration::from_millis(100),
+        forward: ForwardPolicy::Disabled,
+    };
+    let [votes, certificates, resolver] = channels;
+    Engine::new(context, config).start(votes, certificates, resolver)
+}

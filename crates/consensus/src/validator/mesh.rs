@@ -1,0 +1,186 @@
+//! The connections among validators, and the broadcast of blocks and records over them.
+
+use std::{net::SocketAddr, sync::Arc, time::Duration};
+
+use anyhow::Context as _;
+use commonware_codec::DecodeExt;
+use commonware_cryptography::{
+    ChaCha20Poly1305,
+    ed25519::{PrivateKey, PublicKey},
+};
+use commonware_p2p::{
+    Address, AddressableManager, Ingress, Receiver as _, Recipients, Sender as _,
+    authenticated::lookup::{self, Network},
+};
+use commonware_runtime::{Handle, Quota, tokio::Context};
+use commonware_stream::{
+    cups::{self, Cups},
+    sake::{self, Sake},
+};
+use commonware_utils::{Hostname, NZU32, NZUsize, ordered::Map};
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+use tallyhouse_ledger::{Block, MAX_BLOCK_BYTES, Record, Rejection};
+use tallyhouse_primitives::codec;
+use tallyhouse_rpc::{RecordSink, RpcError};
+
+use super::{
+    Validator,
+    mempool::{CheckedRecord, is_user_source},
+};
+use crate::run_blocking;
+
+/// A block's records, its header and their framing. commonware panics on a larger send.
+const MAX_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + 1_024;
+
+pub(super) type Sender = lookup::Sender<PublicKey, Context>;
+pub(super) type Receiver = lookup::Receiver<PublicKey>;
+
+pub(super) struct Mesh {
+    validator: Arc<Validator>,
+    block_sender: Mutex<Sender>,
+    /// Indexed by [`is_user_source`], so that users cannot exhaust the quota of nodes' records.
+    record_senders: [Mutex<Sender>; 2],
+}
+
+pub(super) struct Connections {
+    pub mesh: Arc<Mesh>,
+    /// For votes, certificates and the resolver.
+    pub engine_channels: [(Sender, Receiver); 3],
+    pub blocker: lookup::Oracle<PublicKey>,
+    pub network_task: Handle<()>,
+}
+
+/// Parses `host:port`. Peers are authenticated by key, so their source addresses are not checked.
+pub(super) fn parse_address(text: &str) -> anyhow::Result<Address> {
+    if let Ok(socket) = text.parse::<SocketAddr>() {
+        return Ok(socket.into());
+    }
+    let parse_host = || {
+        let (host, port) = text.rsplit_once(':')?;
+        let (host, port) = (Hostname::new(host).ok()?, port.parse().ok()?);
+        Some(Ingress::Dns { host, port })
+    };
+    let ingress = parse_host().with_context(|| format!("\"{text}\" is not host:port"))?;
+    let egress = SocketAddr::from(([0, 0, 0, 0], 0));
+    Ok(Address::Asymmetric { ingress, egress })
+}
+
+/// Starts to listen, to dial every other validator, and to receive blocks and records.
+pub(super) fn connect_validators(context: Context, validator: &Arc<Validator>) -> Connections {
+    let node = &validator.node.config;
+    let signer = PrivateKey::decode(node.key.to_seed().to_vec());
+    let handshake = Sake {
+        signer: signer.expect("every seed is an Ed25519 key"),
+        synchrony_bound: Duration::from_secs(30),
+        max_handshake_age: Duration::from_secs(30),
+        version: sake::Version::V1,
+    };
+    let mut config = lookup::Config::local(
+        Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
+        &[node.genesis.get_consensus_namespace().as_slice(), b"/mesh"].concat(),
+        validator.config().listen_address,
+        NZUsize!(node.genesis.cluster_count()),
+        MAX_MESSAGE_BYTES as u32,
+        NZUsize!(1_024),
+    );
+    config.bypass_ip_check = true;
+    // Many validators can share one IP address. The dialer tries one peer per tick.
+    config.allowed_handshake_rate_per_ip = Quota::per_second(NZU32!(512));
+    config.allowed_handshake_rate_per_subnet = Quota::per_second(NZU32!(1_024));
+    config.dial_frequency = Duration::from_secs(1) / node.genesis.cluster_count().max(10) as u32;
+    config.peer_connection_cooldown = Duration::from_millis(500);
+    config.dial_timeout = Duration::from_secs(2);
+    config.handshake_timeout = Duration::from_secs(3);
+    config.ping_frequency = Duration::from_secs(2);
+    // A blocked validator is missing from the quorum, and may merely have lost its disk.
+    config.block_duration = Duration::from_secs(3);
+    let (mut network, mut oracle) = Network::new(context, config);
+    let keys = validator.committee.members.iter().map(|(key, _)| key.clone());
+    oracle.track(0, Map::from_iter_dedup(keys.zip(validator.committee.addresses.clone())));
+    // Quotas are per peer. Nullified views follow each other without pacing.
+    let engine_channels = [0, 1, 2].map(|id| network.register(id, Quota::per_second(NZU32!(256))));
+    let (block_sender, blocks) = network.register(3, Quota::per_second(NZU32!(8)));
+    let record_channels = [4, 5].map(|id| network.register(id, Quota::per_second(NZU32!(1_024))));
+    tokio::spawn(receive_blocks(validator.clone(), blocks));
+    let record_senders = record_channels.map(|(sender, records)| {
+        tokio::spawn(receive_records(validator.clone(), records));
+        Mutex::new(sender)
+    });
+    let mesh = Arc::new(Mesh {
+        validator: validator.clone(),
+        block_sender: Mutex::new(block_sender),
+        record_senders,
+    });
+    Connections {
+        mesh,
+        engine_channels,
+        blocker: oracle,
+        network_task: network.start(),
+    }
+}
+
+async fn receive_blocks(validator: Arc<Validator>, mut blocks: Receiver) {
+    while let Ok((peer, message)) = blocks.recv().await {
+        if let Some(cluster) = validator.committee.find_cluster(&peer)
+            && let Ok(block) = codec::decode(message.as_ref())
+        {
+            validator.candidates.offer_block(cluster, block);
+        }
+    }
+}
+
+async fn receive_records(validator: Arc<Validator>, mut records: Receiver) {
+    while let Ok((_, message)) = records.recv().await {
+        let validator = validator.clone();
+        let result = run_blocking(move || {
+            let record = codec::decode(message.as_ref()).map_err(RpcError::invalid)?;
+            admit_record(&validator, record)
+        });
+        if let Err(error) = result.await {
+            tracing::debug!(%error, "dropping a peer's record");
+        }
+    }
+}
+
+/// Checks `record` and adds it to the mempool. Returns it if it is due for a broadcast.
+fn admit_record(validator: &Validator, record: Record) -> Result<Option<Arc<CheckedRecord>>, RpcError> {
+    let node = &validator.node;
+    let digest = record.compute_digest();
+    let is_checked = validator.mempool.lock().contains(&digest);
+    if !is_checked {
+        record.check(&node.config.genesis)?;
+    }
+    // A node's record can depend on one that is still pending, so only a block can judge it.
+    if is_user_source(&record.get_source()) {
+        match node.replica.get_tip().simulate_record(&record) {
+            Err(Rejection::NoEffect) => return Ok(None),
+            result => result?,
+        }
+    }
+    let entry = CheckedRecord::new(record, digest);
+    let is_due = validator.mempool.lock().insert_record(entry.clone(), node.config.clock.now_ms())?;
+    Ok(is_due.then_some(entry))
+}
+
+impl Mesh {
+    pub fn send_block(&self, recipients: Recipients<PublicKey>, block: &Block) {
+        self.block_sender.lock().send(recipients, codec::encode(block), true);
+    }
+}
+
+impl RecordSink for Mesh {
+    /// Every validator receives the record, so the next honest leader includes it.
+    fn submit_record(&self, record: Record) -> BoxFuture<'_, Result<(), RpcError>> {
+        let validator = self.validator.clone();
+        async move {
+            if let Some(entry) = run_blocking(move || admit_record(&validator, record)).await? {
+                let is_user = is_user_source(&entry.record.get_source());
+                let message = codec::encode(&entry.record);
+                self.record_senders[usize::from(is_user)].lock().send(Recipients::All, message, false);
+            }
+            Ok(())
+        }
+        .boxed()
+    }
+}

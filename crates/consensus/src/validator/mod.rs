@@ -1,0 +1,100 @@
+//! A cluster's validator: recovery, then Simplex on a runtime of its own.
+
+mod application;
+mod candidates;
+mod committee;
+mod elector;
+mod engine;
+mod mempool;
+mod mesh;
+mod recovery;
+#[cfg(feature = "byzantine")]
+mod twins;
+
+use std::{
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::Context;
+use parking_lot::Mutex;
+use tallyhouse_ledger::Block;
+use tallyhouse_rpc::{
+    Router,
+    messages::sync::{ForwardRecord, GetCandidate},
+};
+use tokio::sync::oneshot;
+
+use self::{candidates::Candidates, committee::Committee, mempool::Mempool, recovery::Resumption};
+use crate::{Node, ValidatorConfig};
+pub use elector::elect_leader;
+
+const RESTART_DELAY: Duration = Duration::from_secs(1);
+
+/// The state of a validator that outlives a run of the engine.
+pub(crate) struct Validator {
+    node: Arc<Node>,
+    committee: Committee,
+    candidates: Candidates,
+    mempool: Mutex<Mempool>,
+}
+
+impl Validator {
+    pub fn new(node: Arc<Node>, stored: Vec<Block>, router: &Router) -> anyhow::Result<Arc<Self>> {
+        let config = node.config.validator.as_ref().context("the node has no validator key")?;
+        // commonware panics if its bind fails, without naming the address.
+        std::net::TcpListener::bind(config.listen_address)
+            .with_context(|| format!("cannot listen on {}", config.listen_address))?;
+        let validator = Arc::new(Self {
+            committee: Committee::new(&node.config.genesis, node.config.node.cluster, &config.key)?,
+            candidates: Candidates::new(node.replica.clone(), stored),
+            mempool: Mutex::default(),
+            node,
+        });
+        router.register_method(&validator, async |this: Arc<Self>, _, request: GetCandidate| {
+            Ok(this.candidates.find_block(&request))
+        });
+        router.register_method(&validator, async |this: Arc<Self>, _, ForwardRecord(record)| {
+            this.node.submitter.submit_locally(record).await
+        });
+        Ok(validator)
+    }
+
+    fn config(&self) -> &ValidatorConfig {
+        self.node.config.validator.as_ref().expect("checked by Validator::new")
+    }
+
+    fn get_journal_directory(&self) -> PathBuf {
+        self.node.config.directory.join("votes")
+    }
+
+    /// Runs the engine, and recovers again whenever it stops. commonware panics on a corrupt
+    /// journal and on a failed write, and the node keeps following the chain meanwhile.
+    pub async fn run(self: Arc<Self>) -> anyhow::Result<()> {
+        loop {
+            let resumption = recovery::wait_until_safe_to_vote(&self.node).await;
+            let directory = self.get_journal_directory();
+            if resumption == Resumption::AfterNewFinalization && directory.exists() {
+                // Every earlier vote is for a view at or below the tip, where the engine starts.
+                tokio::fs::remove_dir_all(&directory)
+                    .await
+                    .with_context(|| format!("cannot remove {}", directory.display()))?;
+            }
+            let height = self.node.replica.get_header().height;
+            tracing::info!(?resumption, height, "starting to vote");
+            // Dropping either sender, by cancellation or by a panic, wakes the other side.
+            let (_stop_guard, stop) = oneshot::channel::<()>();
+            let (exit_guard, exit) = oneshot::channel::<()>();
+            let validator = self.clone();
+            std::thread::Builder::new().name("validator".into()).spawn(move || {
+                let _exit_guard = exit_guard;
+                engine::run_engine(validator, stop);
+            })?;
+            _ = exit.await;
+            self.node.submitter.set_local_sink(None);
+            tracing::error!(journal = %directory.display(), "the consensus engine stopped");
+            tokio::time::sleep(RESTART_DELAY).await;
+        }
+    }
+}
