@@ -1,3 +1,38 @@
 //! The `tallyhouse` command.
 
-fn main() {}
+mod commands;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+use tallyhouse_rpc::RpcError;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// The exit code of bad usage or input, and of every error without a code of its own.
+const INVALID_INPUT_CODE: u8 = 2;
+
+#[derive(Parser)]
+#[command(name = "tallyhouse", version, about)]
+struct Arguments {
+    #[command(subcommand)]
+    command: commands::Command,
+}
+
+fn find_exit_code(error: &anyhow::Error) -> u8 {
+    if let Some(error) = error.downcast_ref::<RpcError>() {
+        return error.kind.to_exit_code();
+    }
+    INVALID_INPUT_CODE
+}
+
+fn main() -> ExitCode {
+    match Arguments::parse().command.run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::from(find_exit_code(&error))
+        }
+    }
+}

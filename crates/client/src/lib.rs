@@ -10,3 +10,7 @@ pub use high_water::Advance;
 pub use session::{Session, StateRead, retry_until};
 pub use tables::TableSnapshot;
 pub use tallyhouse_rpc::messages::state::HeaderChoice;
+
+mod profile;
+
+pub use profile::{Profile, ProfileFile};

@@ -1,1 +1,21 @@
 //! The node process: configuration and service start-up.
+
+mod config;
+#[cfg(feature = "byzantine")]
+mod faults;
+mod metrics;
+mod services;
+mod startup;
+
+use tallyhouse_ledger::ValidatorKey;
+use tallyhouse_primitives::{Digest, SigningKey};
+
+pub use config::NodeConfig;
+#[cfg(feature = "byzantine")]
+pub use faults::Faults;
+pub use startup::{TestOptions, run_node};
+
+/// Returns the BLS key with which the node `key` votes if it is a validator.
+pub fn derive_validator_key(key: &SigningKey) -> ValidatorKey {
+    ValidatorKey::from_seed(Digest::hash_bytes("tallyhouse/validator-seed/v1", &key.to_seed()).0)
+}

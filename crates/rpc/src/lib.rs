@@ -6,6 +6,7 @@
 mod chain;
 mod clock;
 mod context;
+pub mod credentials;
 mod error;
 mod failover;
 #[cfg(feature = "testing")]

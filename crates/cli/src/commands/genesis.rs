@@ -1,0 +1,32 @@
+//! `tallyhouse genesis`.
+
+use std::{fs, path::PathBuf};
+
+use anyhow::{Context, ensure};
+use tallyhouse_deploy::GenesisSpec;
+use tallyhouse_rpc::credentials::write_genesis_file;
+
+#[derive(clap::Args)]
+pub struct Arguments {
+    /// A TOML file that lists the clusters, the treasury and the initial balances
+    #[arg(long)]
+    spec: PathBuf,
+    /// The verifier key from `ceremony finish`
+    #[arg(long)]
+    verifier_key: PathBuf,
+    /// The new genesis file
+    #[arg(long)]
+    output: PathBuf,
+}
+
+impl Arguments {
+    pub fn run(self) -> anyhow::Result<()> {
+        ensure!(!self.output.exists(), "{} already exists", self.output.display());
+        let read_key = || anyhow::Ok(serde_json::from_slice(&fs::read(&self.verifier_key)?)?);
+        let key = read_key().with_context(|| format!("cannot read {}", self.verifier_key.display()))?;
+        let genesis = GenesisSpec::load(&self.spec)?.build_genesis(&self.spec.with_file_name(""), &key)?;
+        write_genesis_file(&self.output, &genesis)?;
+        println!("{}", genesis.network_id());
+        Ok(())
+    }
+}

@@ -1,0 +1,54 @@
+//! The flags that describe a new network.
+
+use std::num::{NonZeroU64, NonZeroUsize};
+
+use tallyhouse_deploy::NetworkOptions;
+use tallyhouse_primitives::Geometry;
+
+#[derive(clap::Args)]
+pub struct GeometryArguments {
+    /// Use pages of 256 rows and segments of 1,024: quick to set up, and slow on large tables
+    #[arg(long)]
+    small_geometry: bool,
+}
+
+#[derive(clap::Args)]
+pub struct NetworkArguments {
+    /// The number of clusters [default: 4]
+    #[arg(long)]
+    pub clusters: Option<u16>,
+    /// The number of nodes in each cluster [default: 2]
+    #[arg(long)]
+    pub nodes_per_cluster: Option<u16>,
+    /// The threads with which each node proves and commits
+    #[arg(long)]
+    threads_per_node: Option<NonZeroUsize>,
+    /// The memory budget of each node [default: 1024 per thread]
+    #[arg(long)]
+    memory_budget_mib: Option<NonZeroU64>,
+    #[command(flatten)]
+    geometry: GeometryArguments,
+}
+
+impl GeometryArguments {
+    pub fn to_geometry(&self) -> Geometry {
+        match self.small_geometry {
+            true => Geometry::SMALLEST,
+            false => Geometry::DEFAULT,
+        }
+    }
+}
+
+impl NetworkArguments {
+    pub fn to_options(&self) -> NetworkOptions {
+        let defaults = NetworkOptions::default();
+        NetworkOptions {
+            cluster_count: self.clusters.unwrap_or(defaults.cluster_count),
+            nodes_per_cluster: self.nodes_per_cluster.unwrap_or(defaults.nodes_per_cluster),
+            geometry: self.geometry.to_geometry(),
+            threads_per_node: self.threads_per_node,
+            memory_budget_mib: self.memory_budget_mib,
+            ..defaults
+        }
+    }
+}

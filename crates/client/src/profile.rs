@@ -1,0 +1,62 @@
+//! A user's profile: a TOML file that names a network, a key and a default namespace.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_ledger::Genesis;
+use tallyhouse_primitives::{Identity, SigningKey};
+use tallyhouse_rpc::credentials::{FileError, read_genesis_file, read_key_file};
+
+/// The content of a profile file. Relative paths start at the file's directory.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ProfileFile {
+    pub genesis: PathBuf,
+    pub key: PathBuf,
+    /// The identity whose tables unqualified names refer to. Defaults to that of `key`.
+    pub namespace: Option<String>,
+    /// Where the client keeps its high-water mark. Defaults to the file's path with `.state` in
+    /// place of its extension.
+    pub state_dir: Option<PathBuf>,
+}
+
+#[derive(Debug, Clone)]
+pub struct Profile {
+    pub genesis: Arc<Genesis>,
+    pub key: SigningKey,
+    pub namespace: Identity,
+    /// May not exist yet.
+    pub state_dir: PathBuf,
+}
+
+impl ProfileFile {
+    pub fn save(&self, path: &Path) -> Result<(), FileError> {
+        let text = toml::to_string(self).map_err(FileError::attribute_to(path))?;
+        fs::write(path, text).map_err(FileError::attribute_to(path))
+    }
+}
+
+impl Profile {
+    pub fn load(path: &Path) -> Result<Self, FileError> {
+        let text = fs::read_to_string(path).map_err(FileError::attribute_to(path))?;
+        let file: ProfileFile = toml::from_str(&text).map_err(FileError::attribute_to(path))?;
+        let key = read_key_file(&path.with_file_name(file.key))?;
+        let namespace = file.namespace.map_or(Ok(key.identity()), |text| {
+            let reason = |_| format!("namespace is \"{text}\", expected 64 hexadecimal digits");
+            text.parse().map_err(reason)
+        });
+        Ok(Self {
+            genesis: Arc::new(read_genesis_file(&path.with_file_name(file.genesis))?),
+            key,
+            namespace: namespace.map_err(FileError::attribute_to(path))?,
+            state_dir: match file.state_dir {
+                Some(directory) => path.with_file_name(directory),
+                None => path.with_extension("state"),
+            },
+        })
+    }
+}

@@ -1,0 +1,16 @@
+//! Genesis files, deployment bundles and local networks.
+
+mod bundle;
+mod hosts;
+mod localnet;
+mod process;
+mod spec;
+mod status;
+
+pub use bundle::{INITIAL_BALANCE, NetworkOptions};
+pub use hosts::write_deployment;
+pub use localnet::{LocalNetwork, NodeProcess};
+pub use spec::{GenesisSpec, generate_key_files};
+pub use status::query_statuses;
+#[cfg(feature = "byzantine")]
+pub use tallyhouse_node::Faults;

@@ -1,0 +1,290 @@
+//! A network of node processes on this machine.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    net::Ipv4Addr,
+    num::NonZeroUsize,
+    os::unix::process::CommandExt,
+    path::{Path, PathBuf},
+    process::{Child, Command, Stdio},
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, bail, ensure};
+use rustix::process::Signal;
+use serde::{Deserialize, Serialize};
+use tallyhouse_ledger::Genesis;
+use tallyhouse_node::NodeConfig;
+use tallyhouse_primitives::{ClusterId, NodeId};
+use tallyhouse_rpc::{Pool, RpcError, credentials::read_genesis_file};
+
+use crate::{
+    bundle::{
+        GENESIS_FILE, NetworkOptions, Placement, get_node_directory, write_bundle, write_prover_key,
+    },
+    process::{find_free_ports, is_address_free, is_node_process, send_signal, wait_until},
+    query_statuses,
+};
+
+const NODES_FILE: &str = "nodes.json";
+const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
+const STATUS_INTERVAL: Duration = Duration::from_millis(100);
+/// The wait for a process to exit, or to release its port.
+const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// An entry of `nodes.json`. `pid` is that of the node's latest process, which may have exited.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct NodeProcess {
+    pub cluster: u16,
+    pub node: u16,
+    pub pid: u32,
+    pub data_dir: PathBuf,
+}
+
+/// Dropping it kills the processes that it started, unless [`Self::detach`] was called.
+pub struct LocalNetwork {
+    directory: PathBuf,
+    executable: PathBuf,
+    genesis: Arc<Genesis>,
+    pids: BTreeMap<NodeId, u32>,
+    children: BTreeMap<NodeId, Child>,
+}
+
+impl LocalNetwork {
+    pub fn exists(directory: &Path) -> bool {
+        directory.join(GENESIS_FILE).exists()
+    }
+
+    /// Writes a new network into `directory`, which must be empty or missing, and starts no node.
+    /// `executable` is the `tallyhouse` binary.
+    pub fn create(directory: &Path, executable: &Path, options: &NetworkOptions) -> anyhow::Result<Self> {
+        let nodes = options.list_nodes()?;
+        let core_count = std::thread::available_parallelism()?.get();
+        // Only a few nodes work on one query, so the threads oversubscribe the cores.
+        let thread_count = (4 * core_count).div_ceil(nodes.len()).min(core_count).max(2);
+        let options = NetworkOptions {
+            threads_per_node: options.threads_per_node.or(NonZeroUsize::new(thread_count)),
+            ..options.clone()
+        };
+        let prover_key = write_prover_key(directory, options.geometry)?;
+        let ports = find_free_ports(3 * nodes.len())?;
+        let place_node = |(node, ports): (&NodeId, &[u16; 3])| Placement {
+            node: *node,
+            host: Ipv4Addr::LOCALHOST.to_string(),
+            listen_ip: Ipv4Addr::LOCALHOST.into(),
+            ports: *ports,
+        };
+        let placements = Vec::from_iter(nodes.iter().zip(ports.as_chunks().0).map(place_node));
+        write_bundle(directory, &options, &prover_key, &placements)?;
+        Self::open(directory, executable)
+    }
+
+    pub fn open(directory: &Path, executable: &Path) -> anyhow::Result<Self> {
+        ensure!(Self::exists(directory), "{} has no {GENESIS_FILE}", directory.display());
+        let directory = directory.canonicalize()?;
+        let nodes_path = directory.join(NODES_FILE);
+        let processes: Vec<NodeProcess> = match nodes_path.exists() {
+            true => serde_json::from_slice(&fs::read(&nodes_path)?)
+                .with_context(|| format!("cannot read {}", nodes_path.display()))?,
+            false => Vec::new(),
+        };
+        let pids = processes.iter().map(|process| {
+            let cluster = ClusterId(process.cluster);
+            (NodeId { cluster, index: process.node }, process.pid)
+        });
+        Ok(Self {
+            genesis: Arc::new(read_genesis_file(&directory.join(GENESIS_FILE))?),
+            executable: executable.to_owned(),
+            pids: pids.collect(),
+            children: BTreeMap::new(),
+            directory,
+        })
+    }
+
+    /// Leaves the nodes running.
+    pub fn detach(mut self) {
+        self.children.clear();
+    }
+
+    pub fn genesis(&self) -> &Arc<Genesis> {
+        &self.genesis
+    }
+
+    pub fn list_nodes(&self) -> Vec<NodeId> {
+        self.genesis.list_nodes().map(|(node, _)| node).collect()
+    }
+
+    pub fn list_cluster_nodes(&self, cluster: ClusterId) -> Vec<NodeId> {
+        self.list_nodes().into_iter().filter(|node| node.cluster == cluster).collect()
+    }
+
+    /// `name` is `owner`, `writer`, `buyer` or `treasury`.
+    pub fn get_profile_path(&self, name: &str) -> PathBuf {
+        self.directory.join("profiles").join(name).with_extension("toml")
+    }
+
+    /// Tests wipe, copy back or corrupt this directory while the node is down.
+    pub fn get_data_directory(&self, node: NodeId) -> PathBuf {
+        self.get_node_file(node, "data")
+    }
+
+    pub fn get_log_path(&self, node: NodeId) -> PathBuf {
+        self.get_node_file(node, "node.log")
+    }
+
+    pub fn load_node_config(&self, node: NodeId) -> anyhow::Result<NodeConfig> {
+        NodeConfig::load(Some(&self.get_config_path(node)), toml::Table::new())
+    }
+
+    fn get_config_path(&self, node: NodeId) -> PathBuf {
+        self.get_node_file(node, "node.toml")
+    }
+
+    fn get_node_file(&self, node: NodeId, name: &str) -> PathBuf {
+        get_node_directory(&self.directory, node).join(name)
+    }
+
+    /// Returns the id of the node's process, if it is running or paused.
+    pub fn get_pid(&self, node: NodeId) -> Option<u32> {
+        let pid = self.pids.get(&node).copied();
+        pid.filter(|pid| is_node_process(*pid, &self.get_config_path(node)))
+    }
+
+    /// Starts every node that is down, and waits until all are ready.
+    pub async fn start_and_wait(&mut self, timeout: Duration) -> anyhow::Result<()> {
+        let nodes = self.list_nodes();
+        self.start_nodes(&nodes)?;
+        self.wait_until_ready(&nodes, timeout).await
+    }
+
+    /// Starts those of `nodes` that are down, and updates `nodes.json`.
+    pub fn start_nodes(&mut self, nodes: &[NodeId]) -> anyhow::Result<()> {
+        let result = nodes.iter().try_for_each(|node| self.start_node(*node));
+        let processes = self.pids.iter().map(|(node, pid)| NodeProcess {
+            cluster: node.cluster.0,
+            node: node.index,
+            pid: *pid,
+            data_dir: self.get_data_directory(*node),
+        });
+        let text = serde_json::to_string_pretty(&Vec::from_iter(processes))?;
+        let temporary_path = self.directory.join("nodes.tmp");
+        fs::write(&temporary_path, text + "\n")?;
+        fs::rename(temporary_path, self.directory.join(NODES_FILE))?;
+        result
+    }
+
+    fn start_node(&mut self, node: NodeId) -> anyhow::Result<()> {
+        if self.get_pid(node).is_some() {
+            return Ok(());
+        }
+        // A killed process loses its command line before it closes its sockets.
+        let address = self.load_node_config(node)?.listen;
+        let is_free = wait_until(EXIT_TIMEOUT, || is_address_free(address));
+        ensure!(is_free, "the address {address} of node {node} is in use");
+        let log = File::options().create(true).append(true).open(self.get_log_path(node))?;
+        let config_path = self.get_config_path(node);
+        let mut command = Command::new(&self.executable);
+        command.args(["node", "--config"]).arg(&config_path);
+        #[cfg(feature = "byzantine")]
+        command.arg("--fault-file").arg(self.get_node_file(node, "faults.toml"));
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        let child = command.spawn();
+        let mut child = child.with_context(|| format!("cannot run {}", self.executable.display()))?;
+        // The command line appears shortly after `spawn` returns.
+        wait_until(EXIT_TIMEOUT, || {
+            is_node_process(child.id(), &config_path) || !matches!(child.try_wait(), Ok(None))
+        });
+        self.pids.insert(node, child.id());
+        if let Some(mut previous) = self.children.insert(node, child) {
+            previous.wait()?;
+        }
+        Ok(())
+    }
+
+    /// Waits until each of `nodes` answers requests, and votes if it is a validator. The error is
+    /// an [`RpcError`] of the kind `Unavailable` after `timeout`.
+    pub async fn wait_until_ready(&self, nodes: &[NodeId], timeout: Duration) -> anyhow::Result<()> {
+        let deadline = Instant::now() + timeout;
+        let pool = Pool::new(self.genesis.clone(), None);
+        let mut waiting = nodes.to_vec();
+        loop {
+            let mut statuses = query_statuses(&pool, &waiting, STATUS_TIMEOUT).await.into_iter();
+            waiting.retain(|node| {
+                let status = statuses.next().and_then(Result::ok);
+                !status.is_some_and(|status| status.is_ready && (status.is_voting || node.index > 0))
+            });
+            let Some(first) = waiting.first() else { return Ok(()) };
+            if let Some(node) = waiting.iter().find(|node| self.get_pid(**node).is_none()) {
+                let log_path = self.get_log_path(*node);
+                let log = fs::read_to_string(&log_path)?;
+                let last_line = log.lines().last().unwrap_or_default();
+                bail!("node {node} has exited; {} ends with: {last_line}", log_path.display());
+            }
+            if Instant::now() > deadline {
+                let (count, log_path) = (waiting.len(), self.get_log_path(*first));
+                bail!(RpcError::unavailable(format!(
+                    "{count} nodes are not ready after {timeout:?}; see {}",
+                    log_path.display()
+                )));
+            }
+            tokio::time::sleep(STATUS_INTERVAL).await;
+        }
+    }
+
+    fn signal_nodes(&self, nodes: &[NodeId], signal: Signal) {
+        for (node, pid) in nodes.iter().filter_map(|node| self.pids.get_key_value(node)) {
+            send_signal(*pid, &self.get_config_path(*node), signal);
+        }
+    }
+
+    fn wait_for_exit(&self, nodes: &[NodeId]) -> bool {
+        wait_until(EXIT_TIMEOUT, || nodes.iter().all(|node| self.get_pid(*node).is_none()))
+    }
+
+    /// Sends SIGSTOP.
+    pub fn pause_nodes(&self, nodes: &[NodeId]) {
+        self.signal_nodes(nodes, Signal::STOP);
+    }
+
+    pub fn resume_nodes(&self, nodes: &[NodeId]) {
+        self.signal_nodes(nodes, Signal::CONT);
+    }
+
+    /// Sends SIGKILL, and waits until the processes have exited.
+    pub fn kill_nodes(&mut self, nodes: &[NodeId]) -> anyhow::Result<()> {
+        self.signal_nodes(nodes, Signal::KILL);
+        ensure!(self.wait_for_exit(nodes), "a node has not exited {EXIT_TIMEOUT:?} after SIGKILL");
+        let mut children = nodes.iter().filter_map(|node| self.children.remove(node));
+        Ok(children.try_for_each(|mut child| child.wait().map(drop))?)
+    }
+
+    /// Kills `nodes` and deletes their data directories.
+    pub fn wipe_nodes(&mut self, nodes: &[NodeId]) -> anyhow::Result<()> {
+        self.kill_nodes(nodes)?;
+        let mut directories = nodes.iter().map(|node| self.get_data_directory(*node));
+        Ok(directories.try_for_each(fs::remove_dir_all)?)
+    }
+
+    /// Sends SIGTERM to every node, and SIGKILL to those that do not exit.
+    pub fn stop_nodes(&mut self) -> anyhow::Result<()> {
+        let nodes = self.list_nodes();
+        self.signal_nodes(&nodes, Signal::TERM);
+        self.resume_nodes(&nodes);
+        self.wait_for_exit(&nodes);
+        self.kill_nodes(&nodes)
+    }
+
+    /// Sets the faults of `nodes`. A running node applies them within 200 ms.
+    #[cfg(feature = "byzantine")]
+    pub fn set_faults(&self, nodes: &[NodeId], faults: &crate::Faults) -> anyhow::Result<()> {
+        nodes.iter().try_for_each(|node| faults.save(&self.get_node_file(*node, "faults.toml")))
+    }
+}
+
+impl Drop for LocalNetwork {
+    fn drop(&mut self) {
+        _ = self.kill_nodes(&Vec::from_iter(self.children.keys().copied()));
+    }
+}

@@ -1,0 +1,59 @@
+//! A node's configuration file.
+
+use std::{
+    fs,
+    net::SocketAddr,
+    num::{NonZeroU64, NonZeroUsize},
+    path::{Path, PathBuf},
+};
+
+use anyhow::Context;
+use serde::{Deserialize, Serialize};
+
+/// The genesis file holds the addresses at which others reach the node.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    pub genesis: PathBuf,
+    pub prover_key: PathBuf,
+    /// The secret key, which determines the node's id. It must be outside `data_dir`.
+    pub key: PathBuf,
+    pub data_dir: PathBuf,
+    pub listen: SocketAddr,
+    /// Required for node 0 of a cluster, its validator.
+    pub consensus_listen: Option<SocketAddr>,
+    /// Serves `/metrics` and `/health` over plain HTTP.
+    pub metrics_listen: Option<SocketAddr>,
+    /// The threads that prove and commit. Defaults to the number of cores.
+    pub threads: Option<NonZeroUsize>,
+    /// Defaults to 1,024 per thread.
+    pub memory_budget_mib: Option<NonZeroU64>,
+}
+
+impl NodeConfig {
+    /// Reads a TOML file, whose relative paths start at its directory. Entries of `overrides`
+    /// replace the file's.
+    pub fn load(path: Option<&Path>, overrides: toml::Table) -> anyhow::Result<Self> {
+        let mut table = toml::Table::new();
+        if let Some(path) = path {
+            let parse = || anyhow::Ok(toml::from_str(&fs::read_to_string(path)?)?);
+            table = parse().with_context(|| format!("cannot read {}", path.display()))?;
+            for name in ["genesis", "prover_key", "key", "data_dir"] {
+                if let Some(toml::Value::String(value)) = table.get_mut(name) {
+                    *value = path.with_file_name(&value).display().to_string();
+                }
+            }
+        }
+        table.extend(overrides);
+        table.try_into().context("invalid node configuration")
+    }
+
+    pub fn get_thread_count(&self) -> std::io::Result<usize> {
+        Ok(self.threads.map_or_else(std::thread::available_parallelism, Ok)?.get())
+    }
+
+    pub fn get_memory_budget_bytes(&self) -> std::io::Result<u64> {
+        let default_mib = 1_024 * self.get_thread_count()? as u64;
+        Ok(self.memory_budget_mib.map_or(default_mib, NonZeroU64::get).saturating_mul(1 << 20))
+    }
+}

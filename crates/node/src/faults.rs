@@ -1,0 +1,62 @@
+//! Changes a running node's behavior, for fault tests.
+
+use std::{
+    fs,
+    path::{Path, PathBuf},
+    time::Duration,
+};
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_rpc::{Clock, Misbehavior, MisbehaviorSwitch};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+/// The content of a fault file. A missing file means no faults.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Faults {
+    pub misbehavior: Option<Misbehavior>,
+    pub clock_offset_ms: i64,
+}
+
+impl Faults {
+    /// Replaces the file atomically.
+    pub fn save(&self, path: &Path) -> anyhow::Result<()> {
+        let temporary_path = path.with_extension("tmp");
+        fs::write(&temporary_path, toml::to_string(self)?)?;
+        Ok(fs::rename(temporary_path, path)?)
+    }
+
+    fn load(path: &Path) -> anyhow::Result<Self> {
+        match path.exists() {
+            true => Ok(toml::from_str(&fs::read_to_string(path)?)?),
+            false => Ok(Self::default()),
+        }
+    }
+}
+
+/// Applies the file at `path` now, and returns a task that applies its changes.
+pub(crate) fn watch_fault_file(
+    path: PathBuf,
+    clock: Clock,
+    switch: MisbehaviorSwitch,
+) -> anyhow::Result<impl Future<Output = anyhow::Result<()>>> {
+    let mut current = Faults::default();
+    let mut apply_changes = move || {
+        let faults = Faults::load(&path)?;
+        if faults != current {
+            tracing::warn!(?faults, "applying the fault file");
+            switch.set_mode(faults.misbehavior);
+            clock.add_offset(faults.clock_offset_ms.saturating_sub(current.clock_offset_ms));
+            current = faults;
+        }
+        anyhow::Ok(())
+    };
+    apply_changes()?;
+    Ok(async move {
+        loop {
+            tokio::time::sleep(POLL_INTERVAL).await;
+            apply_changes()?;
+        }
+    })
+}

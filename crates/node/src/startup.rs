@@ -1,0 +1,183 @@
+//! Starts a node and runs it until a signal or a fatal error.
+
+use std::{
+    fs::{self, File},
+    net::SocketAddr,
+    sync::Arc,
+    time::Duration,
+};
+
+use anyhow::{Context, ensure};
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tallyhouse_commit::ProverKey;
+use tallyhouse_consensus::{Consensus, ConsensusConfig, ValidatorConfig};
+use tallyhouse_ledger::Genesis;
+use tallyhouse_primitives::{NodeId, SigningKey};
+use tallyhouse_rpc::{
+    Clock, MisbehaviorSwitch, Pool, Router, ServiceContext,
+    credentials::{decode_verifier_key, read_genesis_file, read_key_file},
+    serve_router,
+};
+use tokio::{
+    net::TcpListener,
+    signal::unix::{SignalKind, signal},
+    task::JoinSet,
+};
+
+use crate::{NodeConfig, derive_validator_key, metrics::serve_metrics, services::start_services};
+
+/// Added to the nice value of the proving threads, so that they cannot starve consensus and I/O.
+const COMPUTE_NICENESS: i32 = 10;
+const MAX_IO_THREADS: usize = 4;
+/// The time that requests in progress get to finish after a signal.
+const DRAIN_PERIOD: Duration = Duration::from_millis(250);
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// Empty without the Cargo feature `byzantine`.
+#[derive(Debug, Clone, Default)]
+pub struct TestOptions {
+    /// A file of [`Faults`](crate::Faults), which the node reads again while it runs.
+    #[cfg(feature = "byzantine")]
+    pub fault_file: Option<std::path::PathBuf>,
+}
+
+/// Runs a node in this process, until SIGTERM or SIGINT. It configures Rayon's global pool.
+pub fn run_node(config: NodeConfig, options: TestOptions) -> anyhow::Result<()> {
+    let mut file_limit = getrlimit(Resource::Nofile);
+    file_limit.current = file_limit.maximum;
+    setrlimit(Resource::Nofile, file_limit).context("cannot raise the limit on open files")?;
+    let _lock = lock_data_directory(&config)?;
+    let thread_count = config.get_thread_count()?;
+    rayon::ThreadPoolBuilder::new()
+        .num_threads(thread_count)
+        .thread_name(|index| format!("compute-{index}"))
+        .start_handler(|_| _ = rustix::process::nice(COMPUTE_NICENESS))
+        .build_global()?;
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(thread_count.clamp(2, MAX_IO_THREADS))
+        .enable_all()
+        .build()?;
+    let result = runtime.block_on(supervise_tasks(config, options));
+    runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
+    result
+}
+
+fn lock_data_directory(config: &NodeConfig) -> anyhow::Result<File> {
+    let directory = config.data_dir.display();
+    fs::create_dir_all(&config.data_dir).with_context(|| format!("cannot create {directory}"))?;
+    let key_path = config.key.canonicalize();
+    let key_path = key_path.with_context(|| format!("cannot read {}", config.key.display()))?;
+    ensure!(
+        !key_path.starts_with(config.data_dir.canonicalize()?),
+        "key {} is inside data_dir {directory}, which is replaceable and the key is not",
+        config.key.display()
+    );
+    let lock = File::open(&config.data_dir)?;
+    lock.try_lock().with_context(|| format!("another node uses data_dir {directory}"))?;
+    Ok(lock)
+}
+
+async fn supervise_tasks(config: NodeConfig, options: TestOptions) -> anyhow::Result<()> {
+    let mut terminate = signal(SignalKind::terminate())?;
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let (router, mut tasks) = (Router::default(), JoinSet::new());
+    start_tasks(config, options, &router, &mut tasks).await?;
+    loop {
+        tokio::select! {
+            _ = terminate.recv() => break,
+            _ = interrupt.recv() => break,
+            Some(result) = tasks.join_next() => result??,
+        }
+    }
+    tracing::info!("shutting down");
+    router.remove_handlers();
+    tokio::time::sleep(DRAIN_PERIOD).await;
+    Ok(())
+}
+
+async fn bind_listener(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let listener = TcpListener::bind(address).await;
+    listener.with_context(|| format!("cannot listen on {address}"))
+}
+
+fn build_validator_config(
+    config: &NodeConfig,
+    genesis: &Genesis,
+    node: NodeId,
+    key: &SigningKey,
+) -> anyhow::Result<Option<ValidatorConfig>> {
+    if node.index != 0 {
+        return Ok(None);
+    }
+    Genesis::new(genesis.config().clone()).context("invalid genesis file")?;
+    let missing = || format!("node {node} is a validator, so consensus_listen is required");
+    Ok(Some(ValidatorConfig {
+        key: derive_validator_key(key),
+        listen_address: config.consensus_listen.with_context(missing)?,
+    }))
+}
+
+async fn start_tasks(
+    config: NodeConfig,
+    #[cfg_attr(not(feature = "byzantine"), expect(unused_variables))] options: TestOptions,
+    router: &Router,
+    tasks: &mut JoinSet<anyhow::Result<()>>,
+) -> anyhow::Result<()> {
+    let (clock, misbehavior) = (Clock::default(), MisbehaviorSwitch::default());
+    #[cfg(feature = "byzantine")]
+    if let Some(path) = options.fault_file {
+        tasks.spawn(crate::faults::watch_fault_file(path, clock.clone(), misbehavior.clone())?);
+    }
+    let genesis = Arc::new(read_genesis_file(&config.genesis)?);
+    let key = read_key_file(&config.key)?;
+    let node = genesis.find_node(&key.identity());
+    let node = node.with_context(|| format!("the genesis file has no node {}", key.identity()))?;
+    let prover_key = ProverKey::load(&config.prover_key, &decode_verifier_key(&genesis)?);
+    let prover_key = prover_key.with_context(|| config.prover_key.display().to_string())?;
+    let listener = bind_listener(config.listen).await?;
+    tracing::info!(%node, listen = %config.listen, network = %genesis.network_id(), "starting");
+
+    let pool = Pool::new(genesis.clone(), Some(&key));
+    let consensus_config = ConsensusConfig {
+        genesis: genesis.clone(),
+        node,
+        key: key.clone(),
+        validator: build_validator_config(&config, &genesis, node, &key)?,
+        directory: config.data_dir.join("chain"),
+        pool: pool.clone(),
+        clock,
+        misbehavior: misbehavior.clone(),
+    };
+    let consensus = Consensus::start(consensus_config, router, tasks)?;
+    let server = serve_router(listener, genesis.clone(), key.clone(), router.clone());
+    tasks.spawn(async { Ok(server.await?) });
+    let metrics = Arc::new(Mutex::new(Registry::with_prefix("tallyhouse")));
+    if let Some(address) = config.metrics_listen {
+        tasks.spawn(serve_metrics(bind_listener(address).await?, metrics.clone(), consensus.clone()));
+    }
+
+    let router = router.clone();
+    tasks.spawn(async move {
+        let chain = consensus.wait_until_caught_up().await;
+        tracing::info!(height = chain.get_latest().height(), "caught up; starting the services");
+        let context = ServiceContext {
+            node,
+            key,
+            genesis,
+            chain,
+            pool,
+            router,
+            prover_key: Arc::new(prover_key),
+            memory_budget_bytes: config.get_memory_budget_bytes()?,
+            data_dir: config.data_dir,
+            misbehavior,
+            metrics,
+        };
+        start_services(context).await?;
+        consensus.mark_services_started();
+        Ok(())
+    });
+    Ok(())
+}

@@ -1,0 +1,68 @@
+//! The files that nodes and clients authenticate with: secret keys and the genesis file.
+
+use std::{
+    fmt::Display,
+    fs::{self, File},
+    io::Write,
+    os::unix::fs::OpenOptionsExt,
+    path::{Path, PathBuf},
+};
+
+use tallyhouse_commit::VerifierKey;
+use tallyhouse_ledger::{Genesis, GenesisConfig};
+use tallyhouse_primitives::{SigningKey, codec};
+
+const KEY_PREFIX: &str = "tallyhouse-secret-key-v1:";
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("{}: {reason}", path.display())]
+pub struct FileError {
+    pub path: PathBuf,
+    pub reason: String,
+}
+
+impl FileError {
+    /// Returns a function for `map_err` that attributes an error to `path`.
+    pub fn attribute_to<E: Display>(path: &Path) -> impl Fn(E) -> Self {
+        move |reason| Self {
+            path: path.to_owned(),
+            reason: reason.to_string(),
+        }
+    }
+}
+
+/// Creates a file that only its owner can read. An existing file is never replaced.
+pub fn write_key_file(path: &Path, key: &SigningKey) -> Result<(), FileError> {
+    let write = || {
+        let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+        writeln!(file, "{KEY_PREFIX}{}", hex::encode(key.to_seed()))?;
+        file.sync_all()
+    };
+    write().map_err(FileError::attribute_to(path))
+}
+
+pub fn read_key_file(path: &Path) -> Result<SigningKey, FileError> {
+    let text = fs::read_to_string(path).map_err(FileError::attribute_to(path))?;
+    let digits = text.trim_end().strip_prefix(KEY_PREFIX);
+    let seed = digits.and_then(|digits| hex::FromHex::from_hex(digits).ok());
+    let reason = || format!("expected \"{KEY_PREFIX}\" and 64 hexadecimal digits");
+    let seed = seed.ok_or_else(reason).map_err(FileError::attribute_to(path))?;
+    Ok(SigningKey::from_seed(seed))
+}
+
+pub fn write_genesis_file(path: &Path, genesis: &Genesis) -> Result<(), FileError> {
+    let text = serde_json::to_string(genesis.config()).map_err(FileError::attribute_to(path))?;
+    fs::write(path, text + "\n").map_err(FileError::attribute_to(path))
+}
+
+/// Reads a trusted genesis file. The proofs of possession are checked by the command that writes
+/// it and by every validator, and are skipped here because they take 2 ms per cluster.
+pub fn read_genesis_file(path: &Path) -> Result<Genesis, FileError> {
+    let bytes = fs::read(path).map_err(FileError::attribute_to(path))?;
+    let config: GenesisConfig = serde_json::from_slice(&bytes).map_err(FileError::attribute_to(path))?;
+    Genesis::from_trusted(config).map_err(FileError::attribute_to(path))
+}
+
+pub fn decode_verifier_key(genesis: &Genesis) -> Result<VerifierKey, codec::DecodeError> {
+    codec::decode(&genesis.config().verifier_key)
+}
