@@ -5,6 +5,7 @@ mod commands;
 use std::process::ExitCode;
 
 use clap::Parser;
+use tallyhouse_client::ClientError;
 use tallyhouse_rpc::RpcError;
 
 #[global_allocator]
@@ -21,6 +22,9 @@ struct Arguments {
 }
 
 fn find_exit_code(error: &anyhow::Error) -> u8 {
+    if let Some(error) = error.downcast_ref::<ClientError>() {
+        return error.kind.to_exit_code();
+    }
     if let Some(error) = error.downcast_ref::<RpcError>() {
         return error.kind.to_exit_code();
     }

@@ -9,7 +9,12 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::Genesis;
 use tallyhouse_primitives::{Identity, SigningKey};
-use tallyhouse_rpc::credentials::{FileError, read_genesis_file, read_key_file};
+use tallyhouse_rpc::{
+    Pool,
+    credentials::{FileError, read_genesis_file, read_key_file},
+};
+
+use crate::Session;
 
 /// The content of a profile file. Relative paths start at the file's directory.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -19,8 +24,7 @@ pub struct ProfileFile {
     pub key: PathBuf,
     /// The identity whose tables unqualified names refer to. Defaults to that of `key`.
     pub namespace: Option<String>,
-    /// Where the client keeps its high-water mark. Defaults to the file's path with `.state` in
-    /// place of its extension.
+    /// Where the client keeps its high-water mark. Defaults to `state`.
     pub state_dir: Option<PathBuf>,
 }
 
@@ -53,10 +57,17 @@ impl Profile {
             genesis: Arc::new(read_genesis_file(&path.with_file_name(file.genesis))?),
             key,
             namespace: namespace.map_err(FileError::attribute_to(path))?,
-            state_dir: match file.state_dir {
-                Some(directory) => path.with_file_name(directory),
-                None => path.with_extension("state"),
-            },
+            state_dir: path.with_file_name(file.state_dir.unwrap_or("state".into())),
         })
+    }
+
+    pub fn open_session(&self) -> Session {
+        let pool = Pool::new(self.genesis.clone(), None);
+        Session::new(
+            self.genesis.clone(),
+            pool,
+            self.key.clone(),
+            &self.state_dir,
+        )
     }
 }

@@ -50,7 +50,11 @@ pub(crate) struct Fetcher {
 impl Fetcher {
     pub fn new(replica: Arc<Replica>, pool: Pool) -> Self {
         let failure_count = AtomicU32::new(0);
-        Self { replica, pool, failure_count }
+        Self {
+            replica,
+            pool,
+            failure_count,
+        }
     }
 
     /// Imports what `source` has above the tip, and returns the number of heights gained.
@@ -70,7 +74,10 @@ impl Fetcher {
     }
 
     async fn is_reachable(&self, source: NodeId) -> bool {
-        self.pool.call(source, &GetStatus, TRANSFER_TIMEOUT).await.is_ok()
+        self.pool
+            .call(source, &GetStatus, TRANSFER_TIMEOUT)
+            .await
+            .is_ok()
     }
 
     async fn request_and_import(
@@ -79,21 +86,41 @@ impl Fetcher {
         after_height: u64,
         wait: Duration,
     ) -> anyhow::Result<()> {
-        let scale = 1 << self.failure_count.load(Ordering::Relaxed).min(MAX_TIMEOUT_DOUBLINGS);
+        let scale = 1
+            << self
+                .failure_count
+                .load(Ordering::Relaxed)
+                .min(MAX_TIMEOUT_DOUBLINGS);
         let wait_ms = wait.as_millis() as u32;
-        let request = GetBlocks { after_height, wait_ms };
+        let request = GetBlocks {
+            after_height,
+            wait_ms,
+        };
         let replica = self.replica.clone();
-        match self.pool.call(source, &request, wait + TRANSFER_TIMEOUT * scale).await? {
+        match self
+            .pool
+            .call(source, &request, wait + TRANSFER_TIMEOUT * scale)
+            .await?
+        {
             BlockBatch::Empty => Ok(()),
             BlockBatch::Blocks(blocks, last) => {
                 let count = blocks.len();
-                ensure!(count <= MAX_BATCH_BLOCKS, "{count} blocks exceed {MAX_BATCH_BLOCKS}");
+                ensure!(
+                    count <= MAX_BATCH_BLOCKS,
+                    "{count} blocks exceed {MAX_BATCH_BLOCKS}"
+                );
                 run_blocking(move || replica.import_blocks(blocks, &last)).await
             }
             BlockBatch::Pruned(latest) => {
                 let height = latest.verify(&replica.genesis)?.height;
-                ensure!(height > after_height + 1, "height {height} needs no snapshot");
-                let bytes = self.pool.call(source, &GetSnapshot, SNAPSHOT_TIMEOUT * scale).await?;
+                ensure!(
+                    height > after_height + 1,
+                    "height {height} needs no snapshot"
+                );
+                let bytes = self
+                    .pool
+                    .call(source, &GetSnapshot, SNAPSHOT_TIMEOUT * scale)
+                    .await?;
                 tracing::info!(%source, byte_count = bytes.len(), "importing a snapshot");
                 run_blocking(move || replica.import_snapshot(&bytes)).await
             }
@@ -143,7 +170,11 @@ async fn wait_for_recovery(node: &Node, validator: NodeId) {
     loop {
         sleep(FAILBACK_INTERVAL).await;
         let height = node.replica.get_header().height;
-        let status = node.config.pool.call(validator, &GetStatus, TRANSFER_TIMEOUT).await;
+        let status = node
+            .config
+            .pool
+            .call(validator, &GetStatus, TRANSFER_TIMEOUT)
+            .await;
         if status.is_ok_and(|status| status.is_voting && status.height >= height) {
             return;
         }
@@ -152,7 +183,10 @@ async fn wait_for_recovery(node: &Node, validator: NodeId) {
 
 async fn catch_up_when_idle(node: &Node) {
     let mut tip = node.replica.subscribe();
-    if timeout(VALIDATOR_IDLE_TIMEOUT, tip.changed()).await.is_err() {
+    if timeout(VALIDATOR_IDLE_TIMEOUT, tip.changed())
+        .await
+        .is_err()
+    {
         let source = choose_validator(&node.config.genesis, node.config.node.cluster);
         while node.fetcher.fetch_blocks(source, Duration::ZERO).await > 1 {}
     }

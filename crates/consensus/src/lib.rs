@@ -101,15 +101,24 @@ impl Consensus {
             tasks.spawn(validator::Validator::new(node.clone(), candidates, router)?.run());
         }
         let consensus = Self(node);
-        router.register_method(&consensus, async |node: Self, _, GetStatus| Ok(node.get_status()));
+        router.register_method(&consensus, async |node: Self, _, GetStatus| {
+            Ok(node.get_status())
+        });
         Ok(consensus)
     }
 
     /// Waits for a finalized header that is not older than the start of this process. A node cannot
     /// tell an old disk from a current one, so this is the only way to obtain a [`Chain`].
     pub async fn wait_until_caught_up(&self) -> Chain {
-        let Node { replica, started_at_ms, .. } = &*self.0;
-        replica.wait_until(|header| header.timestamp_ms >= *started_at_ms).await.clone()
+        let Node {
+            replica,
+            started_at_ms,
+            ..
+        } = &*self.0;
+        replica
+            .wait_until(|header| header.timestamp_ms >= *started_at_ms)
+            .await
+            .clone()
     }
 
     /// Lets [`NodeStatus::is_ready`] become true.
@@ -128,7 +137,9 @@ impl Consensus {
             is_ready: node.has_started_services.load(Ordering::Relaxed)
                 && node.replica.get_chain().is_some_and(Chain::is_caught_up),
             is_voting,
-            is_chain_stopped: !is_voting || header.height == 0 || header_age_ms > STOPPED_CHAIN_AGE_MS,
+            is_chain_stopped: !is_voting
+                || header.height == 0
+                || header_age_ms > STOPPED_CHAIN_AGE_MS,
         }
     }
 }

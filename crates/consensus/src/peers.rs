@@ -10,14 +10,18 @@ pub(crate) fn get_validator(cluster: ClusterId) -> NodeId {
 
 /// Returns the validators of all clusters but `excluded`.
 pub(crate) fn list_other_validators(genesis: &Genesis, excluded: ClusterId) -> Vec<NodeId> {
-    let clusters = genesis.list_clusters().filter(|cluster| *cluster != excluded);
+    let clusters = genesis
+        .list_clusters()
+        .filter(|cluster| *cluster != excluded);
     clusters.map(get_validator).collect()
 }
 
 /// Returns a random validator of a cluster other than `excluded`.
 pub(crate) fn choose_validator(genesis: &Genesis, excluded: ClusterId) -> NodeId {
     let validators = list_other_validators(genesis, excluded);
-    *validators.choose(&mut rand::rng()).expect("a network has at least 4 clusters")
+    *validators
+        .choose(&mut rand::rng())
+        .expect("a network has at least 4 clusters")
 }
 
 /// Returns a random node other than `own`. Three in four are validators, which have blocks first.
@@ -25,6 +29,13 @@ pub(crate) fn choose_source(genesis: &Genesis, own: NodeId) -> NodeId {
     if rand::random_ratio(3, 4) {
         return choose_validator(genesis, own.cluster);
     }
-    let nodes = Vec::from_iter(genesis.list_nodes().map(|(id, _)| id).filter(|id| *id != own));
-    *nodes.choose(&mut rand::rng()).expect("a network has at least 4 nodes")
+    let nodes = Vec::from_iter(
+        genesis
+            .list_nodes()
+            .map(|(id, _)| id)
+            .filter(|id| *id != own),
+    );
+    *nodes
+        .choose(&mut rand::rng())
+        .expect("a network has at least 4 nodes")
 }

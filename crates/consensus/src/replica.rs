@@ -41,7 +41,9 @@ impl Replica {
     }
 
     pub fn get_header_age_ms(&self) -> u64 {
-        self.clock.now_ms().saturating_sub(self.get_header().timestamp_ms)
+        self.clock
+            .now_ms()
+            .saturating_sub(self.get_header().timestamp_ms)
     }
 
     pub fn subscribe(&self) -> watch::Receiver<Arc<State>> {
@@ -55,8 +57,11 @@ impl Replica {
     /// Waits until the latest header is certified and satisfies `predicate`.
     pub async fn wait_until(&self, predicate: impl Fn(&Header) -> bool) -> &Chain {
         let mut tip = self.subscribe();
-        _ = tip.wait_for(|state| state.header().height > 0 && predicate(state.header())).await;
-        self.get_chain().expect("the chain is published before the tip")
+        _ = tip
+            .wait_for(|state| state.header().height > 0 && predicate(state.header()))
+            .await;
+        self.get_chain()
+            .expect("the chain is published before the tip")
     }
 
     /// Makes `block` the tip, unless its height has been reached.
@@ -89,7 +94,11 @@ impl Replica {
                 descendants: headers[index + 1..].to_vec(),
                 finalization: last.finalization.clone(),
             };
-            self.publish_block(Finalized { certified, records, state });
+            self.publish_block(Finalized {
+                certified,
+                records,
+                state,
+            });
         }
     }
 
@@ -130,7 +139,11 @@ impl Replica {
         );
         let state = State::from_snapshot(self.genesis.clone(), snapshot);
         let state = Arc::new(state.context("invalid snapshot")?);
-        self.publish_block(Finalized { certified, records, state });
+        self.publish_block(Finalized {
+            certified,
+            records,
+            state,
+        });
         Ok(())
     }
 }

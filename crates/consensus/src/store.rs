@@ -94,7 +94,8 @@ impl Store {
     pub fn persist_candidate(&self, block: &Block) -> io::Result<()> {
         let file = self.append_entry(&Entry::Candidate(block.clone()))?;
         // A failed fsync can drop earlier pages, which would hide every later frame of this log.
-        file.sync_data().inspect_err(|_| self.logs.lock().open_log = None)
+        file.sync_data()
+            .inspect_err(|_| self.logs.lock().open_log = None)
     }
 
     fn append_entry(&self, entry: &Entry) -> io::Result<Arc<File>> {
@@ -130,10 +131,14 @@ impl Store {
         let mut logs = self.logs.lock();
         logs.open_log = None;
         logs.snapshot_height = block.height();
-        let covered = logs.max_heights.extract_if(.., |_, height| *height <= block.height());
+        let covered = logs
+            .max_heights
+            .extract_if(.., |_, height| *height <= block.height());
         let covered = Vec::from_iter(covered);
         drop(logs);
-        let mut paths = covered.iter().map(|(number, _)| build_log_path(&self.directory, *number));
+        let mut paths = covered
+            .iter()
+            .map(|(number, _)| build_log_path(&self.directory, *number));
         paths.try_for_each(fs::remove_file)
     }
 
@@ -164,7 +169,9 @@ impl Entry {
 /// persisted it as a candidate.
 pub(crate) async fn store_blocks(store: Arc<Store>, replica: Arc<Replica>, mut stored_height: u64) {
     loop {
-        let chain = replica.wait_until(|header| header.height > stored_height).await;
+        let chain = replica
+            .wait_until(|header| header.height > stored_height)
+            .await;
         let blocks = chain.list_after(stored_height);
         let height = blocks.last().map_or(stored_height, |block| block.height());
         let store = store.clone();
@@ -185,7 +192,11 @@ fn replay_block(replica: &Replica, block: Block, certified: CertifiedHeader) {
         && let Ok(state) = tip.apply_block(&block)
     {
         let (records, state) = (block.records, Arc::new(state));
-        replica.publish_block(Finalized { certified, records, state });
+        replica.publish_block(Finalized {
+            certified,
+            records,
+            state,
+        });
     }
 }
 

@@ -24,7 +24,9 @@ const SNAPSHOT_REUSE_PERIOD: Duration = Duration::from_millis(RETENTION_MS / 12)
 pub(crate) fn register_sync_handlers(router: &Router, replica: &Arc<Replica>) {
     router.register_method(replica, |replica, _, request| get_blocks(replica, request));
     let state = (replica.clone(), Arc::default());
-    router.register_method(&state, |(replica, cache), _, GetSnapshot| get_snapshot(replica, cache));
+    router.register_method(&state, |(replica, cache), _, GetSnapshot| {
+        get_snapshot(replica, cache)
+    });
 }
 
 async fn get_blocks(replica: Arc<Replica>, request: GetBlocks) -> Result<BlockBatch, RpcError> {

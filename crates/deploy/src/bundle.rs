@@ -57,14 +57,20 @@ impl NetworkOptions {
     /// Returns the nodes in the order of the genesis file.
     pub(crate) fn list_nodes(&self) -> anyhow::Result<Vec<NodeId>> {
         let (cluster_count, node_count) = (self.cluster_count, self.nodes_per_cluster);
-        ensure!(cluster_count >= 4, "the cluster count is {cluster_count}, expected at least 4");
+        ensure!(
+            cluster_count >= 4,
+            "the cluster count is {cluster_count}, expected at least 4"
+        );
         let total = usize::from(cluster_count) * usize::from(node_count);
         ensure!(
             (1..=MAX_NODE_COUNT).contains(&total),
             "the network has {total} nodes, expected 4 to {MAX_NODE_COUNT}"
         );
         let list_cluster = |cluster| (0..node_count).map(move |index| NodeId { cluster, index });
-        Ok((0..cluster_count).map(ClusterId).flat_map(list_cluster).collect())
+        Ok((0..cluster_count)
+            .map(ClusterId)
+            .flat_map(list_cluster)
+            .collect())
     }
 }
 
@@ -84,7 +90,8 @@ pub(crate) fn get_node_directory(directory: &Path, node: NodeId) -> PathBuf {
 
 /// Creates `directory` with a reference string from OS randomness, whose secrets are not kept.
 pub(crate) fn write_prover_key(directory: &Path, geometry: Geometry) -> anyhow::Result<ProverKey> {
-    fs::create_dir_all(directory).with_context(|| format!("cannot create {}", directory.display()))?;
+    fs::create_dir_all(directory)
+        .with_context(|| format!("cannot create {}", directory.display()))?;
     ensure!(
         fs::read_dir(directory)?.next().is_none(),
         "{} is not empty, expected a new or empty directory",
@@ -104,7 +111,9 @@ pub(crate) fn write_bundle(
 ) -> anyhow::Result<()> {
     let mut clusters = Vec::new();
     for members in placements.chunk_by(|left, right| left.node.cluster == right.node.cluster) {
-        let nodes = members.iter().map(|placement| write_node(directory, options, placement));
+        let nodes = members
+            .iter()
+            .map(|placement| write_node(directory, options, placement));
         clusters.push(ClusterSpec {
             operator: None,
             consensus_address: format!("{}:{}", members[0].host, members[0].ports[2]),
@@ -124,11 +133,17 @@ pub(crate) fn write_bundle(
     Ok(write_genesis_file(&directory.join(GENESIS_FILE), &genesis)?)
 }
 
-fn write_node(directory: &Path, options: &NetworkOptions, placement: &Placement) -> anyhow::Result<NodeSpec> {
+fn write_node(
+    directory: &Path,
+    options: &NetworkOptions,
+    placement: &Placement,
+) -> anyhow::Result<NodeSpec> {
     let node_directory = get_node_directory(directory, placement.node);
     fs::create_dir_all(&node_directory)?;
     generate_key_files(&node_directory.join("node.key"))?;
-    let [rpc, metrics, consensus] = placement.ports.map(|port| SocketAddr::new(placement.listen_ip, port));
+    let [rpc, metrics, consensus] = placement
+        .ports
+        .map(|port| SocketAddr::new(placement.listen_ip, port));
     let config = NodeConfig {
         genesis: Path::new("../..").join(GENESIS_FILE),
         prover_key: Path::new("../..").join(PROVER_KEY_FILE),

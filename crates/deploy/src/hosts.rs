@@ -29,7 +29,10 @@ pub fn write_deployment(
     }
     let script_path = directory.join("control.sh");
     fs::write(&script_path, CONTROL_SCRIPT)?;
-    Ok(fs::set_permissions(script_path, fs::Permissions::from_mode(0o755))?)
+    Ok(fs::set_permissions(
+        script_path,
+        fs::Permissions::from_mode(0o755),
+    )?)
 }
 
 fn parse_host_list(text: &str) -> anyhow::Result<Vec<&str>> {
@@ -37,8 +40,13 @@ fn parse_host_list(text: &str) -> anyhow::Result<Vec<&str>> {
     let lines = text.lines().map(str::trim);
     for host in lines.filter(|line| !line.is_empty() && !line.starts_with('#')) {
         let is_valid = host.starts_with(|first: char| first.is_ascii_alphanumeric())
-            && host.bytes().all(|byte| byte.is_ascii_alphanumeric() || b".-".contains(&byte));
-        ensure!(is_valid, "host is \"{host}\", expected a host name or an IPv4 address");
+            && host
+                .bytes()
+                .all(|byte| byte.is_ascii_alphanumeric() || b".-".contains(&byte));
+        ensure!(
+            is_valid,
+            "host is \"{host}\", expected a host name or an IPv4 address"
+        );
         ensure!(!hosts.contains(&host), "host {host} is listed twice");
         hosts.push(host);
     }
@@ -74,8 +82,12 @@ mod tests {
         let hosts = parse_host_list("# two machines\nalpha\n\n beta.example \n").unwrap();
         let nodes = NetworkOptions::default().list_nodes().unwrap();
         let placements = place_nodes(&nodes, &hosts, 7000).unwrap();
-        let actual = placements.iter().map(|placement| (&*placement.host, placement.ports[0]));
-        let expected = hosts.iter().flat_map(|host| [7000, 7003, 7006, 7009].map(|port| (*host, port)));
+        let actual = placements
+            .iter()
+            .map(|placement| (&*placement.host, placement.ports[0]));
+        let expected = hosts
+            .iter()
+            .flat_map(|host| [7000, 7003, 7006, 7009].map(|port| (*host, port)));
         assert_eq!(Vec::from_iter(actual), Vec::from_iter(expected));
         assert!(place_nodes(&nodes, &hosts, 65_530).is_err());
     }

@@ -59,11 +59,18 @@ impl LocalNetwork {
 
     /// Writes a new network into `directory`, which must be empty or missing, and starts no node.
     /// `executable` is the `tallyhouse` binary.
-    pub fn create(directory: &Path, executable: &Path, options: &NetworkOptions) -> anyhow::Result<Self> {
+    pub fn create(
+        directory: &Path,
+        executable: &Path,
+        options: &NetworkOptions,
+    ) -> anyhow::Result<Self> {
         let nodes = options.list_nodes()?;
         let core_count = std::thread::available_parallelism()?.get();
         // Only a few nodes work on one query, so the threads oversubscribe the cores.
-        let thread_count = (4 * core_count).div_ceil(nodes.len()).min(core_count).max(2);
+        let thread_count = (4 * core_count)
+            .div_ceil(nodes.len())
+            .min(core_count)
+            .max(2);
         let options = NetworkOptions {
             threads_per_node: options.threads_per_node.or(NonZeroUsize::new(thread_count)),
             ..options.clone()
@@ -82,7 +89,11 @@ impl LocalNetwork {
     }
 
     pub fn open(directory: &Path, executable: &Path) -> anyhow::Result<Self> {
-        ensure!(Self::exists(directory), "{} has no {GENESIS_FILE}", directory.display());
+        ensure!(
+            Self::exists(directory),
+            "{} has no {GENESIS_FILE}",
+            directory.display()
+        );
         let directory = directory.canonicalize()?;
         let nodes_path = directory.join(NODES_FILE);
         let processes: Vec<NodeProcess> = match nodes_path.exists() {
@@ -92,7 +103,13 @@ impl LocalNetwork {
         };
         let pids = processes.iter().map(|process| {
             let cluster = ClusterId(process.cluster);
-            (NodeId { cluster, index: process.node }, process.pid)
+            (
+                NodeId {
+                    cluster,
+                    index: process.node,
+                },
+                process.pid,
+            )
         });
         Ok(Self {
             genesis: Arc::new(read_genesis_file(&directory.join(GENESIS_FILE))?),
@@ -117,12 +134,18 @@ impl LocalNetwork {
     }
 
     pub fn list_cluster_nodes(&self, cluster: ClusterId) -> Vec<NodeId> {
-        self.list_nodes().into_iter().filter(|node| node.cluster == cluster).collect()
+        self.list_nodes()
+            .into_iter()
+            .filter(|node| node.cluster == cluster)
+            .collect()
     }
 
     /// `name` is `owner`, `writer`, `buyer` or `treasury`.
     pub fn get_profile_path(&self, name: &str) -> PathBuf {
-        self.directory.join("profiles").join(name).with_extension("toml")
+        self.directory
+            .join("profiles")
+            .join(name)
+            .with_extension("toml")
     }
 
     /// Tests wipe, copy back or corrupt this directory while the node is down.
@@ -183,15 +206,25 @@ impl LocalNetwork {
         let address = self.load_node_config(node)?.listen;
         let is_free = wait_until(EXIT_TIMEOUT, || is_address_free(address));
         ensure!(is_free, "the address {address} of node {node} is in use");
-        let log = File::options().create(true).append(true).open(self.get_log_path(node))?;
+        let log = File::options()
+            .create(true)
+            .append(true)
+            .open(self.get_log_path(node))?;
         let config_path = self.get_config_path(node);
         let mut command = Command::new(&self.executable);
         command.args(["node", "--config"]).arg(&config_path);
         #[cfg(feature = "byzantine")]
-        command.arg("--fault-file").arg(self.get_node_file(node, "faults.toml"));
-        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).process_group(0);
+        command
+            .arg("--fault-file")
+            .arg(self.get_node_file(node, "faults.toml"));
+        command
+            .stdin(Stdio::null())
+            .stdout(log.try_clone()?)
+            .stderr(log)
+            .process_group(0);
         let child = command.spawn();
-        let mut child = child.with_context(|| format!("cannot run {}", self.executable.display()))?;
+        let mut child =
+            child.with_context(|| format!("cannot run {}", self.executable.display()))?;
         // The command line appears shortly after `spawn` returns.
         wait_until(EXIT_TIMEOUT, || {
             is_node_process(child.id(), &config_path) || !matches!(child.try_wait(), Ok(None))
@@ -205,22 +238,34 @@ impl LocalNetwork {
 
     /// Waits until each of `nodes` answers requests, and votes if it is a validator. The error is
     /// an [`RpcError`] of the kind `Unavailable` after `timeout`.
-    pub async fn wait_until_ready(&self, nodes: &[NodeId], timeout: Duration) -> anyhow::Result<()> {
+    pub async fn wait_until_ready(
+        &self,
+        nodes: &[NodeId],
+        timeout: Duration,
+    ) -> anyhow::Result<()> {
         let deadline = Instant::now() + timeout;
         let pool = Pool::new(self.genesis.clone(), None);
         let mut waiting = nodes.to_vec();
         loop {
-            let mut statuses = query_statuses(&pool, &waiting, STATUS_TIMEOUT).await.into_iter();
+            let mut statuses = query_statuses(&pool, &waiting, STATUS_TIMEOUT)
+                .await
+                .into_iter();
             waiting.retain(|node| {
                 let status = statuses.next().and_then(Result::ok);
-                !status.is_some_and(|status| status.is_ready && (status.is_voting || node.index > 0))
+                !status
+                    .is_some_and(|status| status.is_ready && (status.is_voting || node.index > 0))
             });
-            let Some(first) = waiting.first() else { return Ok(()) };
+            let Some(first) = waiting.first() else {
+                return Ok(());
+            };
             if let Some(node) = waiting.iter().find(|node| self.get_pid(**node).is_none()) {
                 let log_path = self.get_log_path(*node);
                 let log = fs::read_to_string(&log_path)?;
                 let last_line = log.lines().last().unwrap_or_default();
-                bail!("node {node} has exited; {} ends with: {last_line}", log_path.display());
+                bail!(
+                    "node {node} has exited; {} ends with: {last_line}",
+                    log_path.display()
+                );
             }
             if Instant::now() > deadline {
                 let (count, log_path) = (waiting.len(), self.get_log_path(*first));
@@ -234,13 +279,18 @@ impl LocalNetwork {
     }
 
     fn signal_nodes(&self, nodes: &[NodeId], signal: Signal) {
-        for (node, pid) in nodes.iter().filter_map(|node| self.pids.get_key_value(node)) {
+        for (node, pid) in nodes
+            .iter()
+            .filter_map(|node| self.pids.get_key_value(node))
+        {
             send_signal(*pid, &self.get_config_path(*node), signal);
         }
     }
 
     fn wait_for_exit(&self, nodes: &[NodeId]) -> bool {
-        wait_until(EXIT_TIMEOUT, || nodes.iter().all(|node| self.get_pid(*node).is_none()))
+        wait_until(EXIT_TIMEOUT, || {
+            nodes.iter().all(|node| self.get_pid(*node).is_none())
+        })
     }
 
     /// Sends SIGSTOP.
@@ -255,7 +305,10 @@ impl LocalNetwork {
     /// Sends SIGKILL, and waits until the processes have exited.
     pub fn kill_nodes(&mut self, nodes: &[NodeId]) -> anyhow::Result<()> {
         self.signal_nodes(nodes, Signal::KILL);
-        ensure!(self.wait_for_exit(nodes), "a node has not exited {EXIT_TIMEOUT:?} after SIGKILL");
+        ensure!(
+            self.wait_for_exit(nodes),
+            "a node has not exited {EXIT_TIMEOUT:?} after SIGKILL"
+        );
         let mut children = nodes.iter().filter_map(|node| self.children.remove(node));
         Ok(children.try_for_each(|mut child| child.wait().map(drop))?)
     }
@@ -279,7 +332,9 @@ impl LocalNetwork {
     /// Sets the faults of `nodes`. A running node applies them within 200 ms.
     #[cfg(feature = "byzantine")]
     pub fn set_faults(&self, nodes: &[NodeId], faults: &crate::Faults) -> anyhow::Result<()> {
-        nodes.iter().try_for_each(|node| faults.save(&self.get_node_file(*node, "faults.toml")))
+        nodes
+            .iter()
+            .try_for_each(|node| faults.save(&self.get_node_file(*node, "faults.toml")))
     }
 }
 

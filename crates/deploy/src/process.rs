@@ -55,6 +55,10 @@ pub(crate) fn find_free_ports(count: usize) -> anyhow::Result<Vec<u16>> {
     let candidates = (start..PORTS.end).chain(PORTS.start..start);
     let free = candidates.filter(|port| is_address_free((Ipv4Addr::LOCALHOST, *port).into()));
     let ports = Vec::from_iter(free.take(count));
-    ensure!(ports.len() == count, "{} ports in {PORTS:?} are free, expected {count}", ports.len());
+    ensure!(
+        ports.len() == count,
+        "{} ports in {PORTS:?} are free, expected {count}",
+        ports.len()
+    );
     Ok(ports)
 }

@@ -99,7 +99,10 @@ impl ClusterSpec {
         for node in &self.nodes {
             let public: PublicKeyFile = read_toml(&directory.join(&node.public_key))?;
             let version = public.version;
-            ensure!(version == FORMAT_VERSION, "key version is {version}, expected {FORMAT_VERSION}");
+            ensure!(
+                version == FORMAT_VERSION,
+                "key version is {version}, expected {FORMAT_VERSION}"
+            );
             validator_key.get_or_insert(ValidatorPublicKey {
                 key: public.validator_key,
                 proof_of_possession: public.proof_of_possession,
@@ -109,7 +112,10 @@ impl ClusterSpec {
         }
         Ok(ClusterConfig {
             validator_key: validator_key.context("a cluster has no nodes")?,
-            operator: self.operator.as_deref().map_or(Ok(nodes[0].identity), parse_identity)?,
+            operator: self
+                .operator
+                .as_deref()
+                .map_or(Ok(nodes[0].identity), parse_identity)?,
             consensus_address: check_address(&self.consensus_address)?,
             nodes,
         })
@@ -122,9 +128,19 @@ impl GenesisSpec {
     }
 
     /// Relative paths of public keys start at `directory`.
-    pub fn build_genesis(&self, directory: &Path, verifier_key: &VerifierKey) -> anyhow::Result<Genesis> {
-        let clusters = self.clusters.iter().map(|cluster| cluster.build_config(directory));
-        let balances = self.balances.iter().map(|(text, credits)| Ok((parse_identity(text)?, *credits)));
+    pub fn build_genesis(
+        &self,
+        directory: &Path,
+        verifier_key: &VerifierKey,
+    ) -> anyhow::Result<Genesis> {
+        let clusters = self
+            .clusters
+            .iter()
+            .map(|cluster| cluster.build_config(directory));
+        let balances = self
+            .balances
+            .iter()
+            .map(|(text, credits)| Ok((parse_identity(text)?, *credits)));
         let default_faulty = GenesisConfig::compute_default_max_faulty(self.clusters.len());
         Ok(Genesis::new(GenesisConfig {
             version: FORMAT_VERSION,

@@ -17,6 +17,13 @@ pub async fn query_statuses(
     nodes: &[NodeId],
     timeout: Duration,
 ) -> Vec<Result<NodeStatus, RpcError>> {
-    let calls = Vec::from_iter(nodes.iter().map(|node| pool.call(*node, &GetStatus, timeout)));
-    stream::iter(calls).buffered(MAX_CONCURRENT_QUERIES).collect().await
+    let calls = Vec::from_iter(
+        nodes
+            .iter()
+            .map(|node| pool.call(*node, &GetStatus, timeout)),
+    );
+    stream::iter(calls)
+        .buffered(MAX_CONCURRENT_QUERIES)
+        .collect()
+        .await
 }

@@ -49,11 +49,17 @@ impl NodeConfig {
     }
 
     pub fn get_thread_count(&self) -> std::io::Result<usize> {
-        Ok(self.threads.map_or_else(std::thread::available_parallelism, Ok)?.get())
+        Ok(self
+            .threads
+            .map_or_else(std::thread::available_parallelism, Ok)?
+            .get())
     }
 
     pub fn get_memory_budget_bytes(&self) -> std::io::Result<u64> {
         let default_mib = 1_024 * self.get_thread_count()? as u64;
-        Ok(self.memory_budget_mib.map_or(default_mib, NonZeroU64::get).saturating_mul(1 << 20))
+        Ok(self
+            .memory_budget_mib
+            .map_or(default_mib, NonZeroU64::get)
+            .saturating_mul(1 << 20))
     }
 }

@@ -47,7 +47,11 @@ pub(crate) fn watch_fault_file(
         if faults != current {
             tracing::warn!(?faults, "applying the fault file");
             switch.set_mode(faults.misbehavior);
-            clock.add_offset(faults.clock_offset_ms.saturating_sub(current.clock_offset_ms));
+            clock.add_offset(
+                faults
+                    .clock_offset_ms
+                    .saturating_sub(current.clock_offset_ms),
+            );
             current = faults;
         }
         anyhow::Ok(())

@@ -32,10 +32,26 @@ impl Collector for ChainCollector {
         let status = self.0.get_status();
         let age_seconds = status.header_age_ms as f64 / 1e3;
         for (name, help, value) in [
-            ("chain_height", "The latest finalized height", status.height as f64),
-            ("chain_header_age_seconds", "The age of the latest header", age_seconds),
-            ("node_ready", "1 if the node answers requests", f64::from(status.is_ready)),
-            ("validator_voting", "1 if the node votes", f64::from(status.is_voting)),
+            (
+                "chain_height",
+                "The latest finalized height",
+                status.height as f64,
+            ),
+            (
+                "chain_header_age_seconds",
+                "The age of the latest header",
+                age_seconds,
+            ),
+            (
+                "node_ready",
+                "1 if the node answers requests",
+                f64::from(status.is_ready),
+            ),
+            (
+                "validator_voting",
+                "1 if the node votes",
+                f64::from(status.is_voting),
+            ),
         ] {
             let gauge = ConstGauge::new(value);
             gauge.encode(encoder.encode_descriptor(name, help, None, gauge.metric_type())?)?;
@@ -50,7 +66,9 @@ pub(crate) async fn serve_metrics(
     registry: Arc<Mutex<Registry>>,
     consensus: Consensus,
 ) -> anyhow::Result<()> {
-    registry.lock().register_collector(Box::new(ChainCollector(consensus.clone())));
+    registry
+        .lock()
+        .register_collector(Box::new(ChainCollector(consensus.clone())));
     let get_metrics = async move || {
         let mut text = String::new();
         match encode(&mut text, &registry.lock()) {
@@ -60,8 +78,13 @@ pub(crate) async fn serve_metrics(
     };
     let get_health = async move || match consensus.get_status().is_ready {
         true => (StatusCode::OK, "ready\n"),
-        false => (StatusCode::SERVICE_UNAVAILABLE, "no fresh finalized header\n"),
+        false => (
+            StatusCode::SERVICE_UNAVAILABLE,
+            "no fresh finalized header\n",
+        ),
     };
-    let routes = Router::new().route("/metrics", get(get_metrics)).route("/health", get(get_health));
+    let routes = Router::new()
+        .route("/metrics", get(get_metrics))
+        .route("/health", get(get_health));
     Ok(axum::serve(listener, routes).await?)
 }

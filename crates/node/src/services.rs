@@ -1,8 +1,12 @@
 //! The services of a node that has caught up with the chain.
 
-use tallyhouse_rpc::{ServiceContext, messages::chain::register_chain_handlers};
+use tallyhouse_rpc::{
+    ServiceContext,
+    messages::{chain::register_chain_handlers, state::register_state_handlers},
+};
 
 pub(crate) async fn start_services(context: ServiceContext) -> anyhow::Result<()> {
     register_chain_handlers(&context.router, &context.chain);
+    register_state_handlers(&context.router, &context.chain);
     Ok(())
 }

@@ -75,7 +75,8 @@ fn lock_data_directory(config: &NodeConfig) -> anyhow::Result<File> {
         config.key.display()
     );
     let lock = File::open(&config.data_dir)?;
-    lock.try_lock().with_context(|| format!("another node uses data_dir {directory}"))?;
+    lock.try_lock()
+        .with_context(|| format!("another node uses data_dir {directory}"))?;
     Ok(lock)
 }
 
@@ -128,7 +129,11 @@ async fn start_tasks(
     let (clock, misbehavior) = (Clock::default(), MisbehaviorSwitch::default());
     #[cfg(feature = "byzantine")]
     if let Some(path) = options.fault_file {
-        tasks.spawn(crate::faults::watch_fault_file(path, clock.clone(), misbehavior.clone())?);
+        tasks.spawn(crate::faults::watch_fault_file(
+            path,
+            clock.clone(),
+            misbehavior.clone(),
+        )?);
     }
     let genesis = Arc::new(read_genesis_file(&config.genesis)?);
     let key = read_key_file(&config.key)?;
@@ -155,13 +160,20 @@ async fn start_tasks(
     tasks.spawn(async { Ok(server.await?) });
     let metrics = Arc::new(Mutex::new(Registry::with_prefix("tallyhouse")));
     if let Some(address) = config.metrics_listen {
-        tasks.spawn(serve_metrics(bind_listener(address).await?, metrics.clone(), consensus.clone()));
+        tasks.spawn(serve_metrics(
+            bind_listener(address).await?,
+            metrics.clone(),
+            consensus.clone(),
+        ));
     }
 
     let router = router.clone();
     tasks.spawn(async move {
         let chain = consensus.wait_until_caught_up().await;
-        tracing::info!(height = chain.get_latest().height(), "caught up; starting the services");
+        tracing::info!(
+            height = chain.get_latest().height(),
+            "caught up; starting the services"
+        );
         let context = ServiceContext {
             node,
             key,

@@ -34,7 +34,11 @@ impl FileError {
 /// Creates a file that only its owner can read. An existing file is never replaced.
 pub fn write_key_file(path: &Path, key: &SigningKey) -> Result<(), FileError> {
     let write = || {
-        let mut file = File::options().write(true).create_new(true).mode(0o600).open(path)?;
+        let mut file = File::options()
+            .write(true)
+            .create_new(true)
+            .mode(0o600)
+            .open(path)?;
         writeln!(file, "{KEY_PREFIX}{}", hex::encode(key.to_seed()))?;
         file.sync_all()
     };
@@ -46,7 +50,9 @@ pub fn read_key_file(path: &Path) -> Result<SigningKey, FileError> {
     let digits = text.trim_end().strip_prefix(KEY_PREFIX);
     let seed = digits.and_then(|digits| hex::FromHex::from_hex(digits).ok());
     let reason = || format!("expected \"{KEY_PREFIX}\" and 64 hexadecimal digits");
-    let seed = seed.ok_or_else(reason).map_err(FileError::attribute_to(path))?;
+    let seed = seed
+        .ok_or_else(reason)
+        .map_err(FileError::attribute_to(path))?;
     Ok(SigningKey::from_seed(seed))
 }
 
@@ -59,7 +65,8 @@ pub fn write_genesis_file(path: &Path, genesis: &Genesis) -> Result<(), FileErro
 /// it and by every validator, and are skipped here because they take 2 ms per cluster.
 pub fn read_genesis_file(path: &Path) -> Result<Genesis, FileError> {
     let bytes = fs::read(path).map_err(FileError::attribute_to(path))?;
-    let config: GenesisConfig = serde_json::from_slice(&bytes).map_err(FileError::attribute_to(path))?;
+    let config: GenesisConfig =
+        serde_json::from_slice(&bytes).map_err(FileError::attribute_to(path))?;
     Genesis::from_trusted(config).map_err(FileError::attribute_to(path))
 }
 

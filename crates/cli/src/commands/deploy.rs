@@ -25,9 +25,16 @@ impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         let hosts = fs::read_to_string(&self.hosts);
         let hosts = hosts.with_context(|| format!("cannot read {}", self.hosts.display()))?;
-        tallyhouse_deploy::write_deployment(&self.dir, &self.network.to_options(), &hosts, self.base_port)?;
+        tallyhouse_deploy::write_deployment(
+            &self.dir,
+            &self.network.to_options(),
+            &hosts,
+            self.base_port,
+        )?;
         let directory = self.dir.display();
-        println!("Copy {directory} to each machine, and run there: {directory}/control.sh start HOST");
+        println!(
+            "Copy {directory} to each machine, and run there: {directory}/control.sh start HOST"
+        );
         Ok(())
     }
 }

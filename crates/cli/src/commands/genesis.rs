@@ -21,10 +21,16 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
-        ensure!(!self.output.exists(), "{} already exists", self.output.display());
+        ensure!(
+            !self.output.exists(),
+            "{} already exists",
+            self.output.display()
+        );
         let read_key = || anyhow::Ok(serde_json::from_slice(&fs::read(&self.verifier_key)?)?);
-        let key = read_key().with_context(|| format!("cannot read {}", self.verifier_key.display()))?;
-        let genesis = GenesisSpec::load(&self.spec)?.build_genesis(&self.spec.with_file_name(""), &key)?;
+        let key =
+            read_key().with_context(|| format!("cannot read {}", self.verifier_key.display()))?;
+        let genesis =
+            GenesisSpec::load(&self.spec)?.build_genesis(&self.spec.with_file_name(""), &key)?;
         write_genesis_file(&self.output, &genesis)?;
         println!("{}", genesis.network_id());
         Ok(())

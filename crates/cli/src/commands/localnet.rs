@@ -59,21 +59,36 @@ impl UpArguments {
             true => LocalNetwork::open(&self.dir, &executable)?,
             false => LocalNetwork::create(&self.dir, &executable, &self.network.to_options())?,
         };
-        let (cluster_count, node_count) = (network.genesis().cluster_count(), network.list_nodes().len());
+        let (cluster_count, node_count) = (
+            network.genesis().cluster_count(),
+            network.list_nodes().len(),
+        );
         for (flag, requested, actual) in [
             ("--clusters", self.network.clusters, cluster_count),
-            ("--nodes-per-cluster", self.network.nodes_per_cluster, node_count / cluster_count),
+            (
+                "--nodes-per-cluster",
+                self.network.nodes_per_cluster,
+                node_count / cluster_count,
+            ),
         ] {
             let requested = requested.map_or(actual, usize::from);
-            ensure!(requested == actual, "{flag} is {requested}, but the existing network has {actual}");
+            ensure!(
+                requested == actual,
+                "{flag} is {requested}, but the existing network has {actual}"
+            );
         }
         #[cfg(feature = "byzantine")]
         for (cluster, faults) in &self.misbehave {
             let nodes = network.list_cluster_nodes(tallyhouse_primitives::ClusterId(*cluster));
-            ensure!(!nodes.is_empty(), "--misbehave names cluster {cluster}, expected less than {cluster_count}");
+            ensure!(
+                !nodes.is_empty(),
+                "--misbehave names cluster {cluster}, expected less than {cluster_count}"
+            );
             network.set_faults(&nodes, faults)?;
         }
-        network.start_and_wait(Duration::from_secs(self.timeout.into())).await?;
+        network
+            .start_and_wait(Duration::from_secs(self.timeout.into()))
+            .await?;
         network.detach();
         let profiles = self.dir.join("profiles");
         println!(

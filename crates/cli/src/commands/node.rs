@@ -13,7 +13,11 @@ pub struct Arguments {
     #[command(flatten)]
     settings: Settings,
     /// Which events to log, in the syntax of tracing's EnvFilter
-    #[arg(long, env = "TALLYHOUSE_LOG", default_value = "warn,tallyhouse=info,commonware=error")]
+    #[arg(
+        long,
+        env = "TALLYHOUSE_LOG",
+        default_value = "warn,tallyhouse=info,commonware=error"
+    )]
     log: String,
     /// Log one JSON object per line
     #[arg(long)]
@@ -54,7 +58,10 @@ struct Settings {
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
-        let config = NodeConfig::load(self.config.as_deref(), toml::Table::try_from(self.settings)?)?;
+        let config = NodeConfig::load(
+            self.config.as_deref(),
+            toml::Table::try_from(self.settings)?,
+        )?;
         let logger = tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::try_new(self.log)?)
             .with_writer(std::io::stderr)

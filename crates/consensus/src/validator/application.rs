@@ -69,7 +69,12 @@ fn spawn_request<T: Send + 'static>(
 
 impl Application {
     async fn propose_block(self, context: ProposalContext) -> Option<Payload> {
-        let Validator { node, candidates, mempool, .. } = &*self.validator;
+        let Validator {
+            node,
+            candidates,
+            mempool,
+            ..
+        } = &*self.validator;
         let (clock, mode) = (&node.config.clock, node.config.misbehavior.get_mode());
         let parent_id = build_id(context.parent.1, context.parent.0.get());
         let (_, parent) = candidates.execute_path(&parent_id, &self.pool).await?;
@@ -89,11 +94,17 @@ impl Application {
             Some(_) if self.is_twin => timestamp_ms += 10,
             _ => {}
         }
-        let block_context = BlockContext { view: context.view().get(), timestamp_ms };
+        let block_context = BlockContext {
+            view: context.view().get(),
+            timestamp_ms,
+        };
         let (proposal, rejected) = run_blocking(move || {
             let records = offered.iter().map(|entry| &entry.record);
             let proposal = parent.propose_block(block_context, records).ok()?;
-            let rejected = proposal.rejected.iter().filter(|(_, error)| !error.is_retryable());
+            let rejected = proposal
+                .rejected
+                .iter()
+                .filter(|(_, error)| !error.is_retryable());
             let rejected = HashSet::from_iter(rejected.map(|(index, _)| offered[*index].digest));
             Some((proposal, rejected))
         })
@@ -107,7 +118,9 @@ impl Application {
     }
 
     async fn verify_block(self, context: ProposalContext, payload: Payload) -> Option<bool> {
-        let Validator { node, candidates, .. } = &*self.validator;
+        let Validator {
+            node, candidates, ..
+        } = &*self.validator;
         let id = build_id(payload, context.view().get());
         let candidate = candidates.wait_for_block(&id, &self.pool).await;
         let header = candidate.block.header;
@@ -116,7 +129,12 @@ impl Application {
         let is_in_context = header.view == id.view
             && (parent.view, parent.digest.0) == (context.parent.0.get(), context.parent.1.0);
         if !is_in_context || header.timestamp_ms.abs_diff(now_ms) > skew_ms {
-            tracing::warn!(?header, view = id.view, now_ms, "refusing a proposal's context or time");
+            tracing::warn!(
+                ?header,
+                view = id.view,
+                now_ms,
+                "refusing a proposal's context or time"
+            );
             return Some(false);
         }
         let (validator, checked) = (self.validator.clone(), candidate.clone());
@@ -125,7 +143,9 @@ impl Application {
                 let digest = record.compute_digest();
                 validator.mempool.lock().contains(&digest)
             };
-            checked.block.check_records(&validator.node.config.genesis, is_checked)
+            checked
+                .block
+                .check_records(&validator.node.config.genesis, is_checked)
         };
         if let Err(error) = run_blocking(check_records).await {
             tracing::warn!(%error, view = id.view, "refusing a proposal's records");
@@ -143,7 +163,11 @@ impl Application {
     /// A notarized block is valid, so certification only has to make it durable. A quorum certifies
     /// every block that can become final, which therefore survives a restart of the whole network.
     async fn certify_block(self, id: BlockId) -> Option<bool> {
-        let candidate = self.validator.candidates.wait_for_block(&id, &self.pool).await;
+        let candidate = self
+            .validator
+            .candidates
+            .wait_for_block(&id, &self.pool)
+            .await;
         while !self.clone().persist_block(candidate.clone()).await {
             sleep(LEADER_TIMEOUT).await;
         }
@@ -154,12 +178,19 @@ impl Application {
         let (store, written) = (self.validator.node.store.clone(), candidate.clone());
         let write_block = || run_blocking(move || store.persist_candidate(&written.block));
         let result = candidate.durability.get_or_try_init(write_block).await;
-        result.inspect_err(|error| tracing::error!(%error, "cannot store a block")).is_ok()
+        result
+            .inspect_err(|error| tracing::error!(%error, "cannot store a block"))
+            .is_ok()
     }
 
     /// Publishes the blocks that the engine finalizes.
     pub async fn publish_finalized_blocks(self) {
-        let Validator { node, candidates, committee, .. } = &*self.validator;
+        let Validator {
+            node,
+            candidates,
+            committee,
+            ..
+        } = &*self.validator;
         let mut finalizations = self.finalizations.subscribe();
         loop {
             let latest = finalizations.borrow_and_update().clone();
@@ -172,7 +203,10 @@ impl Application {
                         finalization: committee.export_finalization(&node.config.genesis, &latest),
                     };
                     let blocks = path.iter().map_while(|candidate| {
-                        Some((candidate.block.records.clone(), candidate.state.get()?.clone()?))
+                        Some((
+                            candidate.block.records.clone(),
+                            candidate.state.get()?.clone()?,
+                        ))
                     });
                     node.replica.publish_blocks(blocks.collect(), &certified);
                 }
@@ -183,13 +217,24 @@ impl Application {
 
     /// Removes finalized records and obsolete candidates as the tip advances.
     pub async fn prune_after_finalization(self) {
-        let Validator { node, candidates, mempool, .. } = &*self.validator;
+        let Validator {
+            node,
+            candidates,
+            mempool,
+            ..
+        } = &*self.validator;
         let mut height = node.replica.get_header().height;
         loop {
-            let blocks = node.replica.wait_until(|tip| tip.height > height).await.list_after(height);
+            let blocks = node
+                .replica
+                .wait_until(|tip| tip.height > height)
+                .await
+                .list_after(height);
             let records = blocks.iter().flat_map(|block| &block.records);
             let finalized = HashSet::from_iter(records.map(Record::compute_digest));
-            mempool.lock().remove_finalized(&finalized, node.config.clock.now_ms());
+            mempool
+                .lock()
+                .remove_finalized(&finalized, node.config.clock.now_ms());
             if let Some(last) = blocks.last() {
                 candidates.prune_blocks(last.header().view);
                 height = last.height();
@@ -206,14 +251,21 @@ impl Automaton for Application {
         spawn_request(self.clone().propose_block(context))
     }
 
-    async fn verify(&mut self, context: ProposalContext, payload: Payload) -> oneshot::Receiver<bool> {
+    async fn verify(
+        &mut self,
+        context: ProposalContext,
+        payload: Payload,
+    ) -> oneshot::Receiver<bool> {
         spawn_request(self.clone().verify_block(context, payload))
     }
 }
 
 impl CertifiableAutomaton for Application {
     async fn certify(&mut self, round: Round, payload: Payload) -> oneshot::Receiver<bool> {
-        spawn_request(self.clone().certify_block(build_id(payload, round.view().get())))
+        spawn_request(
+            self.clone()
+                .certify_block(build_id(payload, round.view().get())),
+        )
     }
 }
 
@@ -241,15 +293,22 @@ impl Reporter for Application {
         match activity {
             Activity::Finalization(finalization) => {
                 self.finalizations.send_if_modified(|latest| {
-                    let is_higher = latest.as_ref().is_none_or(|old| old.view() < finalization.view());
+                    let is_higher = latest
+                        .as_ref()
+                        .is_none_or(|old| old.view() < finalization.view());
                     if is_higher {
                         *latest = Some(finalization);
                     }
                     is_higher
                 });
             }
-            Activity::ConflictingNotarize(_) | Activity::ConflictingFinalize(_) | Activity::NullifyFinalize(_) => {
-                tracing::warn!(view = activity.view().get(), "a validator sent conflicting votes");
+            Activity::ConflictingNotarize(_)
+            | Activity::ConflictingFinalize(_)
+            | Activity::NullifyFinalize(_) => {
+                tracing::warn!(
+                    view = activity.view().get(),
+                    "a validator sent conflicting votes"
+                );
             }
             _ => {}
         }

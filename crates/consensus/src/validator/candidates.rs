@@ -74,17 +74,25 @@ impl Candidates {
     /// `block.has_matching_records()` must hold.
     pub fn insert_block(&self, block: Block) -> Arc<Candidate> {
         let mut named = self.named.lock();
-        let candidate = named.entry(block.header.compute_digest()).or_insert_with(|| {
-            let (state, durability) = (OnceCell::new(), OnceCell::new());
-            Arc::new(Candidate { block, state, durability })
-        });
+        let candidate = named
+            .entry(block.header.compute_digest())
+            .or_insert_with(|| {
+                let (state, durability) = (OnceCell::new(), OnceCell::new());
+                Arc::new(Candidate {
+                    block,
+                    state,
+                    durability,
+                })
+            });
         self.arrival.notify_waiters();
         candidate.clone()
     }
 
     /// Keeps a block that `sender` has broadcast, if it leads the block's view.
     pub fn offer_block(&self, sender: ClusterId, block: Block) {
-        if elect_leader(&self.replica.genesis, block.header.view) != sender || !block.has_matching_records() {
+        if elect_leader(&self.replica.genesis, block.header.view) != sender
+            || !block.has_matching_records()
+        {
             return;
         }
         let mut offers = self.offers.lock();
@@ -104,13 +112,17 @@ impl Candidates {
             return Some(candidate.block.clone());
         }
         let recent = self.replica.get_chain()?.list_after(0);
-        let index = recent.binary_search_by_key(&id.view, |block| block.header().view).ok()?;
+        let index = recent
+            .binary_search_by_key(&id.view, |block| block.header().view)
+            .ok()?;
         Some(copy_block(&recent[index]))
     }
 
     pub fn prune_blocks(&self, finalized_view: u64) {
         let min_view = finalized_view.saturating_sub(RETAINED_FINAL_VIEWS);
-        self.named.lock().retain(|_, candidate| candidate.block.header.view >= min_view);
+        self.named
+            .lock()
+            .retain(|_, candidate| candidate.block.header.view >= min_view);
         for queue in self.offers.lock().values_mut() {
             queue.retain(|(_, block)| block.header.view >= min_view);
         }
@@ -138,7 +150,8 @@ impl Candidates {
                 arrival.await;
             }
         };
-        let fetches = (0..MAX_CONCURRENT_FETCHES).map(|index| Box::pin(self.fetch_block(id, leader, index, pool)));
+        let fetches = (0..MAX_CONCURRENT_FETCHES)
+            .map(|index| Box::pin(self.fetch_block(id, leader, index, pool)));
         tokio::select! {
             biased;
             candidate = broadcast => candidate,
@@ -147,7 +160,13 @@ impl Candidates {
     }
 
     /// Asks peers until one has the block. Fetch 0 asks the leader, and later ones start later.
-    async fn fetch_block(&self, id: &BlockId, leader: ClusterId, index: usize, pool: &Pool) -> Block {
+    async fn fetch_block(
+        &self,
+        id: &BlockId,
+        leader: ClusterId,
+        index: usize,
+        pool: &Pool,
+    ) -> Block {
         loop {
             sleep(FETCH_DELAY * (index as u32 + 1)).await;
             let peer = match index {
@@ -165,7 +184,11 @@ impl Candidates {
 
     /// Returns the blocks above the tip up to `target`, in ascending height, and the tip. Returns
     /// `None` if `target` does not extend the tip.
-    async fn list_path(&self, target: &BlockId, pool: &Pool) -> Option<(Vec<Arc<Candidate>>, Arc<State>)> {
+    async fn list_path(
+        &self,
+        target: &BlockId,
+        pool: &Pool,
+    ) -> Option<(Vec<Arc<Candidate>>, Arc<State>)> {
         let mut tips = self.replica.subscribe();
         let (mut path, mut id) = (Vec::new(), target.clone());
         let mut tip = tips.borrow_and_update().clone();
@@ -189,15 +212,26 @@ impl Candidates {
 
     /// Executes the blocks above the tip up to `target`, and returns them with the state after
     /// `target`. Returns `None` if one is invalid, or if `target` does not extend the tip.
-    pub async fn execute_path(&self, target: &BlockId, pool: &Pool) -> Option<(Vec<Arc<Candidate>>, Arc<State>)> {
+    pub async fn execute_path(
+        &self,
+        target: &BlockId,
+        pool: &Pool,
+    ) -> Option<(Vec<Arc<Candidate>>, Arc<State>)> {
         let (path, mut state) = self.list_path(target, pool).await?;
         for candidate in &path {
             let (parent, child) = (state, candidate.clone());
             let execute_block = move || {
                 let result = parent.apply_block(&child.block);
-                result.inspect_err(|error| tracing::warn!(%error, "invalid block")).ok().map(Arc::new)
+                result
+                    .inspect_err(|error| tracing::warn!(%error, "invalid block"))
+                    .ok()
+                    .map(Arc::new)
             };
-            state = candidate.state.get_or_init(|| run_blocking(execute_block)).await.clone()?;
+            state = candidate
+                .state
+                .get_or_init(|| run_blocking(execute_block))
+                .await
+                .clone()?;
         }
         Some((path, state))
     }

@@ -51,7 +51,10 @@ impl Committee {
         let (mut members, mut signing_keys) = (Vec::new(), Vec::new());
         for (cluster, config) in genesis.list_clusters().zip(&genesis.config().clusters) {
             let node_key = PublicKey::decode(config.nodes[0].identity.0.to_vec())?;
-            signing_keys.push((node_key.clone(), G2::decode(config.validator_key.key.to_vec())?));
+            signing_keys.push((
+                node_key.clone(),
+                G2::decode(config.validator_key.key.to_vec())?,
+            ));
             members.push((node_key, cluster));
             ensure!(
                 cluster != own || config.validator_key.key == key.compute_public_key().key,
@@ -61,18 +64,29 @@ impl Committee {
         members.sort();
         let participants = BiMap::try_from(signing_keys).map_err(|error| anyhow!("{error}"))?;
         let private_key = Private::decode(key.to_scalar_bytes().to_vec())?;
-        let scheme = Scheme::signer(&genesis.get_consensus_namespace(), participants, private_key);
+        let scheme = Scheme::signer(
+            &genesis.get_consensus_namespace(),
+            participants,
+            private_key,
+        );
         let scheme = scheme.context("the validator key is not in the genesis file")?;
         let addresses = members.iter().map(|(_, cluster)| {
             let config = &genesis.config().clusters[usize::from(cluster.0)];
             parse_address(&config.consensus_address)
         });
         let addresses = addresses.collect::<Result<_, _>>()?;
-        Ok(Self { scheme, members, addresses })
+        Ok(Self {
+            scheme,
+            members,
+            addresses,
+        })
     }
 
     pub fn find_cluster(&self, node_key: &PublicKey) -> Option<ClusterId> {
-        let index = self.members.binary_search_by_key(&node_key, |(key, _)| key).ok()?;
+        let index = self
+            .members
+            .binary_search_by_key(&node_key, |(key, _)| key)
+            .ok()?;
         Some(self.members[index].1)
     }
 
@@ -82,10 +96,18 @@ impl Committee {
     }
 
     /// Converts a finalization that the engine has verified.
-    pub fn export_finalization(&self, genesis: &Genesis, source: &SimplexFinalization) -> Finalization {
+    pub fn export_finalization(
+        &self,
+        genesis: &Genesis,
+        source: &SimplexFinalization,
+    ) -> Finalization {
         let Certificate { signers, signature } = &source.certificate;
-        let clusters = signers.iter().map(|signer| self.members[usize::from(signer)].1);
-        let signature = signature.encode()[..].try_into().expect("a G1 point has 48 bytes");
+        let clusters = signers
+            .iter()
+            .map(|signer| self.members[usize::from(signer)].1);
+        let signature = signature.encode()[..]
+            .try_into()
+            .expect("a G1 point has 48 bytes");
         let (view, parent_view) = (source.view().get(), source.proposal.parent.get());
         Finalization::new(genesis, view, parent_view, clusters, signature)
     }
@@ -93,7 +115,11 @@ impl Committee {
     /// Converts the finalization of a verified header, which may sign one of its descendants.
     pub fn import_finalization(&self, certified: &CertifiedHeader) -> SimplexFinalization {
         let source = &certified.finalization;
-        let digest = certified.descendants.last().unwrap_or(&certified.header).compute_digest();
+        let digest = certified
+            .descendants
+            .last()
+            .unwrap_or(&certified.header)
+            .compute_digest();
         let round = Round::new(EPOCH, View::new(source.view));
         let clusters = Vec::from_iter(source.list_signers());
         let participants = (0..).map(Participant::new).zip(&self.members);
@@ -101,7 +127,11 @@ impl Committee {
         let signers = Signers::new(self.members.len() as u32, signers.map(|(index, _)| index));
         let signature = aggregate::Signature::<MinSig>::decode(source.signature.to_vec());
         SimplexFinalization {
-            proposal: Proposal::new(round, View::new(source.parent_view), Payload::from(digest.0)),
+            proposal: Proposal::new(
+                round,
+                View::new(source.parent_view),
+                Payload::from(digest.0),
+            ),
             certificate: Certificate {
                 signers: signers.expect("the signers are distinct participants"),
                 signature: Lazy::from(signature.expect("a verified signature is a G1 point")),
@@ -133,7 +163,10 @@ mod tests {
         };
         let imported = committee.import_finalization(&certified);
         assert!(verify(&imported));
-        assert_eq!(committee.export_finalization(&chain.genesis, &imported), certified.finalization);
+        assert_eq!(
+            committee.export_finalization(&chain.genesis, &imported),
+            certified.finalization
+        );
         certified.header.timestamp_ms += 1;
         assert!(!verify(&committee.import_finalization(&certified)));
     }

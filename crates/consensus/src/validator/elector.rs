@@ -18,7 +18,10 @@ pub fn elect_leader(genesis: &Genesis, view: u64) -> ClusterId {
     let rotation = view / cluster_count;
     let mut clusters = Vec::from_iter(genesis.list_clusters());
     clusters.sort_by_cached_key(|cluster| {
-        Digest::hash_value("tallyhouse/leader/v1", &(genesis.network_id(), rotation, cluster))
+        Digest::hash_value(
+            "tallyhouse/leader/v1",
+            &(genesis.network_id(), rotation, cluster),
+        )
     });
     clusters[(view % cluster_count) as usize]
 }

@@ -74,13 +74,20 @@ pub(super) fn start_simplex(
     context: Context,
     application: Application,
     blocker: Oracle<PublicKey>,
-    channels: [(impl Sender<PublicKey = PublicKey>, impl Receiver<PublicKey = PublicKey>); 3],
+    channels: [(
+        impl Sender<PublicKey = PublicKey>,
+        impl Receiver<PublicKey = PublicKey>,
+    ); 3],
 ) -> Handle<()> {
-    let Validator { node, committee, .. } = &*application.validator;
+    let Validator {
+        node, committee, ..
+    } = &*application.validator;
     let genesis = &node.config.genesis;
     let tip = node.replica.get_header();
     let floor = match node.replica.get_chain() {
-        Some(chain) => Floor::Finalized(committee.import_finalization(&chain.get_latest().certified)),
+        Some(chain) => {
+            Floor::Finalized(committee.import_finalization(&chain.get_latest().certified))
+        }
         None => Floor::Genesis(Payload::from(tip.compute_digest().0)),
     };
     let view_timeout = FAULTY_LEADER_BUDGET / genesis.max_faulty_clusters() as u32;
@@ -97,7 +104,11 @@ pub(super) fn start_simplex(
         reporter: application.clone(),
         track_historical_votes: false,
         strategy: Sequential,
-        partition: format!("v1-{}-{}", genesis.network_id(), u8::from(application.is_twin)),
+        partition: format!(
+            "v1-{}-{}",
+            genesis.network_id(),
+            u8::from(application.is_twin)
+        ),
         mailbox_size: NZUsize!(1_024),
         epoch: EPOCH,
         floor,

@@ -30,7 +30,11 @@ pub(super) struct CheckedRecord {
 impl CheckedRecord {
     pub fn new(record: Record, digest: Digest) -> Arc<Self> {
         let cost_bytes = codec::encode(&record).len().max(MIN_COST_BYTES);
-        Arc::new(Self { record, digest, cost_bytes })
+        Arc::new(Self {
+            record,
+            digest,
+            cost_bytes,
+        })
     }
 }
 
@@ -59,7 +63,11 @@ impl Mempool {
 
     /// Adds `entry`, at the expense of the largest source if its class is full. Returns whether it
     /// is due for a broadcast.
-    pub fn insert_record(&mut self, entry: Arc<CheckedRecord>, now_ms: u64) -> Result<bool, RpcError> {
+    pub fn insert_record(
+        &mut self,
+        entry: Arc<CheckedRecord>,
+        now_ms: u64,
+    ) -> Result<bool, RpcError> {
         if let Some(received_at_ms) = self.received_at_ms.get_mut(&entry.digest) {
             let is_due = now_ms >= *received_at_ms + REBROADCAST_INTERVAL_MS;
             if is_due {
@@ -77,9 +85,16 @@ impl Mempool {
         }
         let class_bytes = &mut self.class_cost_bytes[usize::from(is_user)];
         while *class_bytes + entry.cost_bytes > CLASS_BUDGET_BYTES {
-            let queues = self.queues.iter_mut().filter(|(key, _)| is_user_source(key) == is_user);
-            let largest = queues.map(|(_, queue)| queue).max_by_key(|queue| queue.cost_bytes);
-            let largest = largest.filter(|queue| queue.cost_bytes > source_bytes).ok_or_else(refuse)?;
+            let queues = self
+                .queues
+                .iter_mut()
+                .filter(|(key, _)| is_user_source(key) == is_user);
+            let largest = queues
+                .map(|(_, queue)| queue)
+                .max_by_key(|queue| queue.cost_bytes);
+            let largest = largest
+                .filter(|queue| queue.cost_bytes > source_bytes)
+                .ok_or_else(refuse)?;
             let evicted = largest.records.pop().ok_or_else(refuse)?;
             largest.cost_bytes -= evicted.cost_bytes;
             *class_bytes -= evicted.cost_bytes;
@@ -115,7 +130,9 @@ impl Mempool {
 
     /// Removes the `finalized` records, and expired ones.
     pub fn remove_finalized(&mut self, finalized: &HashSet<Digest>, now_ms: u64) {
-        self.remove_records(now_ms, |digest, age_ms| finalized.contains(digest) || age_ms > LIFETIME_MS);
+        self.remove_records(now_ms, |digest, age_ms| {
+            finalized.contains(digest) || age_ms > LIFETIME_MS
+        });
     }
 
     pub fn remove_rejected(&mut self, rejected: &HashSet<Digest>, now_ms: u64) {
@@ -125,10 +142,13 @@ impl Mempool {
     }
 
     fn remove_records(&mut self, now_ms: u64, is_removed: impl Fn(&Digest, u64) -> bool) {
-        self.received_at_ms.retain(|digest, time_ms| !is_removed(digest, now_ms.saturating_sub(*time_ms)));
+        self.received_at_ms
+            .retain(|digest, time_ms| !is_removed(digest, now_ms.saturating_sub(*time_ms)));
         self.class_cost_bytes = [0, 0];
         self.queues.retain(|source, queue| {
-            queue.records.retain(|entry| self.received_at_ms.contains_key(&entry.digest));
+            queue
+                .records
+                .retain(|entry| self.received_at_ms.contains_key(&entry.digest));
             queue.cost_bytes = queue.records.iter().map(|entry| entry.cost_bytes).sum();
             self.class_cost_bytes[usize::from(is_user_source(source))] += queue.cost_bytes;
             !queue.records.is_empty()
@@ -165,9 +185,16 @@ mod tests {
         let user_count = CLASS_BUDGET_BYTES / SOURCE_BUDGET_BYTES;
         for user in 0..user_count as u8 {
             for nonce in 0..SOURCE_CAPACITY {
-                assert_eq!(mempool.insert_record(build_record(user, nonce), 0), Ok(true));
+                assert_eq!(
+                    mempool.insert_record(build_record(user, nonce), 0),
+                    Ok(true)
+                );
             }
-            assert!(mempool.insert_record(build_record(user, SOURCE_CAPACITY), 0).is_err());
+            assert!(
+                mempool
+                    .insert_record(build_record(user, SOURCE_CAPACITY), 0)
+                    .is_err()
+            );
         }
         let newcomer = build_record(99, 0);
         assert_eq!(mempool.insert_record(newcomer.clone(), 1), Ok(true));

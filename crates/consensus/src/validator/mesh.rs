@@ -96,8 +96,15 @@ pub(super) fn connect_validators(context: Context, validator: &Arc<Validator>) -
     // A blocked validator is missing from the quorum, and may merely have lost its disk.
     config.block_duration = Duration::from_secs(3);
     let (mut network, mut oracle) = Network::new(context, config);
-    let keys = validator.committee.members.iter().map(|(key, _)| key.clone());
-    oracle.track(0, Map::from_iter_dedup(keys.zip(validator.committee.addresses.clone())));
+    let keys = validator
+        .committee
+        .members
+        .iter()
+        .map(|(key, _)| key.clone());
+    oracle.track(
+        0,
+        Map::from_iter_dedup(keys.zip(validator.committee.addresses.clone())),
+    );
     // Quotas are per peer. Nullified views follow each other without pacing.
     let engine_channels = [0, 1, 2].map(|id| network.register(id, Quota::per_second(NZU32!(256))));
     let (block_sender, blocks) = network.register(3, Quota::per_second(NZU32!(8)));
@@ -144,7 +151,10 @@ async fn receive_records(validator: Arc<Validator>, mut records: Receiver) {
 }
 
 /// Checks `record` and adds it to the mempool. Returns it if it is due for a broadcast.
-fn admit_record(validator: &Validator, record: Record) -> Result<Option<Arc<CheckedRecord>>, RpcError> {
+fn admit_record(
+    validator: &Validator,
+    record: Record,
+) -> Result<Option<Arc<CheckedRecord>>, RpcError> {
     let node = &validator.node;
     let digest = record.compute_digest();
     let is_checked = validator.mempool.lock().contains(&digest);
@@ -159,13 +169,18 @@ fn admit_record(validator: &Validator, record: Record) -> Result<Option<Arc<Chec
         }
     }
     let entry = CheckedRecord::new(record, digest);
-    let is_due = validator.mempool.lock().insert_record(entry.clone(), node.config.clock.now_ms())?;
+    let is_due = validator
+        .mempool
+        .lock()
+        .insert_record(entry.clone(), node.config.clock.now_ms())?;
     Ok(is_due.then_some(entry))
 }
 
 impl Mesh {
     pub fn send_block(&self, recipients: Recipients<PublicKey>, block: &Block) {
-        self.block_sender.lock().send(recipients, codec::encode(block), true);
+        self.block_sender
+            .lock()
+            .send(recipients, codec::encode(block), true);
     }
 }
 
@@ -177,7 +192,11 @@ impl RecordSink for Mesh {
             if let Some(entry) = run_blocking(move || admit_record(&validator, record)).await? {
                 let is_user = is_user_source(&entry.record.get_source());
                 let message = codec::encode(&entry.record);
-                self.record_senders[usize::from(is_user)].lock().send(Recipients::All, message, false);
+                self.record_senders[usize::from(is_user)].lock().send(
+                    Recipients::All,
+                    message,
+                    false,
+                );
             }
             Ok(())
         }

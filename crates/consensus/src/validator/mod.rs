@@ -11,11 +11,7 @@ mod recovery;
 #[cfg(feature = "byzantine")]
 mod twins;
 
-use std::{
-    path::PathBuf,
-    sync::Arc,
-    time::Duration,
-};
+use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use parking_lot::Mutex;
@@ -42,7 +38,11 @@ pub(crate) struct Validator {
 
 impl Validator {
     pub fn new(node: Arc<Node>, stored: Vec<Block>, router: &Router) -> anyhow::Result<Arc<Self>> {
-        let config = node.config.validator.as_ref().context("the node has no validator key")?;
+        let config = node
+            .config
+            .validator
+            .as_ref()
+            .context("the node has no validator key")?;
         // commonware panics if its bind fails, without naming the address.
         std::net::TcpListener::bind(config.listen_address)
             .with_context(|| format!("cannot listen on {}", config.listen_address))?;
@@ -52,17 +52,27 @@ impl Validator {
             mempool: Mutex::default(),
             node,
         });
-        router.register_method(&validator, async |this: Arc<Self>, _, request: GetCandidate| {
-            Ok(this.candidates.find_block(&request))
-        });
-        router.register_method(&validator, async |this: Arc<Self>, _, ForwardRecord(record)| {
-            this.node.submitter.submit_locally(record).await
-        });
+        router.register_method(
+            &validator,
+            async |this: Arc<Self>, _, request: GetCandidate| {
+                Ok(this.candidates.find_block(&request))
+            },
+        );
+        router.register_method(
+            &validator,
+            async |this: Arc<Self>, _, ForwardRecord(record)| {
+                this.node.submitter.submit_locally(record).await
+            },
+        );
         Ok(validator)
     }
 
     fn config(&self) -> &ValidatorConfig {
-        self.node.config.validator.as_ref().expect("checked by Validator::new")
+        self.node
+            .config
+            .validator
+            .as_ref()
+            .expect("checked by Validator::new")
     }
 
     fn get_journal_directory(&self) -> PathBuf {
@@ -87,10 +97,12 @@ impl Validator {
             let (_stop_guard, stop) = oneshot::channel::<()>();
             let (exit_guard, exit) = oneshot::channel::<()>();
             let validator = self.clone();
-            std::thread::Builder::new().name("validator".into()).spawn(move || {
-                let _exit_guard = exit_guard;
-                engine::run_engine(validator, stop);
-            })?;
+            std::thread::Builder::new()
+                .name("validator".into())
+                .spawn(move || {
+                    let _exit_guard = exit_guard;
+                    engine::run_engine(validator, stop);
+                })?;
             _ = exit.await;
             self.node.submitter.set_local_sink(None);
             tracing::error!(journal = %directory.display(), "the consensus engine stopped");

@@ -28,11 +28,20 @@ impl LimitedSender for FilteredSender {
     type PublicKey = PublicKey;
     type Checked<'a> = <Sender as LimitedSender>::Checked<'a>;
 
-    fn check(&mut self, recipients: Recipients<PublicKey>) -> Result<Self::Checked<'_>, SystemTime> {
-        let Application { validator, is_twin, .. } = &self.application;
+    fn check(
+        &mut self,
+        recipients: Recipients<PublicKey>,
+    ) -> Result<Self::Checked<'_>, SystemTime> {
+        let Application {
+            validator, is_twin, ..
+        } = &self.application;
         let recipients = match (validator.node.config.misbehavior.get_mode(), recipients) {
             (Some(Misbehavior::SharedKey), Recipients::All) => {
-                let members = validator.committee.members.iter().skip(usize::from(*is_twin));
+                let members = validator
+                    .committee
+                    .members
+                    .iter()
+                    .skip(usize::from(*is_twin));
                 Recipients::Some(members.step_by(2).map(|(key, _)| key.clone()).collect())
             }
             (Some(Misbehavior::SharedKey | Misbehavior::Equivocate), recipients) => recipients,
@@ -61,7 +70,8 @@ impl commonware_p2p::Receiver for CopyReceiver {
 
 /// Returns two receivers that each get every message of `source`.
 fn duplicate_receiver(mut source: Receiver) -> (CopyReceiver, CopyReceiver) {
-    let [(original, original_copy), (twin, twin_copy)] = [(); 2].map(|()| mpsc::channel(QUEUE_CAPACITY.get()));
+    let [(original, original_copy), (twin, twin_copy)] =
+        [(); 2].map(|()| mpsc::channel(QUEUE_CAPACITY.get()));
     tokio::spawn(async move {
         while let Ok(message) = commonware_p2p::Receiver::recv(&mut source).await {
             _ = twin.try_send(message.clone());
@@ -78,21 +88,38 @@ pub(super) async fn run_engines(
     blocker: Oracle<PublicKey>,
     channels: [(Sender, Receiver); 3],
 ) {
-    let twin = Application { is_twin: true, ..application.clone() };
-    let [(votes, mut twin_votes), (certificates, twin_certificates), (resolver, twin_resolver)] =
-        channels.map(|(inner, receiver)| {
-            let (original_copy, twin_copy) = duplicate_receiver(receiver);
-            let filter = |application: &Application| FilteredSender {
-                inner: inner.clone(),
-                application: application.clone(),
-            };
-            ((filter(application), original_copy), (filter(&twin), twin_copy))
-        });
+    let twin = Application {
+        is_twin: true,
+        ..application.clone()
+    };
+    let [
+        (votes, mut twin_votes),
+        (certificates, twin_certificates),
+        (resolver, twin_resolver),
+    ] = channels.map(|(inner, receiver)| {
+        let (original_copy, twin_copy) = duplicate_receiver(receiver);
+        let filter = |application: &Application| FilteredSender {
+            inner: inner.clone(),
+            application: application.clone(),
+        };
+        (
+            (filter(application), original_copy),
+            (filter(&twin), twin_copy),
+        )
+    });
     let channels = [votes, certificates, resolver];
-    let engine = start_simplex(context.child("simplex"), application.clone(), blocker.clone(), channels);
+    let engine = start_simplex(
+        context.child("simplex"),
+        application.clone(),
+        blocker.clone(),
+        channels,
+    );
     let run_twin = async {
         let switch = &application.validator.node.config.misbehavior;
-        while !matches!(switch.get_mode(), Some(Misbehavior::SharedKey | Misbehavior::Equivocate)) {
+        while !matches!(
+            switch.get_mode(),
+            Some(Misbehavior::SharedKey | Misbehavior::Equivocate)
+        ) {
             tokio::time::sleep(MODE_POLL_INTERVAL).await;
             while twin_votes.1.0.try_recv().is_ok() {}
         }
