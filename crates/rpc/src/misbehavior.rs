@@ -31,6 +31,8 @@ pub enum Misbehavior {
     PostDatedHeader,
     /// Consensus: votes, and never proposes.
     NeverPropose,
+    /// Consensus: proposes the digest of a block that it never sends.
+    WithholdBlock,
     /// Consensus: runs two validators with one key.
     SharedKey,
 }

@@ -83,6 +83,7 @@ impl Application {
         sleep(Duration::from_millis(delay_ms.min(BLOCK_INTERVAL_MS))).await;
         match mode {
             Some(Misbehavior::NeverPropose) => std::future::pending().await,
+            Some(Misbehavior::WithholdBlock) => return Some(Payload::from([0; 32])),
             Some(Misbehavior::Slow) => sleep(LEADER_TIMEOUT / 2).await,
             _ => {}
         }

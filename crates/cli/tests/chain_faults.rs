@@ -1,0 +1,283 @@
+//! The chain under process and disk faults, on real node processes.
+//!
+//! Each test transfers one credit at a time to a new account. The account's verified balance must
+//! equal the number of confirmed transfers on every node.
+
+use std::{fs, path::Path, process::Command, time::Duration};
+
+use tallyhouse_client::{Profile, Session};
+use tallyhouse_deploy::{LocalNetwork, NetworkOptions};
+use tallyhouse_ledger::{Header, Operation, StateQuery, StateReader};
+use tallyhouse_primitives::{ClusterId, Geometry, Identity, NodeId};
+use tallyhouse_rpc::{
+    Pool,
+    messages::{
+        chain::GetStatus,
+        state::{HeaderChoice, ReadState},
+    },
+};
+use tempfile::TempDir;
+use tokio::time::{Instant, sleep, timeout};
+
+/// Bounds a hang. No test depends on it being short.
+const TIMEOUT: Duration = Duration::from_secs(120);
+const RECIPIENT: Identity = Identity([7; 32]);
+
+struct Fixture {
+    network: LocalNetwork,
+    session: Session,
+    pool: Pool,
+    confirmed_count: u64,
+    directory: TempDir,
+}
+
+fn get_validator(cluster: u16) -> NodeId {
+    NodeId {
+        cluster: ClusterId(cluster),
+        index: 0,
+    }
+}
+
+impl Fixture {
+    async fn start() -> Self {
+        let directory = TempDir::new().unwrap();
+        let options = NetworkOptions {
+            geometry: Geometry::SMALLEST,
+            threads_per_node: 1.try_into().ok(),
+            ..NetworkOptions::default()
+        };
+        let executable = Path::new(env!("CARGO_BIN_EXE_tallyhouse"));
+        let mut network = LocalNetwork::create(directory.path(), executable, &options).unwrap();
+        network.start_and_wait(TIMEOUT).await.unwrap();
+        Self {
+            session: Profile::load(&network.get_profile_path("owner"))
+                .unwrap()
+                .open_session(),
+            pool: Pool::new(network.genesis().clone(), None),
+            confirmed_count: 0,
+            network,
+            directory,
+        }
+    }
+
+    async fn transfer_credit(&mut self) -> Header {
+        let operation = Operation::Transfer {
+            recipient: RECIPIENT,
+            amount: 1,
+        };
+        let outcome = self
+            .session
+            .execute_transaction(vec![operation], Instant::now() + TIMEOUT);
+        self.confirmed_count += 1;
+        outcome.await.unwrap()
+    }
+
+    /// Confirms one more transfer, and checks that each of `nodes` proves all of them.
+    async fn check_nodes(&mut self, nodes: &[NodeId]) {
+        let height = self.transfer_credit().await.height;
+        let request = ReadState {
+            header: HeaderChoice::from_min_height(height),
+            wait_ms: 1_000,
+            queries: vec![StateQuery::Account(RECIPIENT)],
+        };
+        for node in nodes {
+            let read_state = async {
+                loop {
+                    match self.pool.call(*node, &request, TIMEOUT).await {
+                        Ok(evidence) => return evidence,
+                        Err(_) => sleep(Duration::from_millis(100)).await,
+                    }
+                }
+            };
+            let evidence = timeout(TIMEOUT, read_state)
+                .await
+                .expect("the node serves the state");
+            let header = evidence.certified.verify(self.network.genesis()).unwrap();
+            let account = evidence
+                .proof
+                .verify(header, |state| state.get_account(RECIPIENT));
+            assert_eq!(
+                account.unwrap().balance,
+                self.confirmed_count,
+                "node {node}"
+            );
+        }
+    }
+
+    /// Restarts the nodes that are down, and checks every node.
+    async fn recover_and_check(&mut self) {
+        self.network.start_and_wait(TIMEOUT).await.unwrap();
+        self.check_nodes(&self.network.list_nodes()).await;
+    }
+
+    /// Checks that validator 0 votes, by making the quorum depend on it.
+    async fn check_validator_is_needed(&mut self) {
+        self.network.kill_nodes(&[get_validator(3)]).unwrap();
+        self.check_nodes(&[get_validator(0)]).await;
+        self.recover_and_check().await;
+    }
+
+    fn read_log(&self, node: NodeId) -> String {
+        fs::read_to_string(self.network.get_log_path(node)).unwrap()
+    }
+}
+
+/// Replaces the second half of every file below `path` with ones.
+fn corrupt_files(path: &Path) {
+    if path.is_dir() {
+        return fs::read_dir(path)
+            .unwrap()
+            .for_each(|entry| corrupt_files(&entry.unwrap().path()));
+    }
+    let mut bytes = fs::read(path).unwrap();
+    let middle = bytes.len() / 2;
+    bytes[middle..].fill(0xff);
+    fs::write(path, bytes).unwrap();
+}
+
+#[tokio::test]
+async fn restart_of_every_node_loses_nothing() {
+    let mut fixture = Fixture::start().await;
+    for _ in 0..3 {
+        fixture.transfer_credit().await;
+        fixture
+            .network
+            .kill_nodes(&fixture.network.list_nodes())
+            .unwrap();
+        fixture.recover_and_check().await;
+    }
+    fixture
+        .network
+        .kill_nodes(&fixture.network.list_nodes())
+        .unwrap();
+    fixture
+        .network
+        .wipe_nodes(&fixture.network.list_cluster_nodes(ClusterId(0)))
+        .unwrap();
+    fixture.recover_and_check().await;
+}
+
+#[tokio::test]
+async fn validator_recovers_from_an_empty_old_or_corrupt_disk() {
+    let mut fixture = Fixture::start().await;
+    let validator = get_validator(0);
+    let data_directory = fixture.network.get_data_directory(validator);
+    let backup = fixture.directory.path().join("backup");
+    fixture.transfer_credit().await;
+    fixture.network.kill_nodes(&[validator]).unwrap();
+    assert!(
+        Command::new("cp")
+            .arg("-a")
+            .args([&data_directory, &backup])
+            .status()
+            .unwrap()
+            .success()
+    );
+    let damages: [&dyn Fn(); 3] = [
+        &|| fs::remove_dir_all(&data_directory).unwrap(),
+        &|| {
+            fs::remove_dir_all(&data_directory).unwrap();
+            fs::rename(&backup, &data_directory).unwrap();
+        },
+        &|| corrupt_files(&data_directory),
+    ];
+    for damage_disk in damages {
+        fixture.network.kill_nodes(&[validator]).unwrap();
+        // The follower of the dead validator fails over to another cluster.
+        fixture
+            .check_nodes(&[NodeId {
+                index: 1,
+                ..validator
+            }])
+            .await;
+        damage_disk();
+        fixture.recover_and_check().await;
+        fixture.check_validator_is_needed().await;
+    }
+}
+
+#[tokio::test]
+async fn chain_stops_without_a_quorum_and_resumes() {
+    let mut fixture = Fixture::start().await;
+    fixture.transfer_credit().await;
+    let (paused, killed, follower) = (
+        [get_validator(1)],
+        [get_validator(2)],
+        NodeId {
+            index: 1,
+            ..get_validator(0)
+        },
+    );
+    fixture.network.pause_nodes(&paused);
+    fixture.network.kill_nodes(&killed).unwrap();
+    fixture.network.kill_nodes(&[follower]).unwrap();
+    let wait_until_stale = async {
+        while fixture
+            .pool
+            .call(get_validator(0), &GetStatus, TIMEOUT)
+            .await
+            .unwrap()
+            .is_ready
+        {
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(TIMEOUT, wait_until_stale)
+        .await
+        .expect("the header becomes stale");
+    // With the paused validator silent, the restarted one completes a quorum of reports.
+    fixture.network.start_nodes(&[killed[0], follower]).unwrap();
+    fixture.check_nodes(&[killed[0], follower]).await;
+    let log = fixture.read_log(killed[0]);
+    let last_start = log.rsplit("starting to vote").next().unwrap();
+    assert!(last_start.contains("AfterStoppedChain"), "{log}");
+    fixture.network.resume_nodes(&paused);
+    fixture.recover_and_check().await;
+    fixture.network.kill_nodes(&[get_validator(0)]).unwrap();
+    fixture.check_nodes(&paused).await;
+}
+
+#[cfg(feature = "byzantine")]
+#[tokio::test]
+async fn one_misbehaving_validator_cannot_stop_the_chain() {
+    use tallyhouse_deploy::Faults;
+    use tallyhouse_rpc::Misbehavior::*;
+
+    let mut fixture = Fixture::start().await;
+    let (faulty, honest) = ([get_validator(3)], [0, 1, 2].map(get_validator));
+    let modes = [
+        NeverPropose,
+        WithholdBlock,
+        PostDatedHeader,
+        Censor,
+        Slow,
+        SharedKey,
+        Equivocate,
+    ]
+    .map(|mode| (Some(mode), 0));
+    for (misbehavior, clock_offset_ms) in modes.into_iter().chain([(None, 5_000), (None, -5_000)]) {
+        fixture
+            .network
+            .set_faults(
+                &faulty,
+                &Faults {
+                    misbehavior,
+                    clock_offset_ms,
+                },
+            )
+            .unwrap();
+        // Twelve views include two in which the faulty validator leads.
+        let first_view = fixture.transfer_credit().await.view;
+        loop {
+            let header = fixture.transfer_credit().await;
+            assert!(header.timestamp_ms <= tallyhouse_rpc::Clock::default().now_ms() + 1_000);
+            if header.view > first_view + 12 {
+                break;
+            }
+        }
+        fixture.check_nodes(&honest).await;
+    }
+    let logs = honest.map(|node| fixture.read_log(node)).concat();
+    assert!(logs.contains("refusing a proposal's context or time"));
+    assert!(logs.contains("conflicting votes"));
+}

@@ -1,0 +1,137 @@
+//! Calls over real loopback sockets.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tallyhouse_ledger::{Genesis, testing};
+use tallyhouse_primitives::{ClusterId, NodeId, SigningKey};
+use tallyhouse_rpc::{ErrorKind, Pool, Router, Rpc, serve_router};
+use tokio::{
+    net::TcpListener,
+    sync::{mpsc, oneshot},
+};
+
+const TIMEOUT: Duration = Duration::from_secs(120);
+const SERVER: NodeId = NodeId {
+    cluster: ClusterId(0),
+    index: 0,
+};
+const CALLER: NodeId = NodeId {
+    cluster: ClusterId(2),
+    index: 0,
+};
+
+#[derive(Serialize, Deserialize)]
+struct Echo(Bytes);
+
+impl Rpc for Echo {
+    const METHOD: &'static str = "/test/Echo";
+    const MAX_REQUEST_BYTES: usize = 20 << 20;
+    const MAX_RESPONSE_BYTES: usize = 20 << 20;
+    type Response = (Option<NodeId>, Bytes);
+}
+
+/// Calls [`Echo`] without the client's size check.
+#[derive(Serialize, Deserialize)]
+struct UnlimitedEcho(Bytes);
+
+impl Rpc for UnlimitedEcho {
+    const METHOD: &'static str = Echo::METHOD;
+    const MAX_REQUEST_BYTES: usize = usize::MAX;
+    type Response = <Echo as Rpc>::Response;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Hang;
+
+impl Rpc for Hang {
+    const METHOD: &'static str = "/test/Hang";
+    const MAX_CONCURRENT_REQUESTS: usize = 1;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = ();
+}
+
+/// Serves [`Echo`] with `key` at the address of [`SERVER`].
+async fn start_server(key: SigningKey) -> (Arc<Genesis>, Router) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut config = testing::build_genesis_config(4, 1);
+    config.clusters[0].nodes[0].address = listener.local_addr().unwrap().to_string();
+    let genesis = Arc::new(Genesis::new(config).unwrap());
+    let router = Router::default();
+    router.register(async |peer, Echo(payload)| Ok((peer, payload)));
+    tokio::spawn(serve_router(listener, genesis.clone(), key, router.clone()));
+    (genesis, router)
+}
+
+#[tokio::test]
+async fn handler_receives_authenticated_peer_and_bulk_payload() {
+    let (genesis, _) = start_server(testing::derive_node_key(SERVER)).await;
+    let request = Echo(vec![7; 16 << 20].into());
+    for (key, expected) in [
+        (None, None),
+        (Some(testing::derive_node_key(CALLER)), Some(CALLER)),
+    ] {
+        let pool = Pool::new(genesis.clone(), key.as_ref());
+        let (peer, payload) = pool.call(SERVER, &request, TIMEOUT).await.unwrap();
+        assert_eq!(peer, expected);
+        assert!(payload == request.0);
+    }
+}
+
+#[tokio::test]
+async fn server_with_another_key_is_refused() {
+    let (genesis, _) = start_server(testing::derive_node_key(CALLER)).await;
+    let pool = Pool::new(genesis, None);
+    let error = pool
+        .call(SERVER, &Echo(Bytes::new()), TIMEOUT)
+        .await
+        .unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Unavailable);
+    assert!(error.message.contains("from the genesis file"), "{error}");
+}
+
+#[tokio::test]
+async fn oversized_request_is_invalid() {
+    let (genesis, _) = start_server(testing::derive_node_key(SERVER)).await;
+    let request = UnlimitedEcho(vec![0; 21 << 20].into());
+    let error = Pool::new(genesis, None)
+        .call(SERVER, &request, TIMEOUT)
+        .await
+        .unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Invalid, "{error}");
+}
+
+#[tokio::test]
+async fn limits_apply_and_dropped_call_cancels_handler() {
+    let (genesis, router) = start_server(testing::derive_node_key(SERVER)).await;
+    let node_pool = Pool::new(genesis.clone(), Some(&testing::derive_node_key(CALLER)));
+    let get_error_kind =
+        async |pool: &Pool| pool.call(SERVER, &Hang, TIMEOUT).await.unwrap_err().kind;
+    assert_eq!(get_error_kind(&node_pool).await, ErrorKind::Unavailable);
+
+    let (started_sender, mut started) = mpsc::unbounded_channel();
+    router.register(move |_, Hang| {
+        let (guard, dropped) = oneshot::channel::<()>();
+        started_sender.send(dropped).unwrap();
+        async move {
+            let _guard = guard;
+            std::future::pending().await
+        }
+    });
+    assert_eq!(
+        get_error_kind(&Pool::new(genesis, None)).await,
+        ErrorKind::Denied
+    );
+    let pool = node_pool.clone();
+    let call = tokio::spawn(async move { pool.call(SERVER, &Hang, 10 * TIMEOUT).await });
+    let dropped = started.recv().await.unwrap();
+    assert_eq!(get_error_kind(&node_pool).await, ErrorKind::Overloaded);
+    call.abort();
+    assert!(
+        tokio::time::timeout(TIMEOUT, dropped)
+            .await
+            .unwrap()
+            .is_err()
+    );
+}
