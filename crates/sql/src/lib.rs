@@ -1,1 +1,24 @@
-//! SQL planning and local evaluation over verified groups.
+//! SQL with PostgreSQL's semantics over provable plans.
+//!
+//! A query is parsed (`statement`), bound to a tree of relational operators (`bind`), and split
+//! (`lower`) into plans that a [`Catalog`] executes and a remainder that runs over their verified
+//! results (`local`). This crate performs no I/O.
+#![allow(dead_code)]
+
+mod bind;
+mod catalog;
+mod error;
+mod lower;
+mod output;
+mod query;
+mod statement;
+mod value;
+
+pub use catalog::{Access, Bindings, Catalog, PlanOutput, TableInfo, TableName};
+pub use error::{SqlError, SqlState};
+pub use output::{Description, Explanation, OutputColumn, QueryOutput};
+pub use statement::{
+    GrantStatement, Insert, MAX_STATEMENT_BYTES, Query, Statement, parse_statement,
+    split_statements,
+};
+pub use value::{Datum, SqlType, TimeInterval};

@@ -1,0 +1,70 @@
+//! Type names.
+
+use sqlparser::ast::{CharacterLength, DataType, ExactNumberInfo, TimezoneInfo};
+
+use crate::{
+    SqlType,
+    error::{Result, bail},
+    value::numeric::MAX_DIGITS,
+};
+
+/// A type with its modifiers.
+pub struct TypeName {
+    pub sql_type: SqlType,
+    /// The precision of a `numeric`, or the most characters of a `varchar`.
+    pub length: Option<u32>,
+    pub scale: u32,
+}
+
+pub fn bind_type(syntax: &DataType) -> Result<TypeName> {
+    use DataType::*;
+    let (mut length, mut scale) = (None, 0);
+    let sql_type = match syntax {
+        Bool | Boolean => SqlType::Boolean,
+        SmallInt(None) | Int2(None) => SqlType::SmallInt,
+        Int(None) | Integer(None) | Int4(None) => SqlType::Integer,
+        BigInt(None) | Int8(None) => SqlType::BigInt,
+        Float(_) | Float4 | Float8 | Real | Double(_) | DoublePrecision => SqlType::Double,
+        Numeric(modifiers) | Decimal(modifiers) | Dec(modifiers) => {
+            (length, scale) = match *modifiers {
+                ExactNumberInfo::None => (None, 0),
+                ExactNumberInfo::Precision(precision) => (Some(precision), 0),
+                ExactNumberInfo::PrecisionAndScale(precision, scale) => (Some(precision), scale),
+            };
+            SqlType::Numeric
+        }
+        Text | Varchar(None) | CharacterVarying(None) => SqlType::Text,
+        Varchar(Some(CharacterLength::IntegerLength { length: limit, .. }))
+        | CharacterVarying(Some(CharacterLength::IntegerLength { length: limit, .. })) => {
+            length = Some(*limit);
+            SqlType::Text
+        }
+        Date => SqlType::Date,
+        Timestamp(None | Some(6), TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => {
+            SqlType::Timestamp
+        }
+        Timestamp(None | Some(6), _) => SqlType::TimestampTz,
+        Interval {
+            fields: None,
+            precision: None,
+        } => SqlType::Interval,
+        Char(_) | Character(_) => bail!(
+            Unsupported,
+            "the blank-padded type {syntax} is not supported; use VARCHAR"
+        ),
+        _ => bail!(Unsupported, "the type {syntax} is not supported"),
+    };
+    if length.is_some_and(|length| length == 0 || length > i32::MAX as u64)
+        || !(0..=MAX_DIGITS).contains(&scale)
+    {
+        bail!(
+            InvalidParameter,
+            "the length, precision or scale of {syntax} is out of range"
+        );
+    }
+    Ok(TypeName {
+        sql_type,
+        length: length.map(|length| length as u32),
+        scale: scale as u32,
+    })
+}

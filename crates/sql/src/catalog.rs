@@ -1,0 +1,95 @@
+//! What the caller provides: verified table metadata and verified plan results.
+
+use std::{fmt, sync::Arc};
+
+use tallyhouse_plan::{AggregatePolicy, QueryPlan, QueryResult, TableBounds};
+use tallyhouse_primitives::Identity;
+use tallyhouse_schema::{DayRange, Dictionaries, Dictionary, TableSchema};
+
+use crate::{Datum, SqlError, SqlType};
+
+/// The tables of one signed header.
+///
+/// # Soundness
+///
+/// Plans embed dictionary codes, calendars and rows of small tables. All calls for one statement
+/// must therefore be answered at the same header; at a newer header, run the statement again.
+pub trait Catalog: Sync {
+    type Error: From<SqlError> + Send;
+
+    /// Returns a table's metadata, or an error if it does not exist.
+    fn get_table(
+        &self,
+        name: &TableName,
+    ) -> impl Future<Output = Result<Arc<TableInfo>, Self::Error>> + Send;
+
+    /// Returns the verified result of a plan that is valid and that the table's grant allows.
+    /// Independent plans of one statement are executed concurrently.
+    fn execute_plan(
+        &self,
+        name: &TableName,
+        plan: &QueryPlan,
+    ) -> impl Future<Output = Result<Arc<PlanOutput>, Self::Error>> + Send;
+}
+
+/// `name`, or `"<identity>".name`.
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
+pub struct TableName {
+    /// `None` is the caller's default namespace, which `public.name` also refers to.
+    pub namespace: Option<Identity>,
+    pub name: String,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TableInfo {
+    pub schema: TableSchema,
+    pub dictionaries: Dictionaries,
+    /// Contains the day of every non-NULL value of the time column.
+    pub days: DayRange,
+    pub row_count: u64,
+    pub access: Access,
+}
+
+/// What the caller may read.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub enum Access {
+    /// Nothing: a query is denied, but an `INSERT` can be converted.
+    None,
+    Select,
+    Aggregate(AggregatePolicy),
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct PlanOutput {
+    pub result: QueryResult,
+    /// The strings whose digests are among the result's keys. They need not be trusted.
+    pub long_texts: Vec<String>,
+}
+
+/// The values that a statement depends on, besides its tables.
+#[derive(Debug, Clone, Default, PartialEq)]
+pub struct Bindings {
+    /// The value of `now()`, in microseconds since 1970-01-01 UTC.
+    pub now_microseconds: i64,
+    /// The values of `$1`, `$2`, ... Each is cast to its parameter's type, so a value in
+    /// PostgreSQL's text format can be passed as [`Datum::Text`].
+    pub parameters: Vec<Datum>,
+    /// The declared parameter types. A missing or `None` entry is inferred from the statement.
+    pub parameter_types: Vec<Option<SqlType>>,
+}
+
+impl TableInfo {
+    pub(crate) fn compute_bounds(&self) -> TableBounds {
+        let get_max_code = |column| self.dictionaries.get(&column).map_or(0, Dictionary::len);
+        TableBounds::new(&self.schema, get_max_code, None)
+    }
+}
+
+impl fmt::Display for TableName {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.namespace {
+            Some(namespace) => write!(formatter, "\"{namespace}\".{}", self.name),
+            None => formatter.write_str(&self.name),
+        }
+    }
+}

@@ -1,0 +1,166 @@
+//! The results of queries, and their conversion to Arrow.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::*,
+    datatypes::{Field, IntervalMonthDayNano, Schema, i256},
+};
+use tallyhouse_plan::QueryPlan;
+
+use crate::{
+    Datum, SqlState, SqlType, TableName,
+    error::{Result, bail},
+    value::numeric,
+};
+
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct OutputColumn {
+    pub name: String,
+    pub sql_type: SqlType,
+}
+
+/// The types of a statement's parameters and result columns.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Description {
+    pub parameter_types: Vec<SqlType>,
+    pub columns: Vec<OutputColumn>,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct QueryOutput {
+    pub columns: Vec<OutputColumn>,
+    pub rows: Vec<Vec<Datum>>,
+    /// Whether a grant withheld whole groups.
+    pub has_suppressed_groups: bool,
+    /// Whether a grant withheld any value that the query read, even one that is not in `rows`.
+    pub has_withheld_values: bool,
+}
+
+/// The result of `EXPLAIN`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Explanation {
+    /// The operators, indented. A `Proved #n` line refers to `plans[n - 1]`; the others run locally.
+    pub lines: Vec<String>,
+    pub plans: Vec<(TableName, QueryPlan)>,
+}
+
+impl QueryOutput {
+    /// Converts the rows to Arrow. A `numeric` column becomes a `Decimal128`, or a `Decimal256` if
+    /// it needs more than 38 digits, at the largest scale among its values.
+    pub fn to_record_batch(&self) -> Result<RecordBatch> {
+        let (mut fields, mut arrays) = (Vec::new(), Vec::new());
+        for (index, column) in self.columns.iter().enumerate() {
+            let values = Vec::from_iter(self.rows.iter().map(|row| &row[index]));
+            let array = build_array(&values, column.sql_type)?;
+            fields.push(Field::new(&column.name, array.data_type().clone(), true));
+            arrays.push(array);
+        }
+        let options = RecordBatchOptions::new().with_row_count(Some(self.rows.len()));
+        RecordBatch::try_new_with_options(Arc::new(Schema::new(fields)), arrays, &options)
+            .map_err(|error| SqlState::Internal.with_message(error.to_string()))
+    }
+}
+
+fn build_array(values: &[&Datum], sql_type: SqlType) -> Result<ArrayRef> {
+    macro_rules! collect_array {
+        ($array:ident, $pattern:pat => $element:expr) => {
+            $array::from_iter(values.iter().map(|value| {
+                if let $pattern = value {
+                    Some($element)
+                } else {
+                    None
+                }
+            }))
+        };
+    }
+    Ok(match sql_type {
+        SqlType::Boolean => Arc::new(collect_array!(BooleanArray, Datum::Boolean(value) => *value)),
+        SqlType::SmallInt => {
+            Arc::new(collect_array!(Int16Array, Datum::Integer(value) => *value as i16))
+        }
+        SqlType::Integer => {
+            Arc::new(collect_array!(Int32Array, Datum::Integer(value) => *value as i32))
+        }
+        SqlType::BigInt => Arc::new(collect_array!(Int64Array, Datum::Integer(value) => *value)),
+        SqlType::Numeric => build_decimal_array(values)?,
+        SqlType::Double => Arc::new(collect_array!(Float64Array, Datum::Double(value) => *value)),
+        SqlType::Text | SqlType::Unknown => {
+            Arc::new(collect_array!(StringArray, Datum::Text(value) => value))
+        }
+        SqlType::Date => Arc::new(collect_array!(Date32Array, Datum::Date(value) => *value)),
+        SqlType::Timestamp => {
+            Arc::new(collect_array!(TimestampMicrosecondArray, Datum::Timestamp(value) => *value))
+        }
+        SqlType::TimestampTz => Arc::new(
+            collect_array!(TimestampMicrosecondArray, Datum::TimestampTz(value) => *value)
+                .with_timezone("UTC"),
+        ),
+        SqlType::Interval => {
+            let convert = |value: &&Datum| match value {
+                Datum::Interval(interval) => match interval.microseconds.checked_mul(1000) {
+                    Some(nanoseconds) => Ok(Some(IntervalMonthDayNano::new(
+                        interval.months,
+                        interval.days,
+                        nanoseconds,
+                    ))),
+                    None => bail!(
+                        OutOfRange,
+                        "the interval {interval} is out of range for Arrow"
+                    ),
+                },
+                _ => Ok(None),
+            };
+            Arc::new(
+                values
+                    .iter()
+                    .map(convert)
+                    .collect::<Result<IntervalMonthDayNanoArray>>()?,
+            )
+        }
+    })
+}
+
+fn build_decimal_array(values: &[&Datum]) -> Result<ArrayRef> {
+    let scale = values
+        .iter()
+        .map(|value| value.get_scale())
+        .max()
+        .unwrap_or(0);
+    let to_digits = |value: &&Datum| match value {
+        Datum::Numeric(number) => Some(
+            numeric::round(number, scale.into())
+                .into_bigint_and_scale()
+                .0,
+        ),
+        _ => None,
+    };
+    let digits = Vec::from_iter(
+        values
+            .iter()
+            .map(|value| to_digits(value).map(|digits| digits.to_string())),
+    );
+    let lengths = digits
+        .iter()
+        .flatten()
+        .map(|text| text.trim_start_matches('-').len());
+    let array: std::result::Result<ArrayRef, _> = match lengths.fold(scale as usize, usize::max) {
+        0..=38 => Decimal128Array::from_iter(
+            digits
+                .iter()
+                .map(|text| text.as_ref()?.parse::<i128>().ok()),
+        )
+        .with_precision_and_scale(38, scale as i8)
+        .map(|array| Arc::new(array) as _),
+        39..=76 => {
+            Decimal256Array::from_iter(digits.iter().map(|text| i256::from_string(text.as_ref()?)))
+                .with_precision_and_scale(76, scale as i8)
+                .map(|array| Arc::new(array) as _)
+        }
+        length => bail!(
+            OutOfRange,
+            "a numeric column needs {length} digits; Arrow's limit is 76"
+        ),
+    };
+    array.map_err(|error| SqlState::Internal.with_message(error.to_string()))
+}

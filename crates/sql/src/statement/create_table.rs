@@ -1,0 +1,189 @@
+//! `CREATE TABLE`.
+
+use sqlparser::{
+    ast::{self, BinaryOperator, ColumnDef, ColumnOption, Expr, TableConstraint},
+    parser::Parser,
+};
+use tallyhouse_schema::{Column, ColumnIndex, DataType, Role, TableSchema};
+
+use super::{
+    normalize_identifier,
+    options::{Options, resolve_columns},
+};
+use crate::{
+    Datum, SqlState, SqlType,
+    bind::bind_type,
+    error::{Result, bail},
+    value::numeric,
+};
+
+const ROLE_OPTIONS: [(&str, Role); 4] = [
+    ("dimensions", Role::Dimension),
+    ("measures", Role::Measure),
+    ("identifiers", Role::Identifier),
+    ("time_column", Role::Time),
+];
+
+/// Parses `(columns) [WITH (roles)]`.
+pub fn parse_schema(parser: &mut Parser) -> Result<TableSchema> {
+    let (definitions, constraints) = parser.parse_columns()?;
+    let options = Options::parse(parser, &ROLE_OPTIONS.map(|(name, _)| name))?;
+    let mut checks = Vec::new();
+    let mut columns = definitions
+        .iter()
+        .map(|definition| convert_column(definition, &mut checks))
+        .collect::<Result<Vec<_>>>()?;
+    for constraint in &constraints {
+        match constraint {
+            TableConstraint::Check(check) => checks.push(&check.expr),
+            _ => bail!(
+                Unsupported,
+                "the constraint {constraint} is not supported; only NOT NULL and CHECK ranges are"
+            ),
+        }
+    }
+    for check in checks {
+        apply_check(check, &mut columns)?;
+    }
+    for (option, role) in ROLE_OPTIONS {
+        let find_column = |name: &str| {
+            ColumnIndex::try_from(columns.iter().position(|column| column.name == name)?).ok()
+        };
+        for index in resolve_columns(options.get_text(option).unwrap_or(""), find_column)? {
+            let column = &mut columns[usize::from(index)];
+            if std::mem::replace(&mut column.role, role) != Role::Plain {
+                bail!(
+                    InvalidDefinition,
+                    "column {:?} is given more than one role",
+                    column.name
+                );
+            }
+        }
+    }
+    TableSchema::new(columns)
+        .map_err(|error| SqlState::InvalidDefinition.with_message(error.to_string()))
+}
+
+fn convert_column<'a>(definition: &'a ColumnDef, checks: &mut Vec<&'a Expr>) -> Result<Column> {
+    let name = normalize_identifier(&definition.name);
+    let mut column = Column::new(
+        &name,
+        convert_type(&name, &definition.data_type)?,
+        Role::Plain,
+    );
+    for option in &definition.options {
+        match &option.option {
+            ColumnOption::Null => {}
+            ColumnOption::NotNull => column.is_nullable = false,
+            ColumnOption::Check(check) => checks.push(&check.expr),
+            other => bail!(
+                Unsupported,
+                "column {name:?}: {other} is not supported; only NOT NULL and CHECK ranges are"
+            ),
+        }
+    }
+    Ok(column)
+}
+
+fn convert_type(name: &str, syntax: &ast::DataType) -> Result<DataType> {
+    let target = bind_type(syntax)?;
+    Ok(match target.sql_type {
+        SqlType::Boolean => DataType::Boolean,
+        SqlType::SmallInt => DataType::SmallInt,
+        SqlType::Integer => DataType::Integer,
+        SqlType::BigInt => DataType::BigInt,
+        SqlType::Date => DataType::Date,
+        SqlType::Timestamp => DataType::Timestamp,
+        SqlType::TimestampTz => DataType::TimestampTz,
+        SqlType::Text => DataType::Varchar {
+            max_length: target.length,
+        },
+        SqlType::Numeric if let Some(precision) = target.length => DataType::Decimal {
+            precision: precision.try_into().unwrap_or(u8::MAX),
+            scale: target.scale.try_into().unwrap_or(u8::MAX),
+        },
+        SqlType::Numeric => bail!(
+            Unsupported,
+            "column {name:?} needs a precision and a scale, such as DECIMAL(18,6)"
+        ),
+        SqlType::Double => bail!(
+            Unsupported,
+            "column {name:?}: {syntax} is not supported because proved sums are exact; use a DECIMAL type, such as DECIMAL(18,6)"
+        ),
+        _ => bail!(
+            Unsupported,
+            "column {name:?}: the type {syntax} cannot be stored"
+        ),
+    })
+}
+
+/// Narrows the ranges of `columns` by a conjunction of comparisons with numbers.
+fn apply_check(check: &Expr, columns: &mut [Column]) -> Result<()> {
+    match check {
+        Expr::Nested(inner) => apply_check(inner, columns),
+        Expr::BinaryOp {
+            left,
+            op: BinaryOperator::And,
+            right,
+        } => {
+            apply_check(left, columns)?;
+            apply_check(right, columns)
+        }
+        Expr::Between {
+            expr,
+            negated: false,
+            low,
+            high,
+        } => {
+            apply_bound(expr, &BinaryOperator::GtEq, low, columns)?;
+            apply_bound(expr, &BinaryOperator::LtEq, high, columns)
+        }
+        Expr::BinaryOp { left, op, right } => apply_bound(left, op, right, columns),
+        _ => bail!(
+            Unsupported,
+            "CHECK ({check}) is not supported; expected CHECK (column BETWEEN low AND high)"
+        ),
+    }
+}
+
+fn apply_bound(
+    operand: &Expr,
+    operator: &BinaryOperator,
+    bound: &Expr,
+    columns: &mut [Column],
+) -> Result<()> {
+    let is_operand = |column: &&mut Column| matches!(operand, Expr::Identifier(name) if normalize_identifier(name) == column.name);
+    let Some(column) = columns.iter_mut().find(is_operand) else {
+        bail!(
+            UndefinedColumn,
+            "the operand {operand} of a CHECK constraint is not a column"
+        );
+    };
+    let number = Datum::from(bound.to_string())
+        .into_cast(SqlType::Numeric)
+        .ok();
+    let scaled = number.and_then(|number| number.to_scaled(numeric::get_scale(column.data_type)));
+    let (Some(scaled), Some(range)) = (
+        scaled,
+        column
+            .integer_range()
+            .filter(|_| column.data_type.is_numeric()),
+    ) else {
+        bail!(
+            Unsupported,
+            "a CHECK constraint needs a numeric column and a number of its type, not {operand} and {bound}"
+        );
+    };
+    let (min, max) = range.into_inner();
+    column.check_range = Some(match operator {
+        BinaryOperator::GtEq => min.max(scaled)..=max,
+        BinaryOperator::Gt => min.max(scaled.saturating_add(1))..=max,
+        BinaryOperator::LtEq => min..=max.min(scaled),
+        BinaryOperator::Lt => min..=max.min(scaled.saturating_sub(1)),
+        _ => bail!(
+            Unsupported,
+            "a CHECK constraint supports BETWEEN, <, <=, > and >=, not {operator}"
+        ),
+    });
+    Ok(())
+}

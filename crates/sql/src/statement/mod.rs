@@ -1,0 +1,60 @@
+//! Parsing of statements.
+
+mod create_table;
+mod grant;
+mod insert;
+mod options;
+mod parser;
+
+use sqlparser::ast;
+use tallyhouse_ledger::{Grantee, Privilege};
+use tallyhouse_schema::TableSchema;
+
+pub use grant::GrantStatement;
+pub use insert::Insert;
+pub use parser::{MAX_STATEMENT_BYTES, parse_statement, split_statements};
+pub(crate) use parser::{normalize_identifier, parse_table_name};
+
+use crate::TableName;
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum Statement {
+    Query(Query),
+    Explain(Query),
+    CreateTable {
+        table: TableName,
+        schema: TableSchema,
+        if_not_exists: bool,
+    },
+    DropTable {
+        table: TableName,
+        if_exists: bool,
+    },
+    Insert(Insert),
+    Grant(GrantStatement),
+    Revoke {
+        table: TableName,
+        privileges: Vec<Privilege>,
+        grantees: Vec<Grantee>,
+    },
+    /// [`Query::define_view`] returns the view's table and definition.
+    CreateView {
+        view: TableName,
+        query: Query,
+        if_not_exists: bool,
+    },
+    DropView {
+        view: TableName,
+        if_exists: bool,
+    },
+    ShowTables,
+    Describe(TableName),
+    /// `SHOW GRANTS [ON table]`.
+    ShowGrants(Option<TableName>),
+}
+
+/// A parsed `SELECT`, `VALUES` or set operation. It can be executed any number of times.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Query {
+    pub(crate) syntax: Box<ast::Query>,
+}

@@ -1,0 +1,242 @@
+//! Statement syntax, and the limits on its size.
+
+use sqlparser::{
+    ast::{self, Ident, ObjectName},
+    dialect::PostgreSqlDialect,
+    keywords::Keyword,
+    parser::Parser,
+    tokenizer::{Token, TokenWithSpan, Tokenizer},
+};
+use tallyhouse_schema::validate_name;
+
+use super::{Insert, Query, Statement, create_table, grant};
+use crate::{
+    SqlState, TableName,
+    error::{Result, bail},
+};
+
+pub const MAX_STATEMENT_BYTES: usize = 4 << 20;
+const MAX_PARSER_DEPTH: usize = 48;
+/// Operator chains and joins nest without recursion in the parser, so their length has its own
+/// limit. Comma-separated items are counted separately.
+const MAX_CHAIN_TOKENS: usize = 2048;
+
+/// Parses one statement, with an optional trailing semicolon.
+pub fn parse_statement(sql: &str) -> Result<Statement> {
+    parse_fully(sql, |parser| {
+        let statement = parse_any_statement(parser)?;
+        while parser.consume_token(&Token::SemiColon) {}
+        Ok(statement)
+    })
+}
+
+/// Splits a script at its semicolons, and omits statements that have only whitespace and comments.
+pub fn split_statements(script: &str) -> Result<Vec<&str>> {
+    let mut characters = script.char_indices().peekable();
+    let (mut line, mut column) = (1, 1);
+    let (mut statements, mut start, mut has_content) = (Vec::new(), 0, false);
+    for TokenWithSpan { token, span } in tokenize(script)? {
+        if token != Token::SemiColon {
+            has_content |= !matches!(token, Token::Whitespace(_));
+            continue;
+        }
+        while (line, column) < (span.start.line, span.start.column) {
+            let Some((_, character)) = characters.next() else {
+                break;
+            };
+            (line, column) = if character == '\n' {
+                (line + 1, 1)
+            } else {
+                (line, column + 1)
+            };
+        }
+        let end = characters
+            .peek()
+            .map_or(script.len(), |(offset, _)| *offset);
+        statements.extend(
+            script
+                .get(start..end)
+                .filter(|_| has_content)
+                .map(str::trim),
+        );
+        (start, has_content) = (end + 1, false);
+    }
+    statements.extend(script.get(start..).filter(|_| has_content).map(str::trim));
+    Ok(statements)
+}
+
+/// Runs `parse` on `sql` within the size limits, and checks that it consumes every token.
+pub(super) fn parse_fully<T>(sql: &str, parse: impl FnOnce(&mut Parser) -> Result<T>) -> Result<T> {
+    let tokens = tokenize(sql)?;
+    check_chain_length(&tokens)?;
+    let mut parser = Parser::new(&PostgreSqlDialect {})
+        .with_recursion_limit(MAX_PARSER_DEPTH)
+        .with_tokens_with_locations(tokens);
+    let parsed = parse(&mut parser)?;
+    if parser.peek_token().token != Token::EOF {
+        parser.expected::<()>("the end of the statement", parser.peek_token())?;
+    }
+    Ok(parsed)
+}
+
+fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
+    if sql.len() > MAX_STATEMENT_BYTES {
+        bail!(
+            LimitExceeded,
+            "the statement has {} bytes; the limit is {MAX_STATEMENT_BYTES}",
+            sql.len()
+        );
+    }
+    Ok(Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location()?)
+}
+
+/// Bounds the depth of the syntax tree, which is dropped, cloned and printed recursively.
+fn check_chain_length(tokens: &[TokenWithSpan]) -> Result<()> {
+    // For each open parenthesis: the set operations so far, and the tokens of the current item.
+    let mut enclosing = Vec::new();
+    let (mut set_operation_count, mut token_count) = (0, 0);
+    for token in tokens {
+        match &token.token {
+            Token::Whitespace(_) => {}
+            Token::LParen => enclosing.push((
+                std::mem::take(&mut set_operation_count),
+                std::mem::take(&mut token_count),
+            )),
+            Token::RParen => {
+                (set_operation_count, token_count) = enclosing.pop().unwrap_or_default()
+            }
+            Token::Comma => token_count = 0,
+            Token::Word(word)
+                if matches!(
+                    word.keyword,
+                    Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT
+                ) =>
+            {
+                set_operation_count += 1;
+            }
+            _ => token_count += 1,
+        }
+        if enclosing.len() > MAX_PARSER_DEPTH {
+            bail!(
+                LimitExceeded,
+                "parentheses are nested more than {MAX_PARSER_DEPTH} deep"
+            );
+        }
+        if set_operation_count + token_count > MAX_CHAIN_TOKENS {
+            bail!(
+                LimitExceeded,
+                "an expression or chain of queries has more than {MAX_CHAIN_TOKENS} tokens"
+            );
+        }
+    }
+    Ok(())
+}
+
+fn parse_any_statement(parser: &mut Parser) -> Result<Statement> {
+    use Keyword::*;
+    let parse_query = |parser: &mut Parser| parser.parse_query().map(|syntax| Query { syntax });
+    Ok(if parser.parse_keyword(EXPLAIN) {
+        Statement::Explain(parse_query(parser)?)
+    } else if parser.parse_keywords(&[CREATE, TABLE]) {
+        let if_not_exists = parser.parse_keywords(&[IF, NOT, EXISTS]);
+        let table = parse_name(parser)?;
+        Statement::CreateTable {
+            table,
+            schema: create_table::parse_schema(parser)?,
+            if_not_exists,
+        }
+    } else if parser.parse_keywords(&[DROP, TABLE]) {
+        let if_exists = parser.parse_keywords(&[IF, EXISTS]);
+        Statement::DropTable {
+            table: parse_name(parser)?,
+            if_exists,
+        }
+    } else if parser.parse_keywords(&[CREATE, MATERIALIZED, VIEW]) {
+        let if_not_exists = parser.parse_keywords(&[IF, NOT, EXISTS]);
+        let view = parse_name(parser)?;
+        parser.expect_keyword(AS)?;
+        Statement::CreateView {
+            view,
+            query: parse_query(parser)?,
+            if_not_exists,
+        }
+    } else if parser.parse_keywords(&[DROP, MATERIALIZED, VIEW]) {
+        let if_exists = parser.parse_keywords(&[IF, EXISTS]);
+        Statement::DropView {
+            view: parse_name(parser)?,
+            if_exists,
+        }
+    } else if parser.parse_keywords(&[INSERT, INTO]) {
+        Statement::Insert(Insert::parse(parser)?)
+    } else if parser.parse_keyword(GRANT) {
+        Statement::Grant(grant::parse_grant(parser)?)
+    } else if parser.parse_keyword(REVOKE) {
+        let (privileges, table, grantees) = grant::parse_target(parser, FROM)?;
+        Statement::Revoke {
+            table,
+            privileges,
+            grantees,
+        }
+    } else if parser.parse_keywords(&[SHOW, TABLES]) {
+        Statement::ShowTables
+    } else if parser.parse_keywords(&[SHOW, GRANTS]) {
+        Statement::ShowGrants(
+            parser
+                .parse_keyword(ON)
+                .then(|| parse_name(parser))
+                .transpose()?,
+        )
+    } else if parser.parse_keyword(DESCRIBE) {
+        Statement::Describe(parse_name(parser)?)
+    } else {
+        match parser.parse_statement()? {
+            ast::Statement::Query(syntax) => Statement::Query(Query { syntax }),
+            ast::Statement::Update(_) | ast::Statement::Delete(_) | ast::Statement::Truncate(_) => {
+                bail!(
+                    Unsupported,
+                    "UPDATE, DELETE and TRUNCATE are not supported: tables are append-only; insert a retraction row"
+                )
+            }
+            other => bail!(
+                Unsupported,
+                "the statement \"{:.40}\" is not supported",
+                other.to_string()
+            ),
+        }
+    })
+}
+
+pub(super) fn parse_name(parser: &mut Parser) -> Result<TableName> {
+    parse_table_name(&parser.parse_object_name(false)?)
+}
+
+/// Folds an unquoted identifier to lower case.
+pub(crate) fn normalize_identifier(identifier: &Ident) -> String {
+    match identifier.quote_style {
+        Some(_) => identifier.value.clone(),
+        None => identifier.value.to_ascii_lowercase(),
+    }
+}
+
+pub(crate) fn parse_table_name(name: &ObjectName) -> Result<TableName> {
+    let parts = Vec::from_iter(
+        name.0
+            .iter()
+            .filter_map(|part| part.as_ident())
+            .map(normalize_identifier),
+    );
+    let (namespace, name) = match parts.as_slice() {
+        [name] => (None, name),
+        [namespace, name] if namespace == "public" => (None, name),
+        [namespace, name] if let Ok(identity) = namespace.parse() => (Some(identity), name),
+        _ => bail!(
+            UndefinedTable,
+            "relation {name} does not exist: expected name or \"<identity>\".name"
+        ),
+    };
+    validate_name(name).map_err(|error| SqlState::Syntax.with_message(error.to_string()))?;
+    Ok(TableName {
+        namespace,
+        name: name.clone(),
+    })
+}

@@ -1,0 +1,120 @@
+//! Conversions between types, and parsing of PostgreSQL's text format.
+
+use bigdecimal::{BigDecimal, ToPrimitive};
+use tallyhouse_schema::MICROSECONDS_PER_DAY;
+
+use super::{Datum, SqlType, TimeInterval, calendar, numeric};
+use crate::error::{Result, bail};
+
+impl Datum {
+    /// Converts to `target` as `CAST` does. Text is parsed, and NULL stays NULL.
+    pub fn cast(&self, target: SqlType) -> Result<Self> {
+        self.clone().into_cast(target)
+    }
+
+    pub(crate) fn into_cast(self, target: SqlType) -> Result<Self> {
+        use SqlType::*;
+        Ok(match (self, target) {
+            (datum @ (Self::Null | Self::Withheld), _)
+            | (datum @ Self::Text(_), Text | Unknown)
+            | (datum @ Self::Boolean(_), Boolean)
+            | (datum @ Self::Numeric(_), Numeric)
+            | (datum @ Self::Double(_), Double)
+            | (datum @ Self::Date(_), Date)
+            | (datum @ Self::Interval(_), Interval) => datum,
+            (Self::Text(text), _) => parse_text(text.trim(), target)?,
+            (Self::Boolean(boolean), Text) => boolean.to_string().into(),
+            (datum, Text) => datum.to_string().into(),
+            (Self::Boolean(boolean), Integer) => Self::Integer(boolean.into()),
+            (Self::Integer(integer), Boolean) => Self::Boolean(integer != 0),
+            (Self::Integer(integer), Numeric) => Self::Numeric(integer.into()),
+            (Self::Integer(integer), Double) => Self::Double(integer as f64),
+            (Self::Integer(integer), SmallInt | Integer | BigInt) => {
+                Self::from_integer(Some(integer), target)?
+            }
+            (Self::Numeric(number), SmallInt | Integer | BigInt) => {
+                Self::from_integer(numeric::round(&number, 0).to_i64(), target)?
+            }
+            (Self::Double(number), SmallInt | Integer | BigInt) => {
+                Self::from_integer(number.round_ties_even().to_i64(), target)?
+            }
+            (Self::Numeric(number), Double) => Self::from_double(numeric::to_double(&number))?,
+            // PostgreSQL keeps 15 significant digits.
+            (Self::Double(number), Numeric) => match format!("{number:.14e}").parse::<BigDecimal>()
+            {
+                Ok(number) => Self::Numeric(numeric::check_size(number.normalized())?),
+                Err(_) => bail!(OutOfRange, "cannot convert {number} to numeric"),
+            },
+            (Self::Date(day), Timestamp | TimestampTz) => calendar::create_timestamp(
+                i128::from(day) * i128::from(MICROSECONDS_PER_DAY),
+                target,
+            )?,
+            (Self::Timestamp(time) | Self::TimestampTz(time), Timestamp | TimestampTz) => {
+                calendar::create_timestamp(time.into(), target)?
+            }
+            (Self::Timestamp(time) | Self::TimestampTz(time), Date) => {
+                calendar::create_date(time.div_euclid(MICROSECONDS_PER_DAY))?
+            }
+            (datum, _) => bail!(TypeMismatch, "cannot cast the value {datum} to {target}"),
+        })
+    }
+
+    /// Checks `integer` against the range of `sql_type`. `None` is an overflow.
+    pub(crate) fn from_integer(integer: Option<i64>, sql_type: SqlType) -> Result<Self> {
+        let is_in_range = |integer: &i64| match sql_type {
+            SqlType::SmallInt => i16::try_from(*integer).is_ok(),
+            SqlType::Integer => i32::try_from(*integer).is_ok(),
+            _ => true,
+        };
+        match integer.filter(is_in_range) {
+            Some(integer) => Ok(Self::Integer(integer)),
+            None => bail!(OutOfRange, "{sql_type} out of range"),
+        }
+    }
+}
+
+fn parse_text(text: &str, target: SqlType) -> Result<Datum> {
+    if text.len() > 2 * numeric::MAX_DIGITS as usize {
+        bail!(
+            InvalidText,
+            "a text of {} bytes is too long for type {target}",
+            text.len()
+        );
+    }
+    let parsed = match target {
+        SqlType::Boolean => match text.to_ascii_lowercase().as_str() {
+            "t" | "true" | "y" | "yes" | "on" | "1" => Some(Datum::Boolean(true)),
+            "f" | "false" | "n" | "no" | "off" | "0" => Some(Datum::Boolean(false)),
+            _ => None,
+        },
+        SqlType::Numeric => text
+            .parse()
+            .ok()
+            .map(numeric::check_size)
+            .transpose()?
+            .map(Datum::Numeric),
+        SqlType::Double => text.parse().ok().map(Datum::from_double).transpose()?,
+        SqlType::Interval => TimeInterval::parse(text).map(Datum::Interval),
+        _ if target.is_datetime() => {
+            match calendar::parse_timestamp(text, target == SqlType::TimestampTz) {
+                Some(time) => Some(Datum::Timestamp(time)),
+                None => bail!(
+                    InvalidDatetime,
+                    "invalid input syntax for type {target}: {text:?}; expected yyyy-mm-dd[ hh:mm:ss]"
+                ),
+            }
+        }
+        _ => text
+            .parse::<i128>()
+            .ok()
+            .map(|integer| Datum::from_integer(integer.to_i64(), target))
+            .transpose()?,
+    };
+    match parsed {
+        Some(datum) => datum.into_cast(target),
+        None => bail!(
+            InvalidText,
+            "invalid input syntax for type {target}: {text:?}"
+        ),
+    }
+}

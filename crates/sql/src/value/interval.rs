@@ -1,0 +1,142 @@
+//! The `interval` type.
+
+use std::fmt;
+
+use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
+use tallyhouse_schema::MICROSECONDS_PER_DAY;
+
+use crate::error::{Result, bail};
+
+const DAYS_PER_MONTH: i64 = 30;
+
+/// A duration. In comparisons, a month is 30 days and a day is 24 hours.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct TimeInterval {
+    pub months: i32,
+    pub days: i32,
+    pub microseconds: i64,
+}
+
+impl TimeInterval {
+    /// Returns the difference of two timestamps that are `microseconds` apart.
+    pub(crate) fn from_difference(microseconds: i64) -> Self {
+        let days = (microseconds / MICROSECONDS_PER_DAY) as i32;
+        Self {
+            months: 0,
+            days,
+            microseconds: microseconds % MICROSECONDS_PER_DAY,
+        }
+    }
+
+    pub(crate) fn to_microseconds(self) -> i128 {
+        let days = i64::from(self.months) * DAYS_PER_MONTH + i64::from(self.days);
+        i128::from(days) * i128::from(MICROSECONDS_PER_DAY) + i128::from(self.microseconds)
+    }
+
+    /// Parses amounts with units, such as `1 year 2 days`, optionally followed by `hh:mm[:ss]`.
+    pub(crate) fn parse(text: &str) -> Option<Self> {
+        let expand_word = |word: &str| {
+            if !word.contains(':') {
+                return word.to_owned();
+            }
+            let sign = if word.starts_with('-') { "-" } else { "" };
+            let parts = word
+                .trim_start_matches(['-', '+'])
+                .splitn(3, ':')
+                .zip(["hours", "minutes", "seconds"]);
+            parts
+                .map(|(amount, unit)| format!("{sign}{amount} {unit} "))
+                .collect()
+        };
+        let mut text = Vec::from_iter(text.split_whitespace().map(expand_word)).join(" ");
+        if text.ends_with(|character: char| character.is_ascii_digit()) {
+            text.push_str(" seconds");
+        }
+        let parsed = parse_interval_month_day_nano(&text)
+            .ok()
+            .filter(|_| !text.is_empty())?;
+        Some(Self {
+            months: parsed.months,
+            days: parsed.days,
+            microseconds: parsed.nanoseconds / 1000,
+        })
+    }
+
+    /// Returns `self + sign * other`.
+    pub(crate) fn add_signed(self, other: Self, sign: i32) -> Result<Self> {
+        let add = || {
+            Some(Self {
+                months: self.months.checked_add(other.months.checked_mul(sign)?)?,
+                days: self.days.checked_add(other.days.checked_mul(sign)?)?,
+                microseconds: self
+                    .microseconds
+                    .checked_add(other.microseconds.checked_mul(sign.into())?)?,
+            })
+        };
+        match add() {
+            Some(sum) => Ok(sum),
+            None => bail!(OutOfRange, "interval out of range"),
+        }
+    }
+
+    /// Applies `scale` to each field, and carries fractions of months and days downward.
+    pub(crate) fn scale_fields(self, scale: impl Fn(f64) -> f64) -> Result<Self> {
+        let months = scale(self.months.into());
+        let days = scale(self.days.into());
+        let month_days = (months.fract() * DAYS_PER_MONTH as f64 * 1e6).round() / 1e6;
+        let carry = ((days.fract() + month_days.fract()) * MICROSECONDS_PER_DAY as f64).round();
+        let carry = Self::from_difference(carry as i64);
+        let days = days.trunc() + month_days.trunc() + f64::from(carry.days);
+        let microseconds =
+            (scale(self.microseconds as f64) + carry.microseconds as f64).round_ties_even();
+        if !(months.abs().max(days.abs()) <= i32::MAX.into()
+            && microseconds.abs() < i64::MAX as f64)
+        {
+            bail!(OutOfRange, "interval out of range");
+        }
+        Ok(Self {
+            months: months as i32,
+            days: days as i32,
+            microseconds: microseconds as i64,
+        })
+    }
+}
+
+impl fmt::Display for TimeInterval {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let mut parts = Vec::new();
+        // A positive field that follows a negative one has an explicit sign.
+        let mut positive_sign = "";
+        for (amount, unit) in [
+            (self.months / 12, "year"),
+            (self.months % 12, "mon"),
+            (self.days, "day"),
+        ] {
+            if amount != 0 {
+                let sign = if amount > 0 { positive_sign } else { "" };
+                parts.push(format!(
+                    "{sign}{amount} {unit}{}",
+                    if amount == 1 { "" } else { "s" }
+                ));
+                positive_sign = if amount < 0 { "+" } else { "" };
+            }
+        }
+        if self.microseconds != 0 || parts.is_empty() {
+            let sign = if self.microseconds < 0 {
+                "-"
+            } else {
+                positive_sign
+            };
+            let magnitude = self.microseconds.unsigned_abs();
+            let seconds = magnitude / 1_000_000;
+            let fraction = super::calendar::format_fraction(magnitude % 1_000_000);
+            parts.push(format!(
+                "{sign}{:02}:{:02}:{:02}{fraction}",
+                seconds / 3600,
+                seconds / 60 % 60,
+                seconds % 60
+            ));
+        }
+        formatter.write_str(&parts.join(" "))
+    }
+}

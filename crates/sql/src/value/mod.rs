@@ -1,0 +1,12 @@
+//! Types and values with PostgreSQL's semantics.
+
+pub(crate) mod calendar;
+mod cast;
+mod datum;
+mod interval;
+pub(crate) mod numeric;
+mod sql_type;
+
+pub use datum::Datum;
+pub use interval::TimeInterval;
+pub use sql_type::SqlType;
