@@ -16,6 +16,18 @@ pub fn is_pairing_product_one(pairs: impl IntoIterator<Item = (G1Affine, G2Affin
         .filter(|(left, right)| !bool::from(left.is_identity() | right.is_identity()))
         .map(|(left, right)| (*left.as_ref(), *right.as_ref()))
         .unzip();
+    if left.is_empty() {
+        return true;
+    }
+    let product = compute_miller_loop(&left, &right).final_exp();
     // `blst_fp12::default()` is one.
-    left.is_empty() || blst_fp12::miller_loop_n(&right, &left).final_exp() == blst_fp12::default()
+    product == blst_fp12::default()
+}
+
+fn compute_miller_loop(left: &[blst_p1_affine], right: &[blst_p2_affine]) -> blst_fp12 {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(ifma) = crate::ifma::Ifma::detect() {
+        return ifma.compute_miller_loop(left, right);
+    }
+    blst_fp12::miller_loop_n(right, left)
 }

@@ -218,3 +218,28 @@ fn pairing_products_follow_bilinearity() {
         assert!(is_pairing_product_one(pairs));
     }
 }
+
+#[cfg(target_arch = "x86_64")]
+#[test]
+fn packed_miller_loop_is_the_inverse_of_blst() {
+    let Some(ifma) = ifma::Ifma::detect() else {
+        return;
+    };
+    let mut rng = ChaCha8Rng::seed_from_u64(8);
+    for count in 1..=18 {
+        let left: Vec<_> = generate_points(count, &mut rng)
+            .iter()
+            .map(|point| *point.as_ref())
+            .collect();
+        let right: Vec<_> = (0..count)
+            .map(|_| *G2Affine::from(G2Projective::random(&mut rng)).as_ref())
+            .collect();
+        let product =
+            ifma.compute_miller_loop(&left, &right) * blst::blst_fp12::miller_loop_n(&right, &left);
+        assert_eq!(
+            product.final_exp(),
+            blst::blst_fp12::default(),
+            "{count} pairs"
+        );
+    }
+}

@@ -11,6 +11,9 @@ use blstrs::G1Affine;
 
 use super::field::{LANE_COUNT, PackedField, Words};
 
+/// In groups of eight additions.
+const PREFETCH_DISTANCE: usize = 6;
+
 /// An optional reference to a point, with the lowest address bit set if the point is negated.
 #[derive(Clone, Copy)]
 pub(super) struct PointRef<'a>(*const G1Affine, PhantomData<&'a G1Affine>);
@@ -78,6 +81,21 @@ pub(super) struct GroupState {
     trivial_mask: u8,
 }
 
+impl GroupState {
+    #[target_feature(enable = "avx512ifma")]
+    fn new() -> Self {
+        let zero = PackedField::zero();
+        Self {
+            left_x: zero,
+            right_x: zero,
+            denominator: zero,
+            prefix: zero,
+            doubling_mask: 0,
+            trivial_mask: 0,
+        }
+    }
+}
+
 /// Performs `additions`. `states` is scratch space.
 ///
 /// # Safety
@@ -91,19 +109,19 @@ pub(super) unsafe fn add_points(additions: &[Addition<'_>], states: &mut Vec<Gro
         .first()
         .map(|first| array::from_fn(|lane| *remainder.get(lane).unwrap_or(first)));
     let get_group = |index: usize| groups.iter().chain(&padded).nth(index);
-    states.clear();
+    let group_count = additions.len().div_ceil(LANE_COUNT);
+    // States are overwritten in place, because moving one copies 2 KB.
+    states.resize_with(states.len().max(group_count), || GroupState::new());
+    let states = &mut states[..group_count];
     let mut product = PackedField::power_of_two::<416>();
-    while let Some(group) = get_group(states.len()) {
-        for addition in get_group(states.len() + 2).into_iter().flatten() {
-            addition
-                .operands
-                .into_iter()
-                .for_each(|operand| prefetch_point(operand.as_pointer()));
+    for (index, state) in states.iter_mut().enumerate() {
+        let group = get_group(index).expect("every state has a group");
+        if let Some(upcoming) = get_group(index + PREFETCH_DISTANCE) {
+            prefetch_operands(upcoming);
         }
         // SAFETY: the caller guarantees that the operands are present.
-        let state = unsafe { prepare_group(group, &product) };
+        unsafe { prepare_group(group, &product, state) };
         product = product.multiply(&state.denominator);
-        states.push(state);
     }
     // blst's inverse of the integer t is 2^768 / t. The scaled slope needs 2^(832 - 16) / t.
     let inverses = invert_lanes(product.to_words());
@@ -120,10 +138,13 @@ pub(super) unsafe fn add_points(additions: &[Addition<'_>], states: &mut Vec<Gro
 
 #[inline]
 #[target_feature(enable = "avx512ifma")]
-fn prefetch_point(point: *const G1Affine) {
+fn prefetch_operands(group: &[Addition<'_>; LANE_COUNT]) {
     use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-    _mm_prefetch::<_MM_HINT_T0>(point.cast());
-    _mm_prefetch::<_MM_HINT_T0>(point.cast::<i8>().wrapping_add(size_of::<G1Affine>() - 1));
+    for operand in group.iter().flat_map(|addition| addition.operands) {
+        let point = operand.as_pointer().cast::<i8>();
+        _mm_prefetch::<_MM_HINT_T0>(point);
+        _mm_prefetch::<_MM_HINT_T0>(point.wrapping_add(size_of::<G1Affine>() - 1));
+    }
 }
 
 /// Loads coordinate `axis` (0 for x, 1 for y) of operand `side`, ignoring its sign.
@@ -160,7 +181,11 @@ fn collect_sign_mask(group: &[Addition<'_>; LANE_COUNT], side: usize) -> u8 {
 /// No operand is [`PointRef::NONE`].
 #[inline]
 #[target_feature(enable = "avx512ifma,avx512dq")]
-unsafe fn prepare_group(group: &[Addition<'_>; LANE_COUNT], prefix: &PackedField) -> GroupState {
+unsafe fn prepare_group(
+    group: &[Addition<'_>; LANE_COUNT],
+    prefix: &PackedField,
+    state: &mut GroupState,
+) {
     // SAFETY: guaranteed by the caller.
     let load = |side, axis| unsafe { load_coordinate(group, side, axis) };
     let (left_x, right_x, zero) = (load(0, 0), load(1, 0), PackedField::zero());
@@ -182,14 +207,11 @@ unsafe fn prepare_group(group: &[Addition<'_>; LANE_COUNT], prefix: &PackedField
             )
             .blend(trivial_mask, &PackedField::power_of_two::<0>());
     }
-    GroupState {
-        left_x,
-        right_x,
-        denominator,
-        prefix: *prefix,
-        doubling_mask,
-        trivial_mask,
-    }
+    state.left_x = left_x;
+    state.right_x = right_x;
+    state.denominator = denominator;
+    state.prefix = *prefix;
+    (state.doubling_mask, state.trivial_mask) = (doubling_mask, trivial_mask);
 }
 
 /// # Safety
@@ -219,7 +241,7 @@ unsafe fn finish_group(
         );
     }
     let slope = numerator.multiply(inverse);
-    let x = PackedField::combine(
+    let x = PackedField::combine_canonical(
         2,
         [
             (1, &slope.square()),
@@ -227,21 +249,17 @@ unsafe fn finish_group(
             (-1, &state.right_x),
         ],
     );
-    let run = PackedField::combine(4, [(1, &state.left_x), (-1, &x)]).shift_left_16();
-    let y = PackedField::combine(1, [(1, &slope.multiply(&run)), (-1, &left_y)]);
-    // Both coordinates are below 4p.
-    for (axis, coordinate) in [x, y].iter().enumerate() {
-        let mut outputs = [ptr::null_mut(); LANE_COUNT];
-        for (output, addition) in outputs.iter_mut().zip(group) {
-            *output = addition.output.cast::<Words>().wrapping_add(axis);
-        }
-        // SAFETY: the outputs are writable points, each laid out as two `Words`.
-        unsafe {
-            coordinate
-                .reduce_once::<1>()
-                .reduce_once::<0>()
-                .store(outputs)
-        };
+    let run = PackedField::combine(1, [(1, &state.left_x), (-1, &x)]).shift_left_16();
+    let product = slope.multiply(&run);
+    let list_outputs = |axis| {
+        group
+            .each_ref()
+            .map(|addition| addition.output.cast::<Words>().wrapping_add(axis))
+    };
+    // SAFETY: the outputs are writable points, each laid out as two `Words`.
+    unsafe {
+        x.store(list_outputs(0));
+        PackedField::combine_canonical(1, [(1, &product), (-1, &left_y)]).store(list_outputs(1));
     }
     for lane in list_set_bits(state.trivial_mask.into()) {
         let [left, right] = group[lane].operands.map(PointRef::read_point);

@@ -14,7 +14,7 @@ use super::{
 };
 
 /// Additions per inversion. The scratch space of a batch takes 256 bytes per addition.
-const BATCH_SIZE: usize = 1024;
+const BATCH_SIZE: usize = 512;
 
 pub(super) struct Buckets<'a> {
     contents: Vec<PointRef<'a>>,

@@ -2,7 +2,7 @@
 
 use std::array;
 
-use blst::{blst_fp, blst_p1_affine};
+use blst::blst_p1_affine;
 use blstrs::G1Affine;
 
 use super::{
@@ -59,25 +59,22 @@ fn solve_curve_equation(x: &[Words; LANE_COUNT]) -> [Option<G1Affine>; LANE_COUN
         ],
     );
     let y = compute_square_root(&y_squared);
-    let (to_integer, to_blst) = (
-        PackedField::power_of_two::<0>(),
-        PackedField::power_of_two::<384>(),
-    );
-    let convert = |value: &PackedField, factor| value.multiply(factor).to_words();
-    let residuals = convert(
-        &PackedField::combine(2, [(1, &y_squared), (-1, &y.square())]),
-        &to_integer,
-    );
+    let to_integers =
+        |value: PackedField| value.multiply(&PackedField::power_of_two::<0>()).to_words();
+    let residuals = to_integers(PackedField::combine(
+        2,
+        [(1, &y_squared), (-1, &y.square())],
+    ));
     let (roots, negated_roots) = (
-        convert(&y, &to_integer),
-        convert(&PackedField::combine(2, [(-1, &y)]), &to_integer),
+        to_integers(y),
+        to_integers(PackedField::combine(2, [(-1, &y)])),
     );
-    let (x, y) = (convert(&x, &to_blst), convert(&y, &to_blst));
+    let (x, y) = (x.to_blst(), y.to_blst());
     array::from_fn(|lane| {
         let mut point = G1Affine::default();
         *point.as_mut() = blst_p1_affine {
-            x: blst_fp { l: x[lane] },
-            y: blst_fp { l: y[lane] },
+            x: x[lane],
+            y: y[lane],
         };
         let is_smaller = is_less(&roots[lane], &negated_roots[lane]);
         (residuals[lane] == [0; 6]).then(|| if is_smaller { point } else { -point })

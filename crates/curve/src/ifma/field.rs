@@ -2,6 +2,8 @@
 
 use std::arch::x86_64::*;
 
+use blst::blst_fp;
+
 /// A 384-bit little-endian integer.
 pub(super) type Words = [u64; 6];
 
@@ -117,13 +119,26 @@ impl PackedField {
         }
     }
 
+    /// Converts from blst's Montgomery form. The lanes of the result are below `2p`.
+    #[target_feature(enable = "avx512ifma")]
+    pub fn from_blst(lanes: [&blst_fp; LANE_COUNT]) -> Self {
+        Self::load(lanes.map(|lane| &lane.l)).multiply(&Self::power_of_two::<448>())
+    }
+
+    #[target_feature(enable = "avx512ifma")]
+    pub fn to_blst(self) -> [blst_fp; LANE_COUNT] {
+        self.multiply(&Self::power_of_two::<384>())
+            .to_words()
+            .map(|words| blst_fp { l: words })
+    }
+
     /// Returns the canonical residues of lanes that are below `2p`.
     #[target_feature(enable = "avx512ifma")]
     pub fn to_words(self) -> [Words; LANE_COUNT] {
         let mut lanes = [[0; 6]; LANE_COUNT];
         // SAFETY: the pointers come from mutable references.
         unsafe {
-            self.reduce_once::<0>()
+            self.reduce_once()
                 .store(lanes.each_mut().map(std::ptr::from_mut))
         };
         lanes
@@ -163,13 +178,42 @@ impl PackedField {
     #[inline]
     #[target_feature(enable = "avx512ifma,avx512dq")]
     pub fn combine<const COUNT: usize>(offset: u64, terms: [(i64, &Self); COUNT]) -> Self {
+        Self::normalize(Self::sum_limbs(offset, terms))
+    }
+
+    /// Returns the canonical residue of [`Self::combine`]'s result, which must be below `4p`. The
+    /// magnitudes of the coefficients must sum to at most 4.
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn combine_canonical<const COUNT: usize>(
+        offset: u64,
+        terms: [(i64, &Self); COUNT],
+    ) -> Self {
+        let mut limbs = Self::sum_limbs(offset, terms);
+        // Pending carries lower the top limb by at most 8, so these subtractions never overshoot.
+        for multiple in [2, 1] {
+            let threshold = broadcast(multiple * (MODULUS_LIMBS[7] + 1) + 8);
+            let mask = _mm512_cmpge_epi64_mask(limbs[7], threshold);
+            limbs = unroll!(limb => _mm512_mask_sub_epi64(limbs[limb], mask, limbs[limb], broadcast(multiple * MODULUS_LIMBS[limb])));
+        }
+        // The result is below 2p, and reaches p in about one lane of 2^13.
+        let result = Self::normalize(limbs);
+        match _mm512_cmpge_epi64_mask(result.0[7], broadcast(MODULUS_LIMBS[7])) {
+            0 => result,
+            _ => result.reduce_once(),
+        }
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    fn sum_limbs<const COUNT: usize>(offset: u64, terms: [(i64, &Self); COUNT]) -> [__m512i; 8] {
         let mut limbs = unroll!(limb => broadcast(MODULUS_LIMBS[limb] * offset));
         for (coefficient, value) in terms {
             // Constant coefficients compile to additions, subtractions and shifts.
             let factor = _mm512_set1_epi64(coefficient);
             limbs = unroll!(limb => _mm512_add_epi64(limbs[limb], _mm512_mullo_epi64(value.0[limb], factor)));
         }
-        Self::normalize(limbs)
+        limbs
     }
 
     /// Negates the lanes in `mask` limb by limb. The result is only valid in [`Self::combine`].
@@ -191,12 +235,12 @@ impl PackedField {
         }))
     }
 
-    /// Subtracts `2^SHIFT * p` from the lanes that are at least that large.
+    /// Subtracts `p` from the lanes that are at least that large.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
-    pub fn reduce_once<const SHIFT: u32>(&self) -> Self {
+    fn reduce_once(&self) -> Self {
         let difference = Self::normalize(
-            unroll!(limb => _mm512_sub_epi64(self.0[limb], broadcast(MODULUS_LIMBS[limb] << SHIFT))),
+            unroll!(limb => _mm512_sub_epi64(self.0[limb], broadcast(MODULUS_LIMBS[limb]))),
         );
         difference.blend(
             _mm512_cmplt_epi64_mask(difference.0[7], _mm512_setzero_si512()),

@@ -2,7 +2,7 @@
 
 use std::array;
 
-use blst::{blst_fp, blst_p1};
+use blst::blst_p1;
 use blstrs::{G1Affine, G1Projective};
 use group::Group;
 
@@ -104,13 +104,12 @@ fn evaluate_lanes(lanes: [&[G1Affine]; LANE_COUNT]) -> [G1Projective; LANE_COUNT
     for bit in (0..lanes.map(<[_]>::len).into_iter().max().unwrap_or(0)).rev() {
         sum = sum.double_point();
         let points = lanes.map(|lane| lane.get(bit).unwrap_or(&identity).as_ref());
-        let y = PackedField::load(points.map(|point| &point.y.l));
+        let y = PackedField::from_blst(points.map(|point| &point.y));
         let present_mask = !y.compare_equal(&zero);
         if present_mask != 0 {
-            let from_blst = PackedField::power_of_two::<448>();
             let point = PackedPoint {
-                x: PackedField::load(points.map(|point| &point.x.l)).multiply(&from_blst),
-                y: y.multiply(&from_blst),
+                x: PackedField::from_blst(points.map(|point| &point.x)),
+                y,
                 z: PackedField::power_of_two::<416>(),
             };
             sum = sum
@@ -119,12 +118,9 @@ fn evaluate_lanes(lanes: [&[G1Affine]; LANE_COUNT]) -> [G1Projective; LANE_COUNT
             started_mask |= present_mask;
         }
     }
-    let to_blst = PackedField::power_of_two::<384>();
-    let coordinates = [sum.x, sum.y, sum.z].map(|value| value.multiply(&to_blst).to_words());
+    let coordinates = [sum.x, sum.y, sum.z].map(|value| value.to_blst());
     array::from_fn(|lane| {
-        let [x, y, z] = coordinates
-            .each_ref()
-            .map(|words| blst_fp { l: words[lane] });
+        let [x, y, z] = coordinates.each_ref().map(|lanes| lanes[lane]);
         let mut point = G1Projective::identity();
         *point.as_mut() = blst_p1 { x, y, z };
         point

@@ -5,7 +5,9 @@ mod buckets;
 mod decompress;
 mod field;
 mod horner;
+mod miller;
 mod pippenger;
+mod tower;
 
 /// Proof that the processor supports the instructions that this module uses.
 #[derive(Debug, Clone, Copy)]

@@ -223,6 +223,10 @@ fn distribute_term<'a>(
         Some(stride) => (0, stride),
         None => (plan.count_weights(), 0),
     };
+    // Commitments to zeros are common among hints. Reading a base early only pays for long scalars.
+    if plan.count_sets() > 1 && msm.bases.points[term.index].as_ref().y.l == [0; 6] {
+        return;
+    }
     let radix = 1 << plan.window_bits;
     let mut carry = false;
     for window in 0..plan.window_count {
