@@ -1,9 +1,9 @@
 //! The public arrangement of a program into units, fraction trees and sumchecks.
 
-use std::{cmp::Reverse, ops::Range};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 
-use tallyhouse_field::{Scalar, ScalarExt};
-use tallyhouse_primitives::{Geometry, Level};
+use tallyhouse_field::Scalar;
+use tallyhouse_primitives::{Geometry, I256, Level};
 
 use crate::kernels::iterate_binding_order;
 use crate::multilinear::evaluate_eq_at_index;
@@ -31,9 +31,8 @@ pub(crate) struct LookupGroup {
     pub index: Expr,
     /// The group's part of the concatenated pushforwards.
     pub entries: Range<usize>,
-    /// The rows from here on read `tail_index` by construction, and are left out of the tree.
+    /// The look-ups are zero from this row on by construction. The tree leaves those rows out.
     pub row_count: usize,
-    pub tail_index: usize,
 }
 
 pub(crate) enum LookupSource {
@@ -231,42 +230,39 @@ impl<'a> Layout<'a> {
 
 /// Returns the groups of all look-up columns, sorted by table, index and length.
 fn list_lookup_groups(geometry: Geometry, program: &Program) -> Vec<LookupGroup> {
-    let mut keys = Vec::new();
+    let mut row_counts = BTreeMap::new();
     for (table_index, table) in program.tables.iter().enumerate() {
         for column in table.columns() {
             if let Column::Lookup { index, values } = column {
-                keys.push((table_index, *index, values.len()));
+                let end = find_column_end(geometry, program, table, column);
+                let key = (table_index, *index, values.len());
+                let row_count = row_counts.entry(key).or_insert(end);
+                *row_count = end.max(*row_count);
             }
         }
     }
-    keys.sort_unstable();
-    keys.dedup();
     let mut end = 0;
-    (keys.into_iter())
-        .map(|(table_index, index, length)| {
-            let table = &program.tables[table_index];
-            let (constant, terms) = table.expand_affine(index);
-            let column_ends = (terms.iter())
-                .map(|(column, _)| find_column_end(geometry, program, table, *column));
-            let (row_count, tail_index) = match usize::try_from(constant.to_i256()) {
-                Ok(constant) if constant < length => (column_ends.max().unwrap_or(0), constant),
-                _ => (table.row_count(), 0),
-            };
+    (row_counts.into_iter())
+        .map(|((table, index, length), row_count)| {
             end += length;
             LookupGroup {
-                table: table_index,
+                table,
                 index,
                 entries: end - length..end,
                 row_count,
-                tail_index,
             }
         })
         .collect()
 }
 
 /// Returns a row from which `column` of `table` is zero, whatever the assignment.
-fn find_column_end(geometry: Geometry, program: &Program, table: &Table, column: usize) -> usize {
-    match &table.columns()[column] {
+pub(crate) fn find_column_end(
+    geometry: Geometry,
+    program: &Program,
+    table: &Table,
+    column: &Column,
+) -> usize {
+    match column {
         Column::Committed(vector) | Column::Next(vector) => {
             let units = program.list_units(geometry, *vector);
             let ranges = UnitShape::list_row_ranges(geometry, &units);
@@ -274,6 +270,14 @@ fn find_column_end(geometry: Geometry, program: &Program, table: &Table, column:
         }
         Column::Indicator(ranges) => ranges.last().map_or(0, |range| range.end),
         Column::Explicit(values) => values.len(),
+        Column::Lookup { index, values }
+            if table.find_padding_value(*index, values) == Some(I256::ZERO) =>
+        {
+            let (_, terms) = table.expand_affine(*index);
+            let columns = terms.iter().map(|(column, _)| &table.columns()[*column]);
+            let ends = columns.map(|column| find_column_end(geometry, program, table, column));
+            ends.max().unwrap_or(0)
+        }
         Column::IndexBits { .. } | Column::Lookup { .. } => table.row_count(),
     }
 }

@@ -131,7 +131,7 @@ impl Workload {
         }
         if name == "q3" {
             filters.push(self.add_range_filter(table, row_count, &[2_000]));
-            filters.push(self.add_range_filter(table, row_count, &[300, 50_000]));
+            filters.push(self.add_range_filter(table, row_count, &[200, 50_000]));
         }
         // Every filter is false on padding rows.
         let filter =

@@ -4,7 +4,7 @@ use std::{borrow::Cow, collections::HashMap};
 
 use serde::Serialize;
 use tallyhouse_field::{Field, Scalar, ScalarExt};
-use tallyhouse_primitives::{I256, codec::wide_integer};
+use tallyhouse_primitives::{I256, IntVector, codec::wide_integer};
 
 use super::Column;
 
@@ -105,14 +105,38 @@ impl Table {
         }
     }
 
-    /// Returns the expression that reads `column`, which is added unless the table has it.
+    /// Returns an expression with the values of `column`, which is added unless the table has it.
+    ///
+    /// A look-up is stored minus its value on rows where all columns are zero, and that constant is
+    /// added back. The prover can then skip the table's padding rows.
     pub fn add_column(&mut self, column: Column) -> Expr {
+        if let Column::Lookup { index, values } = &column
+            && let Some(offset) = self.find_padding_value(*index, values)
+            && offset != 0
+        {
+            let subtract = |value: I256| value.wrapping_sub(offset);
+            let differences: Vec<I256> = values.as_slice().iter().map(subtract).collect();
+            let difference = self.add_column(Column::Lookup {
+                index: *index,
+                values: IntVector::from_values(&differences).into(),
+            });
+            let offset = self.add_constant(offset);
+            return self.add(difference, offset);
+        }
         let existing = self.columns.iter().position(|other| *other == column);
         let index = existing.unwrap_or_else(|| {
             self.columns.push(column);
             self.columns.len() - 1
         });
         self.intern_node(Node::Column(index), 1)
+    }
+
+    /// Returns the entry of `values` at the constant term of `index`, if `index` is affine and that
+    /// term is in range.
+    pub(crate) fn find_padding_value(&self, index: Expr, values: &IntVector) -> Option<I256> {
+        let (constant, _) = (self.get_degree(index) <= 1).then(|| self.expand_affine(index))?;
+        let position = usize::try_from(constant.to_i256()).ok()?;
+        (position < values.len()).then(|| values.as_slice().get_padded(position))
     }
 
     pub fn add_constant(&mut self, value: impl Into<I256>) -> Expr {

@@ -16,6 +16,7 @@ pub mod limits {
     pub const TERM_COUNT: usize = 1 << 16;
     /// Units of declared vectors, units read by columns, and ranges of indicator columns.
     pub const UNIT_COUNT: usize = 1 << 20;
+    pub const LOOKUP_COUNT: usize = 1 << 10;
     /// Values of one look-up table.
     pub const LOOKUP_LENGTH: usize = 1 << 20;
     /// Values of explicit columns and look-up tables.
@@ -64,6 +65,7 @@ fn check_limit(quantity: &'static str, actual: usize, limit: usize) -> Result<()
 #[derive(Default)]
 struct Totals {
     columns: usize,
+    lookups: usize,
     nodes: usize,
     terms: usize,
     units: usize,
@@ -74,6 +76,7 @@ struct Totals {
 impl Totals {
     fn check_limits(&self) -> Result<(), ProgramError> {
         check_limit("the column count", self.columns, limits::COLUMN_COUNT)?;
+        check_limit("the look-up count", self.lookups, limits::LOOKUP_COUNT)?;
         check_limit("the node count", self.nodes, limits::NODE_COUNT)?;
         check_limit("the term count", self.terms, limits::TERM_COUNT)?;
         check_limit("the unit count", self.units, limits::UNIT_COUNT)?;
@@ -208,6 +211,7 @@ impl Program {
             }
             Column::Lookup { index, values } => {
                 totals.public_values += values.len();
+                totals.lookups += 1;
                 totals.leaves += table.row_count();
                 if values.is_empty() {
                     Some("its look-up table is empty")

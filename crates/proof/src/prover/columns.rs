@@ -44,7 +44,7 @@ impl DerivedColumns {
                 if let Column::Lookup { index, values } = column
                     && (*index, values.len()) == (group.index, group.entries.len())
                 {
-                    *slot = Some(gather_values(values, &indexes, group, table.row_count()).into());
+                    *slot = Some(gather_values(values, &indexes).into());
                 }
             }
             derived.lookup_indexes.push(indexes);
@@ -185,31 +185,16 @@ fn add_scaled<T: Copy>(sums: &mut [i32], factor: i32, values: &[T], narrow: impl
 }
 
 /// Returns the look-up column of `values`. An index out of range reads zero.
-fn gather_values(
-    values: &IntVector,
-    indexes: &[i32],
-    group: &LookupGroup,
-    table_row_count: usize,
-) -> IntVector {
-    fn gather<T: Copy + Default + PartialEq>(
-        values: &[T],
-        indexes: &[i32],
-        tail_index: usize,
-        row_count: usize,
-    ) -> Vec<T> {
+fn gather_values(values: &IntVector, indexes: &[i32]) -> IntVector {
+    fn gather<T: Copy + Default>(values: &[T], indexes: &[i32]) -> Vec<T> {
         let read = |index: &i32| values.get(*index as usize).copied().unwrap_or_default();
-        let mut column: Vec<T> = indexes.iter().map(read).collect();
-        if values[tail_index] != T::default() {
-            column.resize(row_count, values[tail_index]);
-        }
-        column
+        indexes.iter().map(read).collect()
     }
-    let (tail, rows) = (group.tail_index, table_row_count);
     match values {
-        IntVector::U8(values) => IntVector::U8(gather(values, indexes, tail, rows)),
-        IntVector::U16(values) => IntVector::U16(gather(values, indexes, tail, rows)),
-        IntVector::I32(values) => IntVector::I32(gather(values, indexes, tail, rows)),
-        IntVector::I64(values) => IntVector::I64(gather(values, indexes, tail, rows)),
-        IntVector::Wide(values) => IntVector::Wide(gather(values, indexes, tail, rows)),
+        IntVector::U8(values) => IntVector::U8(gather(values, indexes)),
+        IntVector::U16(values) => IntVector::U16(gather(values, indexes)),
+        IntVector::I32(values) => IntVector::I32(gather(values, indexes)),
+        IntVector::I64(values) => IntVector::I64(gather(values, indexes)),
+        IntVector::Wide(values) => IntVector::Wide(gather(values, indexes)),
     }
 }

@@ -115,3 +115,35 @@ fn an_output_is_the_input_of_a_later_program_in_one_batch() {
     verify(&mut batch, b"final", &program, &commitments, &second.proof).unwrap();
     assert_eq!(batch.verify(), Ok(()));
 }
+
+#[test]
+fn a_look_up_has_its_table_value_on_padding_rows() {
+    // The input has three rows, so rows 3 to 7 read the index `offset`.
+    for (offset, expected) in [
+        (0, [8, 9, 7, 7, 7, 7, 7, 7]),
+        (1, [9, -4, 8, 8, 8, 8, 8, 8]),
+    ] {
+        for error in [0, 1] {
+            let mut instance = Instance::default();
+            let mut table = Table::new("rows", MIN_ROW_BITS);
+            let input = instance.add_input(vec![(Level::Page, create_integers([1, 2, 0]))]);
+            let (code, offset) = (
+                table.add_column(Column::Committed(input)),
+                table.add_constant(offset),
+            );
+            let (index, values) = (
+                table.add(code, offset),
+                create_integers([7, 8, 9, -4]).into(),
+            );
+            let value = table.add_column(Column::Lookup { index, values });
+            let mut claimed = expected;
+            claimed[7] += error;
+            let claimed = instance.add_column(&mut table, claimed);
+            let difference = table.subtract(value, claimed);
+            table.assert_zero("value", difference);
+            instance.program.tables.push(table);
+            assert_eq!(instance.check().is_ok(), error == 0);
+            assert_eq!(instance.is_provable(), error == 0);
+        }
+    }
+}

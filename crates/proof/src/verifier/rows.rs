@@ -69,13 +69,11 @@ impl RowEvaluator<'_> {
             Column::Explicit(values) => evaluate_explicit(values, point).into(),
             Column::Lookup { index, values } => {
                 let group = (self.layout).find_lookup_group(self.table, *index, values.len());
-                let tail_value = Scalar::from_i256(values.as_slice().get_padded(group.tail_index));
-                let tail_weight = Scalar::ONE - sum_eq_below(point, group.row_count);
                 let form = Form::Auxiliary {
                     start: self.pushforward_start + group.entries.start,
                     weights: ValueVector::Int(IntVector::clone(values)),
                 };
-                tape.read_form(form) + tail_value * tail_weight
+                tape.read_form(form)
             }
         }
     }
