@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallyhouse_primitives::{Geometry, Level};
 
 use crate::{
-    layout::Layout,
+    layout::{Layout, find_column_end},
     program::{Column, Node, Program, ProgramError, Table},
 };
 
@@ -32,14 +32,14 @@ pub struct ProverCost {
 /// Estimates the cost of proving `program`.
 pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost, ProgramError> {
     let layout = Layout::new(geometry, program)?;
-    let tree_leaves = [
-        layout.bus_tree.count_leaves(),
-        layout.lookup_tree.count_leaves(),
-    ];
-    let mut time_ns = FIXED_NS + LEAF_NS * tree_leaves.iter().sum::<usize>() as u64;
-    let (mut sumcheck_bytes, mut derived_bytes) = (0, 0);
+    let mut bus_leaves = 0;
+    let (mut time_ns, mut sumcheck_bytes, mut derived_bytes) = (FIXED_NS, 0, 0);
     for (index, table) in program.tables.iter().enumerate() {
-        let row_count = table.row_count() as u64;
+        // The prover skips the rows on which all columns are zero.
+        let columns = table.columns().iter();
+        let ends = columns.map(|column| find_column_end(geometry, program, table, column));
+        let row_count = ends.max().unwrap_or(0) as u64;
+        bus_leaves += table.interactions.len() as u64 * row_count;
         let is_derived = |column: &&Column| !matches!(column, Column::Committed(_));
         let derived_count = table.columns().iter().filter(is_derived).count() as u64;
         derived_bytes += DERIVED_VALUE_BYTES * derived_count * row_count;
@@ -49,6 +49,10 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
             sumcheck_bytes += ROW_COLUMN_BYTES * table.columns().len() as u64 * row_count;
         }
     }
+    let lookup_leaves = (layout.lookup_groups.iter())
+        .map(|group| (group.row_count + group.entries.len()) as u64)
+        .sum::<u64>();
+    time_ns += LEAF_NS * (bus_leaves + lookup_leaves);
     let committed_values: usize = layout.units.iter().map(|unit| unit.row_count).sum();
     let witness_values: usize = program.witnesses.iter().map(|x| x.row_count).sum();
     time_ns += COMMITTED_VALUE_NS * committed_values as u64
@@ -58,7 +62,7 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
     let page_capacity = geometry.row_capacity(Level::Page);
     let closing_bytes = 4 * 32 * page_capacity * program.witnesses.len().min(page_capacity);
     // The two trees and the sumchecks run one after the other.
-    let tree_bytes = LEAF_BYTES * tree_leaves[0].max(tree_leaves[1]) as u64;
+    let tree_bytes = LEAF_BYTES * bus_leaves.max(lookup_leaves);
     let phase_bytes = tree_bytes.max(sumcheck_bytes).max(closing_bytes as u64);
     Ok(ProverCost {
         cpu_time: Duration::from_nanos(time_ns),

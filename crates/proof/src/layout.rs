@@ -77,10 +77,6 @@ impl<Source> Tree<Source> {
         Self { segments, depth }
     }
 
-    pub fn count_leaves(&self) -> usize {
-        (self.segments.last()).map_or(0, |segment| segment.offset + (1 << segment.row_bits))
-    }
-
     /// Returns the messages of the tree's proof: the root's denominator and its inverse, two for
     /// each round and four for each layer.
     fn count_messages(&self) -> usize {

@@ -188,8 +188,10 @@ impl Tables<'_> {
         sender.send_auxiliary(MessageKind::Pushforwards, &mut pushforwards);
 
         let challenges = LookupChallenges::draw(&mut sender.transcript);
-        // Subtracting 1 makes the zeros past the end stand for the padding denominator.
         let mut denominators = challenges.list_entry_denominators(self.layout);
+        (sender.interceptor)(MessageKind::EntryNumerators, &mut pushforwards);
+        (sender.interceptor)(MessageKind::EntryDenominators, &mut denominators);
+        // Subtracting 1 makes the zeros past the end stand for the padding denominator.
         denominators.iter_mut().for_each(|x| *x -= Scalar::ONE);
         let entries = [&pushforwards, &denominators].map(|x| ColumnData::from(Values::Field(x)));
         let read_entries = |constant, column| Leaves::Column {

@@ -18,6 +18,9 @@ pub(crate) enum MessageKind {
     Round,
     Children,
     Pushforwards,
+    /// The leaves that the second tree has for the pushforwards, which are never sent.
+    EntryNumerators,
+    EntryDenominators,
     Products,
     CrossTerm,
 }
@@ -37,7 +40,7 @@ pub(crate) struct Sender<'a> {
     pub blinders: Vec<Scalar>,
     pub auxiliary: Vec<Scalar>,
     unused_pad: Range<usize>,
-    interceptor: Interceptor<'a>,
+    pub interceptor: Interceptor<'a>,
 }
 
 impl<'a> Sender<'a> {

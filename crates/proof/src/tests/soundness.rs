@@ -129,6 +129,21 @@ fn a_false_pushforward_with_the_right_look_up_value_is_rejected() {
 }
 
 #[test]
+fn a_look_up_tree_that_sums_to_zero_over_false_leaves_is_rejected() {
+    // The committed entries 1 and 3 are swapped. A second swap balances the tree again.
+    let instance = create_example();
+    for second in [MessageKind::EntryNumerators, MessageKind::EntryDenominators] {
+        let output = instance.prove_with(Backend::default(), &mut |kind, values| {
+            if kind == MessageKind::Pushforwards || kind == second {
+                values.swap(1, 3);
+            }
+        });
+        let verdict = instance.verify(&output.proof);
+        assert_eq!(verdict, Err(VerifyError::FalseRelation), "{second:?}");
+    }
+}
+
+#[test]
 fn false_products_with_the_right_sum_are_rejected() {
     // The linear check of the first layer reads only the sum of products 1 and 2.
     let verdict = verify_changed(&create_example(), (MessageKind::Products, 0), |results| {
