@@ -10,7 +10,9 @@ use crate::{Field, Scalar, ScalarExt};
 /// a challenge costs 60% of a general one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub struct Challenge {
-    bits: u128,
+    /// `bits` in radix 2^52.
+    #[cfg(target_arch = "x86_64")]
+    pub(crate) limbs: [u64; 3],
     value: Scalar,
 }
 
@@ -18,14 +20,10 @@ impl Challenge {
     pub fn new(bits: u128) -> Self {
         static FACTOR: LazyLock<Scalar> = LazyLock::new(|| Scalar::ONE.shr(156));
         Self {
-            bits,
+            #[cfg(target_arch = "x86_64")]
+            limbs: [0, 52, 104].map(|shift| (bits >> shift) as u64 % (1 << 52)),
             value: Scalar::from_i256(bits.into()) * *FACTOR,
         }
-    }
-
-    #[inline]
-    pub fn bits(&self) -> u128 {
-        self.bits
     }
 
     #[inline]

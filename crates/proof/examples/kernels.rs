@@ -6,6 +6,7 @@ use std::hint::black_box;
 use std::time::Instant;
 
 use rand::RngExt;
+use tallyhouse_field::packed::{Kernel, LANE_COUNT, Packed};
 use tallyhouse_field::{Backend, Challenge, Field, Scalar};
 use tallyhouse_primitives::IntSlice;
 use tallyhouse_proof::columns::ColumnData;
@@ -16,7 +17,9 @@ use tallyhouse_proof::kernels::{
 use tallyhouse_proof::{Column, Expr, Table, Values, VectorId};
 
 const USAGE: &str = "usage: kernels ROW_BITS [THREADS] [NAME_PREFIX]";
-const RUN_COUNT: usize = 7;
+const ROOFLINE_NAME: &str = "one field product";
+const MIN_RUN_COUNT: usize = 7;
+const MIN_TOTAL_ROWS: usize = 1 << 20;
 const PAGE_ROWS: usize = 4096;
 /// Three keys, six digits of values, and five filter bits.
 const COLUMN_BITS: [u32; 14] = [9, 3, 11, 11, 11, 11, 11, 11, 11, 1, 1, 1, 1, 1];
@@ -27,6 +30,28 @@ fn draw_scalar() -> Scalar {
 
 fn draw_challenge() -> Challenge {
     Challenge::new(rand::random())
+}
+
+/// Multiplies this many elements within the first-level cache: the unit of the roofline.
+struct Products(usize);
+
+impl Kernel for Products {
+    type Output = ();
+
+    fn run<P: Packed>(self) {
+        let mut values = [P::broadcast(draw_scalar()); 64];
+        let factor = P::broadcast(draw_scalar());
+        P::vectorize(
+            #[inline(always)]
+            || {
+                for _ in 0..self.0.div_ceil(values.len() * LANE_COUNT) {
+                    for value in black_box(&mut values) {
+                        *value = value.mul(&factor);
+                    }
+                }
+            },
+        );
+    }
 }
 
 fn run_tree(segments: &[Segment]) {
@@ -52,17 +77,18 @@ fn run_row_sumcheck(polynomial: &Polynomial, point: &[Scalar]) {
 fn time_kernels(row_bits: u32, name_prefix: &str) {
     let row_count = 1 << row_bits;
     let report = |name: &str, run: &dyn Fn()| {
-        if !name.starts_with(name_prefix) {
+        if !name.starts_with(name_prefix) && name != ROOFLINE_NAME {
             return;
         }
-        let mut ns = [(); RUN_COUNT].map(|()| {
+        let runs = (0..(MIN_TOTAL_ROWS / row_count).max(MIN_RUN_COUNT)).map(|_| {
             let start = Instant::now();
             run();
             start.elapsed().as_nanos() as f64 / row_count as f64
         });
+        let mut ns: Vec<_> = runs.collect();
         let first = ns[0];
         ns.sort_by(f64::total_cmp);
-        let (best, median) = (ns[0], ns[RUN_COUNT / 2]);
+        let (best, median) = (ns[0], ns[ns.len() / 2]);
         println!("{name:<28} ns/row: best {best:7.2}, median {median:7.2}, first {first:7.2}");
     };
 
@@ -108,6 +134,8 @@ fn time_kernels(row_bits: u32, name_prefix: &str) {
         denominator: Leaves::Polynomial(combine(keys)),
     };
 
+    let backend = Backend::default();
+    report(ROOFLINE_NAME, &|| backend.run(Products(row_count)));
     for (name, weights, keys) in [
         ("tree, count and sum", Some(&[value][..]), &[key][..]),
         ("tree, five filters", Some(&[product, filtered]), &[key]),
@@ -120,7 +148,7 @@ fn time_kernels(row_bits: u32, name_prefix: &str) {
     ] {
         report(name, &|| run_tree(&[create_segment(weights, keys)]));
     }
-    if row_bits <= 16 {
+    if row_bits <= 13 {
         let create_check = |index: usize| create_segment(Some(&[]), &[digits[index % 6]]);
         let checks: Vec<_> = (0..32).map(create_check).collect();
         report("tree, 32 range checks", &|| run_tree(&checks));
@@ -131,7 +159,6 @@ fn time_kernels(row_bits: u32, name_prefix: &str) {
     ] {
         report(name, &|| run_row_sumcheck(&combine(&terms), &point));
     }
-    let backend = Backend::default();
     for (name, column, length) in [
         ("pushforward, 3 bits", 1, 8),
         ("pushforward, 11 bits", 2, 2048),

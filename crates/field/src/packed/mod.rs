@@ -37,7 +37,8 @@ mod sealed {
 /// Eight field elements.
 ///
 /// The operations are fast only when inlined into the closure of [`Packed::vectorize`], so every
-/// function and closure between the two must be `#[inline(always)]`.
+/// function and closure between the two must be `#[inline(always)]`. Those that end in `_each` do
+/// `N` independent operations, which is faster than one at a time.
 pub trait Packed: sealed::PlainData + Copy + Send + Sync + 'static {
     /// An unreduced sum of at most [`MAX_PRODUCT_TERMS`] products.
     type ProductSum: Copy;
@@ -56,19 +57,48 @@ pub trait Packed: sealed::PlainData + Copy + Send + Sync + 'static {
 
     fn add(&self, other: &Self) -> Self;
     fn sub(&self, other: &Self) -> Self;
-    /// Returns `self - other` as a lazy value.
-    fn sub_lazy(&self, other: &Self) -> Self;
-    /// Returns `self * other`. Both may be lazy.
-    fn mul(&self, other: &Self) -> Self;
-    /// Returns `left[0] * right[0] + left[1] * right[1]`. All may be lazy.
-    fn sum_two_products(left: [&Self; 2], right: [&Self; 2]) -> Self;
-    /// Returns `self + challenge * other`. `other` may be lazy.
-    fn add_scaled(&self, challenge: &Challenge, other: &Self) -> Self;
 
-    /// Returns the value at `challenge` of the line through `self` at 0 and `other` at 1.
+    /// Returns each `left - right` as a lazy value.
+    fn sub_lazy_each<const N: usize>(left: [&Self; N], right: [&Self; N]) -> [Self; N];
+    /// Returns each `left * right`. Both may be lazy.
+    fn mul_each<const N: usize>(left: [&Self; N], right: [&Self; N]) -> [Self; N];
+    /// Returns each `a * b + c * d`, for `factors` `[a, b, c, d]`. All may be lazy.
+    fn sum_two_products_each<const N: usize>(factors: [[&Self; N]; 4]) -> [Self; N];
+    /// Returns each `addend + challenge * factor`. The factors may be lazy.
+    fn add_scaled_each<const N: usize>(
+        addends: [&Self; N],
+        challenge: &Challenge,
+        factors: [&Self; N],
+    ) -> [Self; N];
+
+    /// Returns the value at `challenge` of each line through `low` at 0 and `high` at 1.
+    #[inline(always)]
+    fn interpolate_each<const N: usize>(
+        low: [&Self; N],
+        high: [&Self; N],
+        challenge: &Challenge,
+    ) -> [Self; N] {
+        Self::add_scaled_each(low, challenge, Self::sub_lazy_each(high, low).each_ref())
+    }
+
+    #[inline(always)]
+    fn sub_lazy(&self, other: &Self) -> Self {
+        Self::sub_lazy_each([self], [other])[0]
+    }
+
+    #[inline(always)]
+    fn mul(&self, other: &Self) -> Self {
+        Self::mul_each([self], [other])[0]
+    }
+
+    #[inline(always)]
+    fn add_scaled(&self, challenge: &Challenge, other: &Self) -> Self {
+        Self::add_scaled_each([self], challenge, [other])[0]
+    }
+
     #[inline(always)]
     fn interpolate(&self, other: &Self, challenge: &Challenge) -> Self {
-        self.add_scaled(challenge, &other.sub_lazy(self))
+        Self::interpolate_each([self], [other], challenge)[0]
     }
 
     fn new_product_sum() -> Self::ProductSum;
@@ -76,18 +106,15 @@ pub trait Packed: sealed::PlainData + Copy + Send + Sync + 'static {
     fn add_product(sum: &mut Self::ProductSum, left: &Self, right: &Self);
     fn reduce_product_sum(sum: &Self::ProductSum) -> Self;
 
-    /// Returns the constant that [`Packed::reduce_small_sum`] divides by. Callers multiply their
+    /// Returns the constant that [`Packed::reduce_small_sums`] divides by. Callers multiply their
     /// factors by it in advance.
     fn get_small_scale() -> Scalar;
     /// Starts a sum whose first term is `factor * 1`.
     fn new_small_sum(factor: &Self) -> Self::SmallSum;
     /// Adds `factor * integers` to `sum`. The integers must be below `2^SMALL_BITS`.
     fn add_small_product(sum: &mut Self::SmallSum, factor: &Self, integers: &[u64; LANE_COUNT]);
-    /// Returns `sum / get_small_scale()`.
-    fn reduce_small_sum(sum: &Self::SmallSum) -> Self;
-
-    /// Hints that the value at `address` is needed soon. The address need not be valid.
-    fn prefetch(address: *const Self);
+    /// Returns each `sum / get_small_scale()`.
+    fn reduce_small_sums<const N: usize>(sums: [&Self::SmallSum; N]) -> [Self; N];
 }
 
 /// An algorithm that can run on any backend.

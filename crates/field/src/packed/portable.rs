@@ -47,20 +47,25 @@ impl Packed for Portable {
         self.update_lanes(|lane, value| *value -= &other.0[lane])
     }
 
-    fn sub_lazy(&self, other: &Self) -> Self {
-        self.sub(other)
+    fn sub_lazy_each<const N: usize>(left: [&Self; N], right: [&Self; N]) -> [Self; N] {
+        from_fn(|index| left[index].sub(right[index]))
     }
 
-    fn mul(&self, other: &Self) -> Self {
-        self.update_lanes(|lane, value| *value *= &other.0[lane])
+    fn mul_each<const N: usize>(left: [&Self; N], right: [&Self; N]) -> [Self; N] {
+        from_fn(|index| left[index].update_lanes(|lane, value| *value *= &right[index].0[lane]))
     }
 
-    fn sum_two_products(left: [&Self; 2], right: [&Self; 2]) -> Self {
-        left[0].mul(right[0]).add(&left[1].mul(right[1]))
+    fn sum_two_products_each<const N: usize>([a, b, c, d]: [[&Self; N]; 4]) -> [Self; N] {
+        from_fn(|index| a[index].mul(b[index]).add(&c[index].mul(d[index])))
     }
 
-    fn add_scaled(&self, challenge: &Challenge, other: &Self) -> Self {
-        other.mul(&Self::broadcast(challenge.value())).add(self)
+    fn add_scaled_each<const N: usize>(
+        addends: [&Self; N],
+        challenge: &Challenge,
+        factors: [&Self; N],
+    ) -> [Self; N] {
+        let challenge = Self::broadcast(challenge.value());
+        from_fn(|index| factors[index].mul(&challenge).add(addends[index]))
     }
 
     fn new_product_sum() -> Self {
@@ -89,11 +94,9 @@ impl Packed for Portable {
         Self::add_product(sum, factor, &integers);
     }
 
-    fn reduce_small_sum(sum: &Self) -> Self {
-        *sum
+    fn reduce_small_sums<const N: usize>(sums: [&Self; N]) -> [Self; N] {
+        sums.map(|sum| *sum)
     }
-
-    fn prefetch(_address: *const Self) {}
 }
 
 impl Portable {

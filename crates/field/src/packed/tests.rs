@@ -46,7 +46,14 @@ fn check_operations<P: Packed>(rng: &mut StdRng, pack: impl Fn(&Lanes) -> P) {
     let smallest = P::zero().sub_lazy(&y);
     assert_lanes(largest.mul(&largest), |i| a[i].square());
     assert_lanes(largest.mul(&smallest), |i| -a[i] * b[i]);
-    let squares = P::sum_two_products([&largest; 2], [&largest; 2]);
+    let factors = [
+        [&largest, &x],
+        [&largest, &y],
+        [&largest, &z],
+        [&largest, &smallest],
+    ];
+    let [squares, mixed] = P::sum_two_products_each(factors);
+    assert_lanes(mixed, |i| (a[i] - c[i]) * b[i]);
     assert_lanes(P::zero().sub(&squares), |i| -a[i].square().double());
 
     let mut sum = P::new_product_sum();
@@ -65,9 +72,10 @@ fn check_operations<P: Packed>(rng: &mut StdRng, pack: impl Fn(&Lanes) -> P) {
     }
     let count = Scalar::from(MAX_SMALL_TERMS as u64 - 1);
     let scale = P::broadcast(P::get_small_scale());
-    assert_lanes(P::reduce_small_sum(&sum).mul(&scale), |i| {
-        a[i] + b[i] * Scalar::from(integers[i]) * count
-    });
+    assert_lanes(
+        P::reduce_small_sums([&P::new_small_sum(&z), &sum])[1].mul(&scale),
+        |i| a[i] + b[i] * Scalar::from(integers[i]) * count,
+    );
 
     // Ranges must not grow along a chain of operations.
     let (mut doubled, mut scaled) = (x, x);

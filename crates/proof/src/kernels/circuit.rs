@@ -290,7 +290,11 @@ impl<P: Packed> CircuitEvaluator<'_, P> {
                 let first_gate = self.wires.len() - self.gates.len();
                 for (index, gate) in self.gates.iter().enumerate() {
                     let (wires, outputs) = self.wires.split_at_mut(first_gate + index);
-                    evaluate_gate(gate, wires, &mut outputs[0][..row_count]);
+                    evaluate_gate(
+                        gate,
+                        wires,
+                        &mut outputs[0][..row_count.next_multiple_of(2)],
+                    );
                 }
             },
         );
@@ -300,21 +304,28 @@ impl<P: Packed> CircuitEvaluator<'_, P> {
 
 #[inline(always)]
 fn evaluate_gate<P: Packed>(gate: &Gate<usize>, wires: &[[P; BATCH_LENGTH]], outputs: &mut [P]) {
-    let rows = (0..BATCH_LENGTH).zip(outputs.iter_mut());
+    // Rows are processed in pairs. A surplus row holds stale values, and its result is not read.
+    let pairs = (0..BATCH_LENGTH).step_by(2).zip(outputs.as_chunks_mut().0);
+    let get_pair = |wire: usize, row: usize| [&wires[wire][row], &wires[wire][row + 1]];
     match gate.products[..] {
         [[a, b]] => {
-            for (row, output) in rows {
-                *output = wires[a][row].mul(&wires[b][row]);
+            for (row, outputs) in pairs {
+                *outputs = P::mul_each(get_pair(a, row), get_pair(b, row));
             }
         }
         [[a, b], [c, d]] => {
-            for (row, output) in rows {
-                let left = [&wires[a][row], &wires[c][row]];
-                *output = P::sum_two_products(left, [&wires[b][row], &wires[d][row]]);
+            for (row, outputs) in pairs {
+                let factors = [
+                    get_pair(a, row),
+                    get_pair(b, row),
+                    get_pair(c, row),
+                    get_pair(d, row),
+                ];
+                *outputs = P::sum_two_products_each(factors);
             }
         }
         _ => {
-            for (row, output) in rows {
+            for (row, output) in (0..BATCH_LENGTH).zip(outputs.iter_mut()) {
                 let mut sum = P::new_product_sum();
                 for [a, b] in &gate.products {
                     P::add_product(&mut sum, &wires[*a][row], &wires[*b][row]);

@@ -1,7 +1,7 @@
 //! Tables of `eq` weights and other operations on slices of packed elements.
 
 use tallyhouse_field::packed::{LANE_COUNT, Packed};
-use tallyhouse_field::{Challenge, Field, Scalar, build_eq_table};
+use tallyhouse_field::{Challenge, Field, Scalar, build_eq_table, prefetch};
 
 /// Packs up to eight `values`. The remaining lanes are zero.
 pub fn pack_lanes<P: Packed>(values: impl IntoIterator<Item = Scalar>) -> P {
@@ -128,15 +128,27 @@ pub fn bind_rows<P: Packed>(
     P::vectorize(
         #[inline(always)]
         || {
-            for row in rows {
-                for column in 0..width {
-                    let ahead = 2 * (row * width + column) + PREFETCH_DISTANCE.max(2 * width);
-                    P::prefetch(values.as_ptr().wrapping_add(ahead));
-                    P::prefetch(values.as_ptr().wrapping_add(ahead + 1));
-                    let low = 2 * row * width + column;
-                    values[row * width + column] =
-                        values[low].interpolate(&values[low + width], challenge);
+            // The target at `index` is `offset` values before its first source.
+            let (mut index, end) = (rows.start * width, rows.end * width);
+            let (mut offset, distance) = (index, PREFETCH_DISTANCE.max(2 * width));
+            while index < end {
+                let mut sources = [0; 2];
+                for (step, source) in sources.iter_mut().enumerate() {
+                    let target = (index + step).min(end - 1);
+                    if target == offset + width {
+                        offset = target;
+                    }
+                    *source = target + offset;
                 }
+                prefetch(values, 2 * index + distance, 4);
+                let [x, y] = sources;
+                let (low, high) = (
+                    [&values[x], &values[y]],
+                    [&values[x + width], &values[y + width]],
+                );
+                [values[index], values[(index + 1).min(end - 1)]] =
+                    P::interpolate_each(low, high, challenge);
+                index += 2;
             }
         },
     );

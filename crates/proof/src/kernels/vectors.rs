@@ -1,7 +1,7 @@
 //! Linear functions of columns: evaluations, linear combinations and pushforwards.
 
 use tallyhouse_field::packed::{LANE_COUNT, Packed};
-use tallyhouse_field::{Field, Scalar, ScalarExt};
+use tallyhouse_field::{Field, Scalar, ScalarExt, prefetch};
 use tallyhouse_primitives::{IntSlice, match_int_slice};
 
 use super::LANE_BITS;
@@ -178,7 +178,13 @@ fn fill_buckets<P: Packed>(
 }
 
 fn scatter_integers<P: Packed>(indexes: IntSlice, weights: &[Digits], buckets: &mut [Bucket]) {
-    match_int_slice!(indexes, indexes => scatter::<P, _>(indexes.iter().copied(), weights, buckets));
+    const STEP: usize = 256;
+    match_int_slice!(indexes, indexes => {
+        for (indexes, weights) in indexes.chunks(STEP).zip(weights.chunks(STEP)) {
+            prefetch(indexes, 2 * STEP, STEP);
+            scatter::<P, _>(indexes.iter().copied(), weights, buckets);
+        }
+    });
 }
 
 fn scatter<P: Packed, T: TryInto<usize>>(
@@ -226,7 +232,7 @@ fn flush_buckets<P: Packed>(
                     }
                     P::add_small_product(&mut sum, &factors.broadcast_lane(digit), &integers);
                 }
-                *total = total.add(&P::reduce_small_sum(&sum));
+                *total = total.add(&P::reduce_small_sums([&sum])[0]);
                 buckets.fill(Bucket::default());
             }
         },

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::LazyLock;
 
 use tallyhouse_field::packed::{LANE_COUNT, Packed};
-use tallyhouse_field::{Field, Scalar, ScalarExt};
+use tallyhouse_field::{Field, Scalar, ScalarExt, prefetch};
 use tallyhouse_primitives::{I256, IntSlice, match_int_slice};
 
 use super::{BLOCK_LENGTH, Block, Bounds, REGISTER_BITS};
@@ -14,6 +14,10 @@ use crate::kernels::parallel::map_ranges;
 const LIMB_MASK: i64 = (1 << REGISTER_BITS) - 1;
 /// Scanning for bounds handles about this many values per nanosecond.
 const SCANNED_VALUES_PER_NS: usize = 8;
+/// Longer chunks are scanned in parts, which can run in parallel.
+const MAX_SCAN_LENGTH: usize = 1 << 18;
+/// How far ahead of the reads to prefetch, at least.
+const PREFETCH_BYTES: usize = 1024;
 
 /// Identifies a column, and how it is loaded, among those of one program.
 pub(super) type SourceKey = (usize, usize, Encoding);
@@ -183,6 +187,11 @@ fn widen_integer(value: impl Into<I256>) -> I256 {
 
 #[inline(always)]
 fn widen<T: Copy + Into<i64>>(values: &[T], slot_bits: usize, blocks: &mut [Block]) {
+    prefetch(
+        values,
+        values.len().max(PREFETCH_BYTES / size_of::<T>()),
+        values.len(),
+    );
     let (vectors, _) = values.as_chunks::<LANE_COUNT>();
     for (index, vector) in vectors.iter().enumerate() {
         let mut lanes = [0; LANE_COUNT];
@@ -199,8 +208,11 @@ fn find_range<P: Packed, T: Copy + Ord + Into<I256>>(values: &[T]) -> [I256; 2] 
         #[inline(always)]
         || {
             let (mut min, mut max) = (values[0], values[0]);
-            for value in values {
-                (min, max) = (min.min(*value), max.max(*value));
+            for values in values.chunks(PREFETCH_BYTES / size_of::<T>()) {
+                prefetch(values, 2 * values.len(), values.len());
+                for value in values {
+                    (min, max) = (min.min(*value), max.max(*value));
+                }
             }
             [min.into(), max.into()]
         },
@@ -208,6 +220,12 @@ fn find_range<P: Packed, T: Copy + Ord + Into<I256>>(values: &[T]) -> [I256; 2] 
 }
 
 fn choose_encoding<P: Packed>(slices: &[IntSlice], row_count: usize) -> Encoding {
+    let slices: Vec<_> = (slices.iter())
+        .flat_map(|values| {
+            let starts = (0..values.len()).step_by(MAX_SCAN_LENGTH);
+            starts.map(|start| values.slice(start..start + MAX_SCAN_LENGTH))
+        })
+        .collect();
     let value_count: usize = slices.iter().map(|values| values.len()).sum();
     let cost_ns = value_count / slices.len().max(1) / SCANNED_VALUES_PER_NS;
     let mut extremes = map_ranges(slices.len(), cost_ns, |range| {

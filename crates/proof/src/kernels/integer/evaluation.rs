@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 
 use tallyhouse_field::packed::{LANE_COUNT, MAX_SMALL_TERMS, Packed};
-use tallyhouse_field::{Field, Scalar, ScalarExt};
+use tallyhouse_field::{Field, Scalar, ScalarExt, prefetch};
 
 use super::program::Program;
 use super::{BLOCK_LENGTH, Block, Form, ProgramBuilder};
@@ -17,6 +17,9 @@ use crate::kernels::parallel::map_ranges;
 /// log2 of the groups that [`sum_forms`] accumulates before it reduces.
 const SPAN_BITS: usize = 8;
 const _: () = assert!(1 << SPAN_BITS < MAX_SMALL_TERMS);
+
+/// The number of groups whose forms are evaluated together, to hide their latency.
+const INTERLEAVED_SUMS: usize = 2;
 
 /// A register as a non-negative integer: `blocks[block] - offset`.
 #[derive(Clone, Copy)]
@@ -103,17 +106,28 @@ impl<P: Packed> PackedForm<P> {
         let batches = coefficients.zip(self.operands.chunks(MAX_SMALL_TERMS - 1));
         for (batch, (coefficients, operands)) in batches.enumerate() {
             let constant = if batch == 0 { self.constant } else { P::zero() };
-            for (group, row) in (0..BLOCK_LENGTH).zip(output.chunks_exact_mut(width)) {
-                let mut sum = P::new_small_sum(&constant);
+            let steps = (0..BLOCK_LENGTH).step_by(INTERLEAVED_SUMS);
+            for (group, rows) in steps.zip(output.chunks_mut(INTERLEAVED_SUMS * width)) {
+                let mut sums = [P::new_small_sum(&constant); INTERLEAVED_SUMS];
                 for (coefficient, operand) in coefficients.iter().zip(operands) {
-                    P::add_small_product(&mut sum, coefficient, &operand.load(blocks, group));
+                    for (index, sum) in sums.iter_mut().enumerate() {
+                        P::add_small_product(
+                            sum,
+                            coefficient,
+                            &operand.load(blocks, group + index),
+                        );
+                    }
                 }
-                let value = P::reduce_small_sum(&sum);
-                row[column] = if batch == 0 {
-                    value
-                } else {
-                    value.add(&row[column])
-                };
+                for (index, value) in P::reduce_small_sums(sums.each_ref()).iter().enumerate() {
+                    prefetch(rows, (BLOCK_LENGTH + index) * width + column, 1);
+                    if let Some(target) = rows.get_mut(index * width + column) {
+                        *target = if batch == 0 {
+                            *value
+                        } else {
+                            value.add(target)
+                        };
+                    }
+                }
             }
         }
     }
@@ -242,21 +256,27 @@ fn sum_span<P: Packed>(
     P::vectorize(
         #[inline(always)]
         || {
-            let mut sums = vec![P::new_small_sum(&P::zero()); operands.len()];
+            // Two sums at a time share the loads of the weights and hide each other's latency.
+            let operand_pairs: Vec<_> = (operands.chunks(2))
+                .map(|pair| [pair[0], pair[pair.len() - 1]])
+                .collect();
+            let mut sums = vec![[P::new_small_sum(&P::zero()); 2]; operand_pairs.len()];
             for (index, weights) in weights.chunks(BLOCK_LENGTH).enumerate() {
                 program.run(first_group + index * BLOCK_LENGTH, weights.len(), blocks);
-                for (stored_sum, operand) in sums.iter_mut().zip(operands) {
-                    let mut sum = *stored_sum;
+                for (stored, [first, second]) in sums.iter_mut().zip(&operand_pairs) {
+                    let mut pair = *stored;
                     for (group, weight) in (0..BLOCK_LENGTH).zip(weights) {
-                        P::add_small_product(&mut sum, weight, &operand.load(blocks, group));
+                        P::add_small_product(&mut pair[0], weight, &first.load(blocks, group));
+                        P::add_small_product(&mut pair[1], weight, &second.load(blocks, group));
                     }
-                    *stored_sum = sum;
+                    *stored = pair;
                 }
             }
-            let mut values = Vec::with_capacity(sums.len());
-            for sum in &sums {
-                values.push(P::reduce_small_sum(sum));
+            let mut values = Vec::with_capacity(2 * sums.len());
+            for pair in &sums {
+                values.extend(P::reduce_small_sums(pair.each_ref()));
             }
+            values.truncate(operands.len());
             values
         },
     )
