@@ -3,7 +3,11 @@
 use std::fmt;
 
 use blstrs::{G1Affine, G1Projective};
+use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
+
+/// About 3 ms of work, so that a small answer never starts the thread pool.
+const POINTS_PER_TASK: usize = 1024;
 
 /// A G1 point in the standard compressed encoding, held undecoded and possibly invalid.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -34,7 +38,12 @@ impl CompressedPoint {
 }
 
 /// Applies [`CompressedPoint::decompress`] to every point, with the same duty for the caller.
+/// Uses all cores if there are many points.
 pub fn decompress_points(points: &[CompressedPoint]) -> Result<Vec<G1Affine>, InvalidPoint> {
+    if points.len() > POINTS_PER_TASK {
+        let chunks = points.par_chunks(POINTS_PER_TASK).map(decompress_points);
+        return Ok(chunks.collect::<Result<Vec<_>, _>>()?.concat());
+    }
     #[cfg(target_arch = "x86_64")]
     if let Some(ifma) = crate::ifma::Ifma::detect() {
         return ifma.decompress_points(points);
