@@ -13,7 +13,7 @@ use super::{
 };
 use crate::msm::{Msm, TABLE_WINDOW_BITS, Term};
 
-/// MSMs share batches until they have this many buckets, which keeps the sums in the L2 cache.
+/// MSMs share batches until they have this many buckets, which bounds the live sums.
 const GROUP_BUCKET_COUNT: usize = 8192;
 const MAX_WINDOW_BITS: usize = 14;
 
