@@ -2,16 +2,18 @@
 
 use std::{fs, path::PathBuf};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use tallyhouse_deploy::GenesisSpec;
 use tallyhouse_rpc::credentials::write_genesis_file;
+
+use super::ceremony::check_output_is_new;
 
 #[derive(clap::Args)]
 pub struct Arguments {
     /// A TOML file that lists the clusters, the treasury and the initial balances
     #[arg(long)]
     spec: PathBuf,
-    /// The verifier key from `ceremony finish`
+    /// The verifier key from `ceremony finalize`
     #[arg(long)]
     verifier_key: PathBuf,
     /// The new genesis file
@@ -21,11 +23,7 @@ pub struct Arguments {
 
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
-        ensure!(
-            !self.output.exists(),
-            "{} already exists",
-            self.output.display()
-        );
+        check_output_is_new(&self.output)?;
         let read_key = || anyhow::Ok(serde_json::from_slice(&fs::read(&self.verifier_key)?)?);
         let key =
             read_key().with_context(|| format!("cannot read {}", self.verifier_key.display()))?;

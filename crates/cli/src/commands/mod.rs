@@ -1,5 +1,6 @@
 //! One module per command.
 
+mod ceremony;
 mod deploy;
 mod genesis;
 mod keygen;
@@ -19,6 +20,9 @@ pub enum Command {
     Node(node::Arguments),
     /// Create the key of a user or a node
     Keygen(keygen::Arguments),
+    /// Create a reference string whose secrets no operator knows
+    #[command(subcommand)]
+    Ceremony(ceremony::Arguments),
     /// Build a genesis file from operators' public keys
     Genesis(genesis::Arguments),
     /// Write the keys, configurations and start script of a network on a list of machines
@@ -32,6 +36,7 @@ impl Command {
             Self::Status(arguments) => block_on(arguments.run()),
             Self::Node(arguments) => arguments.run(),
             Self::Keygen(arguments) => arguments.run(),
+            Self::Ceremony(arguments) => arguments.run(),
             Self::Genesis(arguments) => arguments.run(),
             Self::Deploy(arguments) => arguments.run(),
         }

@@ -32,6 +32,8 @@ use crate::run_blocking;
 
 /// A block's records, its header and their framing. commonware panics on a larger send.
 const MAX_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + 1_024;
+/// The messages that a channel buffers, over all peers.
+const CHANNEL_CAPACITY: u32 = 4_096;
 
 pub(super) type Sender = lookup::Sender<PublicKey, Context>;
 pub(super) type Receiver = lookup::Receiver<PublicKey>;
@@ -76,13 +78,15 @@ pub(super) fn connect_validators(context: Context, validator: &Arc<Validator>) -
         max_handshake_age: Duration::from_secs(30),
         version: sake::Version::V1,
     };
+    // Quotas are per peer, and commonware preallocates two slots per peer and message of a burst.
+    let burst = (CHANNEL_CAPACITY / node.genesis.cluster_count() as u32).max(64);
     let mut config = lookup::Config::local(
         Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
         &[node.genesis.get_consensus_namespace().as_slice(), b"/mesh"].concat(),
         validator.config().listen_address,
         NZUsize!(node.genesis.cluster_count()),
         MAX_MESSAGE_BYTES as u32,
-        NZUsize!(1_024),
+        NZUsize!(burst as usize),
     );
     config.bypass_ip_check = true;
     // Many validators can share one IP address. The dialer tries one peer per tick.
@@ -105,10 +109,10 @@ pub(super) fn connect_validators(context: Context, validator: &Arc<Validator>) -
         0,
         Map::from_iter_dedup(keys.zip(validator.committee.addresses.clone())),
     );
-    // Quotas are per peer. Nullified views follow each other without pacing.
-    let engine_channels = [0, 1, 2].map(|id| network.register(id, Quota::per_second(NZU32!(256))));
-    let (block_sender, blocks) = network.register(3, Quota::per_second(NZU32!(8)));
-    let record_channels = [4, 5].map(|id| network.register(id, Quota::per_second(NZU32!(1_024))));
+    let quota = Quota::per_second(NZU32!(1_024)).allow_burst(NZU32!(burst));
+    let engine_channels = [0, 1, 2].map(|id| network.register(id, quota));
+    let (block_sender, blocks) = network.register(3, Quota::per_second(NZU32!(16)).allow_burst(NZU32!(4)));
+    let record_channels = [4, 5].map(|id| network.register(id, quota));
     tokio::spawn(receive_blocks(validator.clone(), blocks));
     let record_senders = record_channels.map(|(sender, records)| {
         tokio::spawn(receive_records(validator.clone(), records));
