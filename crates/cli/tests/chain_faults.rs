@@ -117,6 +117,16 @@ impl Fixture {
         self.recover_and_check().await;
     }
 
+    /// Waits until validator 0 stops answering because its header is too old.
+    async fn wait_until_stale(&self) {
+        let get_status = || self.pool.call(get_validator(0), &GetStatus, TIMEOUT);
+        let deadline = Instant::now() + TIMEOUT;
+        while get_status().await.unwrap().is_ready {
+            assert!(Instant::now() < deadline, "the header is still fresh");
+            sleep(Duration::from_millis(200)).await;
+        }
+    }
+
     fn read_log(&self, node: NodeId) -> String {
         fs::read_to_string(self.network.get_log_path(node)).unwrap()
     }
@@ -155,6 +165,18 @@ async fn restart_of_every_node_loses_nothing() {
         .wipe_nodes(&fixture.network.list_cluster_nodes(ClusterId(0)))
         .unwrap();
     fixture.recover_and_check().await;
+    fixture
+        .network
+        .kill_nodes(&fixture.network.list_nodes())
+        .unwrap();
+    corrupt_files(
+        &fixture
+            .network
+            .get_data_directory(get_validator(0))
+            .join("chain"),
+    );
+    fixture.recover_and_check().await;
+    fixture.check_validator_is_needed().await;
 }
 
 #[tokio::test]
@@ -211,20 +233,7 @@ async fn chain_stops_without_a_quorum_and_resumes() {
     fixture.network.pause_nodes(&paused);
     fixture.network.kill_nodes(&killed).unwrap();
     fixture.network.kill_nodes(&[follower]).unwrap();
-    let wait_until_stale = async {
-        while fixture
-            .pool
-            .call(get_validator(0), &GetStatus, TIMEOUT)
-            .await
-            .unwrap()
-            .is_ready
-        {
-            sleep(Duration::from_millis(200)).await;
-        }
-    };
-    timeout(TIMEOUT, wait_until_stale)
-        .await
-        .expect("the header becomes stale");
+    fixture.wait_until_stale().await;
     // With the paused validator silent, the restarted one completes a quorum of reports.
     fixture.network.start_nodes(&[killed[0], follower]).unwrap();
     fixture.check_nodes(&[killed[0], follower]).await;
@@ -263,6 +272,7 @@ async fn one_misbehaving_validator_cannot_stop_the_chain() {
                 &Faults {
                     misbehavior,
                     clock_offset_ms,
+                    ..Faults::default()
                 },
             )
             .unwrap();
@@ -280,4 +290,22 @@ async fn one_misbehaving_validator_cannot_stop_the_chain() {
     let logs = honest.map(|node| fixture.read_log(node)).concat();
     assert!(logs.contains("refusing a proposal's context or time"));
     assert!(logs.contains("conflicting votes"));
+}
+
+#[cfg(feature = "byzantine")]
+#[tokio::test]
+async fn partitions_heal() {
+    let mut fixture = Fixture::start().await;
+    fixture.network.partition_clusters(&[ClusterId(0)]).unwrap();
+    fixture.wait_until_stale().await;
+    fixture.check_nodes(&[get_validator(1)]).await;
+    fixture.network.partition_clusters(&[]).unwrap();
+    fixture.recover_and_check().await;
+    fixture
+        .network
+        .partition_clusters(&[ClusterId(0), ClusterId(1)])
+        .unwrap();
+    fixture.wait_until_stale().await;
+    fixture.network.partition_clusters(&[]).unwrap();
+    fixture.recover_and_check().await;
 }

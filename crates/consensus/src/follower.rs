@@ -141,7 +141,6 @@ pub(crate) async fn follow_chain(node: Arc<Node>) {
             catch_up_when_idle(&node).await;
             continue;
         }
-        node.submitter.prefer_cluster(source.cluster);
         let polling = poll_until_stale(&node, source);
         source = tokio::select! {
             () = polling => choose_source(genesis, id),

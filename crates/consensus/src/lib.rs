@@ -6,6 +6,8 @@ mod replica;
 mod store;
 mod submitter;
 mod sync_server;
+#[cfg(test)]
+mod tests;
 mod validator;
 
 use std::{

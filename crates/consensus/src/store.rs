@@ -28,6 +28,8 @@ const LOG_EXTENSION: &str = "log-v1";
 const FRAME_NAMESPACE: &str = "tallyhouse/chain-log/v1";
 /// About 7 minutes of blocks.
 const SNAPSHOT_INTERVAL_BLOCKS: u64 = 2_048;
+/// Bounds the logs when blocks are large.
+const SNAPSHOT_INTERVAL_BYTES: usize = 128 << 20;
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
@@ -49,6 +51,7 @@ struct Logs {
     next_number: u64,
     open_log: Option<(u64, Arc<File>)>,
     snapshot_height: u64,
+    bytes_since_snapshot: usize,
 }
 
 impl Store {
@@ -75,6 +78,7 @@ impl Store {
         let mut candidates = Vec::new();
         for (number, max_height) in &mut logs.max_heights {
             let bytes = fs::read(build_log_path(directory, *number))?;
+            logs.bytes_since_snapshot += bytes.len();
             let mut remaining = bytes.as_slice();
             while let Some(entry) = read_frame(&mut remaining) {
                 *max_height = entry.height().max(*max_height);
@@ -116,6 +120,7 @@ impl Store {
         let max_height = logs.max_heights.entry(number).or_default();
         *max_height = entry.height().max(*max_height);
         (&*file).write_all(&[&length[..], &digest.0, &payload].concat())?;
+        logs.bytes_since_snapshot += payload.len();
         logs.open_log = Some((number, file.clone()));
         Ok(file)
     }
@@ -131,6 +136,7 @@ impl Store {
         let mut logs = self.logs.lock();
         logs.open_log = None;
         logs.snapshot_height = block.height();
+        logs.bytes_since_snapshot = 0;
         let covered = logs
             .max_heights
             .extract_if(.., |_, height| *height <= block.height());
@@ -147,8 +153,11 @@ impl Store {
         let (Some(first), Some(last)) = (blocks.first(), blocks.last()) else {
             return Ok(());
         };
-        let next_snapshot_height = self.logs.lock().snapshot_height + SNAPSHOT_INTERVAL_BLOCKS;
-        if first.height() > stored_height + 1 || last.height() >= next_snapshot_height {
+        let logs = self.logs.lock();
+        let is_snapshot_due = last.height() >= logs.snapshot_height + SNAPSHOT_INTERVAL_BLOCKS
+            || logs.bytes_since_snapshot >= SNAPSHOT_INTERVAL_BYTES;
+        drop(logs);
+        if first.height() > stored_height + 1 || is_snapshot_due {
             return self.write_snapshot(last);
         }
         blocks.iter().try_for_each(|block| {

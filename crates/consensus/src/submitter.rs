@@ -5,12 +5,15 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::RwLock;
 use tallyhouse_ledger::{Genesis, Record};
-use tallyhouse_primitives::{ClusterId, NodeId};
+use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{Pool, RecordSink, RpcError, messages::sync::ForwardRecord};
+
+use tokio::time::Instant;
 
 use crate::peers::{choose_validator, get_validator};
 
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(1);
+const BYPASS_PERIOD: Duration = Duration::from_secs(5);
 const MAX_FORWARD_ATTEMPTS: usize = 4;
 
 pub(crate) struct Submitter {
@@ -19,7 +22,8 @@ pub(crate) struct Submitter {
     node: NodeId,
     /// This node's mempool, while it is a voting validator.
     local_sink: RwLock<Option<Arc<dyn RecordSink>>>,
-    preferred_cluster: RwLock<ClusterId>,
+    /// Until this time, records bypass the own cluster's validator.
+    bypass_deadline: RwLock<Instant>,
 }
 
 impl Submitter {
@@ -29,7 +33,7 @@ impl Submitter {
             pool,
             node,
             local_sink: RwLock::new(None),
-            preferred_cluster: RwLock::new(node.cluster),
+            bypass_deadline: RwLock::new(Instant::now()),
         }
     }
 
@@ -41,11 +45,6 @@ impl Submitter {
         *self.local_sink.write() = sink;
     }
 
-    /// Makes the validator of `cluster` the first one that records are forwarded to.
-    pub fn prefer_cluster(&self, cluster: ClusterId) {
-        *self.preferred_cluster.write() = cluster;
-    }
-
     pub async fn submit_locally(&self, record: Record) -> Result<(), RpcError> {
         let sink = self.local_sink.read().clone();
         let message = || format!("node {} is not a voting validator", self.node);
@@ -53,14 +52,21 @@ impl Submitter {
         sink.submit_record(record).await
     }
 
+    /// Another cluster's validator may accept a record and drop it, so it is chosen anew each time.
     async fn forward_record(&self, record: Record) -> Result<(), RpcError> {
         let request = ForwardRecord(record);
-        let mut validator = get_validator(*self.preferred_cluster.read());
+        let own_cluster = self.node.cluster;
+        let mut validator = match Instant::now() < *self.bypass_deadline.read() {
+            true => choose_validator(&self.genesis, own_cluster),
+            false => get_validator(own_cluster),
+        };
         for _ in 1..MAX_FORWARD_ATTEMPTS {
             match self.pool.call(validator, &request, FORWARD_TIMEOUT).await {
                 Err(error) if error.is_retryable() => {
-                    validator = choose_validator(&self.genesis, validator.cluster);
-                    self.prefer_cluster(validator.cluster);
+                    if validator.cluster == own_cluster {
+                        *self.bypass_deadline.write() = Instant::now() + BYPASS_PERIOD;
+                    }
+                    validator = choose_validator(&self.genesis, own_cluster);
                 }
                 result => return result,
             }

@@ -218,6 +218,13 @@ async fn main() -> anyhow::Result<()> {
     experiment
         .measure_recovery("half paused for 12 s", observer)
         .await;
+    let side = Vec::from_iter((0..options.cluster_count / 2).map(ClusterId));
+    experiment.network.partition_clusters(&side)?;
+    sleep(Duration::from_secs(12)).await;
+    experiment.network.partition_clusters(&[])?;
+    experiment
+        .measure_recovery("partitioned in half for 12 s", observer)
+        .await;
     experiment.network.kill_nodes(&nodes)?;
     experiment.network.start_nodes(&nodes)?;
     experiment

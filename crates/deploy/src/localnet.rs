@@ -336,6 +336,20 @@ impl LocalNetwork {
             .iter()
             .try_for_each(|node| faults.save(&self.get_node_file(*node, "faults.toml")))
     }
+
+    /// Replaces every node's faults with a simulated partition between `side` and the other
+    /// clusters. Users still reach every node. An empty `side` heals it.
+    #[cfg(feature = "byzantine")]
+    pub fn partition_clusters(&self, side: &[ClusterId]) -> anyhow::Result<()> {
+        self.genesis.list_clusters().try_for_each(|own| {
+            let is_across = |cluster: &ClusterId| side.contains(cluster) != side.contains(&own);
+            let faults = crate::Faults {
+                unreachable_clusters: self.genesis.list_clusters().filter(is_across).collect(),
+                ..Default::default()
+            };
+            self.set_faults(&self.list_cluster_nodes(own), &faults)
+        })
+    }
 }
 
 impl Drop for LocalNetwork {

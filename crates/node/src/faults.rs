@@ -7,6 +7,7 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::ClusterId;
 use tallyhouse_rpc::{Clock, Misbehavior, MisbehaviorSwitch};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -17,6 +18,8 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 pub struct Faults {
     pub misbehavior: Option<Misbehavior>,
     pub clock_offset_ms: i64,
+    /// The node's calls to these clusters time out, and it drops their consensus messages.
+    pub unreachable_clusters: Vec<ClusterId>,
 }
 
 impl Faults {
@@ -47,6 +50,7 @@ pub(crate) fn watch_fault_file(
         if faults != current {
             tracing::warn!(?faults, "applying the fault file");
             switch.set_mode(faults.misbehavior);
+            switch.set_unreachable_clusters(faults.unreachable_clusters.clone());
             clock.add_offset(
                 faults
                     .clock_offset_ms

@@ -144,7 +144,7 @@ async fn start_tasks(
     let listener = bind_listener(config.listen).await?;
     tracing::info!(%node, listen = %config.listen, network = %genesis.network_id(), "starting");
 
-    let pool = Pool::new(genesis.clone(), Some(&key));
+    let pool = Pool::new(genesis.clone(), Some(&key)).with_faults(misbehavior.clone());
     let consensus_config = ConsensusConfig {
         genesis: genesis.clone(),
         node,

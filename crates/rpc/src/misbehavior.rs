@@ -3,6 +3,7 @@
 use std::{fmt, str::FromStr};
 
 use serde::{Deserialize, Serialize, de::IntoDeserializer};
+use tallyhouse_primitives::ClusterId;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -58,6 +59,8 @@ impl fmt::Display for Misbehavior {
 pub struct MisbehaviorSwitch {
     #[cfg(feature = "byzantine")]
     mode: std::sync::Arc<parking_lot::RwLock<Option<Misbehavior>>>,
+    #[cfg(feature = "byzantine")]
+    unreachable_clusters: std::sync::Arc<parking_lot::RwLock<Vec<ClusterId>>>,
 }
 
 impl MisbehaviorSwitch {
@@ -77,5 +80,20 @@ impl MisbehaviorSwitch {
     #[cfg(feature = "byzantine")]
     pub fn set_mode(&self, mode: Option<Misbehavior>) {
         *self.mode.write() = mode;
+    }
+
+    /// Returns whether a simulated partition separates this node from `cluster`.
+    #[inline]
+    #[cfg_attr(not(feature = "byzantine"), expect(unused_variables))]
+    pub fn is_unreachable(&self, cluster: ClusterId) -> bool {
+        cfg_select! {
+            feature = "byzantine" => self.unreachable_clusters.read().contains(&cluster),
+            _ => false,
+        }
+    }
+
+    #[cfg(feature = "byzantine")]
+    pub fn set_unreachable_clusters(&self, clusters: Vec<ClusterId>) {
+        *self.unreachable_clusters.write() = clusters;
     }
 }

@@ -7,7 +7,7 @@ use futures::future::BoxFuture;
 use tallyhouse_ledger::Genesis;
 use tallyhouse_primitives::{NodeId, SigningKey, codec};
 
-use crate::{Rpc, RpcError, transport::TlsTransport};
+use crate::{MisbehaviorSwitch, Rpc, RpcError, transport::TlsTransport};
 
 /// The room for the encoding of an [`RpcError`] in a response of any type.
 const MAX_ERROR_BYTES: usize = 64 << 10;
@@ -30,6 +30,7 @@ pub trait Transport: Send + Sync + 'static {
 #[derive(Clone)]
 pub struct Pool {
     transport: Arc<dyn Transport>,
+    faults: MisbehaviorSwitch,
 }
 
 impl Pool {
@@ -39,7 +40,13 @@ impl Pool {
     }
 
     pub fn from_transport(transport: Arc<dyn Transport>) -> Self {
-        Self { transport }
+        let faults = MisbehaviorSwitch::default();
+        Self { transport, faults }
+    }
+
+    /// Makes calls time out if they cross the simulated partition of `faults`.
+    pub fn with_faults(self, faults: MisbehaviorSwitch) -> Self {
+        Self { faults, ..self }
     }
 
     /// Sends `request` to `node` once. Dropping the future cancels the remote handler.
@@ -59,7 +66,10 @@ impl Pool {
         }
         let max_response_bytes = R::MAX_RESPONSE_BYTES.saturating_add(MAX_ERROR_BYTES);
         let transport = &self.transport;
-        let exchange = transport.send_request(node, method, body.into(), max_response_bytes);
+        let exchange = match self.faults.is_unreachable(node.cluster) {
+            true => Box::pin(std::future::pending()),
+            false => transport.send_request(node, method, body.into(), max_response_bytes),
+        };
         let response = tokio::time::timeout(timeout, exchange)
             .await
             .map_err(|_| {

@@ -68,14 +68,24 @@ impl Arguments {
                 check_output_is_new(&output)?;
                 initialize_ceremony(geometry.to_geometry(), &output).context(name_file(&output))?;
             }
-            Self::Contribute { input, name, output } => {
+            Self::Contribute {
+                input,
+                name,
+                output,
+            } => {
                 check_output_is_new(&output)?;
-                print_receipts(&[add_contribution(&input, &name, &output).context(name_file(&input))?]);
+                print_receipts(&[
+                    add_contribution(&input, &name, &output).context(name_file(&input))?
+                ]);
             }
             Self::Verify { input } => {
                 print_receipts(&verify_ceremony(&input).context(name_file(&input))?.receipts);
             }
-            Self::Finalize { input, prover_key, verifier_key } => {
+            Self::Finalize {
+                input,
+                prover_key,
+                verifier_key,
+            } => {
                 check_output_is_new(&prover_key)?;
                 check_output_is_new(&verifier_key)?;
                 let (key, summary) = finalize_ceremony(&input).context(name_file(&input))?;

@@ -22,7 +22,8 @@ pub struct Arguments {
     /// Log one JSON object per line
     #[arg(long)]
     log_json: bool,
-    /// A TOML file with `misbehavior` and `clock_offset_ms`, which is read again every 200 ms
+    /// A TOML file with `misbehavior`, `clock_offset_ms` and `unreachable_clusters`, which is read
+    /// again every 200 ms
     #[cfg(feature = "byzantine")]
     #[arg(long)]
     fault_file: Option<PathBuf>,

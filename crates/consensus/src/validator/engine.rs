@@ -50,7 +50,7 @@ pub(super) fn run_engine(validator: Arc<Validator>, stop: oneshot::Receiver<()>)
         let application = Application {
             validator: validator.clone(),
             mesh: mesh.clone(),
-            pool: Pool::new(node.config.genesis.clone(), Some(&node.config.key)),
+            pool: Pool::new(node.config.genesis.clone(), Some(&node.config.key)).with_faults(node.config.misbehavior.clone()),
             finalizations: watch::Sender::new(None),
             is_twin: false,
         };

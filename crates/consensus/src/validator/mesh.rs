@@ -9,7 +9,7 @@ use commonware_cryptography::{
     ed25519::{PrivateKey, PublicKey},
 };
 use commonware_p2p::{
-    Address, AddressableManager, Ingress, Receiver as _, Recipients, Sender as _,
+    Address, AddressableManager, Blocker as _, Ingress, Receiver as _, Recipients, Sender as _,
     authenticated::lookup::{self, Network},
 };
 use commonware_runtime::{Handle, Quota, tokio::Context};
@@ -111,11 +111,12 @@ pub(super) fn connect_validators(context: Context, validator: &Arc<Validator>) -
     );
     let quota = Quota::per_second(NZU32!(1_024)).allow_burst(NZU32!(burst));
     let engine_channels = [0, 1, 2].map(|id| network.register(id, quota));
-    let (block_sender, blocks) = network.register(3, Quota::per_second(NZU32!(16)).allow_burst(NZU32!(4)));
+    let (block_sender, blocks) =
+        network.register(3, Quota::per_second(NZU32!(16)).allow_burst(NZU32!(4)));
     let record_channels = [4, 5].map(|id| network.register(id, quota));
     tokio::spawn(receive_blocks(validator.clone(), blocks));
     let record_senders = record_channels.map(|(sender, records)| {
-        tokio::spawn(receive_records(validator.clone(), records));
+        tokio::spawn(receive_records(validator.clone(), records, oracle.clone()));
         Mutex::new(sender)
     });
     let mesh = Arc::new(Mesh {
@@ -133,7 +134,7 @@ pub(super) fn connect_validators(context: Context, validator: &Arc<Validator>) -
 
 async fn receive_blocks(validator: Arc<Validator>, mut blocks: Receiver) {
     while let Ok((peer, message)) = blocks.recv().await {
-        if let Some(cluster) = validator.committee.find_cluster(&peer)
+        if let Some(cluster) = validator.identify_peer(&peer)
             && let Ok(block) = codec::decode(message.as_ref())
         {
             validator.candidates.offer_block(cluster, block);
@@ -141,42 +142,55 @@ async fn receive_blocks(validator: Arc<Validator>, mut blocks: Receiver) {
     }
 }
 
-async fn receive_records(validator: Arc<Validator>, mut records: Receiver) {
-    while let Ok((_, message)) = records.recv().await {
+async fn receive_records(
+    validator: Arc<Validator>,
+    mut records: Receiver,
+    mut blocker: lookup::Oracle<PublicKey>,
+) {
+    while let Ok((peer, message)) = records.recv().await {
+        if validator.identify_peer(&peer).is_none() {
+            continue;
+        }
         let validator = validator.clone();
         let result = run_blocking(move || {
             let record = codec::decode(message.as_ref()).map_err(RpcError::invalid)?;
-            admit_record(&validator, record)
+            // The sender's state and mempool may differ, so a refusal here is not its fault.
+            _ = admit_record(&validator, check_record(&validator, record)?);
+            Ok::<_, RpcError>(())
         });
         if let Err(error) = result.await {
-            tracing::debug!(%error, "dropping a peer's record");
+            commonware_p2p::block!(blocker, peer, %error, "a validator sent an invalid record");
         }
     }
 }
 
-/// Checks `record` and adds it to the mempool. Returns it if it is due for a broadcast.
-fn admit_record(
-    validator: &Validator,
-    record: Record,
-) -> Result<Option<Arc<CheckedRecord>>, RpcError> {
-    let node = &validator.node;
+fn check_record(validator: &Validator, record: Record) -> Result<Arc<CheckedRecord>, Rejection> {
     let digest = record.compute_digest();
     let is_checked = validator.mempool.lock().contains(&digest);
     if !is_checked {
-        record.check(&node.config.genesis)?;
+        record.check(&validator.node.config.genesis)?;
     }
+    Ok(CheckedRecord::new(record, digest))
+}
+
+/// Adds `entry` to the mempool, and returns it if it is due for a broadcast.
+fn admit_record(
+    validator: &Validator,
+    entry: Arc<CheckedRecord>,
+) -> Result<Option<Arc<CheckedRecord>>, RpcError> {
+    let node = &validator.node;
     // A node's record can depend on one that is still pending, so only a block can judge it.
-    if is_user_source(&record.get_source()) {
-        match node.replica.get_tip().simulate_record(&record) {
+    if is_user_source(&entry.record.get_source()) {
+        match node.replica.get_tip().simulate_record(&entry.record) {
             Err(Rejection::NoEffect) => return Ok(None),
             result => result?,
         }
     }
-    let entry = CheckedRecord::new(record, digest);
+    let now_ms = node.config.clock.now_ms();
     let is_due = validator
         .mempool
         .lock()
-        .insert_record(entry.clone(), node.config.clock.now_ms())?;
+        .insert_record(entry.clone(), now_ms)?;
     Ok(is_due.then_some(entry))
 }
 
@@ -193,7 +207,8 @@ impl RecordSink for Mesh {
     fn submit_record(&self, record: Record) -> BoxFuture<'_, Result<(), RpcError>> {
         let validator = self.validator.clone();
         async move {
-            if let Some(entry) = run_blocking(move || admit_record(&validator, record)).await? {
+            let admit = move || admit_record(&validator, check_record(&validator, record)?);
+            if let Some(entry) = run_blocking(admit).await? {
                 let is_user = is_user_source(&entry.record.get_source());
                 let message = codec::encode(&entry.record);
                 self.record_senders[usize::from(is_user)].lock().send(

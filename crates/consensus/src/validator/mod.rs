@@ -14,8 +14,10 @@ mod twins;
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Context;
+use commonware_cryptography::ed25519::PublicKey;
 use parking_lot::Mutex;
 use tallyhouse_ledger::Block;
+use tallyhouse_primitives::ClusterId;
 use tallyhouse_rpc::{
     Router,
     messages::sync::{ForwardRecord, GetCandidate},
@@ -73,6 +75,12 @@ impl Validator {
             .validator
             .as_ref()
             .expect("checked by Validator::new")
+    }
+
+    /// Returns the cluster of `peer`, unless a simulated partition drops its messages.
+    fn identify_peer(&self, peer: &PublicKey) -> Option<ClusterId> {
+        let cluster = self.committee.find_cluster(peer);
+        cluster.filter(|cluster| !self.node.config.misbehavior.is_unreachable(*cluster))
     }
 
     fn get_journal_directory(&self) -> PathBuf {

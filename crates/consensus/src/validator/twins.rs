@@ -1,7 +1,11 @@
 //! A misbehaving validator that runs two engines with one key. The twin proposes other blocks than
 //! the original. With `shared-key` each talks to half of the peers, and with `equivocate` to all.
 
-use std::{num::NonZeroUsize, time::Duration, time::SystemTime};
+use std::{
+    num::NonZeroUsize,
+    sync::Arc,
+    time::{Duration, SystemTime},
+};
 
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{LimitedSender, Message, Recipients, authenticated::lookup::Oracle};
@@ -10,6 +14,7 @@ use tallyhouse_rpc::Misbehavior;
 use tokio::sync::mpsc;
 
 use super::{
+    Validator,
     application::Application,
     engine::start_simplex,
     mesh::{Receiver, Sender},
@@ -69,13 +74,18 @@ impl commonware_p2p::Receiver for CopyReceiver {
 }
 
 /// Returns two receivers that each get every message of `source`.
-fn duplicate_receiver(mut source: Receiver) -> (CopyReceiver, CopyReceiver) {
+fn duplicate_receiver(
+    validator: Arc<Validator>,
+    mut source: Receiver,
+) -> (CopyReceiver, CopyReceiver) {
     let [(original, original_copy), (twin, twin_copy)] =
         [(); 2].map(|()| mpsc::channel(QUEUE_CAPACITY.get()));
     tokio::spawn(async move {
         while let Ok(message) = commonware_p2p::Receiver::recv(&mut source).await {
-            _ = twin.try_send(message.clone());
-            _ = original.send(message).await;
+            if validator.identify_peer(&message.0).is_some() {
+                _ = twin.try_send(message.clone());
+                _ = original.send(message).await;
+            }
         }
     });
     (CopyReceiver(original_copy), CopyReceiver(twin_copy))
@@ -97,7 +107,8 @@ pub(super) async fn run_engines(
         (certificates, twin_certificates),
         (resolver, twin_resolver),
     ] = channels.map(|(inner, receiver)| {
-        let (original_copy, twin_copy) = duplicate_receiver(receiver);
+        let (original_copy, twin_copy) =
+            duplicate_receiver(application.validator.clone(), receiver);
         let filter = |application: &Application| FilteredSender {
             inner: inner.clone(),
             application: application.clone(),

@@ -18,7 +18,7 @@ pub struct SubmitRecord(pub Record);
 impl Rpc for SubmitRecord {
     const METHOD: &'static str = "/tallyhouse.v1.Chain/SubmitRecord";
     const MAX_REQUEST_BYTES: usize = MAX_BLOCK_BYTES;
-    const MAX_CONCURRENT_REQUESTS: usize = 256;
+    const MAX_CONCURRENT_REQUESTS: usize = 128;
     type Response = ();
 }
 
