@@ -1,1 +1,27 @@
 //! Compilation of query plans to constraint programs and witnesses.
+//!
+//! A query is proved in *pieces*, each of which maps a set of units to hidden, committed partial
+//! results, and one *final step*, which merges them and reveals the result. `docs/circuits.md`
+//! describes the constraints.
+
+mod builder;
+mod cost;
+mod error;
+mod gadgets;
+mod interval;
+mod merge;
+mod packing;
+mod piece;
+mod query;
+mod term;
+#[cfg(test)]
+mod tests;
+
+pub use cost::Cost;
+pub use error::CircuitError;
+pub use merge::{FinalProof, estimate_final_cost, prove_final, verify_final};
+pub use piece::{
+    InputData, InputId, PieceProof, PieceSecret, PieceStatement, VerifiedPiece, check_secret,
+    prove_piece, verify_piece,
+};
+pub use query::QueryCircuit;

@@ -1,0 +1,288 @@
+//! The prover's block-wise evaluation of wires.
+//!
+//! Arithmetic wraps. Addition, subtraction and multiplication commute with truncation, so a result
+//! is exact whenever the result itself fits the lane, whatever the intermediate values are.
+
+use std::{ops::Range, sync::Arc};
+
+use rayon::prelude::*;
+use tallyhouse_primitives::{I256, IntSlice, IntVector};
+use tallyhouse_proof::{Column, UnitShape, ValueVector, VectorId, program::Node};
+
+use super::{Role, TableRef, Wire};
+
+/// Small enough for the buffers of a typical expression to stay in the L1 cache.
+const BLOCK_ROWS: usize = 512;
+const TASK_ROWS: usize = 1 << 15;
+
+/// A wrapping integer type.
+pub(crate) trait Lane: Copy + Default + Eq + Send + Sync + From<i64> + Into<I256> {
+    fn from_wide(value: I256) -> Self;
+    fn to_index(self) -> usize;
+    fn add(self, other: Self) -> Self;
+    fn subtract(self, other: Self) -> Self;
+    fn multiply(self, other: Self) -> Self;
+}
+
+macro_rules! implement_lane {
+    ($lane:ty, $from_wide:expr, $to_index:expr) => {
+        impl Lane for $lane {
+            fn from_wide(value: I256) -> Self {
+                $from_wide(value)
+            }
+            fn to_index(self) -> usize {
+                $to_index(self)
+            }
+            fn add(self, other: Self) -> Self {
+                self.wrapping_add(other)
+            }
+            fn subtract(self, other: Self) -> Self {
+                self.wrapping_sub(other)
+            }
+            fn multiply(self, other: Self) -> Self {
+                self.wrapping_mul(other)
+            }
+        }
+    };
+}
+
+implement_lane!(i64, I256::as_i64, |value| value as usize);
+implement_lane!(I256, std::convert::identity, I256::as_usize);
+
+/// One node. Operands are indexes of earlier operations.
+enum Operation<'a> {
+    Constant(I256),
+    /// Chunks `(first row, values)` in ascending order.
+    Input(Vec<(usize, IntSlice<'a>)>),
+    Witness(Arc<ValueVector>),
+    Next(Box<Operation<'a>>),
+    Explicit(Arc<IntVector>),
+    Indicator(Vec<Range<usize>>),
+    IndexBits(u32, u32),
+    Lookup(usize, Arc<IntVector>),
+    Add(usize, usize),
+    Subtract(usize, usize),
+    Multiply(usize, usize),
+}
+
+/// The operations that a list of wires depends on. Unlike wires, it can be shared by threads.
+pub(crate) struct Evaluator<'a> {
+    operations: Vec<Operation<'a>>,
+    roots: Vec<usize>,
+}
+
+impl<'a> Evaluator<'a> {
+    pub fn new(table_ref: TableRef<'a>, wires: &[Wire<'a>]) -> Self {
+        let builder = table_ref.builder;
+        let state = builder.state.borrow();
+        let circuit = &state.circuit;
+        let table = &circuit.program.tables[table_ref.index];
+        let read_vector = |vector| match (vector, builder.role) {
+            (VectorId::Input(index), Role::Prover { parts }) => {
+                let units = &circuit.program.inputs[index];
+                let ranges = UnitShape::list_row_ranges(builder.geometry, units);
+                let chunks = ranges.iter().zip(&circuit.input_parts[index]);
+                Operation::Input(chunks.map(|(x, part)| (x.start, parts[*part])).collect())
+            }
+            (VectorId::Witness(index), Role::Prover { .. }) => {
+                Operation::Witness(circuit.witnesses[index].clone())
+            }
+            (_, Role::Verifier { .. }) => unreachable!("only the prover evaluates wires"),
+        };
+
+        let roots = wires.iter().map(|wire| wire.expression);
+        let is_direct_operand = table.mark_operands(roots.clone());
+        let lookup_indexes = (table.nodes().iter().zip(is_direct_operand)).filter_map(|entry| {
+            let (Node::Column(column), true) = entry else {
+                return None;
+            };
+            match table.columns()[*column] {
+                Column::Lookup { index, .. } => Some(index),
+                _ => None,
+            }
+        });
+        let is_used = table.mark_operands(lookup_indexes.chain(roots.clone()));
+
+        let mut operations = Vec::new();
+        let mut slots = vec![0; table.nodes().len()];
+        for (index, node) in table.nodes().iter().enumerate().filter(|x| is_used[x.0]) {
+            slots[index] = operations.len();
+            operations.push(match *node {
+                Node::Constant(value) => Operation::Constant(value),
+                Node::Add(x, y) => Operation::Add(slots[x.index()], slots[y.index()]),
+                Node::Sub(x, y) => Operation::Subtract(slots[x.index()], slots[y.index()]),
+                Node::Mul(x, y) => Operation::Multiply(slots[x.index()], slots[y.index()]),
+                Node::Column(column) => match &table.columns()[column] {
+                    Column::Committed(vector) => read_vector(*vector),
+                    Column::Next(vector) => Operation::Next(Box::new(read_vector(*vector))),
+                    Column::Indicator(ranges) => Operation::Indicator(ranges.clone()),
+                    Column::IndexBits { shift, width } => Operation::IndexBits(*shift, *width),
+                    Column::Explicit(values) => Operation::Explicit(values.clone()),
+                    Column::Lookup { index, values } => {
+                        Operation::Lookup(slots[index.index()], values.clone())
+                    }
+                },
+            });
+        }
+        let roots = roots.map(|root| slots[root.index()]).collect();
+        Self { operations, roots }
+    }
+
+    /// Calls `visit` for consecutive blocks of `rows`, with the values of each wire.
+    pub fn visit_blocks<L: Lane>(&self, rows: Range<usize>, mut visit: impl FnMut(&[&[L]])) {
+        let allocate_buffer = |operation: &Operation| match operation {
+            Operation::Constant(value) => vec![L::from_wide(*value); BLOCK_ROWS.min(rows.len())],
+            _ => vec![L::default(); BLOCK_ROWS.min(rows.len())],
+        };
+        let mut buffers = Vec::from_iter(self.operations.iter().map(allocate_buffer));
+        for start in rows.clone().step_by(BLOCK_ROWS) {
+            let length = BLOCK_ROWS.min(rows.end - start);
+            for (index, operation) in self.operations.iter().enumerate() {
+                let (operands, outputs) = buffers.split_at_mut(index);
+                operation.apply(start, operands, &mut outputs[0][..length]);
+            }
+            let values = self.roots.iter().map(|root| &buffers[*root][..length]);
+            visit(&Vec::from_iter(values));
+        }
+    }
+
+    /// Returns the first `row_count` values of the first wire.
+    pub fn collect_column<L: Lane>(&self, row_count: usize) -> Vec<L> {
+        let mut column = vec![L::default(); row_count];
+        (column.par_chunks_mut(TASK_ROWS).enumerate()).for_each(|(task, output)| {
+            let start = task * TASK_ROWS;
+            let mut offset = 0;
+            self.visit_blocks(start..start + output.len(), |values: &[&[L]]| {
+                output[offset..][..values[0].len()].copy_from_slice(values[0]);
+                offset += values[0].len();
+            });
+        });
+        column
+    }
+}
+
+impl Operation<'_> {
+    /// Writes the values from row `start` on to `output`.
+    fn apply<L: Lane>(&self, start: usize, operands: &[Vec<L>], output: &mut [L]) {
+        let end = start + output.len();
+        match self {
+            Self::Constant(_) => {}
+            Self::Input(chunks) => read_chunks(chunks, start, output),
+            Self::Witness(witness) => match &**witness {
+                ValueVector::Int(values) => read_chunks(&[(0, values.as_slice())], start, output),
+                ValueVector::Field(_) => unreachable!("only constraints read field witnesses"),
+            },
+            Self::Next(vector) => vector.apply(start + 1, operands, output),
+            Self::Explicit(values) => read_chunks(&[(0, values.as_slice())], start, output),
+            Self::Indicator(ranges) => {
+                output.fill(L::default());
+                let later_ranges = &ranges[ranges.partition_point(|range| range.end <= start)..];
+                for range in later_ranges.iter().take_while(|range| range.start < end) {
+                    let rows = range.start.max(start) - start..range.end.min(end) - start;
+                    output[rows].fill(L::from(1));
+                }
+            }
+            Self::IndexBits(shift, width) => {
+                let extract = |row: usize| L::from((row >> shift & ((1 << width) - 1)) as i64);
+                write_values(output, (start..end).map(extract));
+            }
+            Self::Lookup(index, table) => {
+                let indexes = operands[*index].iter().map(|index| index.to_index());
+                gather_values(table.as_slice(), indexes, output);
+            }
+            Self::Add(x, y) => combine_lanes(&operands[*x], &operands[*y], output, L::add),
+            Self::Subtract(x, y) => {
+                combine_lanes(&operands[*x], &operands[*y], output, L::subtract);
+            }
+            Self::Multiply(x, y) => {
+                combine_lanes(&operands[*x], &operands[*y], output, L::multiply);
+            }
+        }
+    }
+}
+
+/// Evaluates `$body` with `$values` bound to the typed slice and `$convert` to its conversion.
+macro_rules! match_lanes {
+    ($slice:expr, $values:ident, $convert:ident => $body:expr) => {
+        match_lanes!(@arms $slice, $values, $convert, $body, U8, U16, I32, I64)
+    };
+    (@arms $slice:expr, $values:ident, $convert:ident, $body:expr, $($variant:ident),*) => {
+        match $slice {
+            $(IntSlice::$variant($values) => {
+                let $convert = widen_value::<_, L>;
+                $body
+            })*
+            IntSlice::Wide($values) => {
+                let $convert = |value: &I256| L::from_wide(*value);
+                $body
+            }
+        }
+    };
+}
+
+fn widen_value<T: Copy + Into<i64>, L: Lane>(value: &T) -> L {
+    L::from((*value).into())
+}
+
+fn read_chunks<L: Lane>(chunks: &[(usize, IntSlice)], start: usize, output: &mut [L]) {
+    let end = start + output.len();
+    let first = chunks.partition_point(|(offset, values)| offset + values.len() <= start);
+    let mut written_count = 0;
+    for (offset, values) in chunks[first..].iter().take_while(|chunk| chunk.0 < end) {
+        let values = values.slice(start.saturating_sub(*offset)..end - offset);
+        let position = offset.saturating_sub(start);
+        output[written_count..position].fill(L::default());
+        written_count = position + values.len();
+        let output = &mut output[position..];
+        match_lanes!(values, values, convert => write_values(output, values.iter().map(convert)));
+    }
+    output[written_count..].fill(L::default());
+}
+
+/// Returns `row_count` values from sorted, disjoint `runs`, in the widest of their storage types.
+pub(crate) fn copy_runs(runs: &[(usize, IntSlice)], row_count: usize) -> IntVector {
+    fn copy<L: Lane, T: Clone + Default>(
+        runs: &[(usize, IntSlice)],
+        row_count: usize,
+        narrow: impl Fn(L) -> T,
+    ) -> Vec<T> {
+        let mut output = vec![T::default(); row_count];
+        for (start, values) in runs {
+            let output = &mut output[*start..];
+            match_lanes!(*values, values, convert => {
+                write_values(output, values.iter().map(convert).map(&narrow));
+            });
+        }
+        output
+    }
+    let get_width = |values: &IntSlice| match values {
+        IntSlice::U8(_) => 8,
+        IntSlice::U16(_) => 16,
+        IntSlice::I32(_) => 32,
+        IntSlice::I64(_) => 64,
+        IntSlice::Wide(_) => 256,
+    };
+    match runs.iter().map(|(_, values)| get_width(values)).max() {
+        None | Some(8) => IntVector::U8(copy(runs, row_count, |x: i64| x as u8)),
+        Some(16) => IntVector::U16(copy(runs, row_count, |x: i64| x as u16)),
+        Some(32) => IntVector::I32(copy(runs, row_count, |x: i64| x as i32)),
+        Some(64) => IntVector::I64(copy(runs, row_count, |x: i64| x)),
+        Some(_) => IntVector::Wide(copy(runs, row_count, |x: I256| x)),
+    }
+}
+
+fn gather_values<L: Lane>(table: IntSlice, indexes: impl Iterator<Item = usize>, output: &mut [L]) {
+    match_lanes!(table, table, convert => {
+        write_values(output, indexes.map(|index| table.get(index).map_or(L::default(), convert)));
+    });
+}
+
+fn combine_lanes<L: Lane>(left: &[L], right: &[L], output: &mut [L], combine: impl Fn(L, L) -> L) {
+    write_values(output, left.iter().zip(right).map(|(x, y)| combine(*x, *y)));
+}
+
+fn write_values<L>(output: &mut [L], values: impl Iterator<Item = L>) {
+    for (output, value) in output.iter_mut().zip(values) {
+        *output = value;
+    }
+}

@@ -1,0 +1,299 @@
+//! Builds a program and, for the prover, its witnesses in the same pass.
+//!
+//! The verifier runs the same code and skips every closure that computes witness values, so the
+//! program depends only on public data and on the capacity classes that the proof names.
+
+mod circuit;
+mod evaluation;
+mod wire;
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+    sync::Arc,
+};
+
+pub(crate) use circuit::{Circuit, CircuitProof, FormatVersion};
+pub(crate) use evaluation::{Evaluator, Lane, copy_runs};
+use rayon::prelude::*;
+use tallyhouse_plan::Interval;
+use tallyhouse_primitives::{Geometry, I256, IntSlice, IntVector};
+use tallyhouse_proof::{Column, Expr, MIN_ROW_BITS, Table, UnitShape, ValueVector, VectorId};
+pub(crate) use wire::Wire;
+
+use crate::interval::IntervalExt;
+
+/// Which side builds the program.
+#[derive(Clone, Copy)]
+pub(crate) enum Role<'a> {
+    /// `parts` holds the rows of every unit that [`Builder::add_input`] refers to.
+    Prover { parts: &'a [IntSlice<'a>] },
+    /// The last of `capacity_classes` repeats as often as needed.
+    Verifier { capacity_classes: &'a [u8] },
+}
+
+/// Changes a witness, given its label, before anything else is derived from it.
+#[cfg(test)]
+pub(crate) type Tamper<'a> = &'a dyn Fn(&'static str, &mut Vec<I256>);
+
+pub(crate) struct Builder<'a> {
+    pub geometry: Geometry,
+    role: Role<'a>,
+    state: RefCell<State>,
+    #[cfg(test)]
+    pub tamper: Option<Tamper<'a>>,
+}
+
+#[derive(Default)]
+struct State {
+    circuit: Circuit,
+    bus_count: u32,
+    /// The bus and the prover's multiplicities of the range table of each bit width.
+    range_tables: BTreeMap<u32, (u32, Vec<i64>)>,
+    /// The bits that gadgets derived, by table, gadget label and input.
+    derived_bits: HashMap<(usize, &'static str, Expr), Expr>,
+}
+
+/// A table under construction.
+#[derive(Clone, Copy)]
+pub(crate) struct TableRef<'a> {
+    pub builder: &'a Builder<'a>,
+    index: usize,
+    pub row_bits: u32,
+}
+
+impl<'a> Builder<'a> {
+    pub fn new(geometry: Geometry, role: Role<'a>) -> Self {
+        Self {
+            geometry,
+            role,
+            state: RefCell::default(),
+            #[cfg(test)]
+            tamper: None,
+        }
+    }
+
+    pub fn is_prover(&self) -> bool {
+        matches!(self.role, Role::Prover { .. })
+    }
+
+    /// Adds a table of at least `row_count` rows.
+    pub fn add_table(&'a self, label: &'static str, row_count: usize) -> TableRef<'a> {
+        let row_bits = row_count.next_power_of_two().ilog2().max(MIN_ROW_BITS);
+        let tables = &mut self.state.borrow_mut().circuit.program.tables;
+        tables.push(Table::new(label, row_bits));
+        TableRef {
+            builder: self,
+            index: tables.len() - 1,
+            row_bits,
+        }
+    }
+
+    /// Declares a vector that was committed earlier, from the shape and part index of each unit.
+    pub fn add_input(&self, units: impl IntoIterator<Item = (UnitShape, usize)>) -> VectorId {
+        let (shapes, part_indexes) = units.into_iter().unzip();
+        let circuit = &mut self.state.borrow_mut().circuit;
+        circuit.input_parts.push(part_indexes);
+        circuit.program.add_input(shapes)
+    }
+
+    pub fn add_bus(&self) -> u32 {
+        let mut state = self.state.borrow_mut();
+        state.bus_count += 1;
+        state.bus_count
+    }
+
+    /// Returns the capacity of the smallest class.
+    pub fn get_least_capacity(&self) -> usize {
+        1 << (self.geometry.page_bits - 2)
+    }
+
+    /// Returns a public capacity of at most `max_count.next_power_of_two()` rows that holds
+    /// `get_count()`. The proof reveals its class, unless `max_count` fits the smallest one.
+    pub fn choose_capacity(&self, max_count: usize, get_count: impl FnOnce() -> usize) -> usize {
+        // Classes grow fourfold up to 16 pages, and twofold from there.
+        let get_capacity = |class: u8| {
+            let bits = self.get_least_capacity().ilog2() + u32::from(class);
+            let bits = (bits + u32::from(class.min(3))).min(usize::BITS - 2);
+            max_count.min(1 << bits).next_power_of_two()
+        };
+        if max_count <= get_capacity(0) {
+            return get_capacity(0);
+        }
+        let class = match self.role {
+            Role::Prover { .. } => {
+                let count = get_count().min(max_count);
+                (0..u8::MAX).find(|class| get_capacity(*class) >= count)
+            }
+            Role::Verifier { capacity_classes } => {
+                let index = self.state.borrow().circuit.capacity_classes.len();
+                (capacity_classes.get(index).or(capacity_classes.last())).copied()
+            }
+        };
+        let class = class.unwrap_or_default();
+        self.state.borrow_mut().circuit.capacity_classes.push(class);
+        get_capacity(class)
+    }
+
+    /// Adds the range tables and returns everything that was built.
+    pub fn finish(&'a self) -> Circuit {
+        let range_tables = std::mem::take(&mut self.state.borrow_mut().range_tables);
+        for (bits, (bus, multiplicities)) in range_tables {
+            let table = self.add_table("range", 1 << bits);
+            let values = table.read_index_bits(0, bits);
+            table.receive_lookups(bus, &[values], 1 << bits, || multiplicities);
+        }
+        self.state.take().circuit
+    }
+
+    /// Lets a test change values that the prover chooses freely.
+    pub fn intercept_values(&self, label: &'static str, values: IntVector) -> IntVector {
+        #[cfg(test)]
+        if let Some(tamper) = self.tamper {
+            let mut values = Vec::from_iter(values.as_slice().iter());
+            tamper(label, &mut values);
+            return IntVector::from_values(&values);
+        }
+        let _ = label;
+        values
+    }
+}
+
+impl<'a> TableRef<'a> {
+    pub fn row_count(self) -> usize {
+        1 << self.row_bits
+    }
+
+    pub fn add_constant(self, value: impl Into<I256>) -> Wire<'a> {
+        let value = value.into();
+        let expression = self.edit(|table| table.add_constant(value));
+        Wire::new(self, expression, Interval::from_point(value))
+    }
+
+    pub fn read_column(self, column: Column, bounds: Interval) -> Wire<'a> {
+        let is_lookup = matches!(column, Column::Lookup { .. });
+        let mut wire = Wire::new(self, self.edit(|table| table.add_column(column)), bounds);
+        wire.reads_lookup = is_lookup;
+        wire
+    }
+
+    /// Returns the column that is 1 on the rows in `ranges`.
+    pub fn read_indicator(self, ranges: impl IntoIterator<Item = Range<usize>>) -> Wire<'a> {
+        let mut merged: Vec<Range<usize>> = Vec::new();
+        for range in ranges.into_iter().filter(|range| !range.is_empty()) {
+            match merged.last_mut() {
+                Some(last) if last.end == range.start => last.end = range.end,
+                _ => merged.push(range),
+            }
+        }
+        match &merged[..] {
+            [] => self.add_constant(0),
+            [range] if range.len() == self.row_count() => self.add_constant(1),
+            _ => self.read_column(Column::Indicator(merged), Interval::BOOLEAN),
+        }
+    }
+
+    /// Returns the column that is 1 on the first `row_count` rows.
+    pub fn read_prefix_indicator(self, row_count: usize) -> Wire<'a> {
+        self.read_indicator(std::iter::once(0..row_count))
+    }
+
+    pub fn read_index_bits(self, shift: u32, width: u32) -> Wire<'a> {
+        if width == 0 {
+            return self.add_constant(0);
+        }
+        let bounds = Interval::new(0, (I256::ONE << width) - 1);
+        self.read_column(Column::IndexBits { shift, width }, bounds)
+    }
+
+    /// Returns a column of public values, which lie in `bounds`, extended with zeros.
+    pub fn read_public(self, values: impl Into<Arc<IntVector>>, bounds: Interval) -> Wire<'a> {
+        self.read_column(Column::Explicit(values.into()), bounds.include_zero())
+    }
+
+    /// Adds a committed column that is zero from row `row_count` on.
+    ///
+    /// # Soundness
+    ///
+    /// `bounds` describes the honest values. Nothing but the caller's constraints enforces it.
+    pub fn add_short_witness(
+        self,
+        label: &'static str,
+        row_count: usize,
+        bounds: Interval,
+        compute_values: impl FnOnce() -> IntVector,
+    ) -> Wire<'a> {
+        let compute = || ValueVector::Int(self.builder.intercept_values(label, compute_values()));
+        self.add_any_witness(row_count, bounds, compute)
+    }
+
+    /// Adds a committed column that spans the table. See [`Self::add_short_witness`].
+    pub fn add_witness(
+        self,
+        label: &'static str,
+        bounds: Interval,
+        compute_values: impl FnOnce() -> IntVector,
+    ) -> Wire<'a> {
+        self.add_short_witness(label, self.row_count(), bounds, compute_values)
+    }
+
+    /// Adds a witness whose value on each row is `compute_row` of `inputs` on that row.
+    pub fn derive_witness<const N: usize>(
+        self,
+        label: &'static str,
+        bounds: Interval,
+        inputs: [Wire<'a>; N],
+        compute_row: impl Fn([I256; N]) -> I256 + Sync,
+    ) -> Wire<'a> {
+        self.add_witness(label, bounds, || {
+            let inputs = inputs.map(Wire::evaluate);
+            let read_row = |row| inputs.each_ref().map(|x| x.as_slice().get_padded(row));
+            let rows = (0..self.row_count()).into_par_iter().with_min_len(1 << 12);
+            let values: Vec<I256> = rows.map(|row| compute_row(read_row(row))).collect();
+            IntVector::from_values(&values)
+        })
+    }
+
+    /// Like [`Self::add_short_witness`], but the values may be field elements, in which case no
+    /// wire that reads them can be evaluated.
+    pub fn add_any_witness(
+        self,
+        row_count: usize,
+        bounds: Interval,
+        compute_values: impl FnOnce() -> ValueVector,
+    ) -> Wire<'a> {
+        let values = self.builder.is_prover().then(compute_values);
+        let vector = {
+            let circuit = &mut self.builder.state.borrow_mut().circuit;
+            circuit.witnesses.extend(values.map(Arc::new));
+            circuit.program.add_witness(row_count, false)
+        };
+        self.read_column(Column::Committed(vector), bounds)
+    }
+
+    /// Adds `weights` to the entry `key` of `bus` on every row.
+    pub fn add_interaction(self, bus: u32, key: &[Wire<'a>], weights: &[Wire<'a>]) {
+        let [key, weights] = [key, weights].map(|wires| wires.iter().map(|x| x.expression));
+        self.edit(|table| table.add_interaction(bus, key.collect(), weights.collect()));
+    }
+
+    /// Offers `key` on the first `row_count` rows to the tables that look it up on `bus`.
+    pub fn receive_lookups(
+        self,
+        bus: u32,
+        key: &[Wire<'a>],
+        row_count: usize,
+        count_lookups: impl FnOnce() -> Vec<i64>,
+    ) {
+        let bounds = Interval::new(0, i64::MAX);
+        let counts = self.add_short_witness("multiplicity", row_count, bounds, || {
+            IntVector::I64(count_lookups())
+        });
+        self.add_interaction(bus, key, &[-counts]);
+    }
+
+    fn edit<T>(self, edit: impl FnOnce(&mut Table) -> T) -> T {
+        edit(&mut self.builder.state.borrow_mut().circuit.program.tables[self.index])
+    }
+}

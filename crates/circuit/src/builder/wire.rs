@@ -1,0 +1,208 @@
+//! Polynomials over a table's columns, with bounds and arithmetic operators.
+
+use std::ops::{Add, Mul, Neg, Not, Sub};
+
+use tallyhouse_plan::Interval;
+use tallyhouse_primitives::{I256, IntVector, match_int_slice};
+use tallyhouse_proof::{Column, Expr, Table, VectorId, program::Node};
+
+use super::{Evaluator, TableRef};
+use crate::interval::IntervalExt;
+
+/// A value on every row of a table.
+#[derive(Clone, Copy)]
+pub(crate) struct Wire<'a> {
+    pub table: TableRef<'a>,
+    pub expression: Expr,
+    /// Contains the honest value on every row where it matters. It sizes range checks and the
+    /// prover's arithmetic.
+    pub bounds: Interval,
+    pub reads_lookup: bool,
+}
+
+/// The right operand of an operator on a [`Wire`].
+pub(crate) trait IntoWire<'a> {
+    fn into_wire(self, table: TableRef<'a>) -> Wire<'a>;
+}
+
+impl<'a> Wire<'a> {
+    pub(super) fn new(table: TableRef<'a>, expression: Expr, bounds: Interval) -> Self {
+        Self {
+            table,
+            expression,
+            bounds,
+            reads_lookup: false,
+        }
+    }
+
+    /// Replaces the bounds with ones that the caller knows to hold.
+    pub fn with_bounds(self, bounds: Interval) -> Self {
+        Self { bounds, ..self }
+    }
+
+    pub fn get_degree(self) -> u32 {
+        self.table.edit(|table| table.get_degree(self.expression))
+    }
+
+    /// Constrains the value to 0 on every row.
+    pub fn assert_zero(self, label: &'static str) {
+        (self.table).edit(|table| table.assert_zero(label, self.expression));
+    }
+
+    pub fn assert_boolean(self) {
+        (self * !self).assert_zero("boolean");
+    }
+
+    /// Constrains the value to `0..2^bits`, by a look-up in a shared range table.
+    pub fn assert_limb(self, bits: u32) {
+        let builder = self.table.builder;
+        let values = builder.is_prover().then(|| self.evaluate());
+        let new_bus = builder.add_bus();
+        let bus = {
+            let mut state = builder.state.borrow_mut();
+            let (bus, counts) = (state.range_tables.entry(bits)).or_insert((new_bus, Vec::new()));
+            if let Some(values) = values {
+                counts.resize(1 << bits, 0);
+                count_indexes(&values, counts);
+            }
+            *bus
+        };
+        (self.table).add_interaction(bus, &[self], &[self.table.add_constant(1)]);
+    }
+
+    /// Returns the value on each row. Only the prover may call it.
+    pub fn evaluate(self) -> IntVector {
+        let evaluator = Evaluator::new(self.table, &[self]);
+        if self.bounds.fits_bits(63) {
+            IntVector::I64(evaluator.collect_column(self.table.row_count()))
+        } else {
+            IntVector::Wide(evaluator.collect_column(self.table.row_count()))
+        }
+    }
+
+    /// Returns how many rows hold each value of `0..length`. Only the prover may call it.
+    pub fn count_occurrences(self, length: usize) -> Vec<i64> {
+        let mut counts = vec![0; length];
+        count_indexes(&self.evaluate(), &mut counts);
+        counts
+    }
+
+    /// Returns the value on the next row, which is 0 for the last. `self` must be a witness.
+    pub fn read_next_row(self) -> Self {
+        let column = Column::Next(VectorId::Witness(self.get_witness_index()));
+        self.table.read_column(column, self.bounds.include_zero())
+    }
+
+    /// Makes this witness an output of the program.
+    pub fn mark_output(self) {
+        let index = self.get_witness_index();
+        let circuit = &mut self.table.builder.state.borrow_mut().circuit;
+        circuit.program.witnesses[index].is_output = true;
+    }
+
+    /// Returns the committed bit that `derive` builds from `self`, building it once per `label`.
+    pub fn derive_bit_once(self, label: &'static str, derive: impl FnOnce() -> Self) -> Self {
+        let state = &self.table.builder.state;
+        let key = (self.table.index, label, self.expression);
+        let existing = state.borrow().derived_bits.get(&key).copied();
+        let expression = existing.unwrap_or_else(|| derive().expression);
+        state.borrow_mut().derived_bits.insert(key, expression);
+        Self::new(self.table, expression, Interval::BOOLEAN)
+    }
+
+    fn get_witness_index(self) -> usize {
+        self.table.edit(|table| {
+            if let Node::Column(column) = table.nodes()[self.expression.index()]
+                && let Column::Committed(VectorId::Witness(index)) = table.columns()[column]
+            {
+                return index;
+            }
+            unreachable!("gadgets pass only wires that they created as witnesses")
+        })
+    }
+
+    fn combine(
+        self,
+        other: impl IntoWire<'a>,
+        add_node: fn(&mut Table, Expr, Expr) -> Expr,
+        combine_bounds: fn(Interval, Interval) -> Interval,
+    ) -> Self {
+        let other = other.into_wire(self.table);
+        debug_assert_eq!(self.table.index, other.table.index);
+        self.table.edit(|table| {
+            let expression = add_node(table, self.expression, other.expression);
+            let constant = table.get_constant(expression).map(Interval::from_point);
+            Self {
+                table: self.table,
+                expression,
+                bounds: constant.unwrap_or_else(|| combine_bounds(self.bounds, other.bounds)),
+                reads_lookup: self.reads_lookup || other.reads_lookup,
+            }
+        })
+    }
+}
+
+/// Increments `counts[index]` for each of `indexes` that is in range.
+fn count_indexes(indexes: &IntVector, counts: &mut [i64]) {
+    match_int_slice!(indexes.as_slice(), indexes => {
+        for index in indexes {
+            #[allow(clippy::unnecessary_fallible_conversions, reason = "one body for all widths")]
+            if let Some(count) = usize::try_from(*index).ok().and_then(|x| counts.get_mut(x)) {
+                *count += 1;
+            }
+        }
+    });
+}
+
+impl<'a> IntoWire<'a> for Wire<'a> {
+    fn into_wire(self, _: TableRef<'a>) -> Self {
+        self
+    }
+}
+
+impl<'a, T: Into<I256>> IntoWire<'a> for T {
+    fn into_wire(self, table: TableRef<'a>) -> Wire<'a> {
+        table.add_constant(self)
+    }
+}
+
+impl<'a, T: IntoWire<'a>> Add<T> for Wire<'a> {
+    type Output = Self;
+
+    fn add(self, other: T) -> Self {
+        self.combine(other, Table::add, IntervalExt::add)
+    }
+}
+
+impl<'a, T: IntoWire<'a>> Sub<T> for Wire<'a> {
+    type Output = Self;
+
+    fn sub(self, other: T) -> Self {
+        self.combine(other, Table::subtract, Interval::subtract)
+    }
+}
+
+impl<'a, T: IntoWire<'a>> Mul<T> for Wire<'a> {
+    type Output = Self;
+
+    fn mul(self, other: T) -> Self {
+        self.combine(other, Table::multiply, Interval::multiply)
+    }
+}
+
+impl Neg for Wire<'_> {
+    type Output = Self;
+
+    fn neg(self) -> Self {
+        self.table.add_constant(0) - self
+    }
+}
+
+/// `1 - self`.
+impl Not for Wire<'_> {
+    type Output = Self;
+
+    fn not(self) -> Self {
+        self.table.add_constant(1) - self
+    }
+}

@@ -1,0 +1,67 @@
+//! The cost model. Its constants select among equivalent circuits, so changing one changes the
+//! proof format.
+
+use tallyhouse_primitives::Geometry;
+
+use crate::{
+    CircuitError,
+    builder::{Builder, Circuit, Role},
+};
+
+/// One row of one interaction or virtual look-up.
+pub(crate) const LEAF_NS: u64 = 40;
+/// One committed cell of at most 16 bits.
+pub(crate) const SMALL_CELL_NS: u64 = 100;
+/// One committed field element, such as an entry of a virtual look-up's pushforward.
+pub(crate) const FULL_WIDTH_CELL_NS: u64 = 1_200;
+/// One row of one factor in the row sumcheck.
+pub(crate) const FACTOR_NS: u64 = 25;
+/// One public value, which both the prover and the verifier compute.
+pub(crate) const PUBLIC_CELL_NS: u64 = 100;
+/// The fixed cost of the first virtual look-up, per row of a page.
+pub(crate) const LOOKUP_PHASE_NS_PER_PAGE_ROW: u64 = 500;
+
+/// The capacity class that CPU estimates assume for sparse tables.
+const TYPICAL_CAPACITY_CLASS: u8 = 2;
+/// The prover's integer copies and temporary values for one witness cell.
+const WITNESS_CELL_BYTES: u64 = 24;
+
+/// The resources that proving needs, besides the memory of its inputs.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct Cost {
+    /// For a typical number of groups.
+    pub cpu_nanoseconds: u64,
+    /// For the largest possible number of groups.
+    pub memory_bytes: u64,
+}
+
+/// Estimates the cost of the circuit that `build` adds to a builder.
+pub(crate) fn estimate_cost(
+    geometry: Geometry,
+    build: impl for<'a> Fn(&'a Builder<'a>) -> Result<(), CircuitError>,
+) -> Result<Cost, CircuitError> {
+    let build_circuit = |class: u8| -> Result<Circuit, CircuitError> {
+        let capacity_classes = &[class];
+        let builder = Builder::new(geometry, Role::Verifier { capacity_classes });
+        build(&builder)?;
+        Ok(builder.finish())
+    };
+    let typical = build_circuit(TYPICAL_CAPACITY_CLASS)?;
+    if typical.program.tables.is_empty() {
+        return Ok(Cost::default());
+    }
+    let typical_cost = tallyhouse_proof::estimate_cost(geometry, &typical.program)?;
+    let largest = match typical.capacity_classes[..] {
+        [] => typical,
+        _ => build_circuit(u8::MAX)?,
+    };
+    // A worst case beyond the program limits does not make the typical case unprovable.
+    let largest_cost = tallyhouse_proof::estimate_cost(geometry, &largest.program);
+    let proof_bytes = largest_cost.map_or(u64::MAX, |cost| cost.peak_memory_bytes);
+    let witnesses = largest.program.witnesses.iter();
+    let cell_count = witnesses.fold(0u64, |sum, x| sum.saturating_add(x.row_count as u64));
+    Ok(Cost {
+        cpu_nanoseconds: typical_cost.cpu_time.as_nanos() as u64,
+        memory_bytes: proof_bytes.saturating_add(cell_count.saturating_mul(WITNESS_CELL_BYTES)),
+    })
+}

@@ -1,0 +1,198 @@
+//! Range checks, comparisons and division.
+
+use std::cell::LazyCell;
+
+use tallyhouse_field::{Scalar, ScalarExt, invert_batch};
+use tallyhouse_plan::Interval;
+use tallyhouse_primitives::{I256, IntVector};
+use tallyhouse_proof::ValueVector;
+
+use crate::{
+    builder::{TableRef, Wire},
+    interval::{IntervalExt, count_bits, divide_floor},
+};
+
+/// Whole limbs of this width cover at most 252 bits of any value below 2^252, so the range check
+/// of a negative value of such a magnitude fails.
+const LIMB_BITS: u32 = 12;
+/// Used from 2^18 rows on, where the larger range table costs less than another limb.
+const WIDE_LIMB_BITS: u32 = 16;
+/// A product of this many bits, plus the slack of whole limbs, cannot wrap in the field.
+const MAX_PRODUCT_BITS: u32 = 230;
+
+impl<'a> TableRef<'a> {
+    fn choose_limb_bits(self, value_bits: u32) -> u32 {
+        let saves_limb = value_bits.div_ceil(WIDE_LIMB_BITS) < value_bits.div_ceil(LIMB_BITS);
+        if self.row_bits >= WIDE_LIMB_BITS + 2 && value_bits <= 240 && saves_limb {
+            WIDE_LIMB_BITS
+        } else {
+            LIMB_BITS
+        }
+    }
+
+    /// Adds a witness that is proved non-negative and below `2^16 * (max + 1)`.
+    pub fn add_small_witness(
+        self,
+        label: &'static str,
+        max: I256,
+        compute_values: impl FnOnce() -> IntVector,
+    ) -> Wire<'a> {
+        let compute = || self.builder.intercept_values(label, compute_values());
+        (self.add_limbs(0, count_bits(max), compute)).with_bounds(Interval::new(0, max))
+    }
+
+    /// Commits to the range-checked limbs from index `first_limb` on, and returns their weighted
+    /// sum.
+    fn add_limbs(
+        self,
+        first_limb: u32,
+        value_bits: u32,
+        compute_values: impl FnOnce() -> IntVector,
+    ) -> Wire<'a> {
+        let limb_bits = self.choose_limb_bits(value_bits);
+        let mask = u16::MAX >> (u16::BITS - limb_bits);
+        let values = LazyCell::new(compute_values);
+        let add_limb = |sum: Wire<'a>, shift: u32| {
+            let limb = self.add_witness("limb", Interval::new(0, mask), || {
+                let values = values.as_slice().iter();
+                IntVector::U16(values.map(|x| (x >> shift).as_u16() & mask).collect())
+            });
+            limb.assert_limb(limb_bits);
+            sum + limb * (I256::ONE << shift)
+        };
+        let shifts = (first_limb * limb_bits..value_bits).step_by(limb_bits as usize);
+        shifts.fold(self.add_constant(0), add_limb)
+    }
+}
+
+impl<'a> Wire<'a> {
+    /// Proves that the value is non-negative and below `2^16 * (max + 1)`, and below 2^252.
+    /// Honest values must be at most `max`.
+    pub fn assert_small(self, max: I256) {
+        if max <= 0 {
+            return self.assert_zero("range");
+        }
+        let value = self.with_bounds(Interval::new(0, max));
+        let upper_limbs = (self.table).add_limbs(1, count_bits(max), || value.evaluate());
+        let limb_bits = self.table.choose_limb_bits(count_bits(max));
+        let lowest_limb = (value - upper_limbs).with_bounds(Interval::new(0, u16::MAX));
+        lowest_limb.assert_limb(limb_bits);
+    }
+
+    /// Proves that the value lies exactly within `bounds`.
+    fn assert_within(self, bounds: Interval) {
+        (self - bounds.min).assert_small(bounds.get_span());
+        (-self + bounds.max).assert_small(bounds.get_span());
+    }
+
+    /// Returns the indicator of `self >= threshold`.
+    ///
+    /// # Soundness
+    ///
+    /// The value must be within its bounds.
+    pub fn is_at_least(self, threshold: impl Into<I256>) -> Self {
+        let difference = self - threshold.into();
+        let Interval { min, max } = difference.bounds;
+        if min >= 0 || max < 0 {
+            return self.table.add_constant(min >= 0);
+        }
+        const LABEL: &str = "is_at_least";
+        difference.derive_bit_once(LABEL, || {
+            let bit = self.derive_bit(LABEL, difference, |value| value >= 0);
+            // The difference if the bit is set, and `-1 - difference` otherwise.
+            (bit * (difference * 2 + 1) - difference - 1).assert_small(max.max(-1 - min));
+            bit
+        })
+    }
+
+    /// Returns the indicator of `self > 0`, and proves that the value is not negative.
+    pub fn is_positive(self) -> Self {
+        const LABEL: &str = "is_positive";
+        self.derive_bit_once(LABEL, || {
+            let bit = self.derive_bit(LABEL, self, |value| value > 0);
+            (self * !bit).assert_zero(LABEL);
+            (self - bit).assert_small(self.bounds.max.saturating_sub(I256::ONE));
+            bit
+        })
+    }
+
+    /// Returns the indicator of `self != 0`, at the cost of one full-width witness.
+    pub fn is_nonzero(self) -> Self {
+        const LABEL: &str = "is_nonzero";
+        let bit = self.derive_bit(LABEL, self, |value| value != 0);
+        let (table, unbounded) = (self.table, Interval::new(I256::MIN, I256::MAX));
+        let inverse = table.add_any_witness(table.row_count(), unbounded, || {
+            let mut values =
+                Vec::from_iter(self.evaluate().as_slice().iter().map(Scalar::from_i256));
+            invert_batch(&mut values);
+            ValueVector::Field(values)
+        });
+        (self * !bit).assert_zero(LABEL);
+        (self * inverse - bit).assert_zero(LABEL);
+        bit
+    }
+
+    /// Returns the floor quotient and the remainder.
+    ///
+    /// # Soundness
+    ///
+    /// Both operands must be within their bounds, and the divisor must be positive.
+    pub fn divide(self, divisor: Self) -> (Self, Self) {
+        if divisor.bounds.max <= 1 {
+            return (self, self.table.add_constant(0));
+        }
+        let bounds = self.bounds.divide(divisor.bounds);
+        let compute = |[dividend, divisor]: [I256; 2]| divide_floor(dividend, divisor);
+        let quotient = (self.table).derive_witness("quotient", bounds, [self, divisor], compute);
+        if count_bits(bounds.get_magnitude()) + count_bits(divisor.bounds.max) <= MAX_PRODUCT_BITS {
+            (quotient - bounds.min).assert_small(bounds.get_span());
+        } else {
+            let max_product = (self.bounds.get_magnitude()).saturating_add(divisor.bounds.max);
+            quotient.assert_exact_product(divisor, max_product);
+        }
+        let max_remainder = divisor.bounds.max - 1;
+        let remainder = (self - quotient * divisor).with_bounds(Interval::new(0, max_remainder));
+        remainder.assert_small(max_remainder);
+        (divisor - remainder - 1).assert_small(max_remainder);
+        (quotient, remainder)
+    }
+
+    /// Replaces the wire with a witness of degree 1.
+    pub fn commit_value(self) -> Self {
+        let copy = (self.table).add_witness("copy", self.bounds, || self.evaluate());
+        (copy - self).assert_zero("copy");
+        copy
+    }
+
+    /// Proves `|self * factor| <= max_product` over the integers, where the product of the two
+    /// bounds exceeds the field. It extends a prefix of `self` by a few bits at a time, so that no
+    /// step can wrap.
+    fn assert_exact_product(self, factor: Self, max_product: I256) {
+        let step_bits = 251u32.saturating_sub(count_bits(max_product)).clamp(1, 24);
+        let step_count = count_bits(self.bounds.get_magnitude()).div_ceil(step_bits);
+        let mut previous: Option<Self> = None;
+        for shift in (0..=step_count).rev().map(|step| step * step_bits) {
+            let shift = shift.min(I256::BITS - 1);
+            let prefix = match shift {
+                0 => self,
+                _ => {
+                    let bounds = self.bounds.include_zero();
+                    (self.table).derive_witness("prefix", bounds, [self], |[value]| value >> shift)
+                }
+            };
+            match previous.replace(prefix) {
+                None => prefix.assert_within(Interval::new(-1, 0)),
+                Some(previous) => (prefix - previous * (1 << step_bits))
+                    .assert_within(Interval::new(0, (1 << step_bits) - 1)),
+            }
+            (prefix * factor).assert_within(Interval::new(-max_product, max_product));
+        }
+    }
+
+    fn derive_bit(self, label: &'static str, input: Self, test: fn(I256) -> bool) -> Self {
+        let compute = |[value]: [I256; 1]| I256::from(test(value));
+        let bit = (self.table).derive_witness(label, Interval::BOOLEAN, [input], compute);
+        bit.assert_boolean();
+        bit
+    }
+}

@@ -1,0 +1,120 @@
+//! MIN and MAX without a histogram: the claimed value is a bound, and it is attained.
+
+use std::cell::LazyCell;
+
+use serde::Serialize;
+use tallyhouse_plan::Interval;
+use tallyhouse_primitives::{I256, IntVector};
+
+use super::{GroupShape, RowLocator, Rows};
+use crate::{builder::Wire, interval::IntervalExt};
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub(crate) enum Direction {
+    Min,
+    Max,
+}
+
+/// Rows whose first sum counts the occurrences of `value` in the group `rows.keys`.
+pub(crate) struct ExtremeSource<'a> {
+    pub rows: Rows<'a>,
+    pub value: Wire<'a>,
+}
+
+/// The prover's solution.
+struct Extremes {
+    /// The extreme of each target row, and the source and row that attain it.
+    winners: Vec<Option<(I256, usize, usize)>>,
+    /// The values and the target rows of each source.
+    sources: Vec<(IntVector, Vec<Option<u32>>)>,
+}
+
+/// Returns the extreme value of each row of `target`, whose first sum is the number of occurrences
+/// that the row stands for. The result is unconstrained where that count is zero.
+///
+/// Every source row moves its count to the bus entry `(keys, value -+ distance)`, for a
+/// non-negative distance of its choice, and each target row takes its count from `(keys, extreme)`.
+/// All counts are proved non-negative, so nothing cancels and every value is bounded by an extreme
+/// of its group. A second weight requires one occupied source row at distance 0.
+pub(crate) fn prove_extreme<'a>(
+    direction: Direction,
+    sources: &[ExtremeSource<'a>],
+    target: &Rows<'a>,
+    shape: &GroupShape,
+    bounds: Interval,
+) -> Wire<'a> {
+    let count = target.sums[0];
+    let solution = LazyCell::new(|| find_extremes(direction, sources, target, shape));
+    let (table, row_count) = (target.table, target.row_count);
+    let extreme = table.add_short_witness("extreme", row_count, bounds.include_zero(), || {
+        let winners = solution.winners.iter().take(row_count);
+        let values = winners.map(|winner| winner.map_or(I256::ZERO, |(value, ..)| value));
+        IntVector::from_values(&Vec::from_iter(values))
+    });
+    let bus = table.builder.add_bus();
+    let key = [&target.keys[..], &[extreme]].concat();
+    table.add_interaction(bus, &key, &[-count, -count.is_positive()]);
+
+    let sign = I256::new(if direction == Direction::Min { 1 } else { -1 });
+    for (index, ExtremeSource { rows, value }) in sources.iter().enumerate() {
+        let (table, weight) = (rows.table, rows.sums[0]);
+        let distance = table.add_small_witness("distance", bounds.get_span(), || {
+            let extremes = extreme.evaluate();
+            let (values, target_rows) = &solution.sources[index];
+            let measure = |(value, row): (I256, &Option<u32>)| {
+                let extreme = row.map_or(value, |x| extremes.as_slice().get_padded(x as usize));
+                value.wrapping_sub(extreme).wrapping_mul(sign)
+            };
+            let distances = values.as_slice().iter().zip(target_rows).map(measure);
+            IntVector::collect_in_range(distances, I256::ZERO, bounds.get_span())
+        });
+        let is_attained = table.add_witness("is_attained", Interval::BOOLEAN, || {
+            let mut bits = vec![0; table.row_count()];
+            for (_, _, row) in solution.winners.iter().flatten().filter(|x| x.1 == index) {
+                bits[*row] = 1;
+            }
+            IntVector::U8(bits)
+        });
+        let is_occupied = if weight.bounds.is_boolean() && !rows.has_unproved_sums {
+            weight
+        } else {
+            weight.is_positive()
+        };
+        // Both summands are non-negative, so the sum is zero only if both are.
+        (is_attained * (distance + !is_occupied)).assert_zero("the extreme is attained");
+        let key = [&rows.keys[..], &[*value - distance * sign]].concat();
+        table.add_interaction(bus, &key, &[weight, is_attained]);
+    }
+    extreme
+}
+
+fn find_extremes<'a>(
+    direction: Direction,
+    sources: &[ExtremeSource<'a>],
+    target: &Rows<'a>,
+    shape: &GroupShape,
+) -> Extremes {
+    let locator = RowLocator::new(&shape.key_bounds, &target.keys, target.sums[0]);
+    let evaluate_source = |ExtremeSource { rows, value }: &ExtremeSource<'a>| {
+        (
+            value.evaluate(),
+            locator.locate_rows(&rows.keys, rows.sums[0]),
+        )
+    };
+    let sources = Vec::from_iter(sources.iter().map(evaluate_source));
+    let mut winners: Vec<Option<(I256, usize, usize)>> = vec![None; target.table.row_count()];
+    for (source, (values, target_rows)) in sources.iter().enumerate() {
+        for (row, (value, target_row)) in values.as_slice().iter().zip(target_rows).enumerate() {
+            let Some(winner) = target_row.map(|row| &mut winners[row as usize]) else {
+                continue;
+            };
+            if winner.is_none_or(|(best, ..)| match direction {
+                Direction::Min => value < best,
+                Direction::Max => value > best,
+            }) {
+                *winner = Some((value, source, row));
+            }
+        }
+    }
+    Extremes { winners, sources }
+}

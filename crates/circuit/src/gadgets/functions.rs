@@ -1,0 +1,122 @@
+//! Public functions of a wire: look-up tables and step functions.
+
+use std::sync::Arc;
+
+use tallyhouse_plan::{Interval, StepFunction};
+use tallyhouse_primitives::{I256, IntVector, Level};
+use tallyhouse_proof::Column;
+
+use crate::{
+    builder::{TableRef, Wire},
+    cost::{FULL_WIDTH_CELL_NS, LOOKUP_PHASE_NS_PER_PAGE_ROW, SMALL_CELL_NS},
+    interval::IntervalExt,
+    packing::Packing,
+};
+
+/// Above this width, an inverse costs less than the limbs of two comparisons.
+const MIN_INVERSE_BITS: u32 = 60;
+
+/// Returns the word that holds one of `wires` in each field of `packing`.
+pub(crate) fn pack_wires<'a>(
+    table: TableRef<'a>,
+    packing: &Packing,
+    wires: &[Wire<'a>],
+) -> Wire<'a> {
+    let fields = packing.fields.iter().zip(wires).filter(|x| x.0.width > 0);
+    let word = fields.fold(table.add_constant(0), |word, (field, wire)| {
+        word + (*wire - field.bounds.min) * (I256::ONE << field.shift)
+    });
+    word.with_bounds(Interval::new(0, packing.compute_max_word()))
+}
+
+impl<'a> Wire<'a> {
+    /// Returns `table[self]` for each of `tables`, which have one length, and proves that `self`
+    /// is below that length.
+    pub fn look_up<const N: usize>(self, tables: [IntVector; N]) -> [Self; N] {
+        let length = tables.first().map_or(0, IntVector::len);
+        let tables = tables.map(|values| {
+            let points = values.as_slice().iter().map(Interval::from_point);
+            let bounds = points.reduce(Interval::union).unwrap_or(Interval::BOOLEAN);
+            (Arc::new(values), bounds)
+        });
+        if self.prefers_virtual_lookup(length) {
+            let index = self.expression;
+            return tables.map(|(values, bounds)| {
+                (self.table).read_column(Column::Lookup { index, values }, bounds)
+            });
+        }
+        let builder = self.table.builder;
+        let public_table = builder.add_table("look-up", length);
+        let mut key = vec![self];
+        let mut entries = vec![public_table.read_index_bits(0, public_table.row_bits)];
+        let results = tables.map(|(values, bounds)| {
+            let read = |[index]: [I256; 1]| values.as_slice().get_padded(index.as_usize());
+            let result = self.table.derive_witness("entry", bounds, [self], read);
+            key.push(result);
+            entries.push(public_table.read_public(values, bounds));
+            result
+        });
+        let bus = builder.add_bus();
+        (self.table).add_interaction(bus, &key, &[self.table.add_constant(1)]);
+        public_table.receive_lookups(bus, &entries, length, || self.count_occurrences(length));
+        results
+    }
+
+    /// Returns `function(self)`. Inputs of at most `max_index_bits` bits index a table.
+    ///
+    /// # Soundness
+    ///
+    /// The value must be within its bounds.
+    pub fn apply_step(self, function: &StepFunction, max_index_bits: u32) -> Self {
+        let Interval { min, max } = self.bounds;
+        if self.bounds.count_bits() <= max_index_bits {
+            let inputs =
+                (0..=self.bounds.get_span().as_u64()).map(|offset| min + I256::from(offset));
+            let values = Vec::from_iter(inputs.map(|input| function.evaluate(input).into()));
+            let [result] = (self - min).look_up([IntVector::from_values(&values)]);
+            return result;
+        }
+        let function = function.restrict_domain(self.bounds);
+        let values = Vec::from_iter(function.iter_values().map(I256::from));
+        let steps = function.iter_steps().map(|(start, _)| start);
+        let starts = Vec::from_iter(std::iter::once(min).chain(steps));
+        match (&starts[1..], &values[..]) {
+            ([start, end], [outside, inside, after])
+                if end - start == 1
+                    && outside == after
+                    && self.bounds.count_bits() > MIN_INVERSE_BITS =>
+            {
+                (self - *start).is_nonzero() * (outside - inside) + *inside
+            }
+            (thresholds, _) if thresholds.len() <= 2 => (thresholds.iter().zip(values.windows(2)))
+                .fold(self.table.add_constant(values[0]), |sum, (start, pair)| {
+                    sum + self.is_at_least(*start) * (pair[1] - pair[0])
+                }),
+            (thresholds, _) => {
+                let bounds = Interval::new(0, thresholds.len() as u64);
+                let index = self
+                    .table
+                    .derive_witness("step", bounds, [self], |[input]| {
+                        I256::from(thresholds.partition_point(|start| *start <= input) as u64)
+                    });
+                let ends = Vec::from_iter(thresholds.iter().map(|start| start - 1).chain([max]));
+                let tables = [&starts, &ends, &values].map(|table| IntVector::from_values(table));
+                let [start, end, value] = index.look_up(tables);
+                let widths = starts.iter().zip(&ends).map(|(start, end)| end - start);
+                let max_width = widths.max().unwrap_or_default();
+                (self - start).assert_small(max_width);
+                (end - self).assert_small(max_width);
+                value
+            }
+        }
+    }
+
+    /// A virtual look-up commits to no value per row, but to a full-width one per table entry.
+    fn prefers_virtual_lookup(self, length: usize) -> bool {
+        let page_rows = self.table.builder.geometry.row_capacity(Level::Page) as u64;
+        let virtual_cost =
+            length as u64 * FULL_WIDTH_CELL_NS + page_rows * LOOKUP_PHASE_NS_PER_PAGE_ROW;
+        let committed_cost = (self.table.row_count() + length) as u64 * SMALL_CELL_NS;
+        self.get_degree() <= 1 && !self.reads_lookup && virtual_cost < committed_cost
+    }
+}

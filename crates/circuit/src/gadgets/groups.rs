@@ -1,0 +1,291 @@
+//! GROUP BY: one bus between weighted source rows and a committed table of sums.
+
+use std::cell::OnceCell;
+
+use tallyhouse_plan::Interval;
+use tallyhouse_primitives::{I256, IntVector};
+
+use super::{
+    RowLocator,
+    aggregation::{Group, compute_groups},
+    order::assert_increasing,
+    pack_wires,
+};
+use crate::{
+    builder::{Builder, TableRef, Wire},
+    interval::{IntervalExt, add_bounds, unite_bounds},
+    packing::Packing,
+};
+
+/// Rows that add `sums` to the group `keys`. Keys are meaningless where all sums are zero.
+#[derive(Clone)]
+pub(crate) struct Rows<'a> {
+    pub table: TableRef<'a>,
+    /// All sums are zero from this row on.
+    pub row_count: usize,
+    pub keys: Vec<Wire<'a>>,
+    pub sums: Vec<Wire<'a>>,
+    /// Whether a dishonest prover can choose sums outside their bounds, as in a sparse table.
+    pub has_unproved_sums: bool,
+}
+
+/// What is publicly known about a set of groups.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct GroupShape {
+    pub key_bounds: Vec<Interval>,
+    /// Each contains the sum over any subset of the rows.
+    pub sum_bounds: Vec<Interval>,
+    pub max_group_count: usize,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum GroupLayout {
+    /// The row index is the packed key, so keys are distinct and sorted by construction.
+    Dense,
+    /// Keys are committed. Unless they are proved distinct, the sums are right only up to
+    /// cancellation: a group may be split, and absent keys may appear with sums that cancel.
+    Sparse { capacity: usize },
+}
+
+/// A committed table of groups.
+pub(crate) struct GroupTable<'a> {
+    pub rows: Rows<'a>,
+    /// 0 on the rows that hold no group and may repeat a key.
+    is_active: Wire<'a>,
+}
+
+/// The groups of some source rows, before they are committed to.
+pub(crate) struct Grouping<'a, 's> {
+    builder: &'a Builder<'a>,
+    sources: &'s [Rows<'a>],
+    shape: &'s GroupShape,
+    groups: OnceCell<Vec<Group>>,
+}
+
+impl<'a> Rows<'a> {
+    /// Keeps the keys and the sums with the given indexes.
+    pub fn select_columns(&self, keys: &[usize], sums: &[usize]) -> Self {
+        Self {
+            keys: keys.iter().map(|index| self.keys[*index]).collect(),
+            sums: sums.iter().map(|index| self.sums[*index]).collect(),
+            ..*self
+        }
+    }
+}
+
+impl GroupShape {
+    /// Returns the shape of the groups of the union of several sets of rows.
+    pub fn merge<'s>(shapes: impl Iterator<Item = &'s Self> + Clone) -> Self {
+        let counts = shapes.clone().map(|shape| shape.max_group_count);
+        Self {
+            key_bounds: unite_bounds(shapes.clone().map(|shape| shape.key_bounds.clone())),
+            sum_bounds: add_bounds(shapes.map(|shape| shape.sum_bounds.clone())),
+            max_group_count: counts.fold(0, usize::saturating_add),
+        }
+    }
+
+    pub fn pack_keys(&self) -> Packing {
+        Packing::new(self.key_bounds.iter().copied())
+    }
+
+    /// Returns the length of each committed column in `layout`.
+    pub fn count_rows(&self, layout: GroupLayout) -> usize {
+        match layout {
+            GroupLayout::Dense => 1 << self.pack_keys().count_bits(),
+            GroupLayout::Sparse { capacity } => capacity,
+        }
+    }
+
+    /// Returns the keys of a dense table, as functions of the row index.
+    pub fn read_dense_keys<'a>(&self, table: TableRef<'a>) -> Vec<Wire<'a>> {
+        let fields = self.pack_keys().fields.into_iter();
+        fields
+            .map(|field| {
+                let offset = table.read_index_bits(field.shift, field.width);
+                (offset + field.bounds.min).with_bounds(field.bounds)
+            })
+            .collect()
+    }
+}
+
+impl<'a, 's> Grouping<'a, 's> {
+    pub fn new(builder: &'a Builder<'a>, sources: &'s [Rows<'a>], shape: &'s GroupShape) -> Self {
+        Self {
+            builder,
+            sources,
+            shape,
+            groups: OnceCell::new(),
+        }
+    }
+
+    /// Returns the cheaper layout. A domain of at most one page is always dense, and so reveals
+    /// nothing about the number of groups.
+    pub fn choose_layout(&self) -> GroupLayout {
+        let key_bits = self.shape.pack_keys().count_bits();
+        if key_bits <= self.builder.geometry.page_bits.into() {
+            return GroupLayout::Dense;
+        }
+        let max_count = self.shape.max_group_count;
+        let capacity = (self.builder).choose_capacity(max_count, || self.get_groups().len());
+        if key_bits <= capacity.ilog2() + 1 {
+            GroupLayout::Dense
+        } else {
+            GroupLayout::Sparse { capacity }
+        }
+    }
+
+    /// Commits to the groups. See [`GroupLayout::Sparse`] for what that proves.
+    pub fn commit_groups(&self, layout: GroupLayout) -> GroupTable<'a> {
+        self.commit_layout(layout, false)
+    }
+
+    /// Commits to the groups with distinct keys in increasing order, so that every sum is exact.
+    pub fn commit_sorted_groups(&self) -> GroupTable<'a> {
+        self.commit_layout(self.choose_layout(), true)
+    }
+
+    /// Commits to the sums of the first `row_count` groups, whose keys are public columns.
+    ///
+    /// # Soundness
+    ///
+    /// The caller must check that the keys are distinct and within the shape's bounds.
+    pub fn commit_public_groups(&self, row_count: usize, keys: Vec<IntVector>) -> GroupTable<'a> {
+        let table = self.builder.add_table("public groups", row_count);
+        let keys = (keys.into_iter().zip(&self.shape.key_bounds))
+            .map(|(values, bounds)| table.read_public(values, *bounds))
+            .collect();
+        let is_active = table.read_prefix_indicator(row_count);
+        let mut groups = self.commit_sums(row_count.max(1), keys, is_active, None);
+        groups.rows.has_unproved_sums = false;
+        groups
+    }
+
+    /// Returns the number of groups. Only the prover may call it.
+    pub fn count_groups(&self) -> usize {
+        self.get_groups().len()
+    }
+
+    /// Returns each key column of the groups. Only the prover may call it.
+    pub fn compute_keys(&self) -> Vec<IntVector> {
+        let words = Packing::split_words(&self.shape.key_bounds).into_iter();
+        let fields = (words.enumerate())
+            .flat_map(|(word, (_, packing))| packing.fields.into_iter().map(move |x| (word, x)));
+        fields
+            .map(|(word, field)| {
+                let groups = self.get_groups().iter();
+                let values = groups.map(|group| field.extract_value(group.words[word]));
+                IntVector::collect_in_range(values, field.bounds.min, field.bounds.max)
+            })
+            .collect()
+    }
+
+    fn get_groups(&self) -> &[Group] {
+        (self.groups).get_or_init(|| compute_groups(self.sources, self.shape))
+    }
+
+    fn commit_layout(&self, layout: GroupLayout, is_sorted: bool) -> GroupTable<'a> {
+        let row_count = self.shape.count_rows(layout);
+        let table = self.builder.add_table("groups", row_count);
+        let mut is_active = table.add_constant(1);
+        if layout == GroupLayout::Dense {
+            let keys = self.shape.read_dense_keys(table);
+            return self.commit_sums(row_count, keys, is_active, Some(self.shape.pack_keys()));
+        }
+        let columns = self.builder.is_prover().then(|| self.compute_keys());
+        let mut columns = columns.into_iter().flatten();
+        let add_key = |bounds: &Interval| {
+            let take_column = || columns.next().unwrap_or(IntVector::U8(Vec::new()));
+            table.add_short_witness("group key", row_count, bounds.include_zero(), take_column)
+        };
+        let keys = Vec::from_iter(self.shape.key_bounds.iter().map(add_key));
+        if is_sorted {
+            is_active = table.add_short_witness("is_active", row_count, Interval::BOOLEAN, || {
+                IntVector::U8(vec![1; self.count_groups()])
+            });
+            assert_increasing(&self.shape.key_bounds, &keys, is_active);
+        }
+        let mut groups = self.commit_sums(row_count, keys, is_active, None);
+        groups.rows.has_unproved_sums = !is_sorted;
+        groups
+    }
+
+    /// Commits to the sums and adds the bus. A dense table passes its `packing`.
+    fn commit_sums(
+        &self,
+        row_count: usize,
+        keys: Vec<Wire<'a>>,
+        is_active: Wire<'a>,
+        packing: Option<Packing>,
+    ) -> GroupTable<'a> {
+        let table = is_active.table;
+        let rows = Rows {
+            table,
+            row_count,
+            keys,
+            sums: Vec::new(),
+            has_unproved_sums: false,
+        };
+        let mut groups = GroupTable { rows, is_active };
+        for (index, bounds) in self.shape.sum_bounds.iter().enumerate() {
+            let sum = groups.add_sum("group sum", *bounds, |sums| {
+                for (rank, group) in self.get_groups().iter().enumerate() {
+                    let row = packing.as_ref().map_or(rank, |_| group.words[0].as_usize());
+                    if let Some(sum) = sums.get_mut(row) {
+                        *sum = group.sums[index];
+                    }
+                }
+            });
+            groups.rows.sums.push(sum);
+        }
+        let bus = self.builder.add_bus();
+        for source in self.sources {
+            let key = match &packing {
+                Some(packing) => vec![pack_wires(source.table, packing, &source.keys)],
+                None => source.keys.clone(),
+            };
+            source.table.add_interaction(bus, &key, &source.sums);
+        }
+        let key = match &packing {
+            Some(packing) => vec![table.read_index_bits(0, packing.count_bits())],
+            None => groups.rows.keys.clone(),
+        };
+        let weights = Vec::from_iter(groups.rows.sums.iter().map(|sum| -*sum));
+        table.add_interaction(bus, &key, &weights);
+        groups
+    }
+}
+
+impl<'a> GroupTable<'a> {
+    /// Returns, for each group, the number of rows that have its key and on which `bit` is 1.
+    /// The table's keys must be distinct, and its first sum must be positive in each such group.
+    pub fn count_bits(&self, shape: &GroupShape, keys: &[Wire<'a>], bit: Wire<'a>) -> Wire<'a> {
+        let bounds = Interval::new(0, bit.table.row_count() as u64);
+        let count = self.add_sum("bit count", bounds, |counts| {
+            let locator = RowLocator::new(&shape.key_bounds, &self.rows.keys, self.rows.sums[0]);
+            for row in locator.locate_rows(keys, bit).into_iter().flatten() {
+                counts[row as usize] += 1;
+            }
+        });
+        let bus = bit.table.builder.add_bus();
+        bit.table.add_interaction(bus, keys, &[bit]);
+        (self.rows.table).add_interaction(bus, &self.rows.keys, &[-count]);
+        count
+    }
+
+    /// Adds a witness that is zero on every row that holds no group.
+    fn add_sum(
+        &self,
+        label: &'static str,
+        bounds: Interval,
+        fill_values: impl FnOnce(&mut [I256]),
+    ) -> Wire<'a> {
+        let row_count = self.rows.row_count;
+        let sum = (self.rows.table).add_short_witness(label, row_count, bounds, || {
+            let mut values = vec![I256::ZERO; row_count];
+            fill_values(&mut values);
+            IntVector::from_values(&values)
+        });
+        (sum * !self.is_active).assert_zero("inactive group");
+        sum
+    }
+}

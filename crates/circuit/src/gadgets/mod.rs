@@ -1,0 +1,14 @@
+//! Reusable constraints. Each gadget adds its constraints and computes its witnesses.
+
+mod aggregation;
+mod arithmetic;
+mod extremes;
+mod functions;
+mod groups;
+mod order;
+
+pub(crate) use aggregation::RowLocator;
+pub(crate) use extremes::{Direction, ExtremeSource, prove_extreme};
+pub(crate) use functions::pack_wires;
+pub(crate) use groups::{GroupLayout, GroupShape, GroupTable, Grouping, Rows};
+pub(crate) use order::RankSelector;

@@ -1,0 +1,149 @@
+//! Sorted tables, and the selection of values by rank.
+
+use std::cell::LazyCell;
+
+use tallyhouse_plan::Interval;
+use tallyhouse_primitives::{I256, IntVector};
+
+use super::pack_wires;
+use crate::{
+    builder::Wire,
+    interval::IntervalExt,
+    packing::{MAX_WORD_BITS, Packing},
+};
+
+/// Proves that the active rows come first, and that their `keys` strictly increase.
+///
+/// Keys are not range-checked, so a dishonest prover may insert keys outside `bounds`. Each step
+/// still raises the first word that changes by a small positive amount, and the steps cannot add up
+/// to the field's order. Hence no key repeats, and keys within `bounds` appear in their true order.
+pub(super) fn assert_increasing<'a>(bounds: &[Interval], keys: &[Wire<'a>], is_active: Wire<'a>) {
+    let table = is_active.table;
+    let is_next_active = is_active.read_next_row();
+    is_active.assert_boolean();
+    (is_next_active * !is_active).assert_zero("active rows come first");
+
+    let packings = Packing::split_words(bounds);
+    let next_keys = Vec::from_iter(keys.iter().map(|key| key.read_next_row()));
+    let has_wide_word = packings.iter().any(|x| x.1.count_bits() > MAX_WORD_BITS);
+    let mut max_gap = I256::ZERO;
+    let mut gap = table.add_constant(0);
+    // 1 while the next row is active and equals this one in all words so far.
+    let mut is_tied = is_next_active;
+    for (index, (range, packing)) in packings.iter().enumerate() {
+        let word = pack_wires(table, packing, &keys[range.clone()]);
+        let difference = pack_wires(table, packing, &next_keys[range.clone()]) - word;
+        if has_wide_word {
+            // Gaps this wide could add up to the field's order, so the words are bounded too.
+            (word * is_active).assert_small(word.bounds.max);
+        }
+        let mut is_first_change = is_tied;
+        if index + 1 < packings.len() {
+            let compute = |[was_tied, change]: [I256; 2]| I256::from(was_tied == 1 && change == 0);
+            is_tied =
+                table.derive_witness("is_tied", Interval::BOOLEAN, [is_tied, difference], compute);
+            is_first_change = is_first_change - is_tied;
+            is_tied.assert_boolean();
+            is_first_change.assert_boolean();
+            (is_tied * difference).assert_zero("tied words are equal");
+        }
+        gap = gap + is_first_change * (difference - 1);
+        max_gap = max_gap.max(word.bounds.max);
+    }
+    gap.assert_small(max_gap);
+}
+
+/// Selects order statistics of each group from a histogram that is sorted by group and value.
+///
+/// Both tables list the groups in one order, so suffix sums of their counts number the underlying
+/// rows alike: position 1 is the largest value of the last group.
+pub(crate) struct RankSelector<'a> {
+    bus: u32,
+    /// The histogram's value, its suffix sum, and the suffix sum of its next row.
+    entry: [Wire<'a>; 3],
+    /// The position of each group's least value.
+    first_position: Wire<'a>,
+    has_values: Wire<'a>,
+    /// The prover's number of selections of each histogram row.
+    selection_counts: Vec<i64>,
+}
+
+impl<'a> RankSelector<'a> {
+    /// # Soundness
+    ///
+    /// Both counts must be exact, both tables must be sorted, and `group_count` must be the total
+    /// of `value_count` over each group. [`Self::finish`] must be called.
+    pub fn new(value: Wire<'a>, value_count: Wire<'a>, group_count: Wire<'a>) -> Self {
+        let positions = add_suffix_sums(value_count);
+        let builder = value.table.builder;
+        let counted_rows = if builder.is_prover() {
+            value.table.row_count()
+        } else {
+            0
+        };
+        Self {
+            bus: builder.add_bus(),
+            entry: [value, positions, positions.read_next_row()],
+            first_position: add_suffix_sums(group_count),
+            has_values: group_count.is_positive(),
+            selection_counts: vec![0; counted_rows],
+        }
+    }
+
+    /// Returns the value with `index` smaller values in each group, where `index` is below the
+    /// group's count. The result is unconstrained in an empty group.
+    pub fn select_value(&mut self, index: Wire<'a>) -> Wire<'a> {
+        let (table, entry, has_values) = (index.table, self.entry, self.has_values);
+        let position_bounds = self.first_position.bounds;
+        let position = (has_values * (self.first_position - index)).with_bounds(position_bounds);
+        let selected_rows = LazyCell::new(|| {
+            let starts = Vec::from_iter(entry[2].evaluate().as_slice().iter());
+            let find_row = |x: I256| (x > 0).then(|| starts.partition_point(|start| *start >= x));
+            Vec::from_iter(position.evaluate().as_slice().iter().map(find_row))
+        });
+        let selected = entry.map(|column| {
+            table.add_witness("selected entry", column.bounds.include_zero(), || {
+                let values = column.evaluate();
+                let read = |row| values.as_slice().get_padded(row);
+                let rows = selected_rows.iter();
+                IntVector::from_values(&Vec::from_iter(rows.map(|x| x.map_or(I256::ZERO, read))))
+            })
+        });
+        let [value, last_position, previous_position] = selected;
+        (last_position - position).assert_small(position_bounds.max);
+        (position - previous_position - has_values).assert_small(position_bounds.max);
+        table.add_interaction(self.bus, &selected, &[has_values]);
+        for row in LazyCell::get(&selected_rows)
+            .into_iter()
+            .flatten()
+            .flatten()
+        {
+            if let Some(count) = self.selection_counts.get_mut(*row) {
+                *count += 1;
+            }
+        }
+        value
+    }
+
+    pub fn finish(self) {
+        let table = self.entry[0].table;
+        table.receive_lookups(self.bus, &self.entry, table.row_count(), || {
+            self.selection_counts
+        });
+    }
+}
+
+/// Returns the sum of `count` over each row and all later rows. `count`'s bounds must contain it.
+fn add_suffix_sums(count: Wire<'_>) -> Wire<'_> {
+    let sums = count.table.add_witness("suffix sum", count.bounds, || {
+        let mut sums = Vec::from_iter(count.evaluate().as_slice().iter());
+        let mut total = I256::ZERO;
+        for sum in sums.iter_mut().rev() {
+            total = total.wrapping_add(*sum);
+            *sum = total;
+        }
+        IntVector::from_values(&sums)
+    });
+    (sums - sums.read_next_row() - count).assert_zero("suffix sum");
+    sums
+}

@@ -1,0 +1,121 @@
+//! Saturating interval arithmetic.
+
+use tallyhouse_plan::Interval;
+use tallyhouse_primitives::I256;
+
+/// Operations on [`Interval`] that never fail. A saturated end means "unbounded".
+pub(crate) trait IntervalExt: Sized {
+    fn add(self, other: Self) -> Self;
+    fn subtract(self, other: Self) -> Self;
+    fn multiply(self, other: Self) -> Self;
+    /// Bounds the floor division by a divisor, which is treated as at least 1.
+    fn divide(self, divisor: Self) -> Self;
+    /// Clamps both ends into `limits`.
+    fn clamp_to(self, limits: Self) -> Self;
+    fn include_zero(self) -> Self;
+    fn contains(self, value: I256) -> bool;
+    fn is_point(self) -> bool;
+    /// Returns `max - min`.
+    fn get_span(self) -> I256;
+    /// Returns the bit length of `max - min`.
+    fn count_bits(self) -> u32;
+    /// Returns the largest absolute value.
+    fn get_magnitude(self) -> I256;
+}
+
+impl IntervalExt for Interval {
+    fn add(self, other: Self) -> Self {
+        Self {
+            min: self.min.saturating_add(other.min),
+            max: self.max.saturating_add(other.max),
+        }
+    }
+
+    fn subtract(self, other: Self) -> Self {
+        Self {
+            min: self.min.saturating_sub(other.max),
+            max: self.max.saturating_sub(other.min),
+        }
+    }
+
+    fn multiply(self, other: Self) -> Self {
+        combine_corners(self, other, I256::saturating_mul)
+    }
+
+    fn divide(self, divisor: Self) -> Self {
+        combine_corners(self, divisor, divide_floor)
+    }
+
+    fn clamp_to(self, limits: Self) -> Self {
+        let clamp = |value: I256| value.max(limits.min).min(limits.max);
+        Self::new(clamp(self.min), clamp(self.max))
+    }
+
+    fn include_zero(self) -> Self {
+        self.union(Self::from_point(0))
+    }
+
+    fn contains(self, value: I256) -> bool {
+        self.min <= value && value <= self.max
+    }
+
+    fn is_point(self) -> bool {
+        self.min == self.max
+    }
+
+    fn get_span(self) -> I256 {
+        self.max.saturating_sub(self.min)
+    }
+
+    fn count_bits(self) -> u32 {
+        count_bits(self.get_span())
+    }
+
+    fn get_magnitude(self) -> I256 {
+        self.max.max(self.min.saturating_neg())
+    }
+}
+
+fn combine_corners(left: Interval, right: Interval, operate: fn(I256, I256) -> I256) -> Interval {
+    let apply = |x| {
+        Interval::from_point(operate(x, right.min))
+            .union(Interval::from_point(operate(x, right.max)))
+    };
+    apply(left.min).union(apply(left.max))
+}
+
+/// Returns the bit length of `value`, or 0 if it is negative.
+pub(crate) fn count_bits(value: I256) -> u32 {
+    I256::BITS - value.max(I256::ZERO).leading_zeros()
+}
+
+/// Returns `floor(dividend / max(divisor, 1))`.
+pub(crate) fn divide_floor(dividend: I256, divisor: I256) -> I256 {
+    let divisor = divisor.max(I256::ONE);
+    match (i64::try_from(dividend), i64::try_from(divisor)) {
+        (Ok(dividend), Ok(divisor)) => dividend.div_euclid(divisor).into(),
+        _ => dividend.div_euclid(divisor),
+    }
+}
+
+/// Returns the element-wise union of lists of equal length.
+pub(crate) fn unite_bounds(lists: impl IntoIterator<Item = Vec<Interval>>) -> Vec<Interval> {
+    combine_lists(lists, Interval::union)
+}
+
+/// Returns the element-wise sum of lists of equal length.
+pub(crate) fn add_bounds(lists: impl IntoIterator<Item = Vec<Interval>>) -> Vec<Interval> {
+    combine_lists(lists, Interval::add)
+}
+
+fn combine_lists(
+    lists: impl IntoIterator<Item = Vec<Interval>>,
+    combine: fn(Interval, Interval) -> Interval,
+) -> Vec<Interval> {
+    let combine_pair = |left: Vec<Interval>, right: Vec<Interval>| {
+        (left.into_iter().zip(right))
+            .map(|(x, y)| combine(x, y))
+            .collect()
+    };
+    lists.into_iter().reduce(combine_pair).unwrap_or_default()
+}

@@ -1,0 +1,125 @@
+//! The value of each aggregate in each group of the merged result.
+
+use tallyhouse_plan::{AggregateFunction, Fraction, Interval};
+use tallyhouse_primitives::I256;
+
+use super::inputs::MergedInput;
+use crate::{
+    builder::Wire,
+    gadgets::{ExtremeSource, GroupTable, Grouping, RankSelector, Rows, prove_extreme},
+    query::{AggregateParts, Partials},
+};
+
+/// Derives aggregates from the exact sums of distinct, sorted groups.
+pub(super) struct Aggregator<'a, 's> {
+    groups: &'s GroupTable<'a>,
+    totals: &'s MergedInput<'a>,
+    extremes: Vec<Wire<'a>>,
+    histograms: Vec<Histogram<'a>>,
+}
+
+/// Exact counts by group and value, in sorted order.
+struct Histogram<'a> {
+    rows: Rows<'a>,
+    distinct_count: Option<Wire<'a>>,
+    selector: Option<RankSelector<'a>>,
+}
+
+impl<'a, 's> Aggregator<'a, 's> {
+    pub fn new(
+        partials: &Partials,
+        groups: &'s GroupTable<'a>,
+        totals: &'s MergedInput<'a>,
+        histograms: &[MergedInput<'a>],
+    ) -> Self {
+        let group_keys = partials.list_group_keys();
+        let extremes = partials
+            .extremes
+            .iter()
+            .enumerate()
+            .map(|(index, (direction, sample))| {
+                let to_source = |(rows, extremes): &(Rows<'a>, Vec<Wire<'a>>)| ExtremeSource {
+                    rows: rows.select_columns(&group_keys, &[sample.count]),
+                    value: extremes[index],
+                };
+                let sources = Vec::from_iter(totals.sources.iter().map(to_source));
+                let target = groups.rows.select_columns(&group_keys, &[sample.count]);
+                let bounds = totals.extreme_bounds[index];
+                prove_extreme(*direction, &sources, &target, &totals.shape, bounds)
+            });
+        let merge_histogram = |input: &MergedInput<'a>| {
+            let (builder, sources) = (groups.rows.table.builder, input.list_rows());
+            Histogram {
+                rows: (Grouping::new(builder, &sources, &input.shape).commit_sorted_groups()).rows,
+                distinct_count: None,
+                selector: None,
+            }
+        };
+        Self {
+            groups,
+            totals,
+            extremes: extremes.collect(),
+            histograms: histograms.iter().map(merge_histogram).collect(),
+        }
+    }
+
+    /// Returns the aggregate. Except for a count, it is unconstrained without contributing rows.
+    pub fn compute_value(
+        &mut self,
+        function: AggregateFunction,
+        parts: AggregateParts,
+    ) -> Wire<'a> {
+        let count = self.groups.rows.sums[parts.contributing_count];
+        match function {
+            AggregateFunction::Count | AggregateFunction::Sum => {
+                self.groups.rows.sums[parts.source]
+            }
+            AggregateFunction::Min | AggregateFunction::Max => self.extremes[parts.source],
+            AggregateFunction::CountDistinct => self.count_distinct_values(parts.source),
+            AggregateFunction::PercentileDiscrete(fraction) => {
+                // `max(1, ceil(n * p / q)) - 1` equals `floor(max(0, n * p - 1) / q)`.
+                let decrement = count.is_positive() * fraction.numerator.min(1);
+                let (index, _) =
+                    divide_by_denominator(count * fraction.numerator - decrement, fraction);
+                self.get_selector(parts.source, count).select_value(index)
+            }
+            AggregateFunction::PercentileContinuous(fraction) => {
+                let scaled_index = (count - count.is_positive()) * fraction.numerator;
+                let (index, remainder) = divide_by_denominator(scaled_index, fraction);
+                let selector = self.get_selector(parts.source, count);
+                let low = selector.select_value(index);
+                let high = selector.select_value(index + remainder.is_at_least(1));
+                low * fraction.denominator + (high - low) * remainder
+            }
+        }
+    }
+
+    pub fn count_distinct_values(&mut self, histogram: usize) -> Wire<'a> {
+        let Histogram {
+            rows,
+            distinct_count,
+            ..
+        } = &mut self.histograms[histogram];
+        *distinct_count.get_or_insert_with(|| {
+            let group_keys = &rows.keys[..self.groups.rows.keys.len()];
+            (self.groups).count_bits(&self.totals.shape, group_keys, rows.sums[0].is_positive())
+        })
+    }
+
+    pub fn finish(self) {
+        let selectors = self.histograms.into_iter().filter_map(|x| x.selector);
+        selectors.for_each(RankSelector::finish);
+    }
+
+    fn get_selector(&mut self, histogram: usize, count: Wire<'a>) -> &mut RankSelector<'a> {
+        let Histogram { rows, selector, .. } = &mut self.histograms[histogram];
+        let value = rows.keys[self.groups.rows.keys.len()];
+        selector.get_or_insert_with(|| RankSelector::new(value, rows.sums[0], count))
+    }
+}
+
+/// Divides a non-negative `dividend`.
+fn divide_by_denominator(dividend: Wire<'_>, fraction: Fraction) -> (Wire<'_>, Wire<'_>) {
+    let bounds = Interval::new(I256::ZERO, dividend.bounds.max);
+    (dividend.with_bounds(bounds)).divide(dividend.table.add_constant(fraction.denominator))
+}

@@ -1,0 +1,192 @@
+//! The translation of terms to wires.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use tallyhouse_primitives::I256;
+use tallyhouse_schema::VectorIndex;
+
+use crate::{
+    builder::{TableRef, Wire},
+    gadgets::pack_wires,
+    packing::Packing,
+    term::{Kind, Term, Variable, VariableSet, count_domain_bits},
+};
+
+/// Operands of a product above this degree are committed to first.
+const MAX_DEGREE: u32 = 7;
+/// Every digit fits in one look-up.
+const MIN_INDEX_BITS: u32 = 11;
+/// Bounds the verifier's work for a look-up over several variables.
+const MAX_JOINT_INDEX_BITS: u32 = 15;
+/// The same for one variable, whose alternative is the far slower general path.
+const MAX_SINGLE_INDEX_BITS: u32 = 18;
+
+/// Emits terms over the variables of one table.
+pub(super) struct Emitter<'a> {
+    table: TableRef<'a>,
+    variables: BTreeMap<VectorIndex, Wire<'a>>,
+    strategy: Strategy,
+    wire_by_term: HashMap<Term, Wire<'a>>,
+}
+
+enum Strategy {
+    /// The row index packs these variables, so every term is a public column.
+    Public(Vec<Variable>),
+    /// Any function of the variables of one domain is one look-up.
+    Lookups { domains: Vec<VariableSet> },
+}
+
+/// Returns the widest joint look-up index that pays off in a table of `2^row_bits` rows.
+pub(super) fn choose_index_bits(row_bits: u32) -> u32 {
+    (row_bits.saturating_sub(4)).clamp(MIN_INDEX_BITS, MAX_JOINT_INDEX_BITS)
+}
+
+impl<'a> Emitter<'a> {
+    /// Prepares to emit `terms`, over variables that are committed.
+    pub fn for_committed<'t>(
+        table: TableRef<'a>,
+        variables: BTreeMap<VectorIndex, Wire<'a>>,
+        terms: impl IntoIterator<Item = &'t Term>,
+    ) -> Self {
+        let index_bits = choose_index_bits(table.row_bits);
+        let single_bits = (table.row_bits - 1).clamp(index_bits, MAX_SINGLE_INDEX_BITS);
+        let fits_index = |variables: &VariableSet| {
+            let is_single = variables.len() == 1;
+            count_domain_bits(variables) <= if is_single { single_bits } else { index_bits }
+        };
+        let mut inputs = BTreeSet::new();
+        let mut pending = Vec::from_iter(terms);
+        while let Some(term) = pending.pop() {
+            match term.kind() {
+                Kind::Step(..) | Kind::Divide(..) if fits_index(term.variables()) => {
+                    inputs.insert((count_domain_bits(term.variables()), term.variables()));
+                }
+                kind => pending.extend(kind.list_operands()),
+            }
+        }
+        // First fit, in decreasing order of width.
+        let mut domains: Vec<VariableSet> = Vec::new();
+        for (_, input) in inputs.into_iter().rev() {
+            if !domains.iter().any(|domain| domain.is_superset(input)) {
+                match domains.iter_mut().find(|x| fits_index(&(&**x | input))) {
+                    Some(domain) => domain.extend(input),
+                    None => domains.push(input.clone()),
+                }
+            }
+        }
+        Self {
+            table,
+            variables,
+            strategy: Strategy::Lookups { domains },
+            wire_by_term: HashMap::new(),
+        }
+    }
+
+    /// Prepares to emit terms over the `keys` of a dense table, which `domain` names.
+    pub fn for_dense_keys(table: TableRef<'a>, domain: Vec<Variable>, keys: &[Wire<'a>]) -> Self {
+        let vectors = domain.iter().map(|variable| variable.vector);
+        Self {
+            table,
+            variables: vectors.zip(keys.iter().copied()).collect(),
+            strategy: Strategy::Public(domain),
+            wire_by_term: HashMap::new(),
+        }
+    }
+
+    pub fn emit_term(&mut self, term: &Term) -> Wire<'a> {
+        if let Some(wire) = self.wire_by_term.get(term) {
+            return *wire;
+        }
+        let wire = self.build_wire(term).with_bounds(term.bounds());
+        self.wire_by_term.insert(term.clone(), wire);
+        wire
+    }
+
+    fn build_wire(&mut self, term: &Term) -> Wire<'a> {
+        if let Some(wire) = self.tabulate_term(term) {
+            return wire;
+        }
+        match term.kind() {
+            Kind::Variable(variable) => self.variables[&variable.vector],
+            Kind::Linear(constant, entries) => {
+                let (buckets, rest) = self.partition_by_domain(entries, |(_, term)| term);
+                let sums = buckets
+                    .into_iter()
+                    .map(|x| (I256::ONE, Term::from_sum(0, x)));
+                (sums.chain(rest))
+                    .fold(self.table.add_constant(*constant), |sum, (factor, term)| {
+                        sum + self.emit_term(&term) * factor
+                    })
+            }
+            Kind::Product(factors) => {
+                let (buckets, rest) = self.partition_by_domain(factors, |factor| factor);
+                let products = buckets.into_iter().map(Term::from_product);
+                (products.chain(rest)).fold(self.table.add_constant(1), |product, factor| {
+                    multiply_wires(product, self.emit_term(&factor))
+                })
+            }
+            Kind::Divide(dividend, divisor) => {
+                let (quotient, _) = self.emit_term(dividend).divide(self.emit_term(divisor));
+                quotient
+            }
+            Kind::Step(input, function) => {
+                let index_bits = choose_index_bits(self.table.row_bits);
+                self.emit_term(input).apply_step(function, index_bits)
+            }
+        }
+    }
+
+    /// Returns `term` as one public column or one look-up, if that is possible and useful.
+    fn tabulate_term(&mut self, term: &Term) -> Option<Wire<'a>> {
+        if let Strategy::Public(domain) = &self.strategy {
+            let tabulate = || {
+                self.table
+                    .read_public(term.tabulate_values(domain), term.bounds())
+            };
+            return (!term.is_affine()).then(tabulate);
+        }
+        let domain = Vec::from_iter(self.find_domain(term)?.1.iter().copied());
+        let packing = Packing::new(domain.iter().map(Variable::get_bounds));
+        let wires = Vec::from_iter(domain.iter().map(|x| self.variables[&x.vector]));
+        let [wire] =
+            pack_wires(self.table, &packing, &wires).look_up([term.tabulate_values(&domain)]);
+        Some(wire)
+    }
+
+    /// Returns the first domain, and its index, over which `term` is a look-up.
+    fn find_domain(&self, term: &Term) -> Option<(usize, &VariableSet)> {
+        let Strategy::Lookups { domains } = &self.strategy else {
+            return None;
+        };
+        let mut domains = domains.iter().enumerate().filter(|_| term.has_function());
+        domains.find(|(_, domain)| domain.is_superset(term.variables()))
+    }
+
+    /// Returns the operands that can share a look-up, by domain, and the other operands.
+    fn partition_by_domain<T: Clone>(
+        &self,
+        operands: &[T],
+        get_term: impl Fn(&T) -> &Term,
+    ) -> (Vec<Vec<T>>, Vec<T>) {
+        let (mut buckets, mut rest) = (BTreeMap::<usize, Vec<T>>::new(), Vec::new());
+        for operand in operands {
+            match self.find_domain(get_term(operand)) {
+                Some((index, _)) => buckets.entry(index).or_default().push(operand.clone()),
+                None => rest.push(operand.clone()),
+            }
+        }
+        (buckets.into_values().collect(), rest)
+    }
+}
+
+fn multiply_wires<'a>(mut left: Wire<'a>, mut right: Wire<'a>) -> Wire<'a> {
+    while left.get_degree() + right.get_degree() > MAX_DEGREE {
+        let operand = if left.get_degree() >= right.get_degree() {
+            &mut left
+        } else {
+            &mut right
+        };
+        *operand = operand.commit_value();
+    }
+    left * right
+}

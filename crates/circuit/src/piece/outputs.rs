@@ -1,0 +1,122 @@
+//! The circuit of a piece: scans, an optional compaction, and the output tables.
+
+use tallyhouse_plan::Interval;
+
+use super::PieceStatement;
+use crate::{
+    builder::Builder,
+    gadgets::{ExtremeSource, GroupLayout, GroupShape, Grouping, Rows, prove_extreme},
+    interval::IntervalExt,
+    query::Partials,
+};
+
+/// The least ratio of rows to distinct tuples at which a compaction pays off with extremes, whose
+/// cost per row is high, and without them.
+const COMPACTION_RATIO_WITH_EXTREMES: usize = 2;
+const COMPACTION_RATIO: usize = 16;
+
+/// The public description of one output table. Its committed columns are the keys (unless it is
+/// dense), then the sums, then the extremes.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub(crate) struct OutputTable {
+    pub shape: GroupShape,
+    pub layout: GroupLayout,
+    pub extreme_bounds: Vec<Interval>,
+}
+
+impl OutputTable {
+    pub fn count_rows(&self) -> usize {
+        self.shape.count_rows(self.layout)
+    }
+
+    /// Returns the bounds of each committed column.
+    pub fn list_column_bounds(&self) -> Vec<Interval> {
+        let key_bounds =
+            (self.shape.key_bounds.iter()).filter(|_| self.layout != GroupLayout::Dense);
+        let bounds = (key_bounds.chain(&self.shape.sum_bounds)).chain(&self.extreme_bounds);
+        bounds.map(|bounds| bounds.include_zero()).collect()
+    }
+}
+
+/// Adds the piece. Returns its output tables, whose columns are the program's outputs in order.
+pub(crate) fn build_outputs<'a>(
+    builder: &'a Builder<'a>,
+    statement: &PieceStatement,
+) -> Vec<OutputTable> {
+    let PieceStatement {
+        scans, partials, ..
+    } = statement;
+    if scans.is_empty() {
+        return Vec::new();
+    }
+    let shape = GroupShape::merge(Vec::from_iter(scans.iter().map(|x| x.compute_shape())).iter());
+    let mut sources = Vec::new();
+    let mut first_part = 0;
+    for scan in scans {
+        sources.push(scan.build_rows(builder, first_part));
+        first_part += scan.count_parts();
+    }
+    if shape.key_bounds.len() > partials.group_key_count
+        && let Some(rows) = compact_rows(builder, &sources, &shape, partials)
+    {
+        sources = vec![rows];
+    }
+
+    let commit_output = |keys: &[usize], sums: &[usize]| {
+        let sources = Vec::from_iter(sources.iter().map(|x| x.select_columns(keys, sums)));
+        let scan_shapes = Vec::from_iter(scans.iter().map(|x| x.select_shape(keys, sums)));
+        let shape = GroupShape::merge(scan_shapes.iter());
+        let grouping = Grouping::new(builder, &sources, &shape);
+        let layout = grouping.choose_layout();
+        let rows = grouping.commit_groups(layout).rows;
+        let committed_keys = rows.keys.iter().filter(|_| layout != GroupLayout::Dense);
+        committed_keys
+            .chain(&rows.sums)
+            .for_each(|x| x.mark_output());
+        let table = OutputTable {
+            shape,
+            layout,
+            extreme_bounds: Vec::new(),
+        };
+        (table, rows)
+    };
+    let group_keys = partials.list_group_keys();
+    let (mut totals, rows) = commit_output(&group_keys, &Vec::from_iter(0..partials.sum_count));
+    for (direction, sample) in &partials.extremes {
+        let to_source = |rows: &Rows<'a>| ExtremeSource {
+            rows: rows.select_columns(&group_keys, &[sample.count]),
+            value: rows.keys[sample.argument],
+        };
+        let sources = Vec::from_iter(sources.iter().map(to_source));
+        let target = rows.select_columns(&group_keys, &[sample.count]);
+        let bounds = shape.key_bounds[sample.argument];
+        prove_extreme(*direction, &sources, &target, &totals.shape, bounds).mark_output();
+        totals.extreme_bounds.push(bounds);
+    }
+    let histograms = partials.histograms.iter().map(|sample| {
+        let keys = [&group_keys[..], &[sample.argument]].concat();
+        commit_output(&keys, &[sample.count]).0
+    });
+    std::iter::once(totals).chain(histograms).collect()
+}
+
+/// Groups by all keys and arguments at once, if that leaves far fewer rows. Each output then costs
+/// an interaction on the small result instead of one on the scans.
+fn compact_rows<'a>(
+    builder: &'a Builder<'a>,
+    sources: &[Rows<'a>],
+    shape: &GroupShape,
+    partials: &Partials,
+) -> Option<Rows<'a>> {
+    let ratio = match partials.extremes[..] {
+        [] => COMPACTION_RATIO,
+        _ => COMPACTION_RATIO_WITH_EXTREMES,
+    };
+    let max_row_count = sources.iter().map(|x| x.row_count).sum::<usize>() / ratio;
+    if max_row_count < builder.get_least_capacity().min(shape.max_group_count) {
+        return None;
+    }
+    let grouping = Grouping::new(builder, sources, shape);
+    let layout = grouping.choose_layout();
+    (shape.count_rows(layout) <= max_row_count).then(|| grouping.commit_groups(layout).rows)
+}

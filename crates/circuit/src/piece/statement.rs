@@ -1,0 +1,157 @@
+//! The specialization of a query to a set of units.
+
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, HashMap},
+};
+
+use tallyhouse_commit::Commitment;
+use tallyhouse_plan::Expr;
+use tallyhouse_primitives::{Digest, Geometry, I256};
+use tallyhouse_proof::UnitShape;
+use tallyhouse_schema::{DayRange, UnitInfo, VectorIndex};
+
+use super::{
+    outputs::build_outputs,
+    scan::{RowTerms, Scan},
+};
+use crate::{
+    CircuitError, Cost, QueryCircuit,
+    cost::estimate_cost,
+    query::Partials,
+    term::{Lowering, Term},
+};
+
+/// One vector of one unit.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct InputId {
+    /// An index into the units that were passed to [`QueryCircuit::build_statement`].
+    pub unit: usize,
+    pub vector: VectorIndex,
+}
+
+/// What a piece proves: that its committed outputs are a query's partial results over some units.
+#[derive(Debug, Clone)]
+pub struct PieceStatement {
+    pub(crate) geometry: Geometry,
+    pub(crate) partials: Partials,
+    /// Empty if no row can pass the filter.
+    pub(crate) scans: Vec<Scan>,
+    /// One for each part of each scan, as are the next two lists.
+    inputs: Vec<InputId>,
+    pub(crate) row_counts: Vec<usize>,
+    pub(crate) commitments: Vec<Commitment>,
+    digest: Digest,
+}
+
+impl QueryCircuit {
+    /// Returns the statement of the piece over `units`. `get_commitment` receives an index into
+    /// `units` and one of [`Self::list_vectors`].
+    ///
+    /// # Soundness
+    ///
+    /// The units and commitments must come from the signed state of the table whose schema,
+    /// dictionaries and days were passed to [`Self::new`].
+    pub fn build_statement(
+        &self,
+        units: &[UnitInfo],
+        get_commitment: impl Fn(usize, VectorIndex) -> Option<Commitment>,
+    ) -> Result<PieceStatement, CircuitError> {
+        let (mut scans, mut inputs) = (Vec::new(), Vec::new());
+        for mut class in self.classify_units(units) {
+            class.sort_by_key(|unit| Reverse(units[*unit].level));
+            if let Some(scan) = self.build_scan(&Vec::from_iter(class.iter().map(|x| units[*x]))) {
+                for &vector in &scan.vectors {
+                    inputs.extend(class.iter().map(|&unit| InputId { unit, vector }));
+                }
+                scans.push(scan);
+            }
+        }
+        let find_commitment = |&InputId { unit, vector }| {
+            get_commitment(unit, vector).ok_or(CircuitError::MissingCommitment { unit, vector })
+        };
+        let commitments = (inputs.iter().map(find_commitment)).collect::<Result<Vec<_>, _>>()?;
+        let content = (self.geometry, &self.partials, &scans, &commitments);
+        Ok(PieceStatement {
+            geometry: self.geometry,
+            partials: self.partials.clone(),
+            digest: Digest::hash_value("tallyhouse/circuit/piece/v1", &content),
+            scans,
+            row_counts: (inputs.iter().map(|x| units[x.unit].row_count as usize)).collect(),
+            inputs,
+            commitments,
+        })
+    }
+
+    /// Drops the units whose days fail the filter, and separates those whose days decide its
+    /// conditions on time from those that must evaluate them.
+    fn classify_units(&self, units: &[UnitInfo]) -> Vec<Vec<usize>> {
+        let time_column = self.schema.find_time_column().map(|(index, _)| index);
+        let mut conjuncts = self.plan.filter.clone().into_conjuncts();
+        conjuncts.retain(|conjunct| {
+            let mut reads_time = false;
+            conjunct.visit_nodes(&mut |node| {
+                reads_time |= matches!(node, Expr::Value(x) if Some(*x) == time_column);
+            });
+            reads_time
+        });
+        let condition = Expr::all(conjuncts);
+        let mut condition_by_days = HashMap::<DayRange, Term>::new();
+        let mut classes = BTreeMap::<bool, Vec<usize>>::new();
+        for (index, unit) in units.iter().enumerate().filter(|x| x.1.row_count > 0) {
+            let term = (condition_by_days.entry(unit.days))
+                .or_insert_with(|| self.lower_for_days(unit.days).lower_expression(&condition));
+            if term.get_constant() != Some(I256::ZERO) {
+                classes.entry(term.has_function()).or_default().push(index);
+            }
+        }
+        classes.into_values().collect()
+    }
+
+    /// Returns `None` if no row can pass the filter.
+    fn build_scan(&self, units: &[UnitInfo]) -> Option<Scan> {
+        let day_ranges = units.iter().map(|x| x.days).filter(|x| !x.is_empty());
+        let lowering = self.lower_for_days(day_ranges.fold(DayRange::EMPTY, DayRange::union));
+        let filter = lowering.lower_expression(&self.plan.filter);
+        if filter.get_constant() == Some(I256::ZERO) {
+            return None;
+        }
+        let filtered = lowering.assume_filter(&self.plan.filter);
+        let lower_all = |list: &[Expr]| list.iter().map(|x| filtered.lower_expression(x)).collect();
+        let terms = RowTerms {
+            filter,
+            keys: lower_all(&self.keys),
+            sums: lower_all(&self.sums),
+        };
+        let to_shape = |unit: &UnitInfo| UnitShape {
+            level: unit.level,
+            row_count: unit.row_count as usize,
+        };
+        let shapes = units.iter().map(to_shape).collect();
+        Some(Scan::new(terms, shapes, lowering.list_fills()))
+    }
+
+    fn lower_for_days(&self, days: DayRange) -> Lowering<'_> {
+        Lowering::new(&self.schema, &self.layout, &self.bounds, days)
+    }
+}
+
+impl PieceStatement {
+    /// Identifies the statement. A proof, secret or verdict for one statement serves every
+    /// statement with the same digest, whichever query it came from.
+    pub fn digest(&self) -> Digest {
+        self.digest
+    }
+
+    /// Returns what the prover reads, in the order that [`prove_piece`](crate::prove_piece) expects.
+    pub fn list_inputs(&self) -> &[InputId] {
+        &self.inputs
+    }
+
+    pub fn estimate_cost(&self) -> Result<Cost, CircuitError> {
+        estimate_cost(self.geometry, |builder| {
+            build_outputs(builder, self);
+            Ok(())
+        })
+    }
+}

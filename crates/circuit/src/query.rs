@@ -1,0 +1,258 @@
+//! The decomposition of a plan into partial results that pieces compute and the final step merges.
+
+use serde::Serialize;
+use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan, StepFunction, TableBounds};
+use tallyhouse_primitives::{Digest, Geometry, I256, codec};
+use tallyhouse_proof::ProgramError;
+use tallyhouse_schema::{ColumnIndex, DayRange, Layout, TableSchema, VectorIndex};
+
+use crate::{CircuitError, gadgets::Direction};
+
+/// A validated plan, ready to be specialized to pieces.
+#[derive(Debug, Clone)]
+pub struct QueryCircuit {
+    pub(crate) geometry: Geometry,
+    pub(crate) schema: TableSchema,
+    pub(crate) layout: Layout,
+    pub(crate) bounds: TableBounds,
+    pub(crate) plan: QueryPlan,
+    pub(crate) plan_digest: Digest,
+    /// The plan's group keys, followed by the arguments of extremes and histograms.
+    pub(crate) keys: Vec<Expr>,
+    /// What each row adds to its group. The first is the constant 1.
+    pub(crate) sums: Vec<Expr>,
+    pub(crate) partials: Partials,
+    /// One for each of the plan's aggregates.
+    pub(crate) aggregates: Vec<AggregateParts>,
+    /// The index of the histogram of contributors.
+    pub(crate) contributors: Option<usize>,
+}
+
+/// The tables that every piece of a query outputs: one of sums and extremes, then the histograms.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+pub(crate) struct Partials {
+    pub group_key_count: usize,
+    pub sum_count: usize,
+    pub extremes: Vec<(Direction, Sample)>,
+    pub histograms: Vec<Sample>,
+}
+
+/// The values of an argument on the rows that one of the sums counts.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub(crate) struct Sample {
+    /// An index into [`QueryCircuit::keys`].
+    pub argument: usize,
+    /// An index into [`QueryCircuit::sums`].
+    pub count: usize,
+}
+
+/// Where the final step finds the inputs of an aggregate.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct AggregateParts {
+    /// The index of the sum that counts the rows that pass the aggregate's filter.
+    pub included_count: usize,
+    pub contributing_count: usize,
+    /// The index of the sum, extreme or histogram, according to the function.
+    pub source: usize,
+}
+
+/// The expressions that one aggregate needs.
+struct Requirement {
+    function: AggregateFunction,
+    included: Expr,
+    contributing: Expr,
+    /// The summand for a count or sum, and the argument otherwise.
+    operand: Expr,
+}
+
+impl QueryCircuit {
+    /// Validates `plan` for a table whose codes are at most `get_max_code(column)`, and whose
+    /// times are within `days` if it is given.
+    pub fn new(
+        geometry: Geometry,
+        plan: &QueryPlan,
+        schema: &TableSchema,
+        get_max_code: impl Fn(ColumnIndex) -> u32,
+        days: Option<DayRange>,
+    ) -> Result<Self, CircuitError> {
+        if !geometry.is_supported() {
+            return Err(ProgramError::UnsupportedGeometry(geometry).into());
+        }
+        // Rounded sizes keep piece statements stable while dictionaries grow.
+        let round_up = |column| u32::MAX.unbounded_shr(get_max_code(column).leading_zeros());
+        let mut bounds = TableBounds::new(schema, round_up, days);
+        if plan.validate(&bounds).is_err() {
+            bounds = TableBounds::new(schema, &get_max_code, days);
+            plan.validate(&bounds)?;
+        }
+
+        let contributors = plan.suppression.and_then(|rule| rule.contributors);
+        let contributors = contributors.map(|minimum| count_contributors(schema, minimum.column));
+        let requirements = Vec::from_iter(
+            (plan.aggregates.iter().chain(&contributors))
+                .map(|aggregate| Requirement::new(aggregate, schema)),
+        );
+        let (additive, ordered): (Vec<_>, Vec<_>) =
+            requirements.iter().partition(|x| x.is_additive());
+        let counts = (requirements.iter()).flat_map(|x| [&x.included, &x.contributing]);
+        let summands = counts.chain(additive.iter().map(|x| &x.operand));
+        let mut sums = vec![Expr::TRUE];
+        sums.extend(sort_expressions(summands.filter(|x| **x != Expr::TRUE)));
+        let arguments = sort_expressions(ordered.iter().map(|x| &x.operand));
+
+        let group_key_count = plan.group_keys.len();
+        let to_sample = |requirement: &Requirement| Sample {
+            argument: group_key_count + find_index(&arguments, &requirement.operand),
+            count: find_index(&sums, &requirement.contributing),
+        };
+        let (mut extremes, mut histograms) = (Vec::new(), Vec::new());
+        for requirement in ordered {
+            match requirement.get_direction() {
+                Some(direction) => extremes.push((direction, to_sample(requirement))),
+                None => histograms.push(to_sample(requirement)),
+            }
+        }
+        extremes.sort();
+        extremes.dedup();
+        histograms.sort();
+        histograms.dedup();
+        let to_parts = |requirement: &Requirement| AggregateParts {
+            included_count: find_index(&sums, &requirement.included),
+            contributing_count: find_index(&sums, &requirement.contributing),
+            source: match requirement.get_direction() {
+                _ if requirement.is_additive() => find_index(&sums, &requirement.operand),
+                Some(direction) => find_index(&extremes, &(direction, to_sample(requirement))),
+                None => find_index(&histograms, &to_sample(requirement)),
+            },
+        };
+        let mut aggregates = Vec::from_iter(requirements.iter().map(to_parts));
+        let contributors = contributors.and_then(|_| Some(aggregates.pop()?.source));
+        Ok(Self {
+            geometry,
+            schema: schema.clone(),
+            layout: Layout::new(schema),
+            bounds,
+            plan: plan.clone(),
+            plan_digest: Digest::hash_value("tallyhouse/circuit/plan/v1", plan),
+            keys: [&plan.group_keys[..], &arguments].concat(),
+            partials: Partials {
+                group_key_count,
+                sum_count: sums.len(),
+                extremes,
+                histograms,
+            },
+            sums,
+            aggregates,
+            contributors,
+        })
+    }
+
+    /// Returns, in increasing order, every vector that a piece of this query may read.
+    pub fn list_vectors(&self) -> Vec<VectorIndex> {
+        let mut vectors = Vec::new();
+        for expression in (self.keys.iter().chain(&self.sums)).chain([&self.plan.filter]) {
+            expression.visit_nodes(&mut |node| {
+                if let Expr::Value(column) | Expr::IsValid(column) = node {
+                    let layout = self.layout.get_column(*column);
+                    vectors.extend(layout.into_iter().flat_map(|x| x.list_vectors()));
+                }
+            });
+        }
+        vectors.sort_unstable();
+        vectors.dedup();
+        vectors
+    }
+}
+
+impl Partials {
+    /// Returns the indexes of the group keys.
+    pub fn list_group_keys(&self) -> Vec<usize> {
+        (0..self.group_key_count).collect()
+    }
+}
+
+impl Requirement {
+    fn new(aggregate: &Aggregate, schema: &TableSchema) -> Self {
+        let included = fold_validity(&aggregate.filter, schema);
+        let is_valid = fold_validity(&aggregate.is_valid, schema);
+        let contributing = Expr::all([included.clone(), is_valid]);
+        let argument = fold_validity(&aggregate.argument, schema);
+        let operand = match aggregate.function {
+            AggregateFunction::Count => contributing.clone(),
+            AggregateFunction::Sum => {
+                // A NULL is stored as 0, so its validity need not be a factor of the sum.
+                let is_implied =
+                    |x: &Expr| matches!(x, Expr::IsValid(column) if has_factor(&argument, *column));
+                let mut conjuncts = contributing.clone().into_conjuncts();
+                conjuncts.retain(|conjunct| !is_implied(conjunct));
+                Expr::all(conjuncts) * argument
+            }
+            _ => argument,
+        };
+        Self {
+            function: aggregate.function,
+            included,
+            contributing,
+            operand,
+        }
+    }
+
+    fn is_additive(&self) -> bool {
+        matches!(
+            self.function,
+            AggregateFunction::Count | AggregateFunction::Sum
+        )
+    }
+
+    fn get_direction(&self) -> Option<Direction> {
+        match self.function {
+            AggregateFunction::Min => Some(Direction::Min),
+            AggregateFunction::Max => Some(Direction::Max),
+            _ => None,
+        }
+    }
+}
+
+/// Returns the aggregate that counts the distinct non-zero values of `column`.
+fn count_contributors(schema: &TableSchema, column: ColumnIndex) -> Aggregate {
+    let mut aggregate = Aggregate::from_column(AggregateFunction::CountDistinct, column);
+    if !schema
+        .get_column(column)
+        .is_some_and(|x| x.has_dictionary())
+    {
+        let is_nonzero = StepFunction::from_points(1, [(I256::ZERO, 0)]);
+        aggregate.is_valid = Expr::Value(column).apply_step(is_nonzero);
+    }
+    aggregate
+}
+
+/// Replaces the validity of `NOT NULL` columns with 1, so that equal counts are shared.
+fn fold_validity(expression: &Expr, schema: &TableSchema) -> Expr {
+    match expression {
+        Expr::IsValid(column) if schema.get_column(*column).is_some_and(|x| !x.is_nullable) => {
+            Expr::TRUE
+        }
+        _ => expression.map_operands(|operand| fold_validity(operand, schema)),
+    }
+}
+
+fn has_factor(expression: &Expr, column: ColumnIndex) -> bool {
+    match expression {
+        Expr::Value(index) => *index == column,
+        Expr::Multiply(left, right) => has_factor(left, column) || has_factor(right, column),
+        _ => false,
+    }
+}
+
+/// Returns the distinct expressions in a canonical order.
+fn sort_expressions<'a>(expressions: impl Iterator<Item = &'a Expr>) -> Vec<Expr> {
+    let mut sorted = Vec::from_iter(expressions.cloned());
+    sorted.sort_by_cached_key(codec::encode);
+    sorted.dedup();
+    sorted
+}
+
+/// Returns the index of `item`, which `items` was built to contain.
+fn find_index<T: PartialEq>(items: &[T], item: &T) -> usize {
+    items.iter().position(|x| x == item).unwrap_or_default()
+}

@@ -1,0 +1,210 @@
+//! The translation of a plan's expressions to terms over the vectors of a set of units.
+
+use serde::Serialize;
+use tallyhouse_plan::{Expr, Interval, StepFunction, TableBounds};
+use tallyhouse_primitives::I256;
+use tallyhouse_schema::{ColumnIndex, DayRange, Digit, Encoding, Layout, TableSchema, VectorIndex};
+
+use super::Term;
+use crate::interval::IntervalExt;
+
+/// The value that a variable takes where its committed vector holds a meaningless zero.
+///
+/// It makes padding and NULL times look like valid rows, so that every term's bounds hold on
+/// every row of a table.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+pub(crate) struct VectorFill {
+    pub vector: VectorIndex,
+    pub value: i128,
+    /// The vector that is 0 on the filled rows. Without one, only padding is filled.
+    pub validity: Option<VectorIndex>,
+}
+
+/// What is known about the validity of the time column.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum TimeValidity {
+    Valid,
+    Null,
+    Unknown,
+}
+
+/// Lowers validated expressions for rows whose non-NULL times lie in a range of days.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct Lowering<'a> {
+    layout: &'a Layout,
+    bounds: &'a TableBounds,
+    /// The time column and the bounds of its non-NULL values.
+    time: Option<(ColumnIndex, Interval)>,
+    time_validity: TimeValidity,
+}
+
+impl<'a> Lowering<'a> {
+    pub fn new(
+        schema: &TableSchema,
+        layout: &'a Layout,
+        bounds: &'a TableBounds,
+        days: DayRange,
+    ) -> Self {
+        let mut lowering = Self {
+            layout,
+            bounds,
+            time: None,
+            time_validity: TimeValidity::Valid,
+        };
+        let Some((index, column)) = schema.find_time_column() else {
+            return lowering;
+        };
+        let mut times = lowering.bound_leaf(&Expr::Value(index));
+        if !days.is_empty() {
+            let ticks = i128::from(column.data_type.ticks_per_day().unwrap_or(1));
+            let (first, last) = (i128::from(days.first), i128::from(days.last));
+            times = Interval::new(first * ticks, (last + 1) * ticks - 1).clamp_to(times);
+        }
+        lowering.time = Some((index, times));
+        lowering.time_validity = match (column.is_nullable, days.is_empty()) {
+            (false, _) => TimeValidity::Valid,
+            (true, true) => TimeValidity::Null,
+            (true, false) => TimeValidity::Unknown,
+        };
+        lowering
+    }
+
+    /// Returns a lowering that is exact only on the rows that pass `filter`.
+    pub fn assume_filter(self, filter: &Expr) -> Self {
+        let requires_time = |(column, _)| {
+            let conjuncts = filter.clone().into_conjuncts();
+            conjuncts.contains(&Expr::IsValid(column))
+        };
+        match self.time_validity {
+            TimeValidity::Unknown if self.time.is_some_and(requires_time) => {
+                self.assume_time(TimeValidity::Valid)
+            }
+            _ => self,
+        }
+    }
+
+    pub fn lower_expression(&self, expression: &Expr) -> Term {
+        if let (TimeValidity::Unknown, Some((column, _))) = (self.time_validity, self.time)
+            && reads_only_column(expression, column)
+        {
+            return self.select_by_time_validity(expression, column);
+        }
+        let lower = |operand: &Expr| self.lower_expression(operand);
+        match expression {
+            Expr::Constant(value) => Term::from_constant(*value),
+            Expr::Value(column) => self.lower_value(*column),
+            Expr::IsValid(column) if self.get_time_bounds(*column).is_some() => {
+                Term::from_constant(self.time_validity == TimeValidity::Valid)
+            }
+            Expr::IsValid(column) => self.lower_validity(*column),
+            Expr::Add(left, right) => lower(left).add(lower(right)),
+            Expr::Subtract(left, right) => lower(left).subtract(lower(right)),
+            Expr::Multiply(left, right) => Term::from_product([lower(left), lower(right)]),
+            Expr::FloorDivide(left, right) => lower(left).divide(lower(right)),
+            Expr::Step(input, function) => lower(input).apply_step(function),
+            Expr::And(operands) => Term::from_product(operands.iter().map(|x| lower(x))),
+            Expr::Not(operand) => Term::from_constant(1).subtract(lower(operand)),
+        }
+    }
+
+    /// Returns the non-zero fills of all vectors.
+    pub fn list_fills(&self) -> Vec<VectorFill> {
+        let mut fills = Vec::new();
+        for (column, layout) in (0..).zip(self.layout.columns()) {
+            let Encoding::Digits(digits) = &layout.encoding else {
+                continue;
+            };
+            let mut remainder = match self.get_time_bounds(column) {
+                Some(times) => times.min,
+                None => {
+                    Interval::from_point(0)
+                        .clamp_to(self.bound_value(column))
+                        .min
+                }
+            }
+            .as_i128();
+            for digit in digits.iter().rev() {
+                fills.push(VectorFill {
+                    vector: digit.vector,
+                    value: remainder.div_euclid(digit.weight),
+                    validity: layout.validity,
+                });
+                remainder = remainder.rem_euclid(digit.weight);
+            }
+        }
+        fills.retain(|fill| fill.value != 0);
+        fills
+    }
+
+    fn assume_time(self, time_validity: TimeValidity) -> Self {
+        Self {
+            time_validity,
+            ..self
+        }
+    }
+
+    /// A NULL time is 0, far outside the day bounds, so the two cases are lowered separately.
+    fn select_by_time_validity(&self, expression: &Expr, column: ColumnIndex) -> Term {
+        let [if_valid, if_null] = [TimeValidity::Valid, TimeValidity::Null]
+            .map(|validity| self.assume_time(validity).lower_expression(expression));
+        let bounds = if_valid.bounds().union(if_null.bounds());
+        let difference = if_valid.subtract(if_null.clone());
+        let change = Term::from_product([self.lower_validity(column), difference]);
+        if_null.add(change).narrow_bounds(bounds)
+    }
+
+    fn lower_value(&self, column: ColumnIndex) -> Term {
+        let is_null =
+            self.time_validity == TimeValidity::Null && self.get_time_bounds(column).is_some();
+        let Some(layout) = self.layout.get_column(column).filter(|_| !is_null) else {
+            return Term::from_constant(0);
+        };
+        let bounds = self.bound_value(column);
+        let digits = match &layout.encoding {
+            Encoding::Code(vector) | Encoding::Text(vector) => {
+                return Term::from_vector(*vector, bounds);
+            }
+            Encoding::Digits(digits) => digits,
+        };
+        let lower_digit = |(index, digit): (usize, &Digit)| {
+            let digit_bounds = if index + 1 == digits.len() {
+                bounds.divide(Interval::from_point(digit.weight))
+            } else {
+                Interval::new(digit.min, digit.max)
+            };
+            let variable = Term::from_vector(digit.vector, digit_bounds);
+            (I256::from(digit.weight), variable)
+        };
+        Term::from_sum(0, digits.iter().enumerate().map(lower_digit)).narrow_bounds(bounds)
+    }
+
+    fn lower_validity(&self, column: ColumnIndex) -> Term {
+        let bounds = self.bound_leaf(&Expr::IsValid(column));
+        match self.layout.get_column(column).and_then(|x| x.validity) {
+            Some(vector) => Term::from_vector(vector, bounds),
+            None if bounds.is_point() => Term::from_constant(bounds.min),
+            None => (self.lower_value(column)).apply_step(&StepFunction::at_least(I256::ONE)),
+        }
+    }
+
+    fn get_time_bounds(&self, column: ColumnIndex) -> Option<Interval> {
+        let (time_column, times) = self.time?;
+        (time_column == column).then_some(times)
+    }
+
+    fn bound_value(&self, column: ColumnIndex) -> Interval {
+        (self.get_time_bounds(column)).unwrap_or_else(|| self.bound_leaf(&Expr::Value(column)))
+    }
+
+    /// A validated plan reads only columns that have bounds.
+    fn bound_leaf(&self, leaf: &Expr) -> Interval {
+        (self.bounds.bound_expression(leaf)).unwrap_or(Interval::from_point(0))
+    }
+}
+
+fn reads_only_column(expression: &Expr, column: ColumnIndex) -> bool {
+    match expression {
+        Expr::Value(index) | Expr::IsValid(index) => *index == column,
+        _ => (expression.list_operands().into_iter()).all(|x| reads_only_column(x, column)),
+    }
+}
