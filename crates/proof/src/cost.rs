@@ -10,8 +10,10 @@ use crate::{
 };
 
 // Fitted on one Zen 5 core with AVX-512 IFMA; see journal/proof-system.md.
-const FIXED_NS: u64 = 10_000_000;
-const LEAF_NS: u64 = 45;
+const FIXED_NS: u64 = 13_000_000;
+/// For each unit level above the page.
+const LEVEL_NS: u64 = 7_000_000;
+const LEAF_NS: u64 = 50;
 const ROW_PRODUCT_NS: u64 = 4;
 const COMMITTED_VALUE_NS: u64 = 1;
 const WITNESS_VALUE_NS: u64 = 200;
@@ -26,6 +28,7 @@ const DERIVED_VALUE_BYTES: u64 = 8;
 pub struct ProverCost {
     /// With AVX-512 IFMA and witnesses of small integers.
     pub cpu_time: Duration,
+    /// Errs high, by up to a factor of two on large scans. Idle buffers in the field crate's pool are extra.
     pub peak_memory_bytes: u64,
 }
 
@@ -52,7 +55,9 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
     let lookup_leaves = (layout.lookup_groups.iter())
         .map(|group| (group.row_count + group.entries.len()) as u64)
         .sum::<u64>();
-    time_ns += LEAF_NS * (bus_leaves + lookup_leaves);
+    let upper_levels =
+        (layout.opening_bits - layout.page_bits()) / usize::from(geometry.fanout_bits);
+    time_ns += LEAF_NS * (bus_leaves + lookup_leaves) + LEVEL_NS * upper_levels as u64;
     let committed_values: usize = layout.units.iter().map(|unit| unit.row_count).sum();
     let witness_values: usize = program.witnesses.iter().map(|x| x.row_count).sum();
     time_ns += COMMITTED_VALUE_NS * committed_values as u64

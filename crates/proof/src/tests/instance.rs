@@ -105,8 +105,21 @@ impl Instance {
         (prover.prove(CONTEXT, &self.program, &assignment, &self.input_units)).unwrap()
     }
 
+    /// Proves through the public entry point.
+    pub fn prove_with_seed(&self, seed: u64) -> Result<ProverOutput, ProveError> {
+        let (assignment, mut rng) = (self.get_assignment(), create_rng(seed));
+        prove(
+            TRAPDOOR.key(),
+            CONTEXT,
+            &self.program,
+            &assignment,
+            &self.input_units,
+            &mut rng,
+        )
+    }
+
     pub fn prove(&self) -> ProverOutput {
-        self.prove_with(Backend::default(), &mut |_, _| {})
+        self.prove_with_seed(1).unwrap()
     }
 
     pub fn verify(&self, proof: &Proof) -> Result<Vec<Vec<Commitment>>, VerifyError> {

@@ -124,16 +124,7 @@ fn the_prover_refuses_arguments_that_do_not_fit_the_program() {
     let messages = changes.map(|change| {
         let mut instance = create_example();
         change(&mut instance);
-        let (assignment, units) = (instance.get_assignment(), &instance.input_units);
-        let mut rng = create_rng(0);
-        let output = prove(
-            TRAPDOOR.key(),
-            CONTEXT,
-            &instance.program,
-            &assignment,
-            units,
-            &mut rng,
-        );
+        let output = instance.prove_with_seed(0);
         output.unwrap_err().to_string()
     });
     let expected = [

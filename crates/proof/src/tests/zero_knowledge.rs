@@ -106,16 +106,7 @@ fn no_message_is_sent_without_a_fresh_mask() {
     let mut seen = HashSet::from([Scalar::ZERO, Scalar::ONE].map(|x| x.to_bytes_le().to_vec()));
     seen.insert(Commitment::IDENTITY.0.to_vec());
     for seed in 0..2 {
-        let (assignment, units) = (instance.get_assignment(), &instance.input_units);
-        let mut rng = create_rng(seed);
-        let output = prove(
-            TRAPDOOR.key(),
-            CONTEXT,
-            &instance.program,
-            &assignment,
-            units,
-            &mut rng,
-        );
+        let output = instance.prove_with_seed(seed);
         let messages = output.unwrap().proof.messages;
         assert!((messages.scalars.iter()).all(|x| seen.insert(x.to_bytes_le().to_vec())));
         assert!((messages.commitments.iter()).all(|x| seen.insert(x.0.to_vec())));
