@@ -6,10 +6,12 @@
 use std::{ops::Range, sync::Arc};
 
 use rayon::prelude::*;
+use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{I256, IntSlice, IntVector};
 use tallyhouse_proof::{Column, UnitShape, ValueVector, VectorId, program::Node};
 
 use super::{Role, TableRef, Wire};
+use crate::packing::Packing;
 
 /// Small enough for the buffers of a typical expression to stay in the L1 cache.
 const BLOCK_ROWS: usize = 512;
@@ -128,6 +130,33 @@ impl<'a> Evaluator<'a> {
         Self { operations, roots }
     }
 
+    /// Replaces the first wires, one for each of `key_bounds`, with the words that pack them.
+    /// Returns the number of words.
+    pub fn pack_keys(&mut self, key_bounds: &[Interval]) -> usize {
+        let mut words = Vec::new();
+        for (range, packing) in Packing::split_words(key_bounds) {
+            let offset = packing.pack_values(std::iter::repeat(I256::ZERO));
+            let mut word = (offset != 0).then(|| self.push_operation(Operation::Constant(offset)));
+            for (field, index) in packing.fields.iter().zip(range) {
+                let mut key = self.roots[index];
+                if field.shift > 0 {
+                    let stride = self.push_operation(Operation::Constant(I256::ONE << field.shift));
+                    key = self.push_operation(Operation::Multiply(key, stride));
+                }
+                word = Some(word.map_or(key, |sum| self.push_operation(Operation::Add(sum, key))));
+            }
+            words.push(word.unwrap_or_else(|| self.push_operation(Operation::Constant(offset))));
+        }
+        let word_count = words.len();
+        self.roots.splice(..key_bounds.len(), words);
+        word_count
+    }
+
+    fn push_operation(&mut self, operation: Operation<'a>) -> usize {
+        self.operations.push(operation);
+        self.operations.len() - 1
+    }
+
     /// Calls `visit` for consecutive blocks of `rows`, with the values of each wire.
     pub fn visit_blocks<L: Lane>(&self, rows: Range<usize>, mut visit: impl FnMut(&[&[L]])) {
         let allocate_buffer = |operation: &Operation| match operation {
@@ -146,18 +175,28 @@ impl<'a> Evaluator<'a> {
         }
     }
 
-    /// Returns the first `row_count` values of the first wire.
-    pub fn collect_column<L: Lane>(&self, row_count: usize) -> Vec<L> {
-        let mut column = vec![L::default(); row_count];
-        (column.par_chunks_mut(TASK_ROWS).enumerate()).for_each(|(task, output)| {
-            let start = task * TASK_ROWS;
-            let mut offset = 0;
-            self.visit_blocks(start..start + output.len(), |values: &[&[L]]| {
-                output[offset..][..values[0].len()].copy_from_slice(values[0]);
-                offset += values[0].len();
+    /// Returns `row_count` results, which `write_block` derives from the values of the wires.
+    pub fn map_blocks<L: Lane, T: Clone + Default + Send>(
+        &self,
+        row_count: usize,
+        write_block: impl Fn(&[&[L]], &mut [T]) + Sync,
+    ) -> Vec<T> {
+        let mut results = vec![T::default(); row_count];
+        (results.par_chunks_mut(TASK_ROWS).enumerate()).for_each(|(task, output)| {
+            let rows = task * TASK_ROWS..task * TASK_ROWS + output.len();
+            let mut blocks = output.chunks_mut(BLOCK_ROWS);
+            self.visit_blocks(rows, |values| {
+                write_block(values, blocks.next().unwrap_or_default())
             });
         });
-        column
+        results
+    }
+
+    /// Returns the first `row_count` values of the first wire.
+    pub fn collect_column<L: Lane>(&self, row_count: usize) -> Vec<L> {
+        self.map_blocks(row_count, |values, output| {
+            output.copy_from_slice(values[0])
+        })
     }
 }
 

@@ -5,11 +5,11 @@ use std::ops::Range;
 use foldhash::HashMap;
 use rayon::prelude::*;
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::{I256, IntVector};
+use tallyhouse_primitives::I256;
 
-use super::{GroupShape, Rows, pack_wires};
+use super::{GroupShape, Rows};
 use crate::{
-    builder::{Evaluator, Lane, TableRef, Wire},
+    builder::{Evaluator, Lane, Wire},
     packing::Packing,
 };
 
@@ -37,11 +37,11 @@ pub(super) fn compute_groups(sources: &[Rows], shape: &GroupShape) -> Vec<Group>
     let is_narrow = key_bits < 63 && shape.sum_bounds.iter().all(|sum| sum.fits_bits(63));
     let mut groups = Vec::new();
     for source in sources {
-        let mut wires = pack_words(source.table, &shape.key_bounds, &source.keys);
-        let word_count = wires.len();
-        wires.extend(&source.sums);
+        let mut evaluator =
+            Evaluator::new(source.table, &[&source.keys[..], &source.sums].concat());
+        let word_count = evaluator.pack_keys(&shape.key_bounds);
         let task = Task {
-            evaluator: &Evaluator::new(source.table, &wires),
+            evaluator: &evaluator,
             key_bits,
             word_count,
             sum_count: source.sums.len(),
@@ -70,12 +70,6 @@ pub(super) fn compute_groups(sources: &[Rows], shape: &GroupShape) -> Vec<Group>
     });
     groups.retain(|group| group.sums.iter().any(|sum| *sum != 0));
     groups
-}
-
-fn pack_words<'a>(table: TableRef<'a>, bounds: &[Interval], keys: &[Wire<'a>]) -> Vec<Wire<'a>> {
-    (Packing::split_words(bounds).into_iter())
-        .map(|(range, packing)| pack_wires(table, &packing, &keys[range]))
-        .collect()
 }
 
 /// Evaluates `word_count` key words, followed by `sum_count` weights.
@@ -171,40 +165,44 @@ pub(crate) struct RowLocator<'a> {
 impl<'a> RowLocator<'a> {
     /// Indexes the rows of `target` on which `count` is not zero.
     pub fn new<'w>(key_bounds: &'a [Interval], target: &[Wire<'w>], count: Wire<'w>) -> Self {
-        let words = evaluate_words(count.table, key_bounds, target);
-        let read_words = |row| words.iter().map(|x| x.as_slice().get_padded(row)).collect();
-        let row_by_words = (count.evaluate().as_slice().iter().enumerate())
-            .filter(|(_, count)| *count != 0)
-            .map(|(row, _)| (read_words(row), row as u32))
-            .collect();
+        let keys = map_keys::<I256, _>(key_bounds, target, count, |words| Some(words.to_vec()));
+        let entries = (0..)
+            .zip(keys)
+            .filter_map(|(row, words)| Some((words?, row)));
         Self {
             key_bounds,
-            row_by_words,
+            row_by_words: entries.collect(),
         }
     }
 
     /// Returns the target row of each row of `weight`'s table on which `weight` is not zero.
     pub fn locate_rows<'w>(&self, keys: &[Wire<'w>], weight: Wire<'w>) -> Vec<Option<u32>> {
-        let words = evaluate_words(weight.table, self.key_bounds, keys);
-        let weights = weight.evaluate();
-        let locate = |key: &mut Vec<I256>, row| {
-            if weights.as_slice().get_padded(row) == 0 {
-                return None;
-            }
-            key.clear();
-            key.extend(words.iter().map(|x| x.as_slice().get_padded(row)));
-            self.row_by_words.get(key).copied()
-        };
-        let rows = (0..weights.len()).into_par_iter();
-        (rows.with_min_len(MIN_TASK_ROWS).map_init(Vec::new, locate)).collect()
+        let find_row = |words: &[I256]| self.row_by_words.get(words).copied();
+        if Packing::new(self.key_bounds.iter().copied()).count_bits() < 63 {
+            map_keys::<i64, _>(self.key_bounds, keys, weight, find_row)
+        } else {
+            map_keys::<I256, _>(self.key_bounds, keys, weight, find_row)
+        }
     }
 }
 
-fn evaluate_words<'a>(
-    table: TableRef<'a>,
-    bounds: &[Interval],
+/// Applies `map` to the packed key of each row on which `count` is not zero.
+fn map_keys<'a, L: Lane, T: Clone + Send>(
+    key_bounds: &[Interval],
     keys: &[Wire<'a>],
-) -> Vec<IntVector> {
-    let words = pack_words(table, bounds, keys);
-    words.into_iter().map(Wire::evaluate).collect()
+    count: Wire<'a>,
+    map: impl Fn(&[I256]) -> Option<T> + Sync,
+) -> Vec<Option<T>> {
+    let mut evaluator = Evaluator::new(count.table, &[keys, &[count]].concat());
+    let word_count = evaluator.pack_keys(key_bounds);
+    evaluator.map_blocks(count.table.row_count(), |values: &[&[L]], results| {
+        let mut words = Vec::new();
+        for (row, result) in results.iter_mut().enumerate() {
+            if values[word_count][row] != L::default() {
+                words.clear();
+                words.extend(values[..word_count].iter().map(|column| column[row].into()));
+                *result = map(&words);
+            }
+        }
+    })
 }

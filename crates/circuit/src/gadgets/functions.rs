@@ -22,7 +22,7 @@ pub(crate) fn pack_wires<'a>(
     packing: &Packing,
     wires: &[Wire<'a>],
 ) -> Wire<'a> {
-    let fields = packing.fields.iter().zip(wires).filter(|x| x.0.width > 0);
+    let fields = packing.fields.iter().zip(wires);
     let word = fields.fold(table.add_constant(0), |word, (field, wire)| {
         word + (*wire - field.bounds.min) * (I256::ONE << field.shift)
     });

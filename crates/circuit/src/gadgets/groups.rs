@@ -148,7 +148,8 @@ impl<'a, 's> Grouping<'a, 's> {
     ///
     /// # Soundness
     ///
-    /// The caller must check that the keys are distinct and within the shape's bounds.
+    /// The caller must check that the keys are distinct and within the shape's bounds. Both sides
+    /// must store them in the narrowest type, because a table shares only equal columns.
     pub fn commit_public_groups(&self, row_count: usize, keys: Vec<IntVector>) -> GroupTable<'a> {
         let table = self.builder.add_table("public groups", row_count);
         let keys = (keys.into_iter().zip(&self.shape.key_bounds))
@@ -174,7 +175,7 @@ impl<'a, 's> Grouping<'a, 's> {
             .map(|(word, field)| {
                 let groups = self.get_groups().iter();
                 let values = groups.map(|group| field.extract_value(group.words[word]));
-                IntVector::collect_in_range(values, field.bounds.min, field.bounds.max)
+                IntVector::from_values(&Vec::from_iter(values))
             })
             .collect()
     }

@@ -107,6 +107,9 @@ impl Scan {
 
     /// Adds the scan, whose parts start at index `first_part`.
     pub fn build_rows<'a>(&self, builder: &'a Builder<'a>, first_part: usize) -> Rows<'a> {
+        if self.vectors.is_empty() {
+            return self.emit_constant_row(builder);
+        }
         let Some(stages) = choose_stages(&self.terms, self.count_rows()) else {
             return self.emit_terms(builder, first_part, &self.terms);
         };
@@ -121,6 +124,27 @@ impl Scan {
                 .map(|(index, multiplier)| cells.sums[*index] * emitter.emit_term(multiplier))
                 .collect(),
             ..cells
+        }
+    }
+
+    /// All rows are equal, so one row stands for them.
+    fn emit_constant_row<'a>(&self, builder: &'a Builder<'a>) -> Rows<'a> {
+        let table = builder.add_table("constant scan", 1);
+        let read_constant = |term: &Term| table.add_constant(self.evaluate_padding(term));
+        let weight = table.read_prefix_indicator(1)
+            * self.count_rows() as u64
+            * read_constant(&self.terms.filter);
+        Rows {
+            table,
+            row_count: 1,
+            keys: self.terms.keys.iter().map(read_constant).collect(),
+            sums: (self
+                .terms
+                .sums
+                .iter()
+                .map(|sum| weight * read_constant(sum)))
+            .collect(),
+            has_unproved_sums: false,
         }
     }
 

@@ -1,8 +1,13 @@
 //! Honest provers are accepted, with the result of the reference executor.
 
+use std::sync::LazyLock;
+
 use rayon::prelude::*;
 
-use super::{fixture::Cheat, generator::Generator};
+use super::{
+    fixture::{Cheat, KEY},
+    generator::Generator,
+};
 
 /// `TALLYHOUSE_CIRCUIT_SEEDS` raises the number of random tables.
 fn count_seeds(default_count: u64) -> u64 {
@@ -26,6 +31,8 @@ fn random_plans_satisfy_their_constraints() {
 
 #[test]
 fn random_plans_are_proved_and_verified() {
+    // Key generation uses the rayon pool, so workers must not wait for it.
+    LazyLock::force(&KEY);
     (0..count_seeds(60) / 3).into_par_iter().for_each(|seed| {
         let mut generator = Generator::new(1_000_000 + seed);
         let plan = generator.generate_plan();

@@ -111,7 +111,7 @@ impl TestTable {
             let circuit = prover.finish();
             let verifier = create_verifier(&circuit);
             let tables = build_outputs(&verifier, &statement);
-            check_circuit(&verifier.finish(), &circuit, &parts)?;
+            check_circuit(&verifier.finish(), &circuit, &parts, true)?;
             let outputs = list_outputs(&circuit);
             let to_pages = |column: &IntVector| {
                 vec![CompressedPoint([0; 48]); UnitShape::list_pages(GEOMETRY, column.len()).len()]
@@ -132,7 +132,7 @@ impl TestTable {
         let circuit = prover.finish();
         let verifier = create_verifier(&circuit);
         build_final(&verifier, &query, &pieces, Some(&result)).map_err(|x| x.to_string())?;
-        check_circuit(&verifier.finish(), &circuit, &parts)?;
+        check_circuit(&verifier.finish(), &circuit, &parts, cheat.result.is_none())?;
         Ok(result)
     }
 
@@ -241,7 +241,15 @@ fn create_verifier(prover: &Circuit) -> Builder<'_> {
     Builder::new(GEOMETRY, Role::Verifier { capacity_classes })
 }
 
-fn check_circuit(verifier: &Circuit, prover: &Circuit, parts: &[IntSlice]) -> Result<(), String> {
+fn check_circuit(
+    verifier: &Circuit,
+    prover: &Circuit,
+    parts: &[IntSlice],
+    is_honest: bool,
+) -> Result<(), String> {
+    if verifier.program.compute_digest() != prover.program.compute_digest() && is_honest {
+        return Err("the prover and the verifier built different programs".into());
+    }
     let assignment = prover.build_assignment(parts);
     check_program(GEOMETRY, &verifier.program, &assignment).map_err(|error| error.to_string())
 }
