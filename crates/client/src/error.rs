@@ -4,6 +4,9 @@ use std::{fmt::Display, time::Duration};
 
 use tallyhouse_ledger::{CertificateError, ProofError, Rejection};
 use tallyhouse_rpc::{AttemptError, FAILURE_PENALTY, FORGERY_PENALTY, RpcError};
+use tallyhouse_sql::{SqlError, SqlState};
+
+pub(crate) const DUPLICATE_TABLE_SQLSTATE: &str = "42P07";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ErrorKind {
@@ -127,7 +130,7 @@ impl From<Rejection> for ClientError {
             rejection,
             Rejection::TableExists(_) | Rejection::ViewExists(_)
         )
-        .then_some("42P07");
+        .then_some(DUPLICATE_TABLE_SQLSTATE);
         let error = Self::from(RpcError::from(rejection));
         Self {
             sqlstate: sqlstate.unwrap_or(error.sqlstate),
@@ -145,5 +148,16 @@ impl From<CertificateError> for ClientError {
 impl From<ProofError> for ClientError {
     fn from(error: ProofError) -> Self {
         Self::verification(error)
+    }
+}
+
+impl From<SqlError> for ClientError {
+    fn from(error: SqlError) -> Self {
+        let kind = if error.state == SqlState::Denied {
+            ErrorKind::Denied
+        } else {
+            ErrorKind::Invalid
+        };
+        Self::new(kind, &error).with_sqlstate(error.state.to_code())
     }
 }

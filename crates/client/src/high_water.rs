@@ -56,6 +56,14 @@ impl HighWaterMarks {
         }
     }
 
+    /// Returns the height of a reported version that is newer than `head`. Blocks on a file lock.
+    pub fn find_newer_height(&self, head: &TableHead) -> Result<Option<u64>, ClientError> {
+        let stored = self.access_file(&mut self.state.lock(), head.table, read_mark)?;
+        Ok(stored
+            .filter(|mark| mark.version > head.version)
+            .map(|mark| mark.height))
+    }
+
     /// Records `heads`, which were verified at `height`, unless one of them has been overtaken.
     /// Blocks on file locks and on a sync of each mark that changes.
     pub fn advance_marks(&self, height: u64, heads: &[TableHead]) -> Result<Advance, ClientError> {
@@ -67,15 +75,8 @@ impl HighWaterMarks {
                 digest: head.compute_digest(),
                 height,
             };
-            let newest = self
-                .exchange_mark(&mut state, head.table, mark)
-                .map_err(|error| {
-                    let path = self.get_path(head.table);
-                    ClientError::invalid(format!(
-                        "cannot update the high-water mark {}: {error}",
-                        path.display()
-                    ))
-                })?;
+            let newest =
+                self.access_file(&mut state, head.table, |file| exchange_mark(file, mark))?;
             if newest.version > mark.version {
                 return Ok(Advance::Overtaken {
                     height: newest.height,
@@ -94,40 +95,53 @@ impl HighWaterMarks {
         })
     }
 
-    fn get_path(&self, table: TableId) -> PathBuf {
-        self.directory.join(format!("table-{table}.mark"))
+    /// Runs `access` on the locked file of `table`.
+    fn access_file<T>(
+        &self,
+        state: &mut MarkState,
+        table: TableId,
+        access: impl FnOnce(&mut File) -> io::Result<T>,
+    ) -> Result<T, ClientError> {
+        let path = self.directory.join(format!("table-{table}.mark"));
+        let lock_and_access = || {
+            let mut file = match state.files.remove(&table) {
+                Some(file) => file,
+                None => {
+                    fs::create_dir_all(&self.directory)?;
+                    File::options()
+                        .read(true)
+                        .write(true)
+                        .create(true)
+                        .truncate(false)
+                        .open(&path)?
+                }
+            };
+            // On an error the file is closed, which releases the lock.
+            file.lock()?;
+            let value = access(&mut file)?;
+            file.unlock()?;
+            state.files.insert(table, file);
+            Ok(value)
+        };
+        lock_and_access().map_err(|error: io::Error| {
+            ClientError::invalid(format!(
+                "cannot use the high-water mark {}: {error}",
+                path.display()
+            ))
+        })
     }
+}
 
-    /// Stores `mark` if it is newer than the stored one, and returns the newer of the two.
-    fn exchange_mark(&self, state: &mut MarkState, table: TableId, mark: Mark) -> io::Result<Mark> {
-        let mut file = match state.files.remove(&table) {
-            Some(file) => file,
-            None => {
-                fs::create_dir_all(&self.directory)?;
-                File::options()
-                    .read(true)
-                    .write(true)
-                    .create(true)
-                    .truncate(false)
-                    .open(self.get_path(table))?
-            }
-        };
-        // On an error the file is closed, which releases the lock.
-        file.lock()?;
-        let newest = match read_mark(&mut file)? {
-            Some(stored) if stored.version >= mark.version => stored,
-            _ => {
-                // The encoding never shrinks and is within one sector, so the write is atomic.
-                file.rewind()?;
-                file.write_all(&codec::encode(&mark))?;
-                file.sync_data()?;
-                mark
-            }
-        };
-        file.unlock()?;
-        state.files.insert(table, file);
-        Ok(newest)
+/// Stores `mark` if it is newer than the stored one, and returns the newer of the two.
+fn exchange_mark(file: &mut File, mark: Mark) -> io::Result<Mark> {
+    if let Some(stored) = read_mark(file)?.filter(|stored| stored.version >= mark.version) {
+        return Ok(stored);
     }
+    // The encoding never shrinks and is within one sector, so the write is atomic.
+    file.rewind()?;
+    file.write_all(&codec::encode(&mark))?;
+    file.sync_data()?;
+    Ok(mark)
 }
 
 fn read_mark(file: &mut File) -> io::Result<Option<Mark>> {

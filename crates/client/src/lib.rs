@@ -1,15 +1,28 @@
 //! The verifying client.
 
+mod catalog;
+mod client;
+mod definition;
+mod delivery;
 mod error;
 mod high_water;
+mod listing;
+mod query;
+mod remote;
+mod response;
+mod saved;
 mod session;
 mod tables;
 
+pub use client::{Client, DEFAULT_TIMEOUT, StatementOptions};
 pub use error::{ClientError, ErrorKind};
 pub use high_water::Advance;
+pub use response::{QueryResponse, Response, TableCommitment};
+pub use saved::SavedAnswer;
 pub use session::{Session, StateRead, retry_until};
 pub use tables::TableSnapshot;
 pub use tallyhouse_rpc::messages::state::HeaderChoice;
+pub use tallyhouse_sql as sql;
 
 mod profile;
 

@@ -217,6 +217,13 @@ impl Session {
         task.await.map_err(ClientError::unavailable)?
     }
 
+    /// Returns the height of a version of the table that is newer than `head` and has been reported.
+    pub async fn find_newer_height(&self, head: TableHead) -> Result<Option<u64>, ClientError> {
+        let marks = self.marks.clone();
+        let task = tokio::task::spawn_blocking(move || marks.find_newer_height(&head));
+        task.await.map_err(ClientError::unavailable)?
+    }
+
     /// Executes `operations` atomically, and returns a finalized header that includes them.
     ///
     /// The transaction expires at `deadline`, so it cannot take effect long after a timeout.

@@ -16,6 +16,8 @@ use crate::{
     session::{CALL_TIMEOUT, READ_HEDGE_DELAY},
 };
 
+pub(crate) const UNKNOWN_TABLE_SQLSTATE: &str = "42P01";
+
 /// The longest verified prefix of each dictionary.
 #[derive(Default)]
 pub(crate) struct DictionaryCache(Mutex<HashMap<(TableId, ColumnIndex), Dictionary>>);
@@ -32,6 +34,13 @@ pub struct TableSnapshot {
 impl TableSnapshot {
     pub fn header(&self) -> &Header {
         &self.evidence.certified.header
+    }
+
+    /// Returns whether the identity holds only an aggregate grant and this is no release point.
+    pub(crate) fn lacks_release_point(&self) -> bool {
+        !self.access.can_select
+            && self.access.aggregate.is_some()
+            && !self.header().is_release_point()
     }
 }
 
@@ -51,7 +60,7 @@ pub(crate) fn report_unknown_table(name: &TableName) -> ClientError {
         "table {:?} does not exist in the namespace {}",
         name.name, name.namespace
     );
-    ClientError::invalid(message).with_sqlstate("42P01")
+    ClientError::invalid(message).with_sqlstate(UNKNOWN_TABLE_SQLSTATE)
 }
 
 impl Session {

@@ -155,6 +155,7 @@ fn write_node(
         metrics_listen: Some(SocketAddr::from(([127, 0, 0, 1], metrics.port()))),
         threads: options.threads_per_node,
         memory_budget_mib: options.memory_budget_mib,
+        query_cache_mib: None,
     };
     fs::write(node_directory.join("node.toml"), toml::to_string(&config)?)?;
     Ok(NodeSpec {

@@ -28,6 +28,8 @@ pub struct NodeConfig {
     pub threads: Option<NonZeroUsize>,
     /// Defaults to 1,024 per thread.
     pub memory_budget_mib: Option<NonZeroU64>,
+    /// The memory for cached proofs. Defaults to an eighth of the budget; 0 turns the caches off.
+    pub query_cache_mib: Option<u64>,
 }
 
 impl NodeConfig {

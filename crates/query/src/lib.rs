@@ -1,1 +1,18 @@
 //! Query coordination and piece proving.
+//!
+//! A client sends a signed plan to a coordinator. The coordinator checks the grant (`admission`),
+//! cuts the table's units into pieces (`partition`), has each proved by a node that holds its rows
+//! (`worker`), and proves their merge (`coordinator`). All proving is queued by `scheduler`.
+
+mod admission;
+mod coordinator;
+mod messages;
+mod metrics;
+mod misbehavior;
+mod partition;
+mod scheduler;
+mod service;
+mod texts;
+mod worker;
+
+pub use service::start_service;

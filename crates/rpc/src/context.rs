@@ -30,4 +30,6 @@ pub struct ServiceContext {
     pub metrics: Arc<Mutex<Registry>>,
     /// The limit on the memory of the whole node.
     pub memory_budget_bytes: u64,
+    /// The part of the budget for cached proofs, if it is configured.
+    pub query_cache_bytes: Option<u64>,
 }

@@ -1,1 +1,30 @@
-//! Verification of answers and receipts, without I/O.
+//! Verification of answers, without I/O or a clock.
+//!
+//! An answer is accepted if all of these hold:
+//!
+//! 1. Its header is final: [`CertifiedHeader::verify`](tallyhouse_ledger::CertifiedHeader::verify).
+//! 2. The table is that of the header's state: [`StateProof::verify`](tallyhouse_ledger::StateProof::verify).
+//! 3. Its pieces cover the table's units exactly once, and every proof holds: [`verify_answer`].
+//! 4. The header is recent when the answer is delivered: [`check_freshness`].
+
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::indexing_slicing,
+        clippy::unwrap_used,
+        clippy::expect_used,
+        clippy::panic
+    )
+)]
+
+mod answer;
+mod error;
+mod freshness;
+mod query;
+mod verify;
+
+pub use answer::{ANSWER_FORMAT_VERSION, Answer, Piece};
+pub use error::AnswerError;
+pub use freshness::{FreshnessError, check_freshness};
+pub use query::CompiledQuery;
+pub use verify::{NoCache, PieceCache, VerifiedAnswer, verify_answer};

@@ -1,0 +1,182 @@
+//! The evaluation of one query at one header, from a node's answers or from saved ones.
+
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tallyhouse_commit::VerifierKey;
+use tallyhouse_ledger::{Genesis, Header, TableName};
+use tallyhouse_plan::QueryPlan;
+use tallyhouse_primitives::{Digest, Identity};
+use tallyhouse_sql::{Access, Catalog, PlanOutput, TableInfo};
+use tallyhouse_verifier::{CompiledQuery, PieceCache, verify_answer};
+
+use crate::{ClientError, TableSnapshot};
+
+/// A verified answer to one plan.
+pub(crate) struct PlanAnswer {
+    pub output: Arc<PlanOutput>,
+    pub encoded: Bytes,
+    pub verify_time: Duration,
+}
+
+/// Supplies verified tables and answers, all at one header.
+pub(crate) trait AnswerSource: Sync {
+    fn read_table(
+        &self,
+        name: &TableName,
+    ) -> impl Future<Output = Result<TableSnapshot, ClientError>> + Send;
+
+    fn answer_plan(
+        &self,
+        table: &TableSnapshot,
+        plan: &QueryPlan,
+    ) -> impl Future<Output = Result<PlanAnswer, ClientError>> + Send;
+}
+
+/// The tables and answers that a query has used.
+#[derive(Default)]
+pub(crate) struct QueryRecord {
+    pub tables: BTreeMap<TableName, (Arc<TableSnapshot>, Arc<TableInfo>)>,
+    /// By [`compute_plan_id`].
+    pub answers: BTreeMap<Digest, PlanAnswer>,
+}
+
+/// The [`Catalog`] of one query. It records what it reads from `source`.
+pub(crate) struct RecordingCatalog<S> {
+    pub source: S,
+    default_namespace: Identity,
+    record: Mutex<QueryRecord>,
+}
+
+pub(crate) fn compute_plan_id(table: &TableSnapshot, plan: &QueryPlan) -> Digest {
+    Digest::hash_value("tallyhouse/plan-id/v1", &(table.table.id, plan))
+}
+
+pub(crate) fn resolve_name(
+    name: &tallyhouse_sql::TableName,
+    default_namespace: Identity,
+) -> TableName {
+    TableName {
+        namespace: name.namespace.unwrap_or(default_namespace),
+        name: name.name.clone(),
+    }
+}
+
+pub(crate) fn compile_query(
+    genesis: &Genesis,
+    table: &TableSnapshot,
+    plan: &QueryPlan,
+) -> Result<CompiledQuery, ClientError> {
+    CompiledQuery::new(genesis, &table.table, plan).map_err(ClientError::invalid)
+}
+
+impl PlanAnswer {
+    /// Verifies `encoded`. Takes milliseconds to seconds of CPU time.
+    pub fn verify(
+        key: &VerifierKey,
+        header: &Header,
+        query: &CompiledQuery,
+        encoded: Bytes,
+        cache: &impl PieceCache,
+    ) -> Result<Self, ClientError> {
+        let start = Instant::now();
+        let verified = verify_answer(key, header, query, &encoded, cache)
+            .map_err(ClientError::verification)?;
+        let output = Arc::new(PlanOutput {
+            result: verified.result,
+            long_texts: verified.long_texts,
+        });
+        Ok(Self {
+            output,
+            encoded,
+            verify_time: start.elapsed(),
+        })
+    }
+}
+
+impl TableSnapshot {
+    /// Returns what the SQL planner knows about the table.
+    fn to_table_info(&self) -> TableInfo {
+        TableInfo {
+            schema: self.table.definition.schema.clone(),
+            dictionaries: self.dictionaries.clone(),
+            days: self.table.head.days,
+            row_count: self.table.head.row_count,
+            access: match &self.access.aggregate {
+                _ if self.access.can_select => Access::Select,
+                Some(terms) => Access::Aggregate(terms.policy.clone()),
+                None => Access::None,
+            },
+        }
+    }
+}
+
+impl<S: AnswerSource> RecordingCatalog<S> {
+    pub fn new(source: S, default_namespace: Identity) -> Self {
+        Self {
+            source,
+            default_namespace,
+            record: Mutex::default(),
+        }
+    }
+
+    pub fn take_record(&self) -> QueryRecord {
+        std::mem::take(&mut self.record.lock())
+    }
+
+    pub async fn open_table(
+        &self,
+        name: &tallyhouse_sql::TableName,
+    ) -> Result<(Arc<TableSnapshot>, Arc<TableInfo>), ClientError> {
+        let name = resolve_name(name, self.default_namespace);
+        if let Some(table) = self.record.lock().tables.get(&name) {
+            return Ok(table.clone());
+        }
+        let snapshot = self.source.read_table(&name).await?;
+        let info = Arc::new(snapshot.to_table_info());
+        Ok(self
+            .record
+            .lock()
+            .tables
+            .entry(name)
+            .or_insert((Arc::new(snapshot), info))
+            .clone())
+    }
+}
+
+impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
+    type Error = ClientError;
+
+    async fn get_table(
+        &self,
+        name: &tallyhouse_sql::TableName,
+    ) -> Result<Arc<TableInfo>, ClientError> {
+        Ok(self.open_table(name).await?.1)
+    }
+
+    async fn execute_plan(
+        &self,
+        name: &tallyhouse_sql::TableName,
+        plan: &QueryPlan,
+    ) -> Result<Arc<PlanOutput>, ClientError> {
+        let (table, _) = self.open_table(name).await?;
+        let plan_id = compute_plan_id(&table, plan);
+        if let Some(answer) = self.record.lock().answers.get(&plan_id) {
+            return Ok(answer.output.clone());
+        }
+        let answer = self.source.answer_plan(&table, plan).await?;
+        Ok(self
+            .record
+            .lock()
+            .answers
+            .entry(plan_id)
+            .or_insert(answer)
+            .output
+            .clone())
+    }
+}

@@ -1,0 +1,178 @@
+//! The execution of SQL statements.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyhouse_primitives::Identity;
+use tallyhouse_rpc::credentials::decode_verifier_key;
+use tallyhouse_sql::{Bindings, Datum, Description, SqlType, Statement, parse_statement};
+use tokio::time::Instant;
+
+use crate::{
+    ClientError, Profile, QueryResponse, Response, Session,
+    delivery::DeliveryGate,
+    listing::Listing,
+    query::RemoteCatalog,
+    remote::{HeaderMinimum, QueryCaches},
+};
+
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Debug, Clone)]
+pub struct StatementOptions {
+    /// Covers all attempts, on all nodes.
+    pub timeout: Duration,
+    /// The values of `$1`, `$2`, ...
+    pub parameters: Vec<Datum>,
+    /// A missing or `None` entry is inferred from the statement.
+    pub parameter_types: Vec<Option<SqlType>>,
+}
+
+/// Executes statements, and returns only what it has verified. Statements may run concurrently.
+pub struct Client {
+    session: Arc<Session>,
+    namespace: Identity,
+    pub(crate) caches: Arc<QueryCaches>,
+    pub(crate) delivery_gate: DeliveryGate,
+}
+
+impl Default for StatementOptions {
+    fn default() -> Self {
+        Self {
+            timeout: DEFAULT_TIMEOUT,
+            parameters: Vec::new(),
+            parameter_types: Vec::new(),
+        }
+    }
+}
+
+impl Client {
+    /// Unqualified table names resolve in `namespace`.
+    pub fn new(session: Arc<Session>, namespace: Identity) -> Result<Self, ClientError> {
+        let verifier_key = decode_verifier_key(session.genesis()).map_err(ClientError::invalid)?;
+        Ok(Self {
+            session,
+            namespace,
+            caches: Arc::new(QueryCaches::new(verifier_key)),
+            delivery_gate: DeliveryGate::default(),
+        })
+    }
+
+    pub fn from_profile(profile: &Profile) -> Result<Self, ClientError> {
+        Self::new(Arc::new(profile.open_session()), profile.namespace)
+    }
+
+    pub fn session(&self) -> &Arc<Session> {
+        &self.session
+    }
+
+    pub fn namespace(&self) -> Identity {
+        self.namespace
+    }
+
+    /// Executes one statement.
+    pub async fn execute(
+        &self,
+        sql: &str,
+        options: &StatementOptions,
+    ) -> Result<Response, ClientError> {
+        let deadline = Instant::now() + options.timeout;
+        let bindings = Bindings {
+            now_microseconds: self.session.clock().now_ms() as i64 * 1_000,
+            parameters: options.parameters.clone(),
+            parameter_types: options.parameter_types.clone(),
+        };
+        let rows = match parse_statement(sql)? {
+            Statement::Query(query) => self.run_query(sql, &query, &bindings, deadline).await?,
+            Statement::Explain(query) => self.explain_query(&query, &bindings, deadline).await?,
+            Statement::ShowTables => self.show_tables(deadline).await?,
+            Statement::Describe(table) => self.describe_table(&table, deadline).await?,
+            Statement::ShowGrants(table) => self.show_grants(table.as_ref(), deadline).await?,
+            Statement::Insert(insert) => {
+                return self.insert_rows(&insert, &bindings, deadline).await;
+            }
+            Statement::CreateTable {
+                table,
+                schema,
+                if_not_exists,
+            } => {
+                return self
+                    .create_table(&table, schema, if_not_exists, deadline)
+                    .await;
+            }
+            Statement::DropTable { table, if_exists } => {
+                return self.drop_table(&table, if_exists, deadline).await;
+            }
+            Statement::Grant(grant) => return self.grant_privileges(&grant, deadline).await,
+            Statement::Revoke {
+                table,
+                privileges,
+                grantees,
+            } => {
+                return self
+                    .revoke_privileges(&table, &privileges, &grantees, deadline)
+                    .await;
+            }
+            Statement::CreateView {
+                view,
+                query,
+                if_not_exists,
+            } => {
+                return self
+                    .create_view(&view, &query, if_not_exists, deadline)
+                    .await;
+            }
+            Statement::DropView { view, if_exists } => {
+                return self.drop_view(&view, if_exists, deadline).await;
+            }
+        };
+        Ok(Response::Rows(Box::new(rows)))
+    }
+
+    /// Executes a statement that returns rows.
+    pub async fn query(
+        &self,
+        sql: &str,
+        options: &StatementOptions,
+    ) -> Result<QueryResponse, ClientError> {
+        match self.execute(sql, options).await? {
+            Response::Rows(response) => Ok(*response),
+            Response::Command { .. } => Ok(QueryResponse::default()),
+        }
+    }
+
+    /// Returns the types of a statement's parameters and columns. It proves and pays for nothing.
+    pub async fn describe<'a>(
+        &'a self,
+        sql: &str,
+        options: &StatementOptions,
+    ) -> Result<Description, ClientError> {
+        let (deadline, types) = (Instant::now() + options.timeout, &options.parameter_types);
+        let (parameter_types, columns) = match &parse_statement(sql)? {
+            Statement::Query(query) => {
+                let describe = |catalog: Arc<RemoteCatalog<'a>>| async move {
+                    query.describe(catalog.as_ref(), types).await
+                };
+                return Ok(self
+                    .evaluate_at_header(HeaderMinimum::default(), deadline, describe)
+                    .await?
+                    .0);
+            }
+            Statement::Insert(insert) => {
+                let table = self.find_table(&insert.table, deadline).await?;
+                (
+                    insert.infer_parameter_types(&table.definition.schema, types)?,
+                    Vec::new(),
+                )
+            }
+            Statement::Explain(_) => (Vec::new(), Listing::Plan.list_columns()),
+            Statement::ShowTables => (Vec::new(), Listing::Tables.list_columns()),
+            Statement::Describe(_) => (Vec::new(), Listing::Columns.list_columns()),
+            Statement::ShowGrants(_) => (Vec::new(), Listing::Grants.list_columns()),
+            _ => Default::default(),
+        };
+        Ok(Description {
+            parameter_types,
+            columns,
+        })
+    }
+}

@@ -1,0 +1,240 @@
+//! Statements that create, drop and share tables and views.
+
+use std::sync::Arc;
+
+use tallyhouse_ledger::{
+    Grantee, Operation, Privilege, ProvenState, StateQuery, StateReader, Table,
+};
+use tallyhouse_schema::TableSchema;
+use tallyhouse_sql::{Bindings, GrantStatement, Insert, Query, TableName};
+use tokio::time::Instant;
+
+use crate::{
+    Client, ClientError, Response,
+    catalog::resolve_name,
+    error::DUPLICATE_TABLE_SQLSTATE,
+    query::RemoteCatalog,
+    remote::HeaderMinimum,
+    retry_until,
+    tables::{UNKNOWN_TABLE_SQLSTATE, report_unknown_table},
+};
+
+/// Turns the error `sqlstate` into success if `is_ignored`, as `IF [NOT] EXISTS` does.
+fn ignore_error(
+    result: Result<(), ClientError>,
+    sqlstate: &str,
+    is_ignored: bool,
+) -> Result<(), ClientError> {
+    result.or_else(|error| {
+        if is_ignored && error.sqlstate == sqlstate {
+            Ok(())
+        } else {
+            Err(error)
+        }
+    })
+}
+
+impl Client {
+    /// Runs `read` on a state that is newer than this call, and so includes every earlier statement.
+    pub(crate) async fn read_current_state<T>(
+        &self,
+        queries: Vec<StateQuery>,
+        deadline: Instant,
+        read: impl Fn(&ProvenState<'_>) -> T,
+    ) -> Result<T, ClientError> {
+        let min_timestamp_ms = self.session().clock().now_ms();
+        let header = crate::HeaderChoice::Latest {
+            is_release_point: false,
+            min_height: 1,
+            min_timestamp_ms,
+        };
+        let attempt = || self.session().read_state(header, queries.clone(), &read);
+        Ok(retry_until(deadline, attempt).await?.value)
+    }
+
+    /// Returns a table's definition and current head.
+    pub async fn find_table(
+        &self,
+        name: &TableName,
+        deadline: Instant,
+    ) -> Result<Table, ClientError> {
+        let name = resolve_name(name, self.namespace());
+        let table = self
+            .read_current_state(vec![StateQuery::Table(name.clone())], deadline, |state| {
+                state.find_table(&name)
+            })
+            .await?;
+        table.ok_or_else(|| report_unknown_table(&name))
+    }
+
+    async fn execute_operations(
+        &self,
+        operations: Vec<Operation>,
+        deadline: Instant,
+    ) -> Result<(), ClientError> {
+        self.session()
+            .execute_transaction(operations, deadline)
+            .await
+            .map(drop)
+    }
+
+    /// Returns the unqualified name, if it is in the signer's own namespace.
+    fn resolve_own_name(&self, name: &TableName) -> Result<String, ClientError> {
+        let (name, identity) = (
+            resolve_name(name, self.namespace()),
+            self.session().identity(),
+        );
+        if name.namespace != identity {
+            return Err(ClientError::denied(format!(
+                "{:?} is in the namespace of {}; this profile can create \"{identity}\".{} instead",
+                name.name, name.namespace, name.name
+            )));
+        }
+        Ok(name.name)
+    }
+
+    pub(crate) async fn create_table(
+        &self,
+        name: &TableName,
+        schema: TableSchema,
+        if_not_exists: bool,
+        deadline: Instant,
+    ) -> Result<Response, ClientError> {
+        let operation = Operation::CreateTable {
+            name: self.resolve_own_name(name)?,
+            schema,
+        };
+        ignore_error(
+            self.execute_operations(vec![operation], deadline).await,
+            DUPLICATE_TABLE_SQLSTATE,
+            if_not_exists,
+        )?;
+        Ok(Response::from_tag("CREATE TABLE"))
+    }
+
+    pub(crate) async fn drop_table(
+        &self,
+        name: &TableName,
+        if_exists: bool,
+        deadline: Instant,
+    ) -> Result<Response, ClientError> {
+        let drop_table = async {
+            let table = self.find_table(name, deadline).await?.id;
+            self.execute_operations(vec![Operation::DropTable { table }], deadline)
+                .await
+        };
+        ignore_error(drop_table.await, UNKNOWN_TABLE_SQLSTATE, if_exists)?;
+        Ok(Response::from_tag("DROP TABLE"))
+    }
+
+    pub(crate) async fn insert_rows(
+        &self,
+        insert: &Insert,
+        bindings: &Bindings,
+        deadline: Instant,
+    ) -> Result<Response, ClientError> {
+        let table = self.find_table(&insert.table, deadline).await?;
+        let batch = insert.to_batch(&table.definition.schema, bindings)?;
+        todo!("save {} rows", batch.row_count())
+    }
+
+    pub(crate) async fn grant_privileges(
+        &self,
+        statement: &GrantStatement,
+        deadline: Instant,
+    ) -> Result<Response, ClientError> {
+        let table = self.find_table(&statement.table, deadline).await?;
+        let grants = statement.to_grants(&table.definition.schema)?;
+        let operations = statement.grantees.iter().flat_map(|grantee| {
+            grants.iter().map(|grant| Operation::Grant {
+                table: table.id,
+                grantee: *grantee,
+                grant: grant.clone(),
+            })
+        });
+        self.execute_operations(operations.collect(), deadline)
+            .await?;
+        Ok(Response::from_tag("GRANT"))
+    }
+
+    pub(crate) async fn revoke_privileges(
+        &self,
+        name: &TableName,
+        privileges: &[Privilege],
+        grantees: &[Grantee],
+        deadline: Instant,
+    ) -> Result<Response, ClientError> {
+        let table = self.find_table(name, deadline).await?.id;
+        let operations = grantees.iter().flat_map(|grantee| {
+            privileges.iter().map(|privilege| Operation::Revoke {
+                table,
+                grantee: *grantee,
+                privilege: *privilege,
+            })
+        });
+        self.execute_operations(operations.collect(), deadline)
+            .await?;
+        Ok(Response::from_tag("REVOKE"))
+    }
+
+    pub(crate) async fn create_view<'a>(
+        &'a self,
+        view: &TableName,
+        query: &Query,
+        if_not_exists: bool,
+        deadline: Instant,
+    ) -> Result<Response, ClientError> {
+        let name = self.resolve_own_name(view)?;
+        let define = |catalog: Arc<RemoteCatalog<'a>>| async move {
+            let (table, definition) = query.define_view(catalog.as_ref()).await?;
+            Ok((catalog.open_table(&table).await?.0.table.id, definition))
+        };
+        let ((table, definition), _) = self
+            .evaluate_at_header(HeaderMinimum::default(), deadline, define)
+            .await?;
+        let result = self
+            .execute_operations(
+                vec![Operation::CreateView {
+                    table,
+                    name,
+                    definition,
+                }],
+                deadline,
+            )
+            .await;
+        ignore_error(result, DUPLICATE_TABLE_SQLSTATE, if_not_exists)?;
+        Ok(Response::from_tag("CREATE MATERIALIZED VIEW"))
+    }
+
+    pub(crate) async fn drop_view(
+        &self,
+        view: &TableName,
+        if_exists: bool,
+        deadline: Instant,
+    ) -> Result<Response, ClientError> {
+        let view = resolve_name(view, self.namespace());
+        let table = self
+            .read_current_state(vec![StateQuery::View(view.clone())], deadline, |state| {
+                state.find_view_table(&view)
+            })
+            .await?;
+        match table {
+            Some(table) => {
+                self.execute_operations(
+                    vec![Operation::DropView {
+                        table,
+                        name: view.name,
+                    }],
+                    deadline,
+                )
+                .await?
+            }
+            None if if_exists => {}
+            None => {
+                let message = format!("materialized view {:?} does not exist", view.name);
+                return Err(ClientError::invalid(message).with_sqlstate(UNKNOWN_TABLE_SQLSTATE));
+            }
+        }
+        Ok(Response::from_tag("DROP MATERIALIZED VIEW"))
+    }
+}

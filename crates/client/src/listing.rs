@@ -1,0 +1,213 @@
+//! Statements that describe tables, grants and plans from the verified state.
+
+use std::sync::Arc;
+
+use tallyhouse_ledger::{Grant, StateQuery, StateReader, Table};
+use tallyhouse_schema::{Column, Role};
+use tallyhouse_sql::{Bindings, Datum, OutputColumn, Query, QueryOutput, SqlType, TableName};
+use tokio::time::Instant;
+
+use crate::{
+    Client, ClientError, QueryResponse, catalog::compile_query, query::RemoteCatalog,
+    remote::HeaderMinimum,
+};
+
+#[derive(Clone, Copy)]
+pub(crate) enum Listing {
+    Tables,
+    Columns,
+    Grants,
+    Plan,
+}
+
+impl Listing {
+    pub fn list_columns(self) -> Vec<OutputColumn> {
+        use SqlType::{BigInt, Boolean, Text};
+        let columns: &[_] = match self {
+            Self::Tables => &[("table", Text), ("version", BigInt), ("row_count", BigInt)],
+            Self::Columns => &[
+                ("column", Text),
+                ("type", Text),
+                ("nullable", Boolean),
+                ("role", Text),
+            ],
+            Self::Grants => &[
+                ("table", Text),
+                ("grantee", Text),
+                ("privilege", Text),
+                ("min_group_size", BigInt),
+                ("price", BigInt),
+                ("query_budget", BigInt),
+            ],
+            Self::Plan => &[("QUERY PLAN", Text)],
+        };
+        columns
+            .iter()
+            .map(|(name, sql_type)| OutputColumn {
+                name: (*name).into(),
+                sql_type: *sql_type,
+            })
+            .collect()
+    }
+
+    fn build_response(self, rows: impl IntoIterator<Item = Vec<Datum>>) -> QueryResponse {
+        let output = QueryOutput {
+            columns: self.list_columns(),
+            rows: rows.into_iter().collect(),
+            ..QueryOutput::default()
+        };
+        QueryResponse {
+            output,
+            ..QueryResponse::default()
+        }
+    }
+}
+
+fn to_text(value: impl ToString) -> Datum {
+    Datum::Text(value.to_string().into())
+}
+
+fn to_integer(value: impl Into<Option<u64>>) -> Datum {
+    value.into().map_or(Datum::Null, |value| {
+        Datum::Integer(value.try_into().unwrap_or(i64::MAX))
+    })
+}
+
+fn describe_column(column: &Column) -> Vec<Datum> {
+    let role = match column.role {
+        Role::Plain => Datum::Null,
+        role => to_text(format!("{role:?}").to_lowercase()),
+    };
+    vec![
+        to_text(&column.name),
+        to_text(column.data_type),
+        Datum::Boolean(column.is_nullable),
+        role,
+    ]
+}
+
+impl Client {
+    /// Returns the tables of the default namespace, in order of name.
+    pub async fn list_tables(&self, deadline: Instant) -> Result<Vec<Table>, ClientError> {
+        let namespace = self.namespace();
+        let heads = self
+            .read_current_state(vec![StateQuery::Tables(namespace)], deadline, |state| {
+                state.list_tables(namespace)
+            })
+            .await?;
+        let queries = heads
+            .iter()
+            .map(|(_, head)| StateQuery::TableById(head.table))
+            .collect();
+        self.read_current_state(queries, deadline, |state| {
+            heads
+                .iter()
+                .filter_map(|(_, head)| state.get_table(head.table))
+                .collect()
+        })
+        .await
+    }
+
+    pub(crate) async fn show_tables(
+        &self,
+        deadline: Instant,
+    ) -> Result<QueryResponse, ClientError> {
+        let to_row = |table: Table| {
+            vec![
+                to_text(&table.definition.name.name),
+                to_integer(table.head.version),
+                to_integer(table.head.row_count),
+            ]
+        };
+        Ok(Listing::Tables
+            .build_response(self.list_tables(deadline).await?.into_iter().map(to_row)))
+    }
+
+    pub(crate) async fn describe_table(
+        &self,
+        name: &TableName,
+        deadline: Instant,
+    ) -> Result<QueryResponse, ClientError> {
+        let table = self.find_table(name, deadline).await?;
+        Ok(Listing::Columns.build_response(
+            table
+                .definition
+                .schema
+                .columns()
+                .iter()
+                .map(describe_column),
+        ))
+    }
+
+    pub(crate) async fn show_grants(
+        &self,
+        name: Option<&TableName>,
+        deadline: Instant,
+    ) -> Result<QueryResponse, ClientError> {
+        let tables = match name {
+            Some(name) => vec![self.find_table(name, deadline).await?],
+            None => self.list_tables(deadline).await?,
+        };
+        let queries = tables
+            .iter()
+            .map(|table| StateQuery::Grants(table.id))
+            .collect();
+        let grants = self
+            .read_current_state(queries, deadline, |state| {
+                Vec::from_iter(tables.iter().map(|table| state.list_grants(table.id)))
+            })
+            .await?;
+        let mut rows = Vec::new();
+        for (table, grants) in tables.iter().zip(grants) {
+            for (grantee, grant) in grants {
+                let terms = if let Grant::Aggregate(terms) = &grant {
+                    Some(terms)
+                } else {
+                    None
+                };
+                rows.push(vec![
+                    to_text(&table.definition.name.name),
+                    to_text(grantee),
+                    to_text(grant.privilege()),
+                    to_integer(terms.map(|terms| terms.policy.suppression.min_group_size.into())),
+                    to_integer(terms.map(|terms| terms.price)),
+                    to_integer(terms.and_then(|terms| terms.query_budget)),
+                ]);
+            }
+        }
+        Ok(Listing::Grants.build_response(rows))
+    }
+
+    pub(crate) async fn explain_query<'a>(
+        &'a self,
+        query: &Query,
+        bindings: &Bindings,
+        deadline: Instant,
+    ) -> Result<QueryResponse, ClientError> {
+        let explain = |catalog: Arc<RemoteCatalog<'a>>| async move {
+            let explanation = query.explain(catalog.as_ref(), bindings).await?;
+            let mut lines = explanation.lines;
+            for (number, (name, plan)) in (1..).zip(&explanation.plans) {
+                let (table, _) = catalog.open_table(name).await?;
+                let compiled = compile_query(self.session().genesis(), &table, plan)?;
+                let terms = table
+                    .access
+                    .aggregate
+                    .as_ref()
+                    .filter(|_| !table.access.can_select);
+                lines.push(format!(
+                    "Proved #{number}: reads {} of {} vectors of {name} at version {}; price {}",
+                    compiled.manifest_query().vectors.len(),
+                    table.table.head.vector_count,
+                    table.table.head.version,
+                    terms.map_or(0, |terms| terms.price),
+                ));
+            }
+            Ok(lines)
+        };
+        let (lines, _) = self
+            .evaluate_at_header(HeaderMinimum::default(), deadline, explain)
+            .await?;
+        Ok(Listing::Plan.build_response(lines.into_iter().map(|line| vec![to_text(line)])))
+    }
+}

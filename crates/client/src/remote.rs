@@ -1,0 +1,271 @@
+//! Tables and answers from the network.
+
+use std::{sync::Arc, time::Duration};
+
+use moka::sync::Cache;
+use tallyhouse_circuit::VerifiedPiece;
+use tallyhouse_commit::VerifierKey;
+use tallyhouse_ledger::{Lane, LaneId, TableId, TableName};
+use tallyhouse_plan::QueryPlan;
+use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_rpc::messages::{
+    query::{AnswerQuery, QueryRequest},
+    state::{HeaderChoice, ListCandidates},
+};
+use tallyhouse_sql::PlanOutput;
+use tallyhouse_verifier::PieceCache;
+use tokio::{sync::Mutex, time::Instant};
+
+use crate::{
+    ClientError, Session, TableSnapshot,
+    catalog::{AnswerSource, PlanAnswer, compile_query, compute_plan_id},
+    session::{CALL_TIMEOUT, READ_HEDGE_DELAY},
+};
+
+/// A plan is also sent to the next coordinator after this delay. Workers merge equal requests, so a
+/// needless hedge repeats only the short pieces and the final step.
+const COORDINATOR_HEDGE_DELAY: Duration = Duration::from_millis(900);
+const MAX_CACHED_PIECES: u64 = 1_024;
+const MAX_CACHED_TABLES: u64 = 1_024;
+const RELEASE_TABLE_TIMEOUT: Duration = Duration::from_secs(3_600);
+const MAX_CACHED_ANSWER_BYTES: u64 = 8 << 20;
+
+/// What a client keeps between queries.
+pub(crate) struct QueryCaches {
+    pub verifier_key: VerifierKey,
+    pieces: Cache<Digest, VerifiedPiece>,
+    /// Free answers by plan and table version, such as the rows of a joined table.
+    answers: Cache<(Digest, Digest), (Arc<PlanOutput>, bytes::Bytes)>,
+    /// The coordinators that a node named after the initial ones failed.
+    coordinator_hints: Cache<TableId, Vec<NodeId>>,
+    /// The tables that have begun a query under an aggregate grant, which needs a release point.
+    release_tables: Cache<TableName, ()>,
+}
+
+impl QueryCaches {
+    pub fn new(verifier_key: VerifierKey) -> Self {
+        let answers = Cache::builder().max_capacity(MAX_CACHED_ANSWER_BYTES);
+        Self {
+            verifier_key,
+            pieces: Cache::new(MAX_CACHED_PIECES),
+            answers: answers
+                .weigher(|_, (_, encoded): &(_, bytes::Bytes)| {
+                    encoded.len().try_into().unwrap_or(u32::MAX)
+                })
+                .build(),
+            coordinator_hints: Cache::new(MAX_CACHED_TABLES),
+            release_tables: Cache::builder().time_to_idle(RELEASE_TABLE_TIMEOUT).build(),
+        }
+    }
+}
+
+impl PieceCache for QueryCaches {
+    fn get_piece(&self, key: &Digest) -> Option<VerifiedPiece> {
+        self.pieces.get(key)
+    }
+
+    fn insert_piece(&self, key: Digest, piece: VerifiedPiece) {
+        self.pieces.insert(key, piece);
+    }
+}
+
+/// The lower bounds on the header of an attempt.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct HeaderMinimum {
+    pub height: u64,
+    pub timestamp_ms: u64,
+}
+
+/// The network as of one header, which the first read of a table selects.
+pub(crate) struct RemoteSource<'a> {
+    session: &'a Session,
+    caches: &'a Arc<QueryCaches>,
+    minimum: HeaderMinimum,
+    deadline: Instant,
+    /// The first table that was read, and the height that it selected.
+    header: Mutex<Option<(TableName, u64)>>,
+}
+
+impl<'a> RemoteSource<'a> {
+    pub fn new(
+        session: &'a Session,
+        caches: &'a Arc<QueryCaches>,
+        minimum: HeaderMinimum,
+        deadline: Instant,
+    ) -> Self {
+        Self {
+            session,
+            caches,
+            minimum,
+            deadline,
+            header: Mutex::default(),
+        }
+    }
+
+    /// Reads the first table of a query, at a header from which the query can be answered.
+    async fn read_first_table(&self, name: &TableName) -> Result<TableSnapshot, ClientError> {
+        let mut min_height = self.minimum.height;
+        loop {
+            let is_release_point = self.caches.release_tables.contains_key(name);
+            let mut choice = self
+                .session
+                .choose_recent_header(is_release_point, min_height);
+            if let HeaderChoice::Latest {
+                min_timestamp_ms, ..
+            } = &mut choice
+            {
+                *min_timestamp_ms = self.minimum.timestamp_ms.max(*min_timestamp_ms);
+            }
+            let table = self.session.read_table(name, choice).await?;
+            if table.lacks_release_point() {
+                self.caches.release_tables.insert(name.clone(), ());
+            } else if let Some(height) = self
+                .session
+                .find_newer_height(table.table.head.clone())
+                .await?
+            {
+                min_height = height;
+            } else {
+                return Ok(table);
+            }
+        }
+    }
+
+    /// Returns the coordinators of `table` in an order that depends only on `affinity`.
+    fn rank_coordinators(&self, table: TableId, affinity: Digest) -> Vec<NodeId> {
+        let mut nodes = Lane::new(self.session.genesis(), table, LaneId::Stream(0)).candidates;
+        let hints = self
+            .caches
+            .coordinator_hints
+            .get(&table)
+            .unwrap_or_default();
+        for hint in hints.into_iter().take(nodes.len()) {
+            // Refusals are counted per cluster, so each cluster appears once.
+            if nodes.iter().all(|node| node.cluster != hint.cluster) {
+                nodes.push(hint);
+            }
+        }
+        nodes.sort_by_cached_key(|node| {
+            Digest::hash_value("tallyhouse/coordinator-order/v1", &(affinity, node))
+        });
+        nodes
+    }
+
+    async fn refresh_coordinators(&self, table: TableId) {
+        let request = ListCandidates {
+            table,
+            lane: LaneId::Stream(0),
+        };
+        let attempt = async |node| {
+            Ok(self
+                .session
+                .pool()
+                .call(node, &request, CALL_TIMEOUT)
+                .await?)
+        };
+        if let Ok(hints) = self.session.call_any_node(READ_HEDGE_DELAY, attempt).await {
+            self.caches.coordinator_hints.insert(table, hints);
+        }
+    }
+
+    async fn request_answer(
+        &self,
+        table: &TableSnapshot,
+        plan: &QueryPlan,
+    ) -> Result<PlanAnswer, ClientError> {
+        let (header, table_id) = (*table.header(), table.table.id);
+        let query = Arc::new(compile_query(self.session.genesis(), table, plan)?);
+        let attempt = |coordinator| {
+            let (query, caches) = (query.clone(), self.caches.clone());
+            async move {
+                let request = QueryRequest {
+                    coordinator,
+                    nonce: rand::random(),
+                    height: header.height,
+                    table: table_id,
+                    plan: plan.clone(),
+                };
+                let call = AnswerQuery {
+                    request: self.session.sign(request),
+                };
+                let timeout = self.deadline.saturating_duration_since(Instant::now());
+                let encoded = self
+                    .session
+                    .pool()
+                    .call(coordinator, &call, timeout)
+                    .await?;
+                let verify = move || {
+                    PlanAnswer::verify(
+                        &caches.verifier_key,
+                        &header,
+                        &query,
+                        encoded,
+                        caches.as_ref(),
+                    )
+                };
+                let result = tokio::task::spawn_blocking(verify)
+                    .await
+                    .map_err(ClientError::verification)?;
+                result
+                    .inspect_err(|error| tracing::warn!(%coordinator, %error, "rejected an answer"))
+            }
+        };
+        let coordinators = self.rank_coordinators(table_id, compute_plan_id(table, plan));
+        let result = self
+            .session
+            .call_any(coordinators, COORDINATOR_HEDGE_DELAY, attempt)
+            .await;
+        if result.as_ref().is_err_and(ClientError::is_retryable) {
+            self.refresh_coordinators(table_id).await;
+        }
+        result
+    }
+}
+
+impl AnswerSource for RemoteSource<'_> {
+    async fn read_table(&self, name: &TableName) -> Result<TableSnapshot, ClientError> {
+        let mut header = self.header.lock().await;
+        let Some((first_name, height)) = &*header else {
+            let table = self.read_first_table(name).await?;
+            *header = Some((name.clone(), table.header().height));
+            return Ok(table);
+        };
+        let table = self
+            .session
+            .read_table(name, HeaderChoice::AtHeight(*height))
+            .await?;
+        if table.lacks_release_point() {
+            self.caches.release_tables.insert(first_name.clone(), ());
+            return Err(ClientError::unavailable(
+                "an aggregate grant is answered at release points only",
+            ));
+        }
+        Ok(table)
+    }
+
+    async fn answer_plan(
+        &self,
+        table: &TableSnapshot,
+        plan: &QueryPlan,
+    ) -> Result<PlanAnswer, ClientError> {
+        if !table.access.can_select {
+            return self.request_answer(table, plan).await;
+        }
+        let key = (
+            table.table.head.compute_digest(),
+            compute_plan_id(table, plan),
+        );
+        if let Some((output, encoded)) = self.caches.answers.get(&key) {
+            return Ok(PlanAnswer {
+                output,
+                encoded,
+                verify_time: Duration::ZERO,
+            });
+        }
+        let answer = self.request_answer(table, plan).await?;
+        self.caches
+            .answers
+            .insert(key, (answer.output.clone(), answer.encoded.clone()));
+        Ok(answer)
+    }
+}

@@ -1,0 +1,93 @@
+//! The results of statements.
+
+use std::time::Duration;
+
+use tallyhouse_ledger::{Header, Table, TableName};
+use tallyhouse_primitives::Digest;
+use tallyhouse_sql::QueryOutput;
+
+use crate::{SavedAnswer, catalog::QueryRecord};
+
+#[derive(Debug, Clone)]
+pub enum Response {
+    Rows(Box<QueryResponse>),
+    /// A statement whose effect is in a verified, finalized state.
+    Command {
+        /// PostgreSQL's command tag without its counts, such as `CREATE TABLE`.
+        tag: &'static str,
+        /// The rows that an `INSERT` saved.
+        row_count: Option<u64>,
+    },
+}
+
+/// Verified rows.
+#[derive(Debug, Clone, Default)]
+pub struct QueryResponse {
+    pub output: QueryOutput,
+    /// One for each table that the query read, all at one header.
+    pub commitments: Vec<TableCommitment>,
+    /// The size of the answers: results, manifests and proofs.
+    pub proof_bytes: usize,
+    pub verify_time: Duration,
+    /// Orders the answers and receipts of one session: a later one never names an older version.
+    pub delivery_sequence: u64,
+    /// What [`SavedAnswer::verify`] needs. Absent for listings and for queries that read no table.
+    pub saved_answer: Option<SavedAnswer>,
+}
+
+/// A signed version of a table.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct TableCommitment {
+    pub table: TableName,
+    pub version: u64,
+    pub row_count: u64,
+    pub digest: Digest,
+    /// The height and timestamp of the header that signs it.
+    pub height: u64,
+    pub signed_at_ms: u64,
+}
+
+impl Response {
+    pub(crate) fn from_tag(tag: &'static str) -> Self {
+        Self::Command {
+            tag,
+            row_count: None,
+        }
+    }
+}
+
+impl TableCommitment {
+    fn new(table: &Table, header: &Header) -> Self {
+        Self {
+            table: table.definition.name.clone(),
+            version: table.head.version,
+            row_count: table.head.row_count,
+            digest: table.head.compute_digest(),
+            height: header.height,
+            signed_at_ms: header.timestamp_ms,
+        }
+    }
+}
+
+impl QueryResponse {
+    pub(crate) fn new(output: QueryOutput, record: &QueryRecord) -> Self {
+        let snapshots = record.tables.values();
+        Self {
+            output,
+            commitments: snapshots
+                .map(|(snapshot, _)| TableCommitment::new(&snapshot.table, snapshot.header()))
+                .collect(),
+            proof_bytes: record
+                .answers
+                .values()
+                .map(|answer| answer.encoded.len())
+                .sum(),
+            verify_time: record
+                .answers
+                .values()
+                .map(|answer| answer.verify_time)
+                .sum(),
+            ..Self::default()
+        }
+    }
+}

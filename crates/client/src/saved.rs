@@ -1,0 +1,228 @@
+//! Answers saved to a file, and their offline verification.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tallyhouse_commit::VerifierKey;
+use tallyhouse_ledger::{CertifiedHeader, Genesis, StateProof, TableName};
+use tallyhouse_plan::QueryPlan;
+use tallyhouse_primitives::{Digest, Identity, codec};
+use tallyhouse_rpc::{credentials::decode_verifier_key, messages::state::StateEvidence};
+use tallyhouse_schema::{Dictionaries, Dictionary};
+use tallyhouse_sql::{Bindings, Datum, SqlType, Statement, parse_statement};
+use tallyhouse_verifier::NoCache;
+
+use crate::{
+    Client, ClientError, QueryResponse, TableSnapshot,
+    catalog::{
+        AnswerSource, PlanAnswer, QueryRecord, RecordingCatalog, compile_query, compute_plan_id,
+    },
+    tables::{read_table_access, report_unknown_table},
+};
+
+/// Ends in the format version.
+const FILE_SIGNATURE: &[u8] = b"tallyhouse answer 1\n";
+
+/// A query with everything needed to derive its rows again from the signed state. It holds no rows
+/// of its own: verification plans the SQL anew, and checks the proofs against those plans.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SavedAnswer {
+    network_id: Digest,
+    pub sql: String,
+    /// The value of `now()`, in microseconds since the Unix epoch.
+    pub now_microseconds: i64,
+    /// The values of `$1`, `$2`, ... in PostgreSQL's text format.
+    pub parameters: Vec<Option<String>>,
+    parameter_types: Vec<Option<SqlType>>,
+    /// The identity whose grants applied.
+    pub requester: Identity,
+    namespace: Identity,
+    certified: Option<CertifiedHeader>,
+    tables: BTreeMap<TableName, (StateProof, Dictionaries)>,
+    answers: BTreeMap<Digest, Bytes>,
+}
+
+struct SavedSource<'a> {
+    saved: &'a SavedAnswer,
+    /// Verified.
+    certified: &'a CertifiedHeader,
+    genesis: &'a Genesis,
+    verifier_key: VerifierKey,
+}
+
+impl SavedAnswer {
+    pub(crate) fn new(
+        client: &Client,
+        sql: &str,
+        bindings: &Bindings,
+        record: QueryRecord,
+    ) -> Self {
+        let snapshots = || {
+            record
+                .tables
+                .iter()
+                .map(|(name, (snapshot, _))| (name.clone(), snapshot))
+        };
+        Self {
+            network_id: *client.session().genesis().network_id(),
+            sql: sql.to_owned(),
+            now_microseconds: bindings.now_microseconds,
+            parameters: bindings
+                .parameters
+                .iter()
+                .map(|value| (!value.is_null()).then(|| value.to_string()))
+                .collect(),
+            parameter_types: bindings.parameter_types.clone(),
+            requester: client.session().identity(),
+            namespace: client.namespace(),
+            certified: snapshots()
+                .next()
+                .map(|(_, snapshot)| snapshot.evidence.certified.clone()),
+            tables: snapshots()
+                .map(|(name, snapshot)| {
+                    (
+                        name,
+                        (
+                            snapshot.evidence.proof.clone(),
+                            snapshot.dictionaries.clone(),
+                        ),
+                    )
+                })
+                .collect(),
+            answers: record
+                .answers
+                .iter()
+                .map(|(id, answer)| (*id, answer.encoded.clone()))
+                .collect(),
+        }
+    }
+
+    pub fn to_bytes(&self) -> Vec<u8> {
+        let body = codec::encode(self);
+        [FILE_SIGNATURE, &compute_checksum(&body).0, &body].concat()
+    }
+
+    pub fn from_bytes(bytes: &[u8]) -> Result<Self, ClientError> {
+        let rest = bytes
+            .strip_prefix(FILE_SIGNATURE)
+            .and_then(<[u8]>::split_first_chunk);
+        let (checksum, body) = rest.ok_or_else(|| {
+            ClientError::verification("the file is not a saved answer of format version 1")
+        })?;
+        if compute_checksum(body).0 != *checksum {
+            return Err(ClientError::verification(
+                "the file was changed or truncated",
+            ));
+        }
+        codec::decode(body).map_err(ClientError::verification)
+    }
+
+    /// Returns the rows that the saved proofs establish for [`Self::sql`], without any network access.
+    ///
+    /// # Soundness
+    ///
+    /// The file chooses the SQL, the namespace and the header. The caller shows them to the user:
+    /// they are in the public fields and the response's commitments.
+    pub async fn verify(&self, genesis: &Genesis) -> Result<QueryResponse, ClientError> {
+        if self.network_id != *genesis.network_id() {
+            let message = format!(
+                "the answer is from network {}, expected {}",
+                self.network_id,
+                genesis.network_id()
+            );
+            return Err(ClientError::verification(message));
+        }
+        let certified = self
+            .certified
+            .as_ref()
+            .ok_or_else(|| ClientError::verification("the answer names no header"))?;
+        certified.verify(genesis)?;
+        let Ok(Statement::Query(query)) = parse_statement(&self.sql) else {
+            return Err(ClientError::verification(
+                "the saved statement is not a query",
+            ));
+        };
+        let verifier_key = decode_verifier_key(genesis).map_err(ClientError::invalid)?;
+        let catalog = RecordingCatalog::new(
+            SavedSource {
+                saved: self,
+                certified,
+                genesis,
+                verifier_key,
+            },
+            self.namespace,
+        );
+        let to_datum = |text: &Option<String>| text.as_deref().map_or(Datum::Null, Datum::from);
+        let bindings = Bindings {
+            now_microseconds: self.now_microseconds,
+            parameters: self.parameters.iter().map(to_datum).collect(),
+            parameter_types: self.parameter_types.clone(),
+        };
+        let output =
+            query
+                .execute(&catalog, &bindings)
+                .await
+                .map_err(|error| match error.kind {
+                    crate::ErrorKind::Verification => error,
+                    _ => ClientError::verification(error),
+                })?;
+        Ok(QueryResponse::new(output, &catalog.take_record()))
+    }
+}
+
+/// Detects damage to fields that no proof covers, such as the spelling of the SQL.
+fn compute_checksum(body: &[u8]) -> Digest {
+    Digest::hash_bytes("tallyhouse/saved-answer/v1", body)
+}
+
+impl AnswerSource for SavedSource<'_> {
+    async fn read_table(&self, name: &TableName) -> Result<TableSnapshot, ClientError> {
+        let (proof, saved_dictionaries) = self
+            .saved
+            .tables
+            .get(name)
+            .ok_or_else(|| report_unknown_table(name))?;
+        let read = proof.verify(&self.certified.header, |state| {
+            read_table_access(state, name, self.saved.requester)
+        })?;
+        let (table, access) = read.ok_or_else(|| report_unknown_table(name))?;
+        let mut dictionaries = Dictionaries::new();
+        for column in table.head.dictionaries.keys() {
+            let saved = saved_dictionaries
+                .get(column)
+                .cloned()
+                .unwrap_or_else(Dictionary::default);
+            dictionaries.insert(*column, table.head.verify_dictionary(*column, &saved, [])?);
+        }
+        let evidence = StateEvidence {
+            certified: self.certified.clone(),
+            proof: proof.clone(),
+        };
+        Ok(TableSnapshot {
+            table,
+            access,
+            dictionaries,
+            evidence,
+        })
+    }
+
+    async fn answer_plan(
+        &self,
+        table: &TableSnapshot,
+        plan: &QueryPlan,
+    ) -> Result<PlanAnswer, ClientError> {
+        let encoded = self.saved.answers.get(&compute_plan_id(table, plan));
+        let encoded = encoded.ok_or_else(|| {
+            ClientError::verification("the file has no proof for the query's plan")
+        })?;
+        let query = compile_query(self.genesis, table, plan)?;
+        PlanAnswer::verify(
+            &self.verifier_key,
+            table.header(),
+            &query,
+            encoded.clone(),
+            &NoCache,
+        )
+    }
+}

@@ -1,0 +1,105 @@
+//! The checks that every node makes before it works on a request, cache hits included.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyhouse_ledger::{LaneId, Privilege, Rejection, State, StateReader, Table};
+use tallyhouse_plan::AggregatePolicy;
+use tallyhouse_primitives::Signed;
+use tallyhouse_rpc::{Chain, Finalized, RpcError, messages::query::QueryRequest};
+use tallyhouse_verifier::CompiledQuery;
+
+/// How long a node waits for a header that the client has seen and it has not.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// A request that its signer may make.
+pub struct AdmittedQuery {
+    pub request: Arc<Signed<QueryRequest>>,
+    /// The block that the request names.
+    pub block: Arc<Finalized>,
+    pub compiled: CompiledQuery,
+    /// The requester's current policy, or `None` if it may read the rows.
+    pub policy: Option<AggregatePolicy>,
+}
+
+pub async fn admit_query(
+    chain: &Chain,
+    request: Arc<Signed<QueryRequest>>,
+) -> Result<Arc<AdmittedQuery>, RpcError> {
+    let genesis = chain.genesis();
+    request
+        .verify_signature(genesis.network_id())
+        .map_err(RpcError::denied)?;
+    let message = &request.message;
+    let block = chain.wait_for_block(message.height, HEADER_TIMEOUT).await?;
+    let age_ms = chain
+        .clock()
+        .now_ms()
+        .saturating_sub(block.header().timestamp_ms);
+    let limit_ms = genesis.parameters().max_header_age_ms;
+    if age_ms > limit_ms {
+        return Err(RpcError::unavailable(format!(
+            "the request names a header that is {age_ms} ms old, expected at most {limit_ms} ms"
+        )));
+    }
+    let table = block
+        .state
+        .get_table(message.table)
+        .ok_or(Rejection::UnknownTable(message.table))?;
+    let latest = chain.get_latest();
+    latest
+        .state
+        .check_privilege(table.id, request.signer, Privilege::Select)
+        .or_else(|_| {
+            latest
+                .state
+                .check_privilege(table.id, request.signer, Privilege::Aggregate)
+        })?;
+    if !latest
+        .state
+        .get_lane(table.id, LaneId::Stream(0))?
+        .candidates
+        .contains(&message.coordinator)
+    {
+        return Err(RpcError::unavailable(format!(
+            "node {} is not a coordinator of table {}",
+            message.coordinator, table.id
+        )));
+    }
+    let compiled = CompiledQuery::new(genesis, &table, &message.plan).map_err(RpcError::invalid)?;
+    let policy = check_policy(&latest.state, &table, &request)?;
+    if policy.is_some() && !block.header().is_release_point() {
+        let reason = format!(
+            "an aggregate grant is answered at release points only, and height {} is not one",
+            message.height
+        );
+        return Err(RpcError::denied(reason));
+    }
+    Ok(Arc::new(AdmittedQuery {
+        request,
+        block,
+        compiled,
+        policy,
+    }))
+}
+
+/// Checks a validated plan against the requester's grant in `state`, and returns its policy.
+fn check_policy(
+    state: &State,
+    table: &Table,
+    request: &Signed<QueryRequest>,
+) -> Result<Option<AggregatePolicy>, RpcError> {
+    let access = state
+        .get_access(table.id, request.signer)
+        .ok_or(Rejection::UnknownTable(table.id))?;
+    if access.can_select {
+        return Ok(None);
+    }
+    let terms = access
+        .aggregate
+        .ok_or_else(|| RpcError::denied("the requester has no grant on the table"))?;
+    terms
+        .policy
+        .check_plan(&request.message.plan, &table.definition.schema)
+        .map_err(RpcError::denied)?;
+    Ok(Some(terms.policy))
+}

@@ -1,0 +1,317 @@
+//! Coordination of a query: obtaining its pieces, and proving their merge.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use futures::future::try_join_all;
+use tallyhouse_circuit::{
+    FinalProof, VerifiedPiece, check_secret, estimate_final_cost, prove_final, verify_piece,
+};
+use tallyhouse_commit::BatchVerifier;
+use tallyhouse_plan::QueryResult;
+use tallyhouse_primitives::{Digest, NodeId, codec};
+use tallyhouse_rpc::{ErrorKind, FORGERY_PENALTY, RpcError, messages::query::AnswerQuery};
+use tallyhouse_verifier::{ANSWER_FORMAT_VERSION, Answer, Piece};
+
+use crate::{
+    admission::{AdmittedQuery, admit_query},
+    messages::{ProvePiece, ProvedPiece},
+    partition::{PieceUnits, partition_units},
+    scheduler::JobCost,
+    service::QueryService,
+    worker::PieceTask,
+};
+
+/// A piece is also sent to a second worker after this delay plus its estimated CPU time.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(300);
+const MIN_PIECE_TIMEOUT: Duration = Duration::from_secs(10);
+/// The CPU time of verifying a piece.
+const CHECK_TIME: Duration = Duration::from_millis(10);
+
+/// A piece whose proof and partial result this node has verified.
+pub(crate) struct CheckedPiece {
+    proved: Arc<ProvedPiece>,
+    verified: VerifiedPiece,
+    proof_digest: Digest,
+}
+
+pub(crate) struct ProvedResult {
+    result: QueryResult,
+    proof: FinalProof,
+}
+
+type ObtainedPiece = (Arc<PieceTask>, Arc<CheckedPiece>);
+
+impl QueryService {
+    pub(crate) async fn answer_query(
+        self: Arc<Self>,
+        _peer: Option<NodeId>,
+        call: AnswerQuery,
+    ) -> Result<Bytes, RpcError> {
+        let coordinator = call.request.message.coordinator;
+        if coordinator != self.node {
+            return Err(RpcError::denied(format!(
+                "the request is for node {coordinator}, not {}",
+                self.node
+            )));
+        }
+        let query = admit_query(&self.chain, Arc::new(call.request)).await?;
+        let request_id = Digest::hash_value(
+            "tallyhouse/request-id/v1",
+            &(query.request.signer, query.request.message.nonce),
+        );
+        if !self
+            .served_requests
+            .entry(request_id)
+            .or_insert(())
+            .is_fresh()
+        {
+            return Err(RpcError::denied("the request's nonce has been used"));
+        }
+        self.metrics.answer_requests.inc();
+        let query = self.corrupt_query(query).await;
+        let answer = self.corrupt_answer(self.prove_answer(&query).await?);
+        Ok(codec::encode(&answer).into())
+    }
+
+    async fn prove_answer(
+        self: &Arc<Self>,
+        query: &Arc<AdmittedQuery>,
+    ) -> Result<Answer, RpcError> {
+        let groups = self.corrupt_partition(partition_units(query)?);
+        let pieces = try_join_all(
+            groups
+                .into_iter()
+                .map(|group| self.obtain_group(query, group)),
+        )
+        .await?
+        .concat();
+        let proved = self.prove_result(query, &pieces).await?;
+        if let Some(policy) = &query.policy {
+            policy
+                .check_result_size(&query.request.message.plan, proved.result.rows.len())
+                .map_err(RpcError::denied)?;
+        }
+        let tasks = Vec::from_iter(pieces.iter().map(|(task, _)| task.as_ref()));
+        let to_piece = |(task, checked): &ObtainedPiece| Piece {
+            unit_indexes: task.piece.units.iter().map(|unit| unit.index).collect(),
+            proof: checked.proved.proof.clone(),
+        };
+        Ok(Answer {
+            format_version: ANSWER_FORMAT_VERSION,
+            manifest: query
+                .block
+                .state
+                .prove_manifest(query.compiled.manifest_query())?,
+            pieces: pieces.iter().map(to_piece).collect(),
+            result: proved.result.clone(),
+            long_texts: self.collect_texts(query, &tasks, &proved.result).await?,
+            final_proof: proved.proof.clone(),
+        })
+    }
+
+    /// Obtains a group as one piece, or as one piece per segment if no node can prove all of it.
+    async fn obtain_group(
+        self: &Arc<Self>,
+        query: &Arc<AdmittedQuery>,
+        group: PieceUnits,
+    ) -> Result<Vec<ObtainedPiece>, RpcError> {
+        let parts = group.split_by_segment();
+        let task = PieceTask::new(query, group)?;
+        let is_indivisible = parts.len() == 1;
+        let is_cached = self.checked_pieces.contains_key(&task.statement.digest());
+        if is_cached || is_indivisible || self.scheduler.fits_memory(task.estimate_cost()?) {
+            match self.obtain_piece(task).await {
+                Err(error) if error.kind == ErrorKind::Unavailable && !is_indivisible => {}
+                result => return result.map(|piece| vec![piece]),
+            }
+        }
+        let tasks = parts
+            .into_iter()
+            .map(|part| PieceTask::new(query, part))
+            .collect::<Result<Vec<_>, _>>()?;
+        try_join_all(tasks.into_iter().map(|task| self.obtain_piece(task))).await
+    }
+
+    async fn obtain_piece(
+        self: &Arc<Self>,
+        task: Arc<PieceTask>,
+    ) -> Result<ObtainedPiece, RpcError> {
+        self.metrics.piece_requests.inc();
+        let compute = self.clone().request_piece(task.clone());
+        let checked = self
+            .checked_pieces
+            .get_or_compute(task.statement.digest(), compute)
+            .await?;
+        Ok((task, checked))
+    }
+
+    async fn request_piece(
+        self: Arc<Self>,
+        task: Arc<PieceTask>,
+    ) -> Result<(CheckedPiece, usize), RpcError> {
+        let (cost, mut workers) = (
+            task.estimate_cost()?,
+            task.piece
+                .rank_workers(&task.query, task.statement.digest()),
+        );
+        if !cost.is_long()
+            && task
+                .piece
+                .units
+                .iter()
+                .all(|unit| self.store.has_unit(unit.unit.content))
+        {
+            // A short piece costs less to prove here than to transfer and verify.
+            workers.sort_by_key(|worker| *worker != self.node);
+        }
+        let hedge_delay = MIN_HEDGE_DELAY + cost.cpu_time;
+        let attempt = |worker| {
+            self.clone().request_piece_from(
+                worker,
+                task.clone(),
+                MIN_PIECE_TIMEOUT + 10 * hedge_delay,
+            )
+        };
+        let checked = self
+            .failover
+            .call_hedged(workers, hedge_delay, attempt)
+            .await
+            .map_err(|errors| {
+                let max_faulty = self.chain.genesis().max_faulty_clusters();
+                let is_confirmed = |error: &&RpcError| {
+                    errors
+                        .iter()
+                        .filter(|other| other.kind == error.kind)
+                        .count()
+                        > max_faulty
+                };
+                let confirmed = errors.iter().find(is_confirmed).cloned();
+                confirmed.unwrap_or_else(|| {
+                    RpcError::unavailable(format!("no node proved {:?}: {errors:?}", task.piece.id))
+                })
+            })?;
+        let byte_count = checked.proved.count_bytes();
+        Ok((checked, byte_count))
+    }
+
+    async fn request_piece_from(
+        self: Arc<Self>,
+        worker: NodeId,
+        task: Arc<PieceTask>,
+        timeout: Duration,
+    ) -> Result<CheckedPiece, RpcError> {
+        let proved = match worker == self.node {
+            true => self.prove_local_piece(task.clone()).await?,
+            false => {
+                let call = ProvePiece {
+                    request: task.query.request.clone(),
+                    piece: task.piece.id,
+                };
+                self.pool.call(worker, &call, timeout).await?
+            }
+        };
+        let (service, requester) = (self.clone(), task.query.request.signer);
+        let cost = JobCost {
+            cpu_time: CHECK_TIME,
+            memory_bytes: 0,
+        };
+        let checked = self
+            .scheduler
+            .run_job(requester, cost, move || {
+                service.check_piece(worker, &task, proved)
+            })
+            .await?;
+        checked.map_err(|reason| {
+            tracing::warn!(%worker, reason, "rejected a piece");
+            self.metrics.rejected_pieces.inc();
+            self.failover.penalize_node(worker, FORGERY_PENALTY);
+            RpcError::unavailable(format!("node {worker} returned an invalid piece"))
+        })
+    }
+
+    fn check_piece(
+        &self,
+        worker: NodeId,
+        task: &PieceTask,
+        proved: Arc<ProvedPiece>,
+    ) -> Result<CheckedPiece, String> {
+        let (start, key) = (Instant::now(), self.prover_key.verifier_key());
+        let mut batch = BatchVerifier::new(key);
+        let verified = verify_piece(&task.statement, &proved.proof, &mut batch)
+            .map_err(|error| error.to_string())?;
+        // This node's own inputs are checksummed, and the client verifies every piece again.
+        if worker != self.node {
+            batch.verify().map_err(|error| error.to_string())?;
+            check_secret(&self.prover_key, &verified, &proved.secret)
+                .map_err(|error| error.to_string())?;
+        }
+        self.metrics
+            .check_seconds
+            .inc_by(start.elapsed().as_secs_f64());
+        Ok(CheckedPiece {
+            proof_digest: Digest::hash_value("tallyhouse/piece-proof/v1", &proved.proof),
+            proved,
+            verified,
+        })
+    }
+
+    async fn prove_result(
+        self: &Arc<Self>,
+        query: &Arc<AdmittedQuery>,
+        pieces: &[ObtainedPiece],
+    ) -> Result<Arc<ProvedResult>, RpcError> {
+        let pieces = Vec::from_iter(pieces.iter().map(|(_, checked)| checked.clone()));
+        let proof_digests = Vec::from_iter(pieces.iter().map(|piece| piece.proof_digest));
+        let key = Digest::hash_value(
+            "tallyhouse/final-step/v1",
+            &(query.compiled.context(), proof_digests),
+        );
+        let (service, query) = (self.clone(), query.clone());
+        let compute = async move {
+            let outputs = Vec::from_iter(pieces.iter().map(|piece| &piece.verified));
+            let cost = estimate_final_cost(query.compiled.circuit(), &outputs)
+                .map_err(RpcError::invalid)?
+                .into();
+            let (scheduler, requester) = (service.scheduler.clone(), query.request.signer);
+            let proved = scheduler
+                .run_job(requester, cost, move || {
+                    service.run_final_prover(&query, &pieces)
+                })
+                .await??;
+            let byte_count = codec::encode(&(&proved.result, &proved.proof)).len();
+            // Decoded integers take 32 bytes each, and their encodings about 4.
+            Ok((proved, 8 * byte_count))
+        };
+        self.results.get_or_compute(key, compute).await
+    }
+
+    fn run_final_prover(
+        &self,
+        query: &AdmittedQuery,
+        pieces: &[Arc<CheckedPiece>],
+    ) -> Result<ProvedResult, RpcError> {
+        let (start, compiled) = (Instant::now(), &query.compiled);
+        let inputs = Vec::from_iter(
+            pieces
+                .iter()
+                .map(|piece| (&piece.verified, &piece.proved.secret)),
+        );
+        let (result, proof) = prove_final(
+            &self.prover_key,
+            compiled.circuit(),
+            &compiled.context().0,
+            &inputs,
+        )
+        .map_err(RpcError::invalid)?;
+        self.metrics.final_proofs.inc();
+        self.metrics
+            .final_seconds
+            .inc_by(start.elapsed().as_secs_f64());
+        tracing::debug!(piece_count = pieces.len(), elapsed = ?start.elapsed(), "proved a final step");
+        Ok(ProvedResult { result, proof })
+    }
+}

@@ -1,0 +1,58 @@
+//! The calls from a coordinator to the nodes that hold the rows.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_circuit::{PieceProof, PieceSecret};
+use tallyhouse_primitives::{Signed, codec};
+use tallyhouse_rpc::{
+    Rpc,
+    messages::query::{MAX_ANSWER_BYTES, MAX_QUERY_REQUEST_BYTES, QueryRequest},
+};
+
+use crate::partition::PieceId;
+
+/// Proves one piece of a request that the buyer signed for the calling coordinator.
+#[derive(Serialize, Deserialize)]
+pub struct ProvePiece {
+    pub request: Arc<Signed<QueryRequest>>,
+    pub piece: PieceId,
+}
+
+/// A piece's proof with its hidden partial result.
+#[derive(Serialize, Deserialize)]
+pub struct ProvedPiece {
+    pub proof: PieceProof,
+    pub secret: PieceSecret,
+}
+
+impl ProvedPiece {
+    pub fn count_bytes(&self) -> usize {
+        codec::encode(&self.proof).len() + self.secret.count_bytes()
+    }
+}
+
+impl Rpc for ProvePiece {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/ProvePiece";
+    const MAX_REQUEST_BYTES: usize = MAX_QUERY_REQUEST_BYTES + 1024;
+    const MAX_RESPONSE_BYTES: usize = MAX_ANSWER_BYTES;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = Arc<ProvedPiece>;
+}
+
+/// Returns those long texts of a piece's units whose little-endian encodings are in `digests`.
+#[derive(Serialize, Deserialize)]
+pub struct ReadTexts {
+    pub request: Arc<Signed<QueryRequest>>,
+    pub piece: PieceId,
+    pub digests: Arc<[[u8; 32]]>,
+}
+
+impl Rpc for ReadTexts {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/ReadTexts";
+    const MAX_REQUEST_BYTES: usize = 128 << 20;
+    const MAX_RESPONSE_BYTES: usize = MAX_ANSWER_BYTES;
+    const MAX_CONCURRENT_REQUESTS: usize = 64;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = Vec<String>;
+}

@@ -1,0 +1,79 @@
+//! The Byzantine modes of the query service. Without the Cargo feature `byzantine` no mode is ever
+//! active, and each function returns its argument.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyhouse_ledger::StateReader;
+use tallyhouse_plan::Cell;
+use tallyhouse_rpc::Misbehavior;
+use tallyhouse_verifier::{Answer, CompiledQuery};
+
+use crate::{admission::AdmittedQuery, partition::PieceUnits, service::QueryService};
+
+const SLOW_DELAY: Duration = Duration::from_secs(3);
+const STALE_BLOCK_COUNT: u64 = 20;
+
+impl QueryService {
+    async fn delay_if_slow(&self) {
+        if self.misbehavior.is_active(Misbehavior::Slow) {
+            tokio::time::sleep(SLOW_DELAY).await;
+        }
+    }
+
+    /// Makes a worker prove other units than those that it was asked for.
+    pub(crate) async fn corrupt_piece(&self, mut piece: PieceUnits) -> PieceUnits {
+        self.delay_if_slow().await;
+        if self.misbehavior.is_active(Misbehavior::WrongResult) {
+            piece.units.extend_from_within(..1);
+        } else if self.misbehavior.is_active(Misbehavior::OmitSegment) {
+            piece.units.pop();
+        }
+        piece
+    }
+
+    /// Makes a coordinator answer from an older state than the request names.
+    pub(crate) async fn corrupt_query(&self, query: Arc<AdmittedQuery>) -> Arc<AdmittedQuery> {
+        self.delay_if_slow().await;
+        let build_stale_query = || {
+            let block = self
+                .chain
+                .get_at_height(query.block.height().checked_sub(STALE_BLOCK_COUNT)?)?;
+            let table = block.state.get_table(query.request.message.table)?;
+            let compiled =
+                CompiledQuery::new(self.chain.genesis(), &table, &query.request.message.plan)
+                    .ok()?;
+            Some(Arc::new(AdmittedQuery {
+                request: query.request.clone(),
+                block,
+                compiled,
+                policy: query.policy.clone(),
+            }))
+        };
+        let is_stale = self.misbehavior.is_active(Misbehavior::StaleState);
+        is_stale.then(build_stale_query).flatten().unwrap_or(query)
+    }
+
+    /// Makes a coordinator prove a consistent answer over all pieces but one.
+    pub(crate) fn corrupt_partition(&self, mut pieces: Vec<PieceUnits>) -> Vec<PieceUnits> {
+        if self.misbehavior.is_active(Misbehavior::OmitSegment) {
+            pieces.pop();
+        }
+        pieces
+    }
+
+    pub(crate) fn corrupt_answer(&self, mut answer: Answer) -> Answer {
+        if self.misbehavior.is_active(Misbehavior::WrongResult) {
+            match answer
+                .result
+                .rows
+                .iter_mut()
+                .flat_map(|row| &mut row.cells)
+                .next()
+            {
+                Some(Cell::Value(value)) => *value += 1,
+                _ => answer.result.has_suppressed_groups ^= true,
+            }
+        }
+        answer
+    }
+}

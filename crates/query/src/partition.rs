@@ -1,0 +1,164 @@
+//! The canonical division of a query's units into pieces.
+//!
+//! Boundaries depend only on unit ids. They stay stable as the table grows and as segments move,
+//! so cached pieces remain useful, and a coordinator cannot choose smaller ones.
+
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_ledger::{Genesis, LaneId, ManifestUnit, SegmentId, Unit, UnitId};
+use tallyhouse_primitives::{Digest, Level, NodeId};
+use tallyhouse_rpc::RpcError;
+
+use crate::admission::AdmittedQuery;
+
+/// Units that are proved together, because they share a replica set and change at a similar rate.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum UnitGroup {
+    /// The full segments of one run of a lane.
+    Run { lane: LaneId, run: u64 },
+    /// The open segment of a bulk lane, after the lane's first run.
+    OpenSegment(LaneId),
+    /// The blocks, or the pages, of the open segments of the stream lanes and the late lane.
+    Tail(Level),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PieceId {
+    pub group: UnitGroup,
+    /// Restricts the piece to one segment, for a group that no single node can prove.
+    pub segment: Option<SegmentId>,
+}
+
+#[derive(Clone)]
+pub struct PieceUnit {
+    /// The index in the query's manifest.
+    pub index: u32,
+    pub segment: SegmentId,
+    pub unit: Arc<Unit>,
+}
+
+#[derive(Clone)]
+pub struct PieceUnits {
+    pub id: PieceId,
+    pub units: Vec<PieceUnit>,
+}
+
+fn classify_unit(genesis: &Genesis, unit: UnitId, segment: SegmentId) -> UnitGroup {
+    let (lane, run) = (
+        unit.lane,
+        segment.index / u64::from(genesis.parameters().run_length),
+    );
+    match (unit.level, lane) {
+        (Level::Segment, _) => UnitGroup::Run { lane, run },
+        // A lane's candidates are the replica set of its first run.
+        (_, LaneId::Bulk(_)) if run == 0 => UnitGroup::Run { lane, run },
+        (_, LaneId::Bulk(_)) => UnitGroup::OpenSegment(lane),
+        (level, _) => UnitGroup::Tail(level),
+    }
+}
+
+/// Returns one piece for each group that has units in the query's time range.
+pub fn partition_units(query: &AdmittedQuery) -> Result<Vec<PieceUnits>, RpcError> {
+    let (state, manifest) = (&query.block.state, query.compiled.manifest_query());
+    let mut groups = BTreeMap::<UnitGroup, Vec<PieceUnit>>::new();
+    for (index, stored) in (0..).zip(state.list_units(manifest.table, manifest.days)?) {
+        let segment = stored
+            .unit
+            .id
+            .get_segment(state.genesis().geometry(), manifest.table);
+        let group = classify_unit(state.genesis(), stored.unit.id, segment);
+        groups.entry(group).or_default().push(PieceUnit {
+            index,
+            segment,
+            unit: stored.unit.clone(),
+        });
+    }
+    let to_piece = |(group, units)| PieceUnits {
+        id: PieceId {
+            group,
+            segment: None,
+        },
+        units,
+    };
+    Ok(groups.into_iter().map(to_piece).collect())
+}
+
+/// Returns the piece that a coordinator names, if it is canonical.
+pub fn find_piece(query: &AdmittedQuery, id: PieceId) -> Result<PieceUnits, RpcError> {
+    let group = partition_units(query)?
+        .into_iter()
+        .find(|piece| piece.id.group == id.group);
+    let piece = match id.segment {
+        None => group,
+        Some(_) => group.and_then(|group| {
+            group
+                .split_by_segment()
+                .into_iter()
+                .find(|piece| piece.id == id)
+        }),
+    };
+    piece.ok_or_else(|| RpcError::invalid(format!("{id:?} is not a piece of the query")))
+}
+
+impl PieceUnits {
+    pub fn split_by_segment(&self) -> Vec<Self> {
+        let parts = self
+            .units
+            .chunk_by(|left, right| left.segment == right.segment);
+        let to_piece = |units: &[PieceUnit]| Self {
+            id: PieceId {
+                segment: Some(units[0].segment),
+                ..self.id
+            },
+            units: units.to_vec(),
+        };
+        parts.map(to_piece).collect()
+    }
+
+    pub fn project_units(&self, query: &AdmittedQuery) -> Vec<ManifestUnit> {
+        let manifest = query.compiled.manifest_query();
+        self.units
+            .iter()
+            .map(|unit| manifest.project_unit(&unit.unit))
+            .collect()
+    }
+
+    pub fn count_rows(&self) -> u64 {
+        self.units
+            .iter()
+            .map(|unit| u64::from(unit.unit.row_count))
+            .sum()
+    }
+
+    /// Returns the nodes that may hold the piece, those that signed for most of it first. Among
+    /// equals the order depends on `affinity` alone, so that all coordinators reach one node's cache.
+    pub fn rank_workers(&self, query: &AdmittedQuery, affinity: Digest) -> Vec<NodeId> {
+        let state = &query.block.state;
+        let mut segment_counts = BTreeMap::<NodeId, usize>::new();
+        for units in self
+            .units
+            .chunk_by(|left, right| left.segment == right.segment)
+        {
+            let segment = units[0].segment;
+            for node in state.list_replica_set(segment).unwrap_or_default() {
+                segment_counts.entry(node).or_default();
+            }
+            for node in state
+                .get_holders(segment)
+                .iter()
+                .flat_map(|holders| &holders.nodes)
+            {
+                *segment_counts.entry(*node).or_default() += 1;
+            }
+        }
+        let mut nodes = Vec::from_iter(segment_counts.keys().copied());
+        nodes.sort_by_cached_key(|node| {
+            (
+                Reverse(segment_counts[node]),
+                Digest::hash_value("tallyhouse/worker-order/v1", &(affinity, node)),
+            )
+        });
+        nodes
+    }
+}

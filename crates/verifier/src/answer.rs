@@ -1,0 +1,29 @@
+//! The format of an answer to one plan.
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_circuit::{FinalProof, PieceProof};
+use tallyhouse_ledger::ManifestProof;
+use tallyhouse_plan::QueryResult;
+
+pub const ANSWER_FORMAT_VERSION: u8 = 1;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Answer {
+    pub format_version: u8,
+    /// The units that the plan reads, with their commitments.
+    pub manifest: ManifestProof,
+    pub pieces: Vec<Piece>,
+    pub result: QueryResult,
+    /// The strings whose digests are group keys of the result.
+    pub long_texts: Vec<String>,
+    /// Proves that `result` merges the pieces' hidden partial results.
+    pub final_proof: FinalProof,
+}
+
+/// The proof of a hidden partial result over some units.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Piece {
+    /// Indexes into the manifest's units.
+    pub unit_indexes: Vec<u32>,
+    pub proof: PieceProof,
+}

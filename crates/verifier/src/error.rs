@@ -1,0 +1,34 @@
+//! The reasons for which an answer is rejected.
+
+use tallyhouse_circuit::CircuitError;
+use tallyhouse_commit::VerifyError;
+use tallyhouse_ledger::ProofError;
+use tallyhouse_primitives::{Digest, codec::DecodeError};
+
+use crate::ANSWER_FORMAT_VERSION;
+
+#[derive(Debug, thiserror::Error)]
+pub enum AnswerError {
+    #[error(transparent)]
+    Decode(#[from] DecodeError),
+    #[error("the answer has format version {0}, expected {ANSWER_FORMAT_VERSION}")]
+    UnsupportedVersion(u8),
+    #[error(transparent)]
+    Manifest(#[from] ProofError),
+    #[error("the answer is for the table commitment {actual}, expected {expected}")]
+    WrongCommitment { expected: Digest, actual: Digest },
+    #[error("a piece names unit index {index}, but the query reads {unit_count} units")]
+    UnknownUnit { index: u32, unit_count: usize },
+    #[error("unit index {0} is in more than one piece")]
+    RepeatedUnit(u32),
+    #[error("unit index {0} is in no piece")]
+    OmittedUnit(usize),
+    #[error("a piece has no units")]
+    EmptyPiece,
+    #[error(transparent)]
+    Circuit(#[from] CircuitError),
+    #[error(transparent)]
+    Opening(#[from] VerifyError),
+    #[error("the answer's long texts are not those of its group keys")]
+    WrongTexts,
+}

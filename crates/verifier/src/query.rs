@@ -1,0 +1,109 @@
+//! The public statement of a query, which clients and nodes derive with the same code.
+
+use std::collections::BTreeSet;
+
+use tallyhouse_circuit::{CircuitError, PieceStatement, QueryCircuit};
+use tallyhouse_ledger::{Genesis, ManifestQuery, ManifestUnit, Table};
+use tallyhouse_plan::{Expr, QueryPlan, QueryResult};
+use tallyhouse_primitives::{Digest, I256};
+use tallyhouse_schema::{Encoding, Layout, decode_short_text};
+
+/// A validated plan, bound to one version of a table.
+pub struct CompiledQuery {
+    circuit: QueryCircuit,
+    manifest_query: ManifestQuery,
+    head_digest: Digest,
+    context: Digest,
+    /// The indexes of the group keys that are encoded texts.
+    text_key_indexes: Vec<usize>,
+}
+
+impl CompiledQuery {
+    pub fn new(genesis: &Genesis, table: &Table, plan: &QueryPlan) -> Result<Self, CircuitError> {
+        let (schema, head) = (&table.definition.schema, &table.head);
+        let get_max_code = |column| head.get_dictionary(column).length;
+        let circuit = QueryCircuit::new(
+            genesis.geometry(),
+            plan,
+            schema,
+            get_max_code,
+            Some(head.days),
+        )?;
+        let layout = Layout::new(schema);
+        let is_text = |key: &Expr| match key {
+            Expr::Value(column) => layout
+                .get_column(*column)
+                .is_some_and(|column| matches!(column.encoding, Encoding::Text(_))),
+            _ => false,
+        };
+        let keys = plan.group_keys.iter().enumerate();
+        Ok(Self {
+            manifest_query: ManifestQuery {
+                table: table.id,
+                days: plan.compute_day_range(schema),
+                vectors: circuit.list_vectors().into_iter().collect(),
+                includes_views: false,
+            },
+            head_digest: head.compute_digest(),
+            context: Digest::hash_value(
+                "tallyhouse/query-context/v1",
+                &(
+                    genesis.network_id(),
+                    table.id,
+                    plan,
+                    &head.dictionaries,
+                    head.days,
+                ),
+            ),
+            text_key_indexes: keys
+                .filter(|(_, key)| is_text(key))
+                .map(|(index, _)| index)
+                .collect(),
+            circuit,
+        })
+    }
+
+    pub fn circuit(&self) -> &QueryCircuit {
+        &self.circuit
+    }
+
+    /// Selects the units and vectors that the plan reads.
+    pub fn manifest_query(&self) -> &ManifestQuery {
+        &self.manifest_query
+    }
+
+    pub fn head_digest(&self) -> Digest {
+        self.head_digest
+    }
+
+    /// The digest of everything but the units that the final proof depends on. It omits the
+    /// table's version, so a proof stays valid while rows are appended outside its time range.
+    pub fn context(&self) -> Digest {
+        self.context
+    }
+
+    /// Returns the statement of the piece over `units`, which come from this query's manifest.
+    pub fn build_statement(&self, units: &[&ManifestUnit]) -> Result<PieceStatement, CircuitError> {
+        let infos = Vec::from_iter(units.iter().map(|unit| unit.info));
+        let vectors = Vec::from_iter(self.manifest_query.vectors.iter().copied());
+        self.circuit.build_statement(&infos, |unit, vector| {
+            units
+                .get(unit)?
+                .commitments
+                .get(vectors.binary_search(&vector).ok()?)
+                .copied()
+        })
+    }
+
+    /// Returns the group keys of `result` that are digests of long texts.
+    pub fn list_text_digests(&self, result: &QueryResult) -> BTreeSet<I256> {
+        let keys = result.rows.iter().flat_map(|row| {
+            self.text_key_indexes
+                .iter()
+                .filter_map(|index| row.keys.get(*index))
+        });
+        keys.copied()
+            .filter(|key| *key != 0 && decode_short_text(*key).is_none())
+            .collect()
+    }
+}
