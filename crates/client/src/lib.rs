@@ -13,6 +13,7 @@ mod response;
 mod saved;
 mod session;
 mod tables;
+mod write;
 
 pub use client::{Client, DEFAULT_TIMEOUT, StatementOptions};
 pub use error::{ClientError, ErrorKind};
@@ -23,6 +24,9 @@ pub use session::{Session, StateRead, retry_until};
 pub use tables::TableSnapshot;
 pub use tallyhouse_rpc::messages::state::HeaderChoice;
 pub use tallyhouse_sql as sql;
+pub use write::{
+    BatchReceipt, Load, LoadOptions, LoadReport, PendingWrite, TableWriter, WriteError, WritePart,
+};
 
 mod profile;
 

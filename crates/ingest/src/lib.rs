@@ -1,1 +1,33 @@
-//! Sequencing, replication and repair of appended rows.
+//! Sequencing, replication and repair of appended rows. `docs/ingest.md` describes the protocol.
+//!
+//! The code reaches the outside only through `Chain`, `Pool`, `Disk`, Tokio's clock and
+//! `Executor`, so the simulation in `testing` runs it unchanged and deterministically.
+
+mod batch;
+mod executor;
+mod lane;
+mod metrics;
+mod node;
+mod receipt;
+mod repair;
+#[cfg(feature = "testing")]
+pub mod testing;
+
+use std::sync::Arc;
+
+use anyhow::Context;
+use tallyhouse_rpc::ServiceContext;
+use tallyhouse_storage::Store;
+
+use crate::{executor::Executor, node::Node};
+
+/// Opens the node's store, registers the ingest handlers and starts repair. Returns the store,
+/// from which queries read.
+pub async fn start_service(context: ServiceContext) -> anyhow::Result<Arc<Store>> {
+    let directory = context.data_dir.join("units");
+    let message = format!("cannot open the store in {}", directory.display());
+    let store = tokio::task::spawn_blocking(move || Store::open(&directory)).await?;
+    let store = Arc::new(store.context(message)?);
+    Node::start(context, store.clone(), Executor::start_threads()?);
+    Ok(store)
+}

@@ -175,6 +175,12 @@ impl Store {
         Ok(object.bytes().clone())
     }
 
+    /// Succeeds if `root` and its descendants are intact. Each is hashed once per process.
+    pub fn verify_unit(&self, root: Digest) -> Result<(), StorageError> {
+        let objects = self.list_descendants(root);
+        (objects.iter()).try_for_each(|(digest, _)| self.read_object_bytes(*digest).map(drop))
+    }
+
     /// Reads one object from its file again, and marks it as intact or as corrupt.
     pub fn audit_object(&self, digest: Digest) -> Result<(), StorageError> {
         let result = load_object(&*self.disk, digest).and_then(|object| object.verify_sections());

@@ -1,0 +1,14 @@
+//! The write path. [`TableWriter`] streams rows with low latency, and [`Load`] adds a large or
+//! resumable input. Both report rows as saved only after verifying a finalized header that
+//! includes them, and neither duplicates rows when it retries.
+
+mod encoder;
+mod load;
+mod outcome;
+mod receipt;
+mod sender;
+mod stream;
+
+pub use load::{Load, LoadOptions, LoadReport};
+pub use outcome::{BatchReceipt, WriteError};
+pub use stream::{PendingWrite, TableWriter, WritePart};

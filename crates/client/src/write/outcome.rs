@@ -1,0 +1,109 @@
+//! What a write reports to its caller.
+
+use std::{fmt, ops::Range};
+
+use tallyhouse_ledger::{LaneId, TableHead};
+
+use crate::ClientError;
+
+/// The verified fact that one signed batch is saved.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct BatchReceipt {
+    pub lane: LaneId,
+    pub row_count: u32,
+    /// The height and timestamp of a finalized header whose state contains the batch.
+    pub height: u64,
+    pub timestamp_ms: u64,
+    /// The table at `height`. This version and all later ones contain the batch. The receipt dates
+    /// the write, so a concurrent operation may already have reported a later version.
+    pub head: TableHead,
+    /// Whether it is also proved that no earlier version contains the batch. It is false only if
+    /// no node that answered still had the preceding state, or if `was_saved_before` is set.
+    pub is_first_version: bool,
+    /// Whether an earlier run of the same load saved the batch.
+    pub was_saved_before: bool,
+}
+
+#[derive(Debug, Clone)]
+pub(super) struct BatchFailure {
+    pub cause: ClientError,
+    /// Whether a node may hold the batch and still get it saved.
+    pub is_unconfirmed: bool,
+}
+
+pub(super) type BatchOutcome = Result<BatchReceipt, BatchFailure>;
+
+/// A write that did not save all of its rows. Row indexes count from 0 within the input. Rows in
+/// neither list are not saved.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub struct WriteError {
+    pub cause: ClientError,
+    pub saved_rows: Vec<Range<u64>>,
+    /// Rows that were sent but not confirmed. They may still be saved, at most once.
+    pub unconfirmed_rows: Vec<Range<u64>>,
+}
+
+/// Adds `rows` to `ranges`, which stay sorted and merged.
+pub(super) fn insert_range(ranges: &mut Vec<Range<u64>>, rows: Range<u64>) {
+    let first = ranges.partition_point(|range| range.end < rows.start);
+    let end = ranges.partition_point(|range| range.start <= rows.end);
+    let merge =
+        |left: Range<u64>, right: &Range<u64>| left.start.min(right.start)..left.end.max(right.end);
+    let merged = ranges[first..end].iter().fold(rows, merge);
+    ranges.splice(first..end, [merged]);
+}
+
+/// Formats `ranges` as row numbers that count from 1.
+fn format_rows(ranges: &[Range<u64>]) -> String {
+    const MAX_LISTED_RANGES: usize = 64;
+    let format_range = |range: &Range<u64>| format!("{}-{}", range.start + 1, range.end);
+    let mut parts = Vec::from_iter(ranges.iter().take(MAX_LISTED_RANGES).map(format_range));
+    if ranges.len() > MAX_LISTED_RANGES {
+        parts.push(format!(
+            "and {} more ranges",
+            ranges.len() - MAX_LISTED_RANGES
+        ));
+    }
+    let row_count: u64 = ranges.iter().map(|range| range.end - range.start).sum();
+    format!("{row_count} rows ({})", parts.join(", "))
+}
+
+impl fmt::Display for WriteError {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{}; ", self.cause)?;
+        match (self.saved_rows.as_slice(), self.unconfirmed_rows.as_slice()) {
+            ([], []) => write!(formatter, "no rows were saved"),
+            (saved, []) => write!(formatter, "{} were saved", format_rows(saved)),
+            ([], unconfirmed) => write!(
+                formatter,
+                "{} may or may not be saved",
+                format_rows(unconfirmed)
+            ),
+            (saved, unconfirmed) => write!(
+                formatter,
+                "{} were saved, and {} may or may not be saved",
+                format_rows(saved),
+                format_rows(unconfirmed)
+            ),
+        }
+    }
+}
+
+impl From<ClientError> for WriteError {
+    fn from(cause: ClientError) -> Self {
+        Self {
+            cause,
+            saved_rows: Vec::new(),
+            unconfirmed_rows: Vec::new(),
+        }
+    }
+}
+
+impl From<WriteError> for ClientError {
+    fn from(error: WriteError) -> Self {
+        Self {
+            message: error.to_string(),
+            ..error.cause
+        }
+    }
+}

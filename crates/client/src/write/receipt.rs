@@ -1,0 +1,134 @@
+//! Fetching and verifying the saved state of a write session.
+
+use std::{
+    sync::atomic::{AtomicBool, Ordering},
+    time::Duration,
+};
+
+use tallyhouse_ledger::{Header, Lane, ProvenState, Rejection, StateReader, TableHead};
+use tallyhouse_rpc::messages::ingest::{GetReceipt, ReceiptProof};
+
+use crate::{ClientError, Session, session::CALL_TIMEOUT};
+
+/// A session's high-water mark in the signed state.
+pub(super) type SessionMark = tallyhouse_ledger::Session;
+
+/// A write session and its lane at one finalized header.
+pub(super) struct ProvenSession {
+    pub header: Header,
+    /// `None` if the table has been dropped.
+    pub head: Option<TableHead>,
+    pub mark: SessionMark,
+    pub lane: Lane,
+    /// The number of batches that were saved before this block, if that is proved.
+    pub parent_saved_count: Option<u64>,
+}
+
+impl ProvenSession {
+    pub fn get_head(&self) -> Result<&TableHead, ClientError> {
+        Ok(self
+            .head
+            .as_ref()
+            .ok_or(Rejection::UnknownTable(self.lane.table))?)
+    }
+}
+
+fn verify_receipt(
+    session: &Session,
+    request: &GetReceipt,
+    receipt: ReceiptProof,
+) -> Result<ProvenSession, ClientError> {
+    let GetReceipt {
+        table,
+        lane,
+        writer,
+        min_height,
+        ..
+    } = *request;
+    session.verify_header(&receipt.certified)?;
+    let header = receipt.certified.header;
+    if header.height < min_height {
+        return Err(ClientError::unavailable(format!(
+            "the receipt is at height {}, expected at least {min_height}",
+            header.height
+        )));
+    }
+    let read_mark = |state: &ProvenState<'_>| {
+        state
+            .get_session(table, writer, request.session)
+            .unwrap_or(SessionMark::new(lane))
+    };
+    let parent_saved_count = match receipt.parent {
+        Some((parent, _)) if parent.compute_digest() != header.parent => {
+            return Err(ClientError::verification(
+                "the receipt's parent header has the wrong digest",
+            ));
+        }
+        Some((parent, proof)) => Some(proof.verify(&parent, read_mark)?.next_sequence),
+        None => None,
+    };
+    Ok(receipt.proof.verify(&header, |state| ProvenSession {
+        header,
+        head: state.get_table_head(table).cloned(),
+        mark: read_mark(state),
+        lane: state
+            .find_lane(table, lane)
+            .unwrap_or_else(|| Lane::new(session.genesis(), table, lane)),
+        parent_saved_count,
+    })?)
+}
+
+/// Returns a verified state of the session, and raises the client's high-water mark to it.
+///
+/// With a positive `request.wait_ms`, the state has more saved batches or a later epoch than
+/// `request`. A node cannot stall the writer with valid proofs that show no change.
+pub(super) async fn fetch_receipt(
+    session: &Session,
+    request: GetReceipt,
+    hedge_delay: Duration,
+) -> Result<ProvenSession, ClientError> {
+    let has_inexact_receipt = AtomicBool::new(false);
+    let fetch_from_any = |is_exact_required: bool| {
+        let (request, has_inexact_receipt) = (&request, &has_inexact_receipt);
+        session.call_any_node(hedge_delay, move |node| async move {
+            let timeout = Duration::from_millis(request.wait_ms.into()) + CALL_TIMEOUT;
+            let proven = verify_receipt(
+                session,
+                request,
+                session.pool().call(node, request, timeout).await?,
+            )?;
+            let has_new_batches = proven.mark.next_sequence > request.saved_count;
+            if request.wait_ms == 0 || proven.head.is_none() {
+                Ok(proven)
+            } else if !has_new_batches && proven.lane.epoch <= request.epoch {
+                Err(ClientError::unavailable(
+                    "the next batch is not in the signed state",
+                ))
+            } else if has_new_batches
+                && is_exact_required
+                && proven.parent_saved_count != Some(request.saved_count)
+            {
+                has_inexact_receipt.store(true, Ordering::Relaxed);
+                Err(ClientError::unavailable(
+                    "the receipt is not for the block that saved the batch",
+                ))
+            } else {
+                Ok(proven)
+            }
+        })
+    };
+    let proven = match fetch_from_any(true).await {
+        Err(_) if has_inexact_receipt.load(Ordering::Relaxed) => fetch_from_any(false).await?,
+        result => result?,
+    };
+    if let Some(head) = proven
+        .head
+        .clone()
+        .filter(|_| proven.mark.next_sequence > 0)
+    {
+        session
+            .advance_marks(proven.header.height, vec![head])
+            .await?;
+    }
+    Ok(proven)
+}

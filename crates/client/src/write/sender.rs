@@ -1,0 +1,532 @@
+//! One write session: signing, pipelining and resending the batches of one lane.
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    sync::Arc,
+    time::Duration,
+};
+
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use tallyhouse_ledger::{BatchInfo, LaneId, SessionId, TableId};
+use tallyhouse_primitives::{ClusterId, Digest, NodeId};
+use tallyhouse_rpc::{
+    ErrorKind, RpcError,
+    messages::ingest::{Batch, GetReceipt, SubmitBatches},
+};
+use tallyhouse_storage::MAX_BATCH_BYTES;
+use tokio::{
+    sync::{OwnedSemaphorePermit, mpsc, oneshot},
+    time::Instant,
+};
+
+use super::{
+    encoder::PackedBatch,
+    outcome::{BatchFailure, BatchOutcome, BatchReceipt},
+    receipt::{ProvenSession, SessionMark, fetch_receipt},
+};
+use crate::ClientError;
+
+/// The limits on the batches that are sent ahead of the last saved one.
+const MAX_WINDOW_BATCHES: usize = 256;
+const MAX_WINDOW_BYTES: usize = 12 << 20;
+const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Clone)]
+pub(super) struct SenderConfig {
+    pub client: Arc<crate::Session>,
+    pub table: TableId,
+    pub lane: LaneId,
+    pub session: SessionId,
+    /// The limit on the rows of one request.
+    pub max_request_rows: usize,
+    /// The session fails if it has unsaved batches and none is saved for this long.
+    pub timeout: Duration,
+}
+
+struct Request {
+    batch: PackedBatch,
+    reply: oneshot::Sender<BatchOutcome>,
+    permit: OwnedSemaphorePermit,
+}
+
+/// The handle of a session's task. The task ends when the session fails, or when the handle is
+/// dropped and all batches are saved.
+pub(super) struct BatchSender(mpsc::UnboundedSender<Request>);
+
+impl BatchSender {
+    pub fn start(config: SenderConfig) -> Self {
+        let (sender, receiver) = mpsc::unbounded_channel();
+        tokio::spawn(SessionTask::new(config).run(receiver));
+        Self(sender)
+    }
+
+    pub fn has_failed(&self) -> bool {
+        self.0.is_closed()
+    }
+
+    /// Queues `batch` as the session's next. `permit` bounds the queue: it is held until the
+    /// batch is saved or has failed.
+    pub fn send_batch(
+        &self,
+        batch: PackedBatch,
+        permit: OwnedSemaphorePermit,
+    ) -> impl Future<Output = BatchOutcome> + use<> {
+        let (reply, outcome) = oneshot::channel();
+        let is_queued = self
+            .0
+            .send(Request {
+                batch,
+                reply,
+                permit,
+            })
+            .is_ok();
+        outcome.map(move |outcome| {
+            outcome.unwrap_or_else(|_| {
+                Err(BatchFailure {
+                    cause: ClientError::unavailable("the write session has ended"),
+                    is_unconfirmed: is_queued,
+                })
+            })
+        })
+    }
+}
+
+struct UnsavedBatch {
+    batch: Batch,
+    reply: oneshot::Sender<BatchOutcome>,
+    _permit: OwnedSemaphorePermit,
+}
+
+enum Event {
+    Receipt(Result<Box<ProvenSession>, ClientError>),
+    /// The result of sending `sequences` to a node. `epoch` is set if it was that epoch's sequencer
+    /// in the normal path, and unset for a broadcast.
+    Submission {
+        node: NodeId,
+        epoch: Option<u64>,
+        sequences: Range<u64>,
+        result: Result<(), RpcError>,
+    },
+}
+
+struct SessionTask {
+    config: SenderConfig,
+    calls: FuturesUnordered<BoxFuture<'static, Event>>,
+    /// The latest verified state. Rows go only to the candidates that it names.
+    proven: Option<Box<ProvenSession>>,
+    /// The mark after the batches that have left `unsaved`.
+    mark: SessionMark,
+    /// Batches that `proven` counts, while this process has not yet produced all that it counts.
+    unverified: Vec<(BatchInfo, oneshot::Sender<BatchOutcome>)>,
+    unsaved: VecDeque<UnsavedBatch>,
+    /// The height that nodes must have reached to accept the batches.
+    min_height: u64,
+    /// The sequences up to which batches were accepted by the sequencer, were sent to any node,
+    /// and were not refused by some node.
+    accepted_end: u64,
+    sent_end: u64,
+    unconfirmed_end: u64,
+    is_fetching: bool,
+    is_submitting: bool,
+    next_submission_time: Instant,
+    next_broadcast_time: Instant,
+    last_broadcast_time: Option<Instant>,
+    deadline: Instant,
+    /// The refusals of the first unsaved batch.
+    refusals: BTreeMap<ClusterId, RpcError>,
+    last_submission_error: Option<RpcError>,
+    last_receipt_error: Option<ClientError>,
+}
+
+impl SessionTask {
+    fn new(config: SenderConfig) -> Self {
+        let now = Instant::now();
+        Self {
+            calls: FuturesUnordered::new(),
+            proven: None,
+            mark: SessionMark::new(config.lane),
+            unverified: Vec::new(),
+            unsaved: VecDeque::new(),
+            min_height: 0,
+            accepted_end: 0,
+            sent_end: 0,
+            unconfirmed_end: 0,
+            is_fetching: false,
+            is_submitting: false,
+            next_submission_time: now,
+            next_broadcast_time: now,
+            last_broadcast_time: None,
+            deadline: now,
+            refusals: BTreeMap::new(),
+            last_submission_error: None,
+            last_receipt_error: None,
+            config,
+        }
+    }
+
+    /// The time after which an unsaved batch is sent again, to all candidates.
+    fn get_resend_interval(&self) -> Duration {
+        match self.config.lane {
+            LaneId::Bulk(_) => Duration::from_secs(10),
+            _ => Duration::from_secs(1),
+        }
+    }
+
+    async fn run(mut self, mut requests: mpsc::UnboundedReceiver<Request>) {
+        let Err(cause) = self.save_batches(&mut requests).await else {
+            return;
+        };
+        requests.close();
+        let fail = |reply: oneshot::Sender<_>, is_unconfirmed| {
+            let _ = reply.send(Err(BatchFailure {
+                cause: cause.clone(),
+                is_unconfirmed,
+            }));
+        };
+        // After a timeout, calls that are still in progress may have delivered their batches.
+        let unconfirmed_end = if cause.is_retryable() {
+            self.sent_end
+        } else {
+            self.unconfirmed_end
+        };
+        self.unverified
+            .into_iter()
+            .for_each(|(_, reply)| fail(reply, true));
+        for UnsavedBatch { batch, reply, .. } in self.unsaved {
+            fail(reply, batch.info.sequence < unconfirmed_end);
+        }
+        while let Some(request) = requests.recv().await {
+            fail(request.reply, false);
+        }
+    }
+
+    async fn save_batches(
+        &mut self,
+        requests: &mut mpsc::UnboundedReceiver<Request>,
+    ) -> Result<(), ClientError> {
+        let mut is_open = true;
+        while is_open || !self.unsaved.is_empty() {
+            let wake_time = self.start_calls()?;
+            let byte_count: usize = self
+                .unsaved
+                .iter()
+                .map(|entry| entry.batch.rows.len())
+                .sum();
+            let has_room = self.unsaved.len() < MAX_WINDOW_BATCHES && byte_count < MAX_WINDOW_BYTES;
+            tokio::select! {
+                biased;
+                Some(event) = self.calls.next() => self.handle_event(event)?,
+                request = requests.recv(), if is_open && has_room => match request {
+                    Some(request) => self.sign_batch(request),
+                    None => is_open = false,
+                },
+                () = tokio::time::sleep_until(wake_time), if !self.unsaved.is_empty() => {}
+            }
+            self.report_saved_batches()?;
+        }
+        match self.unverified.is_empty() {
+            true => Ok(()),
+            false => Err(report_different_input()),
+        }
+    }
+
+    fn restart_timers(&mut self) {
+        self.deadline = Instant::now() + self.config.timeout;
+        self.next_broadcast_time = Instant::now() + self.get_resend_interval();
+    }
+
+    fn sign_batch(
+        &mut self,
+        Request {
+            batch,
+            reply,
+            permit,
+        }: Request,
+    ) {
+        if self.unsaved.is_empty() {
+            self.restart_timers();
+        }
+        let SenderConfig {
+            client,
+            table,
+            session,
+            ..
+        } = &self.config;
+        let sequence = self.mark.next_sequence + self.unsaved.len() as u64;
+        // The salt is secret but repeatable, so that a resumed load signs identical batches.
+        let salt_input = (client.key().to_seed(), table, session, sequence);
+        let salt = Digest::hash_value("tallyhouse/batch-salt/v1", &salt_input).0;
+        let info = BatchInfo {
+            writer: client.identity(),
+            session: *session,
+            sequence,
+            content_digest: Batch::compute_content_digest(&salt, &batch.rows),
+            row_count: batch.row_count,
+        };
+        let signature =
+            Batch::sign_info(client.key(), client.genesis().network_id(), *table, &info);
+        self.min_height = self.min_height.max(batch.min_height);
+        let batch = Batch {
+            info,
+            salt,
+            rows: batch.rows,
+            signature,
+        };
+        self.unsaved.push_back(UnsavedBatch {
+            batch,
+            reply,
+            _permit: permit,
+        });
+    }
+
+    /// Reports the batches that the verified mark covers, once its hash chain matches them.
+    fn report_saved_batches(&mut self) -> Result<(), ClientError> {
+        let Some(proven) = &self.proven else {
+            return Ok(());
+        };
+        let is_counted =
+            |entry: &mut UnsavedBatch| entry.batch.info.sequence < proven.mark.next_sequence;
+        while let Some(entry) = self.unsaved.pop_front_if(is_counted) {
+            self.mark.advance(self.config.lane, &entry.batch.info)?;
+            self.unverified.push((entry.batch.info, entry.reply));
+        }
+        if self.unverified.is_empty() || self.mark.next_sequence < proven.mark.next_sequence {
+            return Ok(());
+        }
+        if self.mark != proven.mark {
+            return Err(report_different_input());
+        }
+        let head = proven.get_head()?;
+        for (info, reply) in self.unverified.drain(..) {
+            let _ = reply.send(Ok(BatchReceipt {
+                lane: self.config.lane,
+                row_count: info.row_count,
+                height: proven.header.height,
+                timestamp_ms: proven.header.timestamp_ms,
+                head: head.clone(),
+                is_first_version: proven
+                    .parent_saved_count
+                    .is_some_and(|count| count <= info.sequence),
+                was_saved_before: info.sequence >= self.sent_end,
+            }));
+        }
+        self.refusals.clear();
+        (self.last_submission_error, self.last_receipt_error) = (None, None);
+        self.restart_timers();
+        Ok(())
+    }
+
+    /// Starts the calls that are due, and returns the time at which the next one may be.
+    fn start_calls(&mut self) -> Result<Instant, ClientError> {
+        let now = Instant::now();
+        if self.unsaved.is_empty() {
+            return Ok(now);
+        }
+        if now >= self.deadline {
+            return Err(self.report_timeout());
+        }
+        if !self.is_fetching {
+            self.start_fetch();
+        }
+        let Some(lane) = self.proven.as_ref().map(|proven| proven.lane.clone()) else {
+            return Ok(self.deadline);
+        };
+        let saved_count = self.mark.next_sequence;
+        if now >= self.next_broadcast_time {
+            self.next_broadcast_time = now + self.get_resend_interval();
+            self.last_broadcast_time = Some(now);
+            // The sequencer may have restarted, and the other candidates must see any censorship.
+            self.accepted_end = saved_count;
+            for candidate in &lane.candidates {
+                self.start_submission(*candidate, None, saved_count, 1);
+            }
+        }
+        let mut wake_time = self.deadline.min(self.next_broadcast_time);
+        let start = self.accepted_end.max(saved_count);
+        if !self.is_submitting && start < saved_count + self.unsaved.len() as u64 {
+            if now < self.next_submission_time {
+                wake_time = wake_time.min(self.next_submission_time);
+            } else {
+                self.is_submitting = true;
+                self.start_submission(
+                    lane.get_sequencer(),
+                    Some(lane.epoch),
+                    start,
+                    MAX_WINDOW_BATCHES,
+                );
+            }
+        }
+        Ok(wake_time)
+    }
+
+    fn start_fetch(&mut self) {
+        let SenderConfig {
+            client,
+            table,
+            lane,
+            session,
+            ..
+        } = self.config.clone();
+        let (hedge_delay, wait) = match &self.proven {
+            Some(_) => (
+                self.get_resend_interval() * 3 / 4,
+                self.get_resend_interval() * 3,
+            ),
+            None => (crate::session::READ_HEDGE_DELAY, Duration::ZERO),
+        };
+        let request = GetReceipt {
+            table,
+            lane,
+            writer: client.identity(),
+            session,
+            saved_count: self.mark.next_sequence,
+            epoch: self.proven.as_ref().map_or(0, |proven| proven.lane.epoch),
+            min_height: self.min_height,
+            wait_ms: wait.as_millis() as u32,
+        };
+        self.is_fetching = true;
+        self.calls.push(Box::pin(async move {
+            let result = fetch_receipt(&client, request, hedge_delay).await;
+            if result.is_err() {
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+            Event::Receipt(result.map(Box::new))
+        }));
+    }
+
+    /// Sends up to `max_count` batches from the sequence `start` on.
+    fn start_submission(&mut self, node: NodeId, epoch: Option<u64>, start: u64, max_count: usize) {
+        let (mut row_count, mut byte_count) = (0, 0);
+        let entries = self
+            .unsaved
+            .iter()
+            .skip((start - self.mark.next_sequence) as usize);
+        let batches = entries
+            .take(max_count)
+            .map(|entry| entry.batch.clone())
+            .take_while(|batch| {
+                row_count += batch.info.row_count as usize;
+                byte_count += batch.rows.len();
+                row_count <= self.config.max_request_rows && byte_count <= MAX_BATCH_BYTES
+            });
+        let request = SubmitBatches {
+            table: self.config.table,
+            lane: self.config.lane,
+            min_height: self.min_height,
+            batches: batches.collect(),
+        };
+        let sequences = start..start + request.batches.len() as u64;
+        self.sent_end = self.sent_end.max(sequences.end);
+        // A timeout grows with the size, so that a slow link still makes progress.
+        let transfer_ms: usize = request
+            .batches
+            .iter()
+            .map(|batch| batch.rows.len() >> 8)
+            .sum();
+        let timeout = 2 * self.get_resend_interval() + Duration::from_millis(transfer_ms as u64);
+        let client = self.config.client.clone();
+        self.calls.push(Box::pin(async move {
+            let result = client.pool().call(node, &request, timeout).await;
+            Event::Submission {
+                node,
+                epoch,
+                sequences,
+                result,
+            }
+        }));
+    }
+
+    fn handle_event(&mut self, event: Event) -> Result<(), ClientError> {
+        let current_epoch = self.proven.as_ref().map(|proven| proven.lane.epoch);
+        match event {
+            Event::Receipt(Err(error)) if !error.is_retryable() => return Err(error),
+            Event::Receipt(Err(error)) => {
+                (self.is_fetching, self.last_receipt_error) = (false, Some(error))
+            }
+            Event::Receipt(Ok(proven)) => {
+                proven.get_head()?;
+                if current_epoch != Some(proven.lane.epoch) {
+                    (self.accepted_end, self.is_submitting) = (0, false);
+                    (self.next_submission_time, self.last_broadcast_time) = (Instant::now(), None);
+                    self.next_broadcast_time = Instant::now() + self.get_resend_interval();
+                }
+                self.min_height = self.min_height.max(proven.header.height);
+                (self.is_fetching, self.proven) = (false, Some(proven));
+            }
+            Event::Submission {
+                node,
+                epoch,
+                sequences,
+                result,
+            } => {
+                if epoch.is_some() && epoch == current_epoch {
+                    self.handle_sequencer_reply(&sequences, &result);
+                }
+                match result {
+                    Err(error) if !error.is_retryable() && sequences.end - sequences.start == 1 => {
+                        return self.count_refusal(node, sequences.start, error);
+                    }
+                    result => {
+                        self.unconfirmed_end = self.unconfirmed_end.max(sequences.end);
+                        self.last_submission_error =
+                            result.err().or(self.last_submission_error.take());
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn handle_sequencer_reply(&mut self, sequences: &Range<u64>, result: &Result<(), RpcError>) {
+        let now = Instant::now();
+        self.is_submitting = false;
+        let Err(error) = result else {
+            self.accepted_end = sequences.end;
+            return;
+        };
+        self.accepted_end = 0;
+        self.next_submission_time = now + self.get_resend_interval() / 10;
+        let is_first_failure = self
+            .last_broadcast_time
+            .is_none_or(|time| now >= time + self.get_resend_interval());
+        if error.kind != ErrorKind::Overloaded && is_first_failure {
+            self.next_broadcast_time = now;
+        }
+    }
+
+    /// Fails once so many clusters refuse the first unsaved batch that one of them is honest.
+    fn count_refusal(
+        &mut self,
+        node: NodeId,
+        sequence: u64,
+        error: RpcError,
+    ) -> Result<(), ClientError> {
+        if sequence == self.mark.next_sequence {
+            self.refusals.insert(node.cluster, error.clone());
+        }
+        match self.refusals.len() > self.config.client.genesis().max_faulty_clusters() {
+            true => Err(error.into()),
+            false => Ok(()),
+        }
+    }
+
+    fn report_timeout(&self) -> ClientError {
+        let last_error = match (&self.last_submission_error, &self.last_receipt_error) {
+            (_, Some(error)) if error.kind == crate::ErrorKind::Verification => {
+                return error.clone();
+            }
+            (Some(error), _) => error.to_string(),
+            (_, Some(error)) => error.to_string(),
+            _ => "none".into(),
+        };
+        let timeout = self.config.timeout;
+        ClientError::unavailable(format!(
+            "no batch was saved within {timeout:?}; the last error was: {last_error}"
+        ))
+    }
+}
+
+fn report_different_input() -> ClientError {
+    ClientError::invalid("the rows differ from those that an earlier load with the same id saved")
+}

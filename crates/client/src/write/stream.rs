@@ -1,0 +1,314 @@
+//! Low-latency writes to a table's streaming lanes.
+
+use std::{
+    collections::BTreeMap,
+    ops::Range,
+    sync::{
+        Arc,
+        atomic::{AtomicI64, Ordering},
+    },
+    time::Duration,
+};
+
+use futures::{FutureExt, future::BoxFuture};
+use parking_lot::Mutex;
+use tallyhouse_ledger::{LaneId, SessionId, Table, TableName};
+use tallyhouse_rpc::messages::ingest::build_session_id;
+use tallyhouse_schema::{MICROSECONDS_PER_DAY, RowBatch, Value};
+use tokio::sync::Semaphore;
+
+use super::{
+    encoder::{BatchCutter, TableEncoder, convert_batch_error},
+    outcome::{BatchOutcome, BatchReceipt, WriteError, insert_range},
+    sender::BatchSender,
+};
+use crate::{ClientError, Session};
+
+/// The limit on unsaved bytes. Further writes wait, which is the writer's backpressure.
+const MAX_BUFFERED_BYTES: usize = 64 << 20;
+/// How long a session takes new batches. It stays valid for as long again, plus the timeout.
+const SESSION_USE_MS: u64 = 600_000;
+/// Rows within this many days of the table's newest day are not late.
+const CURRENT_DAY_SPAN: i64 = 1;
+
+/// The rows of a write that became one batch. A signed state contains them exactly if its
+/// `get_session(table, writer, session)` has a `next_sequence` above `sequence`.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct WritePart {
+    pub session: SessionId,
+    pub sequence: u64,
+    /// The indexes of the rows within the written [`RowBatch`].
+    pub rows: Vec<Range<u64>>,
+}
+
+/// Rows that are on their way and not saved yet. Dropping it does not cancel the write.
+pub struct PendingWrite {
+    parts: Vec<WritePart>,
+    outcomes: Vec<BoxFuture<'static, BatchOutcome>>,
+    newest_day: Arc<AtomicI64>,
+}
+
+struct LaneSession {
+    id: SessionId,
+    sender: BatchSender,
+    next_sequence: u64,
+    start_ms: u64,
+}
+
+/// Writes to one table. Concurrent calls are pipelined, so share one writer and keep it open.
+pub struct TableWriter {
+    encoder: Arc<TableEncoder>,
+    stream_lane: LaneId,
+    sessions: Mutex<BTreeMap<LaneId, LaneSession>>,
+    buffer: Arc<Semaphore>,
+    /// The newest day that the table is known to have.
+    newest_day: Arc<AtomicI64>,
+}
+
+/// Rows for one lane, with their indexes in the input.
+struct LaneRows {
+    lane: LaneId,
+    indexes: Vec<u64>,
+    rows: RowBatch,
+}
+
+impl TableWriter {
+    /// Opens the table `name`. A write fails if the network saves nothing of it for `timeout`.
+    pub async fn open(
+        session: &Arc<Session>,
+        name: &TableName,
+        timeout: Duration,
+    ) -> Result<Self, ClientError> {
+        let encoder = TableEncoder::open(session, name, timeout).await?;
+        let lane_count = session.genesis().parameters().stream_lane_count;
+        Ok(Self {
+            stream_lane: LaneId::Stream(session.identity().0[0] % lane_count),
+            sessions: Mutex::default(),
+            buffer: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
+            newest_day: Arc::new(AtomicI64::new(encoder.table.head.days.last.into())),
+            encoder,
+        })
+    }
+
+    /// The table as it was when the writer was opened.
+    pub fn table(&self) -> &Table {
+        &self.encoder.table
+    }
+
+    /// Saves `rows`: [`Self::submit_rows`] followed by [`PendingWrite::wait_for_receipts`].
+    pub async fn write_rows(&self, rows: RowBatch) -> Result<Vec<BatchReceipt>, WriteError> {
+        self.submit_rows(rows).await?.wait_for_receipts().await
+    }
+
+    /// Starts to save `rows`, and waits only for new dictionary entries and for buffer space. Late
+    /// rows go to the late lane, so different blocks can save the parts. An error saves nothing.
+    pub async fn submit_rows(&self, rows: RowBatch) -> Result<PendingWrite, ClientError> {
+        let is_late = self.classify_rows(&rows)?;
+        let mut parts = [self.stream_lane, LaneId::Late].map(|lane| LaneRows {
+            lane,
+            indexes: Vec::new(),
+            rows: RowBatch {
+                columns: vec![Vec::new(); rows.columns.len()],
+            },
+        });
+        for (row, is_late) in (0..).zip(&is_late) {
+            parts[usize::from(*is_late)].indexes.push(row);
+        }
+        for (column, values) in rows.columns.into_iter().enumerate() {
+            for (value, is_late) in values.into_iter().zip(&is_late) {
+                parts[usize::from(*is_late)].rows.columns[column].push(value);
+            }
+        }
+        let mut batches = Vec::new();
+        for part in parts {
+            batches.extend(self.cut_batches(part)?);
+        }
+        self.submit_batches(batches).await
+    }
+
+    /// Saves all of `rows` or none, as one batch. Fails if they exceed the limits of a batch, and
+    /// returns `None` if there are no rows.
+    pub async fn write_atomically(
+        &self,
+        rows: RowBatch,
+    ) -> Result<Option<BatchReceipt>, WriteError> {
+        let has_late_rows = self.classify_rows(&rows)?.contains(&true);
+        let lane = if has_late_rows {
+            LaneId::Late
+        } else {
+            self.stream_lane
+        };
+        let row_count = rows.row_count();
+        let batches = self.cut_batches(LaneRows {
+            lane,
+            indexes: (0..row_count as u64).collect(),
+            rows,
+        })?;
+        if let [first, _, ..] = &batches[..] {
+            let limit = first.indexes.len();
+            let message = format!(
+                "an atomic write has {row_count} rows, expected at most {limit} of this size"
+            );
+            return Err(ClientError::invalid(message).into());
+        }
+        Ok(self
+            .submit_batches(batches)
+            .await?
+            .wait_for_receipts()
+            .await?
+            .pop())
+    }
+
+    /// Validates `rows`, and returns for each whether it would widen a stream lane's day bounds.
+    fn classify_rows(&self, rows: &RowBatch) -> Result<Vec<bool>, ClientError> {
+        let schema = self.encoder.schema();
+        rows.validate(schema)
+            .map_err(|error| convert_batch_error(error, 0))?;
+        let Some((index, column)) = schema.find_time_column() else {
+            return Ok(vec![false; rows.row_count()]);
+        };
+        let ticks_per_day = column.data_type.ticks_per_day().unwrap_or(1);
+        let days = Vec::from_iter(rows.columns[usize::from(index)].iter().map(
+            |value| match value {
+                Value::Integer(ticks) => Some((*ticks as i64).div_euclid(ticks_per_day)),
+                _ => None,
+            },
+        ));
+        let today = self.encoder.client.clock().now_ms() as i64 * 1_000 / MICROSECONDS_PER_DAY;
+        let batch_day = days.iter().flatten().copied().max().unwrap_or(i64::MIN);
+        let newest_day = self
+            .newest_day
+            .fetch_max(batch_day, Ordering::Relaxed)
+            .max(batch_day);
+        let current_days = newest_day.min(today) - CURRENT_DAY_SPAN..=today + CURRENT_DAY_SPAN;
+        Ok(days
+            .iter()
+            .map(|day| day.is_some_and(|day| !current_days.contains(&day)))
+            .collect())
+    }
+
+    fn cut_batches(
+        &self,
+        LaneRows {
+            lane,
+            indexes,
+            rows,
+        }: LaneRows,
+    ) -> Result<Vec<LaneRows>, ClientError> {
+        let mut cutter = BatchCutter::new(&self.encoder);
+        let batches = cutter
+            .add_rows(rows)?
+            .into_iter()
+            .chain(cutter.take_pending());
+        Ok(Vec::from_iter(batches.map(|(first_row, rows)| LaneRows {
+            lane,
+            indexes: indexes[first_row as usize..][..rows.row_count()].to_vec(),
+            rows,
+        })))
+    }
+
+    async fn submit_batches(&self, batches: Vec<LaneRows>) -> Result<PendingWrite, ClientError> {
+        let mut packed = Vec::new();
+        for LaneRows {
+            lane,
+            indexes,
+            rows,
+        } in batches
+        {
+            packed.push((lane, indexes, self.encoder.encode_batch(rows, 0).await?));
+        }
+        let mut pending = PendingWrite {
+            parts: Vec::new(),
+            outcomes: Vec::new(),
+            newest_day: self.newest_day.clone(),
+        };
+        for (lane, indexes, batch) in packed {
+            let permit = self
+                .buffer
+                .clone()
+                .acquire_many_owned(batch.rows.len() as u32)
+                .await;
+            let permit = permit.expect("the semaphore is never closed");
+            let now_ms = self.encoder.client.clock().now_ms();
+            let mut sessions = self.sessions.lock();
+            sessions.retain(|_, session| {
+                !session.sender.has_failed() && now_ms < session.start_ms + SESSION_USE_MS
+            });
+            let session = sessions
+                .entry(lane)
+                .or_insert_with(|| self.start_session(lane, now_ms));
+            let runs = indexes.chunk_by(|left, right| left + 1 == *right);
+            pending.parts.push(WritePart {
+                session: session.id,
+                sequence: session.next_sequence,
+                rows: runs.map(|run| run[0]..run[0] + run.len() as u64).collect(),
+            });
+            session.next_sequence += 1;
+            pending
+                .outcomes
+                .push(session.sender.send_batch(batch, permit).boxed());
+        }
+        Ok(pending)
+    }
+
+    fn start_session(&self, lane: LaneId, start_ms: u64) -> LaneSession {
+        let timeout_ms = self
+            .encoder
+            .timeout
+            .min(Duration::from_secs(86_400))
+            .as_millis() as u64;
+        let id = build_session_id(
+            lane,
+            start_ms + 2 * SESSION_USE_MS + timeout_ms,
+            rand::random(),
+        );
+        let sender = BatchSender::start(self.encoder.build_sender_config(lane, id));
+        LaneSession {
+            id,
+            sender,
+            next_sequence: 0,
+            start_ms,
+        }
+    }
+}
+
+impl PendingWrite {
+    pub fn parts(&self) -> &[WritePart] {
+        &self.parts
+    }
+
+    /// Waits until every part is saved or has failed, and returns the receipts in part order.
+    pub async fn wait_for_receipts(self) -> Result<Vec<BatchReceipt>, WriteError> {
+        let (mut receipts, mut saved_rows, mut unconfirmed_rows) =
+            (Vec::new(), Vec::new(), Vec::new());
+        let mut first_cause = None;
+        for (part, outcome) in self.parts.into_iter().zip(self.outcomes) {
+            let ranges = match outcome.await {
+                Ok(receipt) => {
+                    self.newest_day
+                        .fetch_max(receipt.head.days.last.into(), Ordering::Relaxed);
+                    receipts.push(receipt);
+                    &mut saved_rows
+                }
+                Err(failure) => {
+                    first_cause.get_or_insert(failure.cause);
+                    if !failure.is_unconfirmed {
+                        continue;
+                    }
+                    &mut unconfirmed_rows
+                }
+            };
+            part.rows
+                .into_iter()
+                .for_each(|rows| insert_range(ranges, rows));
+        }
+        match first_cause {
+            Some(cause) => Err(WriteError {
+                cause,
+                saved_rows,
+                unconfirmed_rows,
+            }),
+            None => Ok(receipts),
+        }
+    }
+}

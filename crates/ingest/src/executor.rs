@@ -1,0 +1,77 @@
+//! Threads and randomness: the sources of nondeterminism that a simulation replaces.
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+
+use rand::{RngExt, rand_core::UnwrapErr, rngs::SysRng};
+use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
+use tallyhouse_ledger::LaneId;
+use tokio::sync::oneshot;
+
+/// Enough that completing a block in each streaming lane does not delay the checks of batches.
+const MIN_STREAM_THREADS: usize = 4;
+
+pub(crate) enum Executor {
+    /// Streaming lanes have their own pool, because jobs on the global pool wait behind proofs.
+    Threads { stream_pool: ThreadPool },
+    /// Runs all work on the calling thread, with seeded randomness.
+    #[cfg(feature = "testing")]
+    Inline(Box<parking_lot::Mutex<rand::rngs::StdRng>>),
+}
+
+impl Executor {
+    pub fn start_threads() -> Result<Self, ThreadPoolBuildError> {
+        let stream_pool = ThreadPoolBuilder::new()
+            .num_threads(rayon::current_num_threads().max(MIN_STREAM_THREADS))
+            .thread_name(|index| format!("ingest-{index}"))
+            .build()?;
+        Ok(Self::Threads { stream_pool })
+    }
+
+    /// Returns fresh entropy from the operating system, which a restored disk cannot repeat.
+    pub fn generate_seed(&self) -> [u8; 32] {
+        match self {
+            Self::Threads { .. } => UnwrapErr(SysRng).random(),
+            #[cfg(feature = "testing")]
+            Self::Inline(rng) => rng.lock().random(),
+        }
+    }
+
+    /// Runs CPU-bound `work` for `lane` off the async threads.
+    pub async fn run_compute<T: Send + 'static>(
+        &self,
+        lane: LaneId,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match self {
+            Self::Threads { stream_pool } => {
+                let (sender, receiver) = oneshot::channel();
+                let job = move || drop(sender.send(catch_unwind(AssertUnwindSafe(work))));
+                match lane {
+                    LaneId::Bulk(_) => rayon::spawn_fifo(job),
+                    _ => stream_pool.spawn_fifo(job),
+                }
+                let outcome = receiver.await.expect("Rayon runs every spawned job");
+                outcome.unwrap_or_else(|panic| resume_unwind(panic))
+            }
+            #[cfg(feature = "testing")]
+            Self::Inline(_) => work(),
+        }
+    }
+
+    /// Runs `work`, which waits for the disk, off the async threads.
+    pub async fn run_blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        match self {
+            Self::Threads { .. } => match tokio::task::spawn_blocking(work).await {
+                Ok(value) => value,
+                Err(error) if error.is_panic() => resume_unwind(error.into_panic()),
+                // The runtime is shutting down, and is about to drop this task.
+                Err(_) => std::future::pending().await,
+            },
+            #[cfg(feature = "testing")]
+            Self::Inline(_) => work(),
+        }
+    }
+}

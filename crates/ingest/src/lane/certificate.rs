@@ -1,0 +1,156 @@
+//! Collecting replicas' signatures on a chunk, and submitting its certificate.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyhouse_ledger::{Certificate, Lane, LaneId, Record};
+use tallyhouse_primitives::{NodeId, Signature};
+use tallyhouse_rpc::{Misbehavior, RpcError, messages::ingest::ProposeChunk};
+use tokio::sync::mpsc;
+
+use super::{ActiveLane, get_timeout, replica::SignedChunk};
+use crate::node::{Node, wait_until};
+
+const RETRY_DELAY: Duration = Duration::from_millis(200);
+const RESUBMIT_INTERVAL: Duration = Duration::from_secs(1);
+
+/// A replica's signature, or its final refusal.
+type Reply = (NodeId, Result<Signature, RpcError>);
+
+impl ActiveLane {
+    fn record_failure(&self, replica: NodeId) {
+        let failed_replicas = &mut self.shared.lock().failed_replicas;
+        failed_replicas.retain(|failed| *failed != replica);
+        failed_replicas.push(replica);
+        self.change.notify_waiters();
+    }
+
+    /// Returns whether `replica` is among the `count` of `replicas` that failed least recently.
+    fn is_preferred(&self, replicas: &[NodeId], count: usize, replica: NodeId) -> bool {
+        let failed_replicas = &self.shared.lock().failed_replicas;
+        let mut order = replicas.to_vec();
+        order.sort_by_key(|replica| failed_replicas.iter().position(|failed| failed == replica));
+        order
+            .iter()
+            .take(count)
+            .any(|preferred| *preferred == replica)
+    }
+}
+
+/// Sends `proposal` to the replicas, with retries until the receiver is dropped.
+///
+/// A streaming chunk goes to every candidate, so that its latency is that of the fastest quorum.
+/// A bulk chunk goes to just enough of them, and to others only in place of those that fail.
+pub(super) fn request_signatures(
+    node: &Arc<Node>,
+    active: &Arc<ActiveLane>,
+    lane: &Lane,
+    proposal: &Arc<ProposeChunk>,
+) -> mpsc::Receiver<Reply> {
+    let mut replicas = lane.candidates.clone();
+    replicas.retain(|candidate| *candidate != node.context.node);
+    // The holders of the open segment come first, because they need no download.
+    let state = node.get_state();
+    let holders = state.get_holders(lane.get_open_segment(state.genesis().geometry()));
+    replicas.sort_by_key(|replica| !holders.is_some_and(|holders| holders.nodes.contains(replica)));
+    let (target_count, timeout) = match lane.id {
+        LaneId::Bulk(_) => (
+            node.context.genesis.append_quorum() - 1,
+            get_timeout(lane.id) / 2,
+        ),
+        _ => (replicas.len(), get_timeout(lane.id)),
+    };
+    let (sender, receiver) = mpsc::channel(replicas.len());
+    let replicas = Arc::new(replicas);
+    for &replica in replicas.iter() {
+        let (owner, active, sender) = (node.clone(), active.clone(), sender.clone());
+        let (replicas, mut proposal) = (replicas.clone(), proposal.clone());
+        if node.is_misbehaving(Misbehavior::Equivocate) && replica.cluster.0 % 2 == 1 {
+            Arc::make_mut(&mut proposal).seed[0] ^= 1;
+        }
+        node.spawn_task(async move {
+            let check_turn = || {
+                active
+                    .is_preferred(&replicas, target_count, replica)
+                    .then_some(())
+            };
+            while !sender.is_closed() {
+                if wait_until(&active.change, RETRY_DELAY, check_turn)
+                    .await
+                    .is_none()
+                    || sender.is_closed()
+                {
+                    continue;
+                }
+                match owner.context.pool.call(replica, &*proposal, timeout).await {
+                    Err(error) if error.is_retryable() => {
+                        tracing::debug!(%replica, %error, "a replica did not sign a chunk");
+                        active.record_failure(replica);
+                        tokio::time::sleep(RETRY_DELAY).await;
+                    }
+                    reply => return drop(sender.try_send((replica, reply))),
+                }
+            }
+        });
+    }
+    receiver
+}
+
+/// Submits the certificate of `chunk` once it has enough signatures, until the ledger decides.
+pub(super) async fn certify_chunk(
+    node: Arc<Node>,
+    active: Arc<ActiveLane>,
+    chunk: Arc<SignedChunk>,
+    mut replies: mpsc::Receiver<Reply>,
+) {
+    let genesis = &node.context.genesis;
+    let check_decided = || {
+        let lane = node.get_state().get_lane(active.table, active.id);
+        (!lane.is_ok_and(|lane| chunk.is_undecided(&lane))).then_some(())
+    };
+    let mut signatures = vec![(node.context.node, chunk.signature)];
+    let mut refusal_count = 0;
+    while signatures.len() < genesis.append_quorum() {
+        let (replica, reply) = match tokio::time::timeout(RESUBMIT_INTERVAL, replies.recv()).await {
+            Ok(Some(reply)) => reply,
+            Err(_) if check_decided().is_none() => continue,
+            _ => return,
+        };
+        let verify = |signature| {
+            genesis.verify_node_signature(replica, &chunk.header, &signature)?;
+            Ok(signature)
+        };
+        match reply.and_then(verify) {
+            Ok(signature) => signatures.push((replica, signature)),
+            Err(error) => {
+                tracing::debug!(%replica, %error, "a replica refused a chunk");
+                active.record_failure(replica);
+                refusal_count += 1;
+                // An honest replica refused, as after a revocation. A new epoch discards the chunk.
+                if refusal_count > genesis.max_faulty_clusters()
+                    && node.context.misbehavior.get_mode().is_none()
+                {
+                    active.complain(&node, chunk.header.epoch, &error.message);
+                }
+            }
+        }
+    }
+    drop(replies);
+    if node.is_misbehaving(Misbehavior::WithholdCertificate) {
+        return;
+    }
+    let record = Record::Append(Certificate {
+        message: chunk.header.clone(),
+        signatures,
+    });
+    loop {
+        if let Err(error) = node.context.chain.submit_record(record.clone()).await {
+            tracing::debug!(%error, "cannot submit an append certificate");
+        }
+        if wait_until(&node.block_arrival, RESUBMIT_INTERVAL, check_decided)
+            .await
+            .is_some()
+        {
+            return;
+        }
+    }
+}

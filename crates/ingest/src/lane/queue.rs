@@ -1,0 +1,203 @@
+//! The checked batches of one lane that are not saved yet.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tallyhouse_ledger::{SessionId, State, StateReader, TableId};
+use tallyhouse_primitives::Identity;
+use tallyhouse_rpc::{RpcError, messages::ingest::Batch};
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::batch::{ChunkCapacity, count_buffered_bytes};
+
+/// Keeps one writer from filling the node's memory budget. A first batch of any size fits.
+const MAX_WRITER_BYTES: usize = 16 << 20;
+const MAX_WRITER_SESSIONS: usize = 1_024;
+/// A session without a saved batch for this long is dropped. A live writer sends it again.
+const SESSION_TIMEOUT_MS: u64 = 120_000;
+
+pub(super) type SessionKey = (Identity, SessionId);
+
+/// The next sequence of each session that has batches in unsaved chunks.
+pub(super) type PendingSequences = BTreeMap<SessionKey, u64>;
+
+pub(super) fn get_session_key(batch: &Batch) -> SessionKey {
+    (batch.info.writer, batch.info.session)
+}
+
+/// Returns the number of saved batches of a session.
+pub(super) fn count_saved_batches(
+    state: &State,
+    table: TableId,
+    (writer, session): SessionKey,
+) -> u64 {
+    state
+        .get_session(table, writer, session)
+        .map_or(0, |mark| mark.next_sequence)
+}
+
+struct QueuedSession {
+    /// Non-empty, with consecutive sequences.
+    batches: VecDeque<(Batch, OwnedSemaphorePermit)>,
+    /// Since when the first batch has been the next one to save.
+    waiting_since_ms: u64,
+    /// The epoch whose sequencer has received the first batch from this node.
+    forwarded_epoch: Option<u64>,
+    /// The value of `selection_count` when a chunk last took a batch of this session.
+    last_selection: u64,
+}
+
+/// A batch stays queued until it is saved, so that a discarded chunk loses nothing.
+#[derive(Default)]
+pub(super) struct BatchQueue {
+    writers: BTreeMap<Identity, WriterQueue>,
+    selection_count: u64,
+}
+
+#[derive(Default)]
+struct WriterQueue {
+    sessions: BTreeMap<SessionId, QueuedSession>,
+    byte_count: usize,
+}
+
+impl BatchQueue {
+    pub fn is_empty(&self) -> bool {
+        self.writers.is_empty()
+    }
+
+    fn iter_sessions(&mut self) -> impl Iterator<Item = &mut QueuedSession> {
+        self.writers
+            .values_mut()
+            .flat_map(|writer| writer.sessions.values_mut())
+    }
+
+    /// Returns the sequence that follows the session's saved and queued batches.
+    pub fn get_next_sequence(&self, (writer, session): SessionKey, saved_count: u64) -> u64 {
+        let queued = self
+            .writers
+            .get(&writer)
+            .and_then(|writer| writer.sessions.get(&session));
+        let last = queued.and_then(|queued| queued.batches.back());
+        last.map_or(0, |(batch, _)| batch.info.sequence + 1)
+            .max(saved_count)
+    }
+
+    /// Appends `batch` to its session, unless it is saved or queued already.
+    pub fn insert_batch(
+        &mut self,
+        batch: Batch,
+        permit: OwnedSemaphorePermit,
+        saved_count: u64,
+        now_ms: u64,
+    ) -> Result<(), RpcError> {
+        let expected = self.get_next_sequence(get_session_key(&batch), saved_count);
+        let actual = batch.info.sequence;
+        if actual < expected {
+            return Ok(());
+        }
+        if actual > expected {
+            return Err(RpcError::overloaded(format!(
+                "the batch has sequence {actual}, expected {expected}"
+            )));
+        }
+        let writer = self.writers.entry(batch.info.writer).or_default();
+        if writer.byte_count >= MAX_WRITER_BYTES || writer.sessions.len() > MAX_WRITER_SESSIONS {
+            return Err(RpcError::overloaded(format!(
+                "the writer has {} unsaved bytes in {} sessions of this lane, expected fewer than \
+                 {MAX_WRITER_BYTES} bytes and at most {MAX_WRITER_SESSIONS} sessions",
+                writer.byte_count,
+                writer.sessions.len()
+            )));
+        }
+        writer.byte_count += count_buffered_bytes(&batch);
+        let session = writer.sessions.entry(batch.info.session);
+        let session = session.or_insert_with(|| QueuedSession {
+            batches: VecDeque::new(),
+            waiting_since_ms: now_ms,
+            forwarded_epoch: None,
+            last_selection: 0,
+        });
+        session.batches.push_back((batch, permit));
+        Ok(())
+    }
+
+    /// Removes the batches that are saved, and the sessions that can no longer proceed.
+    pub fn prune(&mut self, state: &State, table: TableId, now_ms: u64) {
+        self.writers.retain(|identity, writer| {
+            writer.sessions.retain(|id, session| {
+                let saved_count = count_saved_batches(state, table, (*identity, *id));
+                let is_saved = |(batch, _): &mut (Batch, _)| batch.info.sequence < saved_count;
+                while session.batches.pop_front_if(is_saved).is_some() {
+                    (session.waiting_since_ms, session.forwarded_epoch) = (now_ms, None);
+                }
+                let is_allowed =
+                    |(batch, _): &(Batch, _)| state.check_batch(table, &batch.info).is_ok();
+                let allowed_count = session
+                    .batches
+                    .iter()
+                    .take_while(|entry| is_allowed(entry))
+                    .count();
+                session.batches.truncate(allowed_count);
+                allowed_count > 0 && now_ms < session.waiting_since_ms + SESSION_TIMEOUT_MS
+            });
+            let batches = writer
+                .sessions
+                .values()
+                .flat_map(|session| &session.batches);
+            writer.byte_count = batches.map(|(batch, _)| count_buffered_bytes(batch)).sum();
+            !writer.sessions.is_empty()
+        });
+    }
+
+    /// Returns the time since which the longest-waiting session has had no batch saved.
+    pub fn find_waiting_since_ms(&mut self) -> Option<u64> {
+        self.iter_sessions()
+            .map(|session| session.waiting_since_ms)
+            .min()
+    }
+
+    /// Returns the batches of the next chunk: one from each session in turn, starting with the
+    /// sessions that have waited longest for a turn. It skips those that `pending` covers.
+    pub fn select_batches(
+        &mut self,
+        pending: &PendingSequences,
+        mut capacity: ChunkCapacity,
+    ) -> Vec<Batch> {
+        self.selection_count += 1;
+        let selection_count = self.selection_count;
+        let mut cursors = Vec::from_iter(self.iter_sessions().map(|session| {
+            let index = session.batches.partition_point(|(batch, _)| {
+                pending
+                    .get(&get_session_key(batch))
+                    .is_some_and(|next| batch.info.sequence < *next)
+            });
+            (session, index)
+        }));
+        cursors.sort_by_key(|(session, _)| session.last_selection);
+        let mut batches = Vec::new();
+        while !cursors.is_empty() {
+            cursors.retain_mut(|(session, index)| match session.batches.get(*index) {
+                Some((batch, _)) if capacity.try_add(batch) => {
+                    batches.push(batch.clone());
+                    session.last_selection = selection_count;
+                    *index += 1;
+                    true
+                }
+                _ => false,
+            });
+        }
+        batches
+    }
+
+    /// Returns first batches that the sequencer of `epoch` has not received from this node.
+    pub fn take_unforwarded(&mut self, epoch: u64, mut capacity: ChunkCapacity) -> Vec<Batch> {
+        let mut batches = Vec::new();
+        for session in self.iter_sessions() {
+            let (batch, _) = &session.batches[0];
+            if session.forwarded_epoch != Some(epoch) && capacity.try_add(batch) {
+                batches.push(batch.clone());
+                session.forwarded_epoch = Some(epoch);
+            }
+        }
+        batches
+    }
+}

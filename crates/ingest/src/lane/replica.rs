@@ -1,0 +1,292 @@
+//! Checking, storing and signing a proposed chunk.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyhouse_ledger::{ChunkHeader, Lane, Rejection, State, StateReader, Unit};
+use tallyhouse_primitives::{Digest, Level, NodeId, Signature};
+use tallyhouse_rpc::{Misbehavior, RpcError, messages::ingest::ProposeChunk};
+use tallyhouse_schema::Layout;
+use tallyhouse_storage::{Append, BuiltUnits, build_units};
+use tokio::sync::oneshot;
+
+use super::{
+    ActiveLane, activate_lane, get_assigned_lane, get_timeout,
+    queue::{PendingSequences, count_saved_batches, get_session_key},
+};
+use crate::{
+    batch::{ChunkCapacity, count_buffered_bytes, verify_batch},
+    node::{Node, convert_storage_error, wait_until},
+    repair::download_units,
+};
+
+/// Bounds how long after a revocation a withheld certificate can still save rows.
+const CHUNK_LIFETIME_BLOCKS: u64 = 300;
+/// Bounds the disk space that a Byzantine sequencer can occupy with forks.
+const MAX_UNDECIDED_CHUNKS: usize = 64;
+/// The delay of [`Misbehavior::Slow`].
+pub(super) const SLOW_DELAY: Duration = Duration::from_secs(3);
+
+/// A chunk that this node has stored and signed.
+///
+/// A replica may sign several children of one parent. The ledger saves at most one of them, and
+/// the objects of all of them are kept until it has decided.
+pub(super) struct SignedChunk {
+    pub header: ChunkHeader,
+    pub digest: Digest,
+    pub signature: Signature,
+    pub signed_at_ms: u64,
+    pub end: LanePrefix,
+}
+
+/// A lane up to the end of some chunk.
+#[derive(Clone)]
+pub(super) struct LanePrefix {
+    pub row_count: u64,
+    /// The units of the open segment.
+    open_units: Vec<Arc<Unit>>,
+    pub sequences: PendingSequences,
+}
+
+impl SignedChunk {
+    /// Returns whether a block after the state of `lane` could save the chunk.
+    pub fn is_undecided(&self, lane: &Lane) -> bool {
+        self.header.epoch == lane.epoch && self.header.first_row >= lane.row_count
+    }
+}
+
+pub(crate) async fn handle_proposal(
+    node: Arc<Node>,
+    peer: Option<NodeId>,
+    proposal: ProposeChunk,
+) -> Result<Signature, RpcError> {
+    let state = node.wait_for_fresh(proposal.height).await?.state.clone();
+    let lane = get_assigned_lane(&node, &state, proposal.table, proposal.lane)?;
+    check_undecided(&lane, &proposal)?;
+    if peer != Some(lane.get_sequencer()) {
+        let expected = lane.get_sequencer();
+        return Err(RpcError::denied(format!(
+            "the caller is {peer:?}, expected the sequencer {expected}"
+        )));
+    }
+    ChunkCapacity::new(&state, proposal.table)?.check_batches(&proposal.batches)?;
+    let byte_count = proposal.batches.iter().map(count_buffered_bytes).sum();
+    let permit = node
+        .proposal_budget
+        .reserve_bytes(proposal.lane, byte_count)?;
+    let (active, owner) = (activate_lane(&node, &lane), node.clone());
+    let (sender, receiver) = oneshot::channel();
+    // The work continues if the call times out, so that the sequencer's retry finds it done.
+    node.spawn_task(async move {
+        if owner.is_misbehaving(Misbehavior::Slow) {
+            tokio::time::sleep(SLOW_DELAY).await;
+        }
+        let result = sign_chunk(&owner, &active, Arc::new(proposal)).await;
+        drop((sender.send(result.map(|chunk| chunk.signature)), permit));
+    });
+    receiver
+        .await
+        .map_err(|_| RpcError::internal("the replica's task ended without a result"))?
+}
+
+fn check_undecided(lane: &Lane, proposal: &ProposeChunk) -> Result<(), RpcError> {
+    if proposal.epoch == lane.epoch && proposal.first_row >= lane.row_count {
+        return Ok(());
+    }
+    Err(RpcError::unavailable(format!(
+        "the chunk starts at row {} in epoch {}, but the lane has {} rows in epoch {}",
+        proposal.first_row, proposal.epoch, lane.row_count, lane.epoch
+    )))
+}
+
+/// Returns the prefix that `proposal` extends, or `None` if its parent has not arrived.
+fn find_parent(
+    node: &Node,
+    active: &ActiveLane,
+    proposal: &ProposeChunk,
+) -> Result<Option<LanePrefix>, RpcError> {
+    let state = node.get_state();
+    let lane = get_assigned_lane(node, &state, active.table, active.id)?;
+    check_undecided(&lane, proposal)?;
+    if proposal.parent != lane.head {
+        return Ok(active
+            .shared
+            .lock()
+            .chunks
+            .get(&proposal.parent)
+            .map(|chunk| chunk.end.clone()));
+    }
+    Ok(Some(LanePrefix {
+        row_count: lane.row_count,
+        open_units: state.list_segment_units(lane.get_open_segment(state.genesis().geometry())),
+        sequences: PendingSequences::new(),
+    }))
+}
+
+/// Waits for the parent of `proposal`, downloads any saved rows of the open segment that this node
+/// lacks, checks the batches, computes and stores their units, and only then signs.
+pub(super) async fn sign_chunk(
+    node: &Arc<Node>,
+    active: &ActiveLane,
+    proposal: Arc<ProposeChunk>,
+) -> Result<Arc<SignedChunk>, RpcError> {
+    let check_parent = || find_parent(node, active, &proposal).transpose();
+    let parent = wait_until(&active.change, get_timeout(active.id), check_parent).await;
+    let parent = parent.ok_or_else(|| {
+        RpcError::unavailable(format!(
+            "the replica lacks the chunk's parent {:?}",
+            proposal.parent
+        ))
+    })??;
+    let _build_guard = active.build_lock.lock().await;
+
+    let infos = Vec::from_iter(proposal.batches.iter().map(|batch| batch.info));
+    let ProposeChunk {
+        table,
+        lane,
+        epoch,
+        first_row,
+        height,
+        seed,
+        ..
+    } = *proposal;
+    let payload = (epoch, proposal.parent, height, seed, &infos);
+    let payload_digest = Digest::hash_value("tallyhouse/chunk-payload/v1", &payload);
+    {
+        let chunks = &active.shared.lock().chunks;
+        if let Some(chunk) = chunks
+            .values()
+            .find(|chunk| chunk.header.payload_digest == payload_digest)
+        {
+            return Ok(chunk.clone());
+        }
+        if chunks.len() >= MAX_UNDECIDED_CHUNKS {
+            return Err(RpcError::overloaded(format!(
+                "the replica has signed {MAX_UNDECIDED_CHUNKS} chunks that are not saved yet"
+            )));
+        }
+    }
+    if first_row != parent.row_count {
+        let expected = parent.row_count;
+        return Err(RpcError::invalid(format!(
+            "the chunk starts at row {first_row}, expected {expected}"
+        )));
+    }
+    node.check_writable()?;
+    let state = node.context.chain.get_fresh()?.state.clone();
+    check_undecided(&state.get_lane(table, lane)?, &proposal)?;
+    let sequences = advance_sequences(&state, &proposal, parent.sequences)?;
+    download_units(node, table, &parent.open_units).await?;
+
+    let mut open_units = parent.open_units;
+    let (owner, prefix) = (node.clone(), open_units.clone());
+    let parent_digest = proposal.parent;
+    let build = move || build_chunk(&owner, &state, &proposal, &prefix);
+    let BuiltUnits { mut units, objects } = node.executor.run_compute(lane, build).await?;
+    if !node.is_misbehaving(Misbehavior::DropData) {
+        node.write_objects(objects).await?;
+    }
+
+    open_units.retain(|unit| unit.id.first_row < units[0].id.first_row);
+    open_units.extend(units.iter().cloned().map(Arc::new));
+    open_units.retain(|unit| unit.id.level != Level::Segment);
+    if node.is_misbehaving(Misbehavior::FalseCommitment) {
+        units[0].commitments[0].0[1] ^= 1;
+    }
+    let header = ChunkHeader {
+        table,
+        lane,
+        epoch,
+        parent: parent_digest,
+        first_row,
+        expires_at_height: height + CHUNK_LIFETIME_BLOCKS,
+        payload_digest,
+        batches: infos,
+        units,
+    };
+    let row_count = header.count_rows();
+    node.metrics.signed_rows.inc_by(row_count);
+    let chunk = Arc::new(SignedChunk {
+        digest: header.compute_digest(),
+        signature: node
+            .context
+            .key
+            .sign_detached(node.context.genesis.network_id(), &header),
+        signed_at_ms: node.get_progress_ms(),
+        end: LanePrefix {
+            row_count: first_row + row_count,
+            open_units,
+            sequences,
+        },
+        header,
+    });
+    active
+        .shared
+        .lock()
+        .chunks
+        .insert(chunk.digest, chunk.clone());
+    active.change.notify_waiters();
+    Ok(chunk)
+}
+
+/// Checks that each batch is the next of its session, after the saved and the `pending` ones.
+fn advance_sequences(
+    state: &State,
+    proposal: &ProposeChunk,
+    mut pending: PendingSequences,
+) -> Result<PendingSequences, Rejection> {
+    let count_saved = |key| count_saved_batches(state, proposal.table, key);
+    pending.retain(|key, next| *next > count_saved(*key));
+    for batch in &proposal.batches {
+        let key = get_session_key(batch);
+        let next = pending.entry(key).or_insert_with(|| count_saved(key));
+        if batch.info.sequence != *next {
+            return Err(Rejection::WrongSequence {
+                expected: *next,
+                actual: batch.info.sequence,
+            });
+        }
+        *next += 1;
+    }
+    Ok(pending)
+}
+
+fn build_chunk(
+    node: &Node,
+    state: &State,
+    proposal: &ProposeChunk,
+    open_units: &[Arc<Unit>],
+) -> Result<BuiltUnits, RpcError> {
+    let ProposeChunk {
+        table,
+        lane,
+        epoch,
+        first_row,
+        seed,
+        ..
+    } = *proposal;
+    let mut batches = Vec::new();
+    for batch in &proposal.batches {
+        batches.push((batch.info.writer, verify_batch(state, table, lane, batch)?));
+    }
+    // The signature makes this node a holder of the whole segment, not only of the new rows.
+    for unit in open_units {
+        node.store
+            .verify_unit(unit.content)
+            .map_err(convert_storage_error)?;
+    }
+    let definition = state
+        .get_table(table)
+        .ok_or(Rejection::UnknownTable(table))?
+        .definition;
+    let append = Append {
+        table,
+        lane,
+        epoch,
+        first_row,
+        open_units,
+        layout: &Layout::new(&definition.schema),
+        seed,
+        batches: &batches,
+    };
+    build_units(&node.context.prover_key, &node.store, &append).map_err(convert_storage_error)
+}

@@ -1,0 +1,110 @@
+//! Packing queued batches into a pipeline of chunks.
+
+use std::{collections::VecDeque, sync::Arc, time::Duration};
+
+use tallyhouse_ledger::{Lane, LaneId, State};
+use tallyhouse_rpc::{Misbehavior, messages::ingest::ProposeChunk};
+use tokio::time::Instant;
+
+use super::{
+    ActiveLane,
+    certificate::{certify_chunk, request_signatures},
+    queue::PendingSequences,
+    replica::{SLOW_DELAY, SignedChunk, sign_chunk},
+};
+use crate::{batch::ChunkCapacity, node::Node};
+
+/// The shortest time between the chunks of a streaming lane. Every chunk costs each replica a
+/// blinding per vector and an fsync, and a batch that finds the lane idle does not wait.
+const CHUNK_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_STREAM_PIPELINE_DEPTH: usize = 16;
+const MAX_BULK_PIPELINE_DEPTH: usize = 4;
+
+#[derive(Default)]
+pub(super) struct Sequencer {
+    /// The proposed chunks that are not saved yet, each the parent of the next.
+    pipeline: VecDeque<Arc<SignedChunk>>,
+    next_chunk_time: Option<Instant>,
+}
+
+impl Sequencer {
+    /// Proposes one chunk if batches are waiting and the pipeline has room. Returns the time at
+    /// which to call again, if there is one before the lane changes.
+    pub async fn propose_chunk(
+        &mut self,
+        node: &Arc<Node>,
+        active: &Arc<ActiveLane>,
+        state: &State,
+        lane: &Lane,
+    ) -> Option<Instant> {
+        self.pipeline.retain(|chunk| chunk.is_undecided(lane));
+        // A chunk that this node proposed before a restart may have been saved in their place.
+        if self
+            .pipeline
+            .front()
+            .is_some_and(|chunk| chunk.header.parent != lane.head)
+        {
+            self.pipeline.clear();
+        }
+        let (interval, max_depth) = match lane.id {
+            LaneId::Bulk(_) => (Duration::ZERO, MAX_BULK_PIPELINE_DEPTH),
+            _ => (CHUNK_INTERVAL, MAX_STREAM_PIPELINE_DEPTH),
+        };
+        if self
+            .next_chunk_time
+            .is_some_and(|time| time > Instant::now())
+        {
+            return self.next_chunk_time;
+        }
+        if self.pipeline.len() >= max_depth || !node.context.chain.is_caught_up() {
+            return None;
+        }
+        let no_sequences = PendingSequences::new();
+        let (parent, first_row, sequences) = match self.pipeline.back() {
+            Some(chunk) => (chunk.digest, chunk.end.row_count, &chunk.end.sequences),
+            None => (lane.head, lane.row_count, &no_sequences),
+        };
+        let capacity = ChunkCapacity::new(state, lane.table).ok()?;
+        let batches = active
+            .shared
+            .lock()
+            .queue
+            .select_batches(sequences, capacity);
+        if batches.is_empty() {
+            return None;
+        }
+        self.next_chunk_time = Some(Instant::now() + interval);
+        let proposal = Arc::new(ProposeChunk {
+            table: lane.table,
+            lane: lane.id,
+            epoch: lane.epoch,
+            parent,
+            first_row,
+            // Not the height of `state`: a later block may have admitted some of the batches.
+            height: node.get_state().header().height,
+            seed: node.executor.generate_seed(),
+            batches,
+        });
+        if node.is_misbehaving(Misbehavior::Slow) {
+            tokio::time::sleep(SLOW_DELAY).await;
+        }
+        // The replicas compute the chunk at the same time as this node.
+        let signatures = request_signatures(node, active, lane, &proposal);
+        match sign_chunk(node, active, proposal).await {
+            Ok(chunk) => {
+                self.pipeline.push_back(chunk.clone());
+                node.spawn_task(certify_chunk(
+                    node.clone(),
+                    active.clone(),
+                    chunk,
+                    signatures,
+                ));
+            }
+            Err(error) => {
+                active.complain(node, lane.epoch, &error.message);
+                self.next_chunk_time = Some(Instant::now() + 5 * CHUNK_INTERVAL);
+            }
+        }
+        self.next_chunk_time
+    }
+}

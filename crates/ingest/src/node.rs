@@ -1,0 +1,236 @@
+//! The state that all tasks and handlers of the service share.
+
+use std::{
+    collections::BTreeMap,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tallyhouse_ledger::{LaneId, NodeSigned, Record, State, TableId};
+use tallyhouse_primitives::Signable;
+use tallyhouse_rpc::{Finalized, Misbehavior, RpcError, ServiceContext};
+use tallyhouse_storage::{MAX_BATCH_BYTES, Object, StorageError, Store};
+use tokio::{
+    sync::{Notify, OwnedSemaphorePermit, Semaphore},
+    task::JoinSet,
+    time::Instant,
+};
+
+use crate::{executor::Executor, lane, lane::ActiveLane, metrics::Metrics, receipt, repair};
+
+/// The most that one block advances [`Node::get_progress_ms`].
+const MAX_PROGRESS_STEP_MS: u64 = 1_000;
+/// How long a request waits for the node to reach the caller's height.
+const HEIGHT_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the node refuses batches after a failed write.
+const WRITE_FAILURE_BACKOFF: Duration = Duration::from_secs(3);
+
+pub(crate) struct Node {
+    pub context: ServiceContext,
+    pub store: Arc<Store>,
+    pub executor: Executor,
+    pub metrics: Metrics,
+    pub lanes: Mutex<BTreeMap<(TableId, LaneId), Arc<ActiveLane>>>,
+    pub queue_budget: MemoryBudget,
+    pub proposal_budget: MemoryBudget,
+    /// Notified after every new block.
+    pub block_arrival: Notify,
+    progress_ms: AtomicU64,
+    write_failure: Mutex<Option<(Instant, RpcError)>>,
+    /// `None` once the node is stopped.
+    tasks: Mutex<Option<JoinSet<()>>>,
+}
+
+/// Bounds the bytes of buffered batches. Bulk lanes have their own share, so that a load cannot
+/// starve streams.
+pub(crate) struct MemoryBudget {
+    stream: Arc<Semaphore>,
+    bulk: Arc<Semaphore>,
+}
+
+impl MemoryBudget {
+    fn new(node_budget_bytes: u64) -> Self {
+        let share = (node_budget_bytes as usize / 16).max(2 * MAX_BATCH_BYTES);
+        Self {
+            stream: Arc::new(Semaphore::new(share)),
+            bulk: Arc::new(Semaphore::new(share)),
+        }
+    }
+
+    pub fn reserve_bytes(
+        &self,
+        lane: LaneId,
+        byte_count: usize,
+    ) -> Result<OwnedSemaphorePermit, RpcError> {
+        let semaphore = match lane {
+            LaneId::Bulk(_) => &self.bulk,
+            _ => &self.stream,
+        };
+        let permit = semaphore.clone().try_acquire_many_owned(byte_count as u32);
+        permit.map_err(|_| {
+            RpcError::overloaded(format!(
+                "the node has no room for {byte_count} more bytes of batches"
+            ))
+        })
+    }
+}
+
+/// Evaluates `check` now and after each `notify_waiters`, until it returns a value or `timeout`.
+pub(crate) async fn wait_until<T>(
+    notify: &Notify,
+    timeout: Duration,
+    mut check: impl FnMut() -> Option<T>,
+) -> Option<T> {
+    let wait = async {
+        loop {
+            let notified = notify.notified();
+            if let Some(value) = check() {
+                return value;
+            }
+            notified.await;
+        }
+    };
+    tokio::time::timeout(timeout, wait).await.ok()
+}
+
+pub(crate) fn convert_storage_error(error: StorageError) -> RpcError {
+    RpcError::unavailable(error)
+}
+
+impl Node {
+    pub fn start(context: ServiceContext, store: Arc<Store>, executor: Executor) -> Arc<Self> {
+        let metrics = Metrics::register(&mut context.metrics.lock());
+        let node = Arc::new(Self {
+            store,
+            executor,
+            metrics,
+            lanes: Mutex::default(),
+            queue_budget: MemoryBudget::new(context.memory_budget_bytes),
+            proposal_budget: MemoryBudget::new(context.memory_budget_bytes),
+            block_arrival: Notify::new(),
+            progress_ms: AtomicU64::new(0),
+            write_failure: Mutex::new(None),
+            tasks: Mutex::new(Some(JoinSet::new())),
+            context,
+        });
+        let router = &node.context.router;
+        router.register_method(&node, lane::handle_submission);
+        router.register_method(&node, lane::handle_proposal);
+        router.register_method(&node, receipt::handle_receipt_request);
+        router.register_method(&node, repair::handle_fetch);
+        node.spawn_task(node.clone().follow_chain());
+        node.spawn_task(repair::maintain_copies(node.clone()));
+        node.spawn_task(repair::audit_peers(node.clone()));
+        node
+    }
+
+    /// Cancels every task and handler, as the end of the process would.
+    #[cfg(feature = "testing")]
+    pub fn stop(&self) {
+        self.context.router.remove_handlers();
+        self.tasks.lock().take();
+    }
+
+    pub fn spawn_task(&self, task: impl Future<Output = ()> + Send + 'static) {
+        if let Some(tasks) = &mut *self.tasks.lock() {
+            while tasks.try_join_next().is_some() {}
+            tasks.spawn(task);
+        }
+    }
+
+    /// The only subscriber of the chain's watch, whose wake-up order is random. `Notify` is FIFO.
+    async fn follow_chain(self: Arc<Self>) {
+        let mut receiver = self.context.chain.subscribe();
+        let mut previous_ms = receiver.borrow_and_update().header().timestamp_ms;
+        while receiver.changed().await.is_ok() {
+            let timestamp_ms = receiver.borrow_and_update().header().timestamp_ms;
+            let step_ms = timestamp_ms
+                .saturating_sub(previous_ms)
+                .min(MAX_PROGRESS_STEP_MS);
+            self.progress_ms.fetch_add(step_ms, Ordering::Relaxed);
+            previous_ms = timestamp_ms;
+            self.block_arrival.notify_waiters();
+            for lane in self.lanes.lock().values() {
+                lane.change.notify_waiters();
+            }
+        }
+    }
+
+    /// Returns a clock that runs only while this node sees new blocks. Timeouts that blame a peer
+    /// or delete data use it, so that a stopped chain or an isolated node triggers none of them.
+    pub fn get_progress_ms(&self) -> u64 {
+        self.progress_ms.load(Ordering::Relaxed)
+    }
+
+    pub fn get_state(&self) -> Arc<State> {
+        self.context.chain.get_latest().state.clone()
+    }
+
+    /// Returns a fresh block at `min_height` or above.
+    pub async fn wait_for_fresh(&self, min_height: u64) -> Result<Arc<Finalized>, RpcError> {
+        let chain = &self.context.chain;
+        let check_height = || (chain.get_latest().height() >= min_height).then_some(());
+        match wait_until(&self.block_arrival, HEIGHT_TIMEOUT, check_height).await {
+            Some(()) => chain.get_fresh(),
+            None => Err(RpcError::unavailable(format!(
+                "the node is at height {}, expected at least {min_height}",
+                chain.get_latest().height()
+            ))),
+        }
+    }
+
+    pub fn is_misbehaving(&self, mode: Misbehavior) -> bool {
+        self.context.misbehavior.is_active(mode)
+    }
+
+    /// Returns a uniform index below `length`, which must be positive.
+    pub fn draw_index(&self, length: usize) -> usize {
+        let [a, b, c, d, ..] = self.executor.generate_seed();
+        u32::from_le_bytes([a, b, c, d]) as usize % length
+    }
+
+    /// Signs `message` and submits it in the background. Callers repeat it while it is needed.
+    pub fn submit_vote<T: Signable>(&self, build_record: fn(NodeSigned<T>) -> Record, message: T) {
+        let ServiceContext {
+            genesis,
+            node,
+            key,
+            chain,
+            ..
+        } = &self.context;
+        let record = build_record(NodeSigned::sign(genesis, *node, key, message));
+        let chain = chain.clone();
+        self.spawn_task(async move {
+            if let Err(error) = chain.submit_record(record).await {
+                tracing::debug!(%error, "cannot submit a vote");
+            }
+        });
+    }
+
+    /// Stores `objects` durably.
+    pub async fn write_objects(&self, objects: Vec<Object>) -> Result<(), RpcError> {
+        let store = self.store.clone();
+        let result = self
+            .executor
+            .run_blocking(move || store.insert_objects(&objects))
+            .await;
+        result.map_err(|error| {
+            tracing::error!(%error, "cannot store rows");
+            let error = RpcError::unavailable(format!("node {}: {error}", self.context.node));
+            *self.write_failure.lock() = Some((Instant::now(), error.clone()));
+            error
+        })
+    }
+
+    /// Fails with the cause of a recent failed write, such as a full disk.
+    pub fn check_writable(&self) -> Result<(), RpcError> {
+        match &*self.write_failure.lock() {
+            Some((time, error)) if time.elapsed() < WRITE_FAILURE_BACKOFF => Err(error.clone()),
+            _ => Ok(()),
+        }
+    }
+}

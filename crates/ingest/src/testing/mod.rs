@@ -1,0 +1,269 @@
+//! An in-process network of the real ledger, ingest and storage code, with simulated links and
+//! disks and no consensus. On a current-thread Tokio runtime with paused time, a run is a function
+//! of its seed.
+
+mod links;
+
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+pub use links::LinkFaults;
+use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tallyhouse_commit::{ProverKey, Trapdoor};
+use tallyhouse_ledger::{
+    CertifiedHeader, Genesis, GenesisConfig, Record,
+    testing::{TestChain, derive_node_key},
+};
+use tallyhouse_primitives::{Geometry, NodeId};
+use tallyhouse_rpc::{
+    ChainPublisher, Clock, Finalized, MisbehaviorSwitch, Pool, Router, ServiceContext,
+    messages::{chain::register_chain_handlers, state::register_state_handlers},
+};
+use tallyhouse_storage::{MemoryDisk, Store};
+
+use self::links::{Endpoint, Links};
+use crate::{executor::Executor, node::Node};
+
+pub const BLOCK_INTERVAL: Duration = Duration::from_millis(200);
+
+static PROVER_KEY: LazyLock<Arc<ProverKey>> = LazyLock::new(|| {
+    let trapdoor = Trapdoor::generate(Geometry::SMALLEST, &mut StdRng::seed_from_u64(0));
+    Arc::new(trapdoor.key().clone())
+});
+
+/// The machine of one node.
+pub struct TestNode {
+    pub disk: MemoryDisk,
+    /// Stays readable while the node is down.
+    pub store: Arc<Store>,
+    pub misbehavior: MisbehaviorSwitch,
+    process: Option<(Arc<Node>, ChainPublisher)>,
+}
+
+pub struct TestNetwork {
+    /// Blocks that are committed on it directly are skipped by the nodes.
+    pub ledger: TestChain,
+    pub nodes: BTreeMap<NodeId, TestNode>,
+    pub clock: Clock,
+    /// Whether headers get valid certificates. Only clients check them, and they are slow to make.
+    pub is_certifying: bool,
+    latest: Arc<Finalized>,
+    links: Arc<Mutex<Links>>,
+    run_count: u64,
+}
+
+fn open_store(disk: &MemoryDisk) -> Arc<Store> {
+    Arc::new(Store::open_disk(Box::new(disk.clone())).expect("a new simulated disk has no faults"))
+}
+
+impl TestNetwork {
+    /// Starts every node of `config`, which must have [`Geometry::SMALLEST`].
+    pub fn start(config: GenesisConfig, seed: u64) -> Self {
+        let mut ledger = TestChain::from_config(config);
+        ledger.commit_records(&[]);
+        let mut network = Self {
+            nodes: BTreeMap::new(),
+            clock: Clock::from_tokio_time(ledger.state.header().timestamp_ms),
+            is_certifying: true,
+            latest: Arc::new(Finalized {
+                certified: ledger.certify_head(),
+                records: Vec::new(),
+                state: Arc::new(ledger.state.clone()),
+            }),
+            links: Arc::new(Mutex::new(Links {
+                faults: LinkFaults::default(),
+                rng: StdRng::seed_from_u64(seed),
+                routers: BTreeMap::new(),
+                records: Vec::new(),
+            })),
+            run_count: 0,
+            ledger,
+        };
+        for (id, _) in network.genesis().list_nodes() {
+            let disk = MemoryDisk::default();
+            let (store, misbehavior) = (open_store(&disk), MisbehaviorSwitch::default());
+            network.nodes.insert(
+                id,
+                TestNode {
+                    disk,
+                    store,
+                    misbehavior,
+                    process: None,
+                },
+            );
+            network.start_node(id);
+        }
+        network
+    }
+
+    pub fn genesis(&self) -> Arc<Genesis> {
+        self.ledger.genesis.clone()
+    }
+
+    pub fn lock_faults(&self) -> MappedMutexGuard<'_, LinkFaults> {
+        MutexGuard::map(self.links.lock(), |links| &mut links.faults)
+    }
+
+    /// Returns connections that authenticate as a user, or as the running `node`.
+    pub fn create_pool(&self, node: Option<NodeId>) -> Pool {
+        let process = node.map(|node| (node, self.links.lock().routers[&node].0));
+        Pool::from_transport(Arc::new(Endpoint {
+            links: self.links.clone(),
+            process,
+        }))
+    }
+
+    /// Starts the node's process at the latest block, unless it is running.
+    pub fn start_node(&mut self, id: NodeId) {
+        let genesis = self.genesis();
+        let Some(node) = self
+            .nodes
+            .get_mut(&id)
+            .filter(|node| node.process.is_none())
+        else {
+            return;
+        };
+        self.run_count += 1;
+        let endpoint = Arc::new(Endpoint {
+            links: self.links.clone(),
+            process: Some((id, self.run_count)),
+        });
+        let publisher = ChainPublisher::new(
+            genesis.clone(),
+            self.clock.clone(),
+            endpoint.clone(),
+            self.latest.clone(),
+        );
+        let context = ServiceContext {
+            node: id,
+            key: derive_node_key(id),
+            genesis,
+            chain: publisher.chain().clone(),
+            pool: Pool::from_transport(endpoint),
+            router: Router::default(),
+            prover_key: PROVER_KEY.clone(),
+            data_dir: Default::default(),
+            misbehavior: node.misbehavior.clone(),
+            metrics: Arc::default(),
+            memory_budget_bytes: 1 << 30,
+        };
+        register_chain_handlers(&context.router, &context.chain);
+        register_state_handlers(&context.router, &context.chain);
+        let mut links = self.links.lock();
+        links
+            .routers
+            .insert(id, (self.run_count, context.router.clone()));
+        let executor = Executor::Inline(Box::new(Mutex::new(StdRng::from_rng(&mut links.rng))));
+        node.process = Some((
+            Node::start(context, node.store.clone(), executor),
+            publisher,
+        ));
+    }
+
+    /// Cuts the node's power: its process ends, and each unsynced change may or may not survive.
+    pub fn crash_node(&mut self, id: NodeId) {
+        let disk = self.nodes[&id]
+            .disk
+            .copy_after_power_loss(|| self.links.lock().rng.random());
+        self.replace_disk(id, disk);
+    }
+
+    /// Stops the node and gives it `disk`, such as an empty one or an earlier copy.
+    pub fn replace_disk(&mut self, id: NodeId, disk: MemoryDisk) {
+        self.links.lock().routers.remove(&id);
+        let node = self
+            .nodes
+            .get_mut(&id)
+            .expect("the genesis file has the node");
+        if let Some((process, _)) = node.process.take() {
+            process.stop();
+        }
+        (node.store, node.disk) = (open_store(&disk), disk);
+    }
+
+    /// Waits one block interval, finalizes the submitted records unless the chain is stopped, and
+    /// returns the latest block. Under message loss, nodes see some blocks late or never.
+    pub async fn advance_block(&mut self) -> Arc<Finalized> {
+        tokio::time::sleep(BLOCK_INTERVAL).await;
+        if !self.lock_faults().is_chain_stopped {
+            self.finalize_block();
+        }
+        let links = &mut *self.links.lock();
+        for (id, node) in &self.nodes {
+            let is_lost = links.faults.isolated_nodes.contains(id)
+                || links.rng.random_ratio(links.faults.loss_percent, 100);
+            if let (Some((_, publisher)), false) = (&node.process, is_lost) {
+                publisher.publish_block(self.latest.clone());
+            }
+        }
+        self.latest.clone()
+    }
+
+    fn finalize_block(&mut self) {
+        let mut records = std::mem::take(&mut self.links.lock().records);
+        // Resubmissions pile up while the chain is stopped.
+        let mut digests = std::collections::BTreeSet::new();
+        records.retain(|record| digests.insert(record.compute_digest()));
+        records.truncate(tallyhouse_ledger::MAX_BLOCK_RECORDS);
+        let ledger = &mut self.ledger;
+        ledger.next_timestamp_ms = self
+            .clock
+            .now_ms()
+            .max(ledger.state.header().timestamp_ms + 1);
+        let results = ledger.commit_records(&records).into_iter();
+        let is_retried = |(result, _): &(Result<_, tallyhouse_ledger::Rejection>, Record)| {
+            result
+                .as_ref()
+                .is_err_and(|rejection| rejection.is_retryable())
+        };
+        self.links.lock().records.extend(
+            results
+                .zip(records)
+                .filter(is_retried)
+                .map(|(_, record)| record),
+        );
+        let certified = match self.is_certifying {
+            true => ledger.certify_head(),
+            false => CertifiedHeader {
+                header: *ledger.state.header(),
+                ..self.latest.certified.clone()
+            },
+        };
+        self.latest = Arc::new(Finalized {
+            certified,
+            records: ledger
+                .blocks
+                .pop()
+                .map(|block| block.records)
+                .unwrap_or_default(),
+            state: Arc::new(ledger.state.clone()),
+        });
+    }
+
+    /// Finalizes blocks until `task` completes.
+    pub async fn run_until<T>(&mut self, task: impl Future<Output = T>) -> T {
+        let finalize = async {
+            loop {
+                self.advance_block().await;
+            }
+        };
+        tokio::select! {
+            biased;
+            output = task => output,
+            never = finalize => never,
+        }
+    }
+}
+
+impl Drop for TestNetwork {
+    fn drop(&mut self) {
+        self.links.lock().routers.clear();
+        for (process, _) in self.nodes.values().filter_map(|node| node.process.as_ref()) {
+            process.stop();
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! The calls that save, replicate and repair rows.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tallyhouse_ledger::{
+    BatchInfo, CertifiedHeader, Header, LaneId, SessionId, StateProof, TableId,
+};
+use tallyhouse_primitives::{Digest, Identity, Signable, Signature, SignatureError, SigningKey};
+
+use crate::Rpc;
+
+/// The limit on a message that carries batches: their rows, and room for the rest.
+const MAX_BATCH_MESSAGE_BYTES: usize = 25 << 20;
+/// The limit on [`FetchObject::length`].
+pub const MAX_FETCH_BYTES: usize = 4 << 20;
+
+/// Rows with their writer's signature.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Batch {
+    pub info: BatchInfo,
+    /// Secret, so that the public `info.content_digest` cannot test a guess about the rows.
+    pub salt: [u8; 32],
+    /// The result of `tallyhouse_storage::pack_rows`.
+    pub rows: Bytes,
+    pub signature: Signature,
+}
+
+/// What a writer signs.
+#[derive(Serialize)]
+struct BatchStatement<'a>(TableId, &'a BatchInfo);
+
+impl Signable for BatchStatement<'_> {
+    const NAMESPACE: &'static str = "tallyhouse/batch/v1";
+}
+
+impl Batch {
+    pub fn compute_content_digest(salt: &[u8; 32], rows: &[u8]) -> Digest {
+        let rows_digest = Digest::hash_bytes("tallyhouse/batch-rows/v1", rows);
+        Digest::hash_value("tallyhouse/batch-content/v1", &(salt, rows_digest))
+    }
+
+    pub fn sign_info(
+        key: &SigningKey,
+        network: &Digest,
+        table: TableId,
+        info: &BatchInfo,
+    ) -> Signature {
+        key.sign_detached(network, &BatchStatement(table, info))
+    }
+
+    /// Checks that the writer signed exactly these rows for `table`.
+    pub fn verify_signature(&self, network: &Digest, table: TableId) -> Result<(), SignatureError> {
+        let content_digest = Self::compute_content_digest(&self.salt, &self.rows);
+        if content_digest != self.info.content_digest {
+            return Err(SignatureError {
+                namespace: BatchStatement::NAMESPACE,
+                signer: self.info.writer,
+            });
+        }
+        let statement = BatchStatement(table, &self.info);
+        self.info
+            .writer
+            .verify_signature(network, &statement, &self.signature)
+    }
+}
+
+/// Returns the id of a session in `lane`. The first 3 bytes of the nonce name the lane, so a
+/// writer cannot invalidate a certified chunk by using its session in another lane as well.
+pub fn build_session_id(lane: LaneId, expires_at_ms: u64, mut nonce: [u8; 16]) -> SessionId {
+    let (kind, index) = match lane {
+        LaneId::Stream(index) => (0, index.into()),
+        LaneId::Late => (1, 0),
+        LaneId::Bulk(index) => (2, index),
+    };
+    nonce[0] = kind;
+    nonce[1..3].copy_from_slice(&index.to_le_bytes());
+    SessionId {
+        expires_at_ms,
+        nonce,
+    }
+}
+
+/// Queues batches at a candidate of their lane. Success is not a promise: see [`GetReceipt`].
+///
+/// The batches of a session must follow those that are saved or queued, without a gap. A batch
+/// that is saved or queued already is ignored.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SubmitBatches {
+    pub table: TableId,
+    pub lane: LaneId,
+    /// A height at which the table, the dictionary entries and all earlier batches are saved.
+    pub min_height: u64,
+    pub batches: Vec<Batch>,
+}
+
+impl Rpc for SubmitBatches {
+    const METHOD: &'static str = "/tallyhouse.v1.Ingest/SubmitBatches";
+    const MAX_REQUEST_BYTES: usize = MAX_BATCH_MESSAGE_BYTES;
+    const MAX_CONCURRENT_REQUESTS: usize = 256;
+    type Response = ();
+}
+
+/// Returns the first block from `min_height` on at which the session has more than `saved_count`
+/// batches. If there is none after `wait_ms`, or the lane's epoch exceeds `epoch`, returns the
+/// latest block.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GetReceipt {
+    pub table: TableId,
+    pub lane: LaneId,
+    pub writer: Identity,
+    pub session: SessionId,
+    pub saved_count: u64,
+    pub epoch: u64,
+    pub min_height: u64,
+    pub wait_ms: u32,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ReceiptProof {
+    pub certified: CertifiedHeader,
+    /// Proves `StateQuery::Session` and `StateQuery::Lane`.
+    pub proof: StateProof,
+    /// The parent header with a proof of `StateQuery::Session`, if the node still has that state.
+    /// It shows which batches this very block saved.
+    pub parent: Option<(Header, StateProof)>,
+}
+
+impl Rpc for GetReceipt {
+    const METHOD: &'static str = "/tallyhouse.v1.Ingest/GetReceipt";
+    const MAX_CONCURRENT_REQUESTS: usize = 8_192;
+    type Response = ReceiptProof;
+}
+
+/// A sequencer's request to check, store and sign a chunk. It carries no commitments: the replica
+/// computes the `ChunkHeader` from the rows and returns its signature of that.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ProposeChunk {
+    pub table: TableId,
+    pub lane: LaneId,
+    pub epoch: u64,
+    pub parent: Digest,
+    pub first_row: u64,
+    /// The height of the state against which the sequencer checked the batches.
+    pub height: u64,
+    /// The secret from which the chunk's blinders derive.
+    pub seed: [u8; 32],
+    pub batches: Vec<Batch>,
+}
+
+impl Rpc for ProposeChunk {
+    const METHOD: &'static str = "/tallyhouse.v1.Ingest/ProposeChunk";
+    const MAX_REQUEST_BYTES: usize = MAX_BATCH_MESSAGE_BYTES;
+    const MAX_CONCURRENT_REQUESTS: usize = 256;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = Signature;
+}
+
+/// Returns a byte range of a stored object, clipped to its length, or `None` if the node lacks
+/// the object. Only holders and replicas of the object's segment may call it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct FetchObject {
+    pub digest: Digest,
+    pub offset: usize,
+    pub length: usize,
+}
+
+impl Rpc for FetchObject {
+    const METHOD: &'static str = "/tallyhouse.v1.Ingest/FetchObject";
+    const MAX_RESPONSE_BYTES: usize = MAX_FETCH_BYTES + 16;
+    const MAX_CONCURRENT_REQUESTS: usize = 64;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = Option<Bytes>;
+}
