@@ -35,7 +35,7 @@ struct Suspect {
 }
 
 /// Lists what this node audits: the other holders of its segments, and the other replicas where
-/// they are needed to sign chunks or to fill a deficit.
+/// they are needed to sign chunks or to fill a deficit. A witness audits only reported nodes.
 fn list_duties(assignments: &[Assignment], auditor: NodeId) -> BTreeMap<Duty, &Assignment> {
     let mut duties = BTreeMap::new();
     for assignment in assignments {
@@ -45,18 +45,14 @@ fn list_duties(assignments: &[Assignment], auditor: NodeId) -> BTreeMap<Duty, &A
             replica_set,
             ..
         } = assignment;
-        if !holders.nodes.contains(&auditor) && !replica_set.contains(&auditor) {
-            continue;
-        }
-        let is_needed = assignment.is_open || assignment.deficit > 0;
-        let replicas = replica_set
-            .iter()
-            .filter(|node| is_needed && !holders.lost.contains(node));
-        let peers = holders
-            .nodes
-            .iter()
-            .chain(replicas)
-            .filter(|peer| **peer != auditor);
+
+        let is_needed = |node: &&NodeId| {
+            assignment.deficit > 0 || assignment.is_open && !holders.lost.contains(node)
+        };
+        let replicas = replica_set.iter().filter(is_needed);
+        let peers = holders.nodes.iter().chain(replicas).filter(|peer| {
+            **peer != auditor && (assignment.is_assigned(auditor) || assignment.is_reported(**peer))
+        });
         duties.extend(peers.map(|peer| ((*peer, *segment), assignment)));
     }
     duties
@@ -113,11 +109,9 @@ async fn audit_duties(
         let choices = Vec::from_iter(list_peer_duties(peer));
         routine_duties.push(choices[node.draw_index(choices.len())]);
     }
-    let reported_duties = duties.iter().filter(|((peer, _), assignment)| {
-        let height = node.get_state().header().height;
-        let mut reports = assignment.holders.reports.iter();
-        reports.any(|report| report.subject == *peer && report.expires_at_height >= height)
-    });
+    let reported_duties = duties
+        .iter()
+        .filter(|((peer, _), assignment)| assignment.is_reported(*peer));
     for duty in reported_duties.map(|(duty, _)| duty).chain(&routine_duties) {
         add_suspect(suspects, *duty);
     }
@@ -163,14 +157,14 @@ async fn audit_duties(
 }
 
 /// Asks a holder for one section that `seed` selects, and checks it against the signed digest.
-/// A replica that is not a holder only has to answer.
+/// A replica that is not a holder only has to answer, and so does any node that a witness audits.
 async fn audit_duty(
     node: &Node,
     peer: NodeId,
     assignment: &Assignment,
     seed: [u8; 32],
 ) -> Result<(), RpcError> {
-    if !assignment.holders.nodes.contains(&peer) {
+    if !assignment.holders.nodes.contains(&peer) || !assignment.is_assigned(node.context.node) {
         return match fetch_bytes(node, peer, Digest::default(), 0, 0).await {
             Err(error) if error.kind == ErrorKind::Unavailable => Err(error),
             _ => Ok(()),

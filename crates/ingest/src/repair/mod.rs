@@ -32,7 +32,7 @@ const ESCALATION_INTERVAL_MS: u64 = 10_000;
 /// deleted copy.
 const ATTESTATION_LIFETIME_BLOCKS: u64 = 50;
 
-/// A segment of which this node is a holder, a replica or a former holder.
+/// A segment of which this node is a holder, a replica, a former holder or a witness.
 struct Assignment {
     segment: SegmentId,
     holders: SegmentHolders,
@@ -41,6 +41,21 @@ struct Assignment {
     is_open: bool,
     /// The number of further holders that the replica set needs.
     deficit: usize,
+}
+
+impl Assignment {
+    /// Returns whether `node` may fetch the segment's objects.
+    fn is_assigned(&self, node: NodeId) -> bool {
+        self.holders.nodes.contains(&node) || self.replica_set.contains(&node)
+    }
+
+    /// Returns whether an unexpired loss report names `node`.
+    fn is_reported(&self, node: NodeId) -> bool {
+        self.holders
+            .reports
+            .iter()
+            .any(|report| report.subject == node)
+    }
 }
 
 /// Returns the assignments of `node`, and the time to wait before the next scan.
@@ -59,12 +74,18 @@ fn list_assignments(state: &State, node: NodeId) -> (Vec<Assignment>, Duration) 
         for index in 0..open.index + u64::from(!is_finished) {
             segment_count += 1;
             let segment = SegmentId { index, ..open };
-            let holders = state.get_holders(segment).cloned().unwrap_or_default();
+            let mut holders = state.get_reported_holders(segment);
+            holders
+                .reports
+                .retain(|report| report.expires_at_height >= state.header().height);
             let replica_set = state.list_replica_set(segment).unwrap_or_default();
-            if ![&replica_set, &holders.nodes, &holders.lost]
+            // If too few replicas survive to reach `f + 1` reports, the other clusters add theirs.
+            let is_witness = !holders.reports.is_empty()
+                && state.genesis().list_repair_order(segment).contains(&node);
+            let is_listed = [&replica_set, &holders.nodes, &holders.lost]
                 .iter()
-                .any(|nodes| nodes.contains(&node))
-            {
+                .any(|nodes| nodes.contains(&node));
+            if !is_listed && !is_witness {
                 continue;
             }
             let units = state.list_segment_units(segment);
@@ -176,7 +197,8 @@ impl Maintainer {
         } else if !is_holder
             // The signers of the next chunk replace the holders of an open segment anyway.
             && (*deficit > 0 || !assignment.is_open && replica_set.contains(&id))
-            && !state.can_delete_segment(*segment, id)
+            && (replica_set.contains(&id) || holders.lost.contains(&id))
+&& !state.can_delete_segment(*segment, id)
             && units.iter().all(|unit| node.store.audit_unit(unit.content).is_ok())
         {
             let attestation = HolderAttestation {

@@ -146,7 +146,7 @@ impl Executor {
             holders.lost.push(node);
             let lane = self.state.get_lane(segment.table, segment.lane)?;
             if lane.get_open_segment(self.genesis.geometry()) == segment {
-                self.replace_candidate(lane, node);
+                self.replace_candidate(lane, node, &holders.lost);
             }
         }
         self.state
@@ -154,12 +154,14 @@ impl Executor {
         Ok(())
     }
 
-    /// Replaces the candidate `lost` by the next node of the lane's order that is not a candidate.
-    fn replace_candidate(&mut self, mut lane: Lane, lost: NodeId) {
+    /// Replaces the candidate `lost` by the next node of the lane's order that is not a candidate,
+    /// and if possible not among `all_lost`.
+    fn replace_candidate(&mut self, mut lane: Lane, lost: NodeId, all_lost: &[NodeId]) {
         let order = self.genesis.list_lane_order(lane.table, lane.id);
         let replacement = (0..order.len())
             .map(|offset| (usize::from(lane.replacement_index) + offset) % order.len())
-            .find(|index| !lane.candidates.contains(&order[*index]));
+            .filter(|index| !lane.candidates.contains(&order[*index]))
+            .min_by_key(|index| all_lost.contains(&order[*index]));
         let candidate = lane
             .candidates
             .iter_mut()

@@ -193,6 +193,12 @@ impl State {
         (!holders.nodes.is_empty()).then_some(holders)
     }
 
+    /// Returns the holders of and the loss reports on a segment, which may have no rows yet.
+    pub fn get_reported_holders(&self, segment: SegmentId) -> SegmentHolders {
+        let holders = self.get::<Holders>(&segment.table, &(segment.lane, segment.index));
+        holders.cloned().unwrap_or_default()
+    }
+
     /// Returns every segment of `table` that has saved rows, in no particular order.
     pub fn list_segments(
         &self,
