@@ -10,7 +10,7 @@ use tallyhouse_sql::{Bindings, GrantStatement, Insert, Query, TableName};
 use tokio::time::Instant;
 
 use crate::{
-    Client, ClientError, Response,
+    Client, ClientError, Response, TableWriter,
     catalog::resolve_name,
     error::DUPLICATE_TABLE_SQLSTATE,
     query::RemoteCatalog,
@@ -133,9 +133,16 @@ impl Client {
         bindings: &Bindings,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
-        let table = self.find_table(&insert.table, deadline).await?;
-        let batch = insert.to_batch(&table.definition.schema, bindings)?;
-        todo!("save {} rows", batch.row_count())
+        let name = resolve_name(&insert.table, self.namespace());
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        let writer = TableWriter::open(self.session(), &name, timeout).await?;
+        let batch = insert.to_batch(&writer.table().definition.schema, bindings)?;
+        let row_count = batch.row_count();
+        writer.write_atomically(batch).await?;
+        Ok(Response::Command {
+            tag: "INSERT",
+            row_count: Some(row_count as u64),
+        })
     }
 
     pub(crate) async fn grant_privileges(

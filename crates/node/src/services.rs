@@ -8,6 +8,7 @@ use tallyhouse_rpc::{
 pub(crate) async fn start_services(context: ServiceContext) -> anyhow::Result<()> {
     register_chain_handlers(&context.router, &context.chain);
     register_state_handlers(&context.router, &context.chain);
-    tallyhouse_ingest::start_service(context.clone()).await?;
+    let store = tallyhouse_ingest::start_service(context.clone()).await?;
+    tallyhouse_query::start_service(context, store);
     Ok(())
 }

@@ -16,7 +16,7 @@ use tallyhouse_storage::{MAX_BATCH_BYTES, get_max_batch_rows, pack_rows};
 use tokio::time::Instant;
 
 use super::sender::SenderConfig;
-use crate::{ClientError, Session, TableSnapshot, retry_until};
+use crate::{ClientError, HeaderChoice, Session, TableSnapshot, retry_until};
 
 /// Leaves room in a batch for the description of each vector.
 const MAX_ESTIMATED_BYTES: usize = MAX_BATCH_BYTES - (1 << 20);
@@ -54,18 +54,6 @@ pub(super) fn convert_batch_error(mut error: BatchError, first_row: u64) -> Clie
     ClientError::invalid(error)
 }
 
-async fn read_snapshot(
-    client: &Session,
-    name: &TableName,
-    min_height: u64,
-    deadline: Instant,
-) -> Result<TableSnapshot, ClientError> {
-    retry_until(deadline, || {
-        client.read_table(name, client.choose_recent_header(false, min_height))
-    })
-    .await
-}
-
 impl TableEncoder {
     /// Reads the table, and checks that the client may insert into it.
     pub async fn open(
@@ -74,20 +62,13 @@ impl TableEncoder {
         timeout: Duration,
     ) -> Result<Arc<Self>, ClientError> {
         let deadline = Instant::now() + timeout;
-        let snapshot = match read_snapshot(client, name, 0, deadline).await {
-            Ok(snapshot) if snapshot.access.can_insert => snapshot,
-            Err(error) if error.is_retryable() => return Err(error),
-            // The node may be a few blocks behind the statement that created the table or grant.
-            _ => {
-                let min_timestamp_ms = client.clock().now_ms();
-                let header = crate::HeaderChoice::Latest {
-                    is_release_point: false,
-                    min_height: 0,
-                    min_timestamp_ms,
-                };
-                retry_until(deadline, || client.read_table(name, header)).await?
-            }
+        // A header that is newer than this call includes every earlier statement on the table.
+        let header = HeaderChoice::Latest {
+            is_release_point: false,
+            min_height: 1,
+            min_timestamp_ms: client.clock().now_ms(),
         };
+        let snapshot = retry_until(deadline, || client.read_table(name, header)).await?;
         if !snapshot.access.can_insert {
             let (requester, table) = (client.identity(), name.name.clone());
             return Err(Rejection::MissingGrant {
@@ -186,13 +167,10 @@ impl TableEncoder {
             .client
             .execute_transaction(operations, deadline)
             .await?;
-        let snapshot = read_snapshot(
-            &self.client,
-            &self.table.definition.name,
-            header.height,
-            deadline,
-        )
-        .await?;
+        let (client, name) = (&self.client, &self.table.definition.name);
+        let read_table =
+            || client.read_table(name, client.choose_recent_header(false, header.height));
+        let snapshot = retry_until(deadline, read_table).await?;
         if snapshot.table.id != self.table.id {
             return Err(Rejection::UnknownTable(self.table.id).into());
         }
