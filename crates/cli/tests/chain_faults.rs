@@ -5,6 +5,7 @@
 
 use std::{fs, path::Path, process::Command, time::Duration};
 
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tallyhouse_client::{Profile, Session};
 use tallyhouse_deploy::{LocalNetwork, NetworkOptions};
 use tallyhouse_ledger::{Header, Operation, StateQuery, StateReader};
@@ -38,6 +39,15 @@ fn get_validator(cluster: u16) -> NodeId {
     }
 }
 
+async fn execute_transfer(session: &Session) -> Header {
+    let operation = Operation::Transfer {
+        recipient: RECIPIENT,
+        amount: 1,
+    };
+    let outcome = session.execute_transaction(vec![operation], Instant::now() + TIMEOUT);
+    outcome.await.unwrap()
+}
+
 impl Fixture {
     async fn start() -> Self {
         let directory = TempDir::new().unwrap();
@@ -61,15 +71,8 @@ impl Fixture {
     }
 
     async fn transfer_credit(&mut self) -> Header {
-        let operation = Operation::Transfer {
-            recipient: RECIPIENT,
-            amount: 1,
-        };
-        let outcome = self
-            .session
-            .execute_transaction(vec![operation], Instant::now() + TIMEOUT);
         self.confirmed_count += 1;
-        outcome.await.unwrap()
+        execute_transfer(&self.session).await
     }
 
     /// Confirms one more transfer, and checks that each of `nodes` proves all of them.
@@ -177,6 +180,32 @@ async fn restart_of_every_node_loses_nothing() {
     );
     fixture.recover_and_check().await;
     fixture.check_validator_is_needed().await;
+}
+
+/// `TALLYHOUSE_SOAK_ROUNDS` lengthens this test. The seed fixes the faults, not the scheduling.
+#[tokio::test]
+async fn kills_at_random_times_lose_and_repeat_nothing() {
+    let round_count =
+        std::env::var("TALLYHOUSE_SOAK_ROUNDS").map_or(5, |text| text.parse().unwrap());
+    let mut fixture = Fixture::start().await;
+    for seed in 0..round_count {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut victims = fixture.network.list_nodes();
+        let survival_probability = [0.0, 0.3, 0.6][rng.random_range(..3usize)];
+        victims.retain(|_| !rng.random_bool(survival_probability));
+        let network = &mut fixture.network;
+        let restart_victims = async {
+            sleep(Duration::from_millis(rng.random_range(0..400))).await;
+            network.kill_nodes(&victims).unwrap();
+            if let Some(node) = victims.choose(&mut rng).filter(|_| seed % 4 == 3) {
+                network.wipe_nodes(&[*node]).unwrap();
+            }
+            network.start_nodes(&victims).unwrap();
+        };
+        tokio::join!(execute_transfer(&fixture.session), restart_victims);
+        fixture.confirmed_count += 1;
+        fixture.recover_and_check().await;
+    }
 }
 
 #[tokio::test]

@@ -20,7 +20,7 @@ pub enum Misbehavior {
     DropData,
     /// Sends conflicting proposals, votes and chunks to different peers.
     Equivocate,
-    /// Delays every response and proposal.
+    /// Delays answers, chunks and proposals.
     Slow,
     /// Ingest: proposes commitments that do not match the rows.
     FalseCommitment,

@@ -92,9 +92,9 @@ pub(super) fn connect_validators(context: Context, validator: &Arc<Validator>) -
     // Many validators can share one IP address. The dialer tries one peer per tick.
     config.allowed_handshake_rate_per_ip = Quota::per_second(NZU32!(512));
     config.allowed_handshake_rate_per_subnet = Quota::per_second(NZU32!(1_024));
-    config.dial_frequency = Duration::from_secs(1) / node.genesis.cluster_count().max(10) as u32;
-    config.peer_connection_cooldown = Duration::from_millis(500);
-    config.dial_timeout = Duration::from_secs(2);
+    config.dial_frequency = Duration::from_millis(300) / node.genesis.cluster_count() as u32;
+    config.peer_connection_cooldown = Duration::from_millis(250);
+    config.dial_timeout = Duration::from_secs(1);
     config.handshake_timeout = Duration::from_secs(3);
     config.ping_frequency = Duration::from_secs(2);
     // A blocked validator is missing from the quorum, and may merely have lost its disk.
