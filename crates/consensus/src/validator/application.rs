@@ -88,7 +88,9 @@ impl Application {
             _ => {}
         }
         let mut timestamp_ms = clock.now_ms().max(parent_ms + 1);
-        let mut offered = mempool.lock().select_records();
+        let mut offered = mempool
+            .lock()
+            .select_records(clock.now_ms(), node.config.genesis.cluster_count());
         match mode {
             Some(Misbehavior::PostDatedHeader) => timestamp_ms += 60_000,
             Some(Misbehavior::Censor) => offered.clear(),

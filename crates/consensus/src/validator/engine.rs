@@ -33,7 +33,7 @@ const FAULTY_LEADER_BUDGET: Duration = Duration::from_millis(4_200);
 const MIN_VIEW_TIMEOUT: Duration = Duration::from_millis(700);
 const MAX_VIEW_TIMEOUT: Duration = Duration::from_millis(2_000);
 /// A connection that delivers no ping for this long is replaced.
-const CONNECTION_TIMEOUT: Duration = Duration::from_secs(4);
+const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Part of the journal's format: commonware truncates a journal written with another page size.
 const JOURNAL_PAGE_BYTES: u32 = 4_096;
 

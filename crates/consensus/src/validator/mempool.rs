@@ -14,6 +14,8 @@ const CLASS_BUDGET_BYTES: usize = 32 << 20;
 const SOURCE_BUDGET_BYTES: usize = 8 << 20;
 /// The least that a record is charged, which also bounds the number of records.
 const MIN_COST_BYTES: usize = 4 << 10;
+/// A conservative estimate of a validator's outbound bandwidth: 400 Mbit/s.
+const BROADCAST_BYTES_PER_MS: usize = 50_000;
 const LIFETIME_MS: u64 = 20_000;
 /// A rejected record stays this long, since a record that it depends on may be in transit.
 const REJECTION_GRACE_MS: u64 = 2_000;
@@ -24,16 +26,25 @@ const REBROADCAST_INTERVAL_MS: u64 = 1_000;
 pub(super) struct CheckedRecord {
     pub record: Record,
     pub digest: Digest,
+    pub byte_count: usize,
     cost_bytes: usize,
+}
+
+pub(super) struct Pending {
+    pub entry: Arc<CheckedRecord>,
+    pub received_at_ms: u64,
+    /// The time of the latest submission that was due for a broadcast.
+    renewed_at_ms: u64,
 }
 
 impl CheckedRecord {
     pub fn new(record: Record, digest: Digest) -> Arc<Self> {
-        let cost_bytes = codec::encode(&record).len().max(MIN_COST_BYTES);
+        let byte_count = codec::encode(&record).len();
         Arc::new(Self {
             record,
             digest,
-            cost_bytes,
+            byte_count,
+            cost_bytes: byte_count.max(MIN_COST_BYTES),
         })
     }
 }
@@ -47,7 +58,7 @@ struct Queue {
 #[derive(Default)]
 pub(super) struct Mempool {
     queues: HashMap<RecordSource, Queue>,
-    received_at_ms: HashMap<Digest, u64>,
+    pending: HashMap<Digest, Pending>,
     /// Indexed by [`is_user_source`].
     class_cost_bytes: [usize; 2],
 }
@@ -58,7 +69,11 @@ pub(super) fn is_user_source(source: &RecordSource) -> bool {
 
 impl Mempool {
     pub fn contains(&self, digest: &Digest) -> bool {
-        self.received_at_ms.contains_key(digest)
+        self.pending.contains_key(digest)
+    }
+
+    pub fn find_record(&self, digest: &Digest) -> Option<&Pending> {
+        self.pending.get(digest)
     }
 
     /// Adds `entry`, at the expense of the largest source if its class is full. Returns whether it
@@ -68,10 +83,10 @@ impl Mempool {
         entry: Arc<CheckedRecord>,
         now_ms: u64,
     ) -> Result<bool, RpcError> {
-        if let Some(received_at_ms) = self.received_at_ms.get_mut(&entry.digest) {
-            let is_due = now_ms >= *received_at_ms + REBROADCAST_INTERVAL_MS;
+        if let Some(Pending { renewed_at_ms, .. }) = self.pending.get_mut(&entry.digest) {
+            let is_due = now_ms >= *renewed_at_ms + REBROADCAST_INTERVAL_MS;
             if is_due {
-                *received_at_ms = now_ms;
+                *renewed_at_ms = now_ms;
             }
             return Ok(is_due);
         }
@@ -98,10 +113,15 @@ impl Mempool {
             let evicted = largest.records.pop().ok_or_else(refuse)?;
             largest.cost_bytes -= evicted.cost_bytes;
             *class_bytes -= evicted.cost_bytes;
-            self.received_at_ms.remove(&evicted.digest);
+            self.pending.remove(&evicted.digest);
         }
         *class_bytes += entry.cost_bytes;
-        self.received_at_ms.insert(entry.digest, now_ms);
+        let pending = Pending {
+            entry: entry.clone(),
+            received_at_ms: now_ms,
+            renewed_at_ms: now_ms,
+        };
+        self.pending.insert(entry.digest, pending);
         let queue = self.queues.entry(source).or_default();
         queue.cost_bytes = source_bytes;
         queue.records.push(entry);
@@ -110,13 +130,19 @@ impl Mempool {
 
     /// Returns the records to offer to a block, round robin over the sources: every source's first
     /// record precedes any second one. Users and nodes get equal numbers when both have enough.
-    pub fn select_records(&self) -> Vec<Arc<CheckedRecord>> {
+    /// A record is left out until its broadcast to `validator_count` peers can have finished.
+    pub fn select_records(&self, now_ms: u64, validator_count: usize) -> Vec<Arc<CheckedRecord>> {
+        let get_received_at_ms = |entry: &CheckedRecord| self.pending[&entry.digest].received_at_ms;
+        let is_broadcast = |entry: &CheckedRecord| {
+            let duration_ms = entry.byte_count * validator_count / BROADCAST_BYTES_PER_MS;
+            now_ms.saturating_sub(get_received_at_ms(entry)) >= duration_ms as u64
+        };
         let ranked = self.queues.iter().flat_map(|(source, queue)| {
             let records = queue.records.iter().enumerate();
             records.map(|(index, entry)| (is_user_source(source), index, entry))
         });
-        let mut ranked = Vec::from_iter(ranked);
-        ranked.sort_by_cached_key(|(_, index, entry)| (*index, self.received_at_ms[&entry.digest]));
+        let mut ranked = Vec::from_iter(ranked.filter(|(_, _, entry)| is_broadcast(entry)));
+        ranked.sort_by_cached_key(|(_, index, entry)| (*index, get_received_at_ms(entry)));
         let mut class_counts = [0, 0];
         let mut interleaved = Vec::from_iter(ranked.into_iter().map(|(is_user, _, entry)| {
             class_counts[usize::from(is_user)] += 1;
@@ -142,13 +168,14 @@ impl Mempool {
     }
 
     fn remove_records(&mut self, now_ms: u64, is_removed: impl Fn(&Digest, u64) -> bool) {
-        self.received_at_ms
-            .retain(|digest, time_ms| !is_removed(digest, now_ms.saturating_sub(*time_ms)));
+        self.pending.retain(|digest, pending| {
+            !is_removed(digest, now_ms.saturating_sub(pending.renewed_at_ms))
+        });
         self.class_cost_bytes = [0, 0];
         self.queues.retain(|source, queue| {
             queue
                 .records
-                .retain(|entry| self.received_at_ms.contains_key(&entry.digest));
+                .retain(|entry| self.pending.contains_key(&entry.digest));
             queue.cost_bytes = queue.records.iter().map(|entry| entry.cost_bytes).sum();
             self.class_cost_bytes[usize::from(is_user_source(source))] += queue.cost_bytes;
             !queue.records.is_empty()
@@ -157,7 +184,7 @@ impl Mempool {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use tallyhouse_ledger::Transaction;
     use tallyhouse_primitives::{Identity, Signature, Signed};
 
@@ -165,7 +192,7 @@ mod tests {
 
     const SOURCE_CAPACITY: usize = SOURCE_BUDGET_BYTES / MIN_COST_BYTES;
 
-    fn build_record(user: u8, nonce: usize) -> Arc<CheckedRecord> {
+    pub fn build_record(user: u8, nonce: usize) -> Arc<CheckedRecord> {
         let record = Record::Transaction(Signed {
             message: Transaction {
                 nonce: (nonce as u128).to_le_bytes(),
@@ -199,7 +226,10 @@ mod tests {
         let newcomer = build_record(99, 0);
         assert_eq!(mempool.insert_record(newcomer.clone(), 1), Ok(true));
         assert_eq!(mempool.class_cost_bytes, [0, CLASS_BUDGET_BYTES]);
-        assert_eq!(mempool.select_records()[user_count].digest, newcomer.digest);
+        assert_eq!(
+            mempool.select_records(1, 4)[user_count].digest,
+            newcomer.digest
+        );
     }
 
     #[test]
@@ -213,9 +243,9 @@ mod tests {
         let rejected = HashSet::from([records[1].digest]);
         mempool.remove_finalized(&HashSet::from([records[0].digest]), 1);
         mempool.remove_rejected(&rejected, REJECTION_GRACE_MS);
-        assert_eq!(mempool.select_records().len(), 2);
+        assert_eq!(mempool.select_records(1, 4).len(), 2);
         mempool.remove_rejected(&rejected, REJECTION_GRACE_MS + 1);
-        assert_eq!(mempool.select_records().len(), 1);
+        assert_eq!(mempool.select_records(1, 4).len(), 1);
         mempool.remove_finalized(&HashSet::new(), LIFETIME_MS + 1);
         assert!(mempool.queues.is_empty() && mempool.class_cost_bytes == [0, 0]);
     }

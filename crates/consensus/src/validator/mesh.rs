@@ -20,18 +20,19 @@ use commonware_stream::{
 use commonware_utils::{Hostname, NZU32, NZUsize, ordered::Map};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use tallyhouse_ledger::{Block, MAX_BLOCK_BYTES, Record, Rejection};
+use tallyhouse_ledger::{Block, MAX_BLOCK_BYTES, MAX_BLOCK_RECORDS, Record, Rejection};
 use tallyhouse_primitives::codec;
 use tallyhouse_rpc::{RecordSink, RpcError};
 
 use super::{
     Validator,
+    compact_block::CompactBlock,
     mempool::{CheckedRecord, is_user_source},
 };
 use crate::run_blocking;
 
 /// A block's records, its header and their framing. commonware panics on a larger send.
-const MAX_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + 1_024;
+const MAX_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + 64 * MAX_BLOCK_RECORDS;
 /// The messages that a channel buffers, over all peers.
 const CHANNEL_CAPACITY: u32 = 4_096;
 
@@ -95,8 +96,8 @@ pub(super) fn connect_validators(context: Context, validator: &Arc<Validator>) -
     config.dial_frequency = Duration::from_millis(300) / node.genesis.cluster_count() as u32;
     config.peer_connection_cooldown = Duration::from_millis(250);
     config.dial_timeout = Duration::from_secs(1);
-    config.handshake_timeout = Duration::from_secs(3);
-    config.ping_frequency = Duration::from_secs(2);
+    config.handshake_timeout = Duration::from_secs(2);
+    config.ping_frequency = Duration::from_secs(1);
     // A blocked validator is missing from the quorum, and may merely have lost its disk.
     config.block_duration = Duration::from_secs(3);
     let (mut network, mut oracle) = Network::new(context, config);
@@ -133,9 +134,11 @@ pub(super) fn connect_validators(context: Context, validator: &Arc<Validator>) -
 }
 
 async fn receive_blocks(validator: Arc<Validator>, mut blocks: Receiver) {
+    let expand_block = |compact: CompactBlock| compact.expand_records(&validator.mempool.lock());
     while let Ok((peer, message)) = blocks.recv().await {
         if let Some(cluster) = validator.identify_peer(&peer)
-            && let Ok(block) = codec::decode(message.as_ref())
+            && let Ok(compact) = codec::decode::<CompactBlock>(message.as_ref())
+            && let Some(block) = expand_block(compact)
         {
             validator.candidates.offer_block(cluster, block);
         }
@@ -196,9 +199,11 @@ fn admit_record(
 
 impl Mesh {
     pub fn send_block(&self, recipients: Recipients<PublicKey>, block: &Block) {
+        let now_ms = self.validator.node.config.clock.now_ms();
+        let compact = CompactBlock::new(block, &self.validator.mempool.lock(), now_ms);
         self.block_sender
             .lock()
-            .send(recipients, codec::encode(block), true);
+            .send(recipients, codec::encode(&compact), true);
     }
 }
 

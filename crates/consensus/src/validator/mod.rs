@@ -3,6 +3,7 @@
 mod application;
 mod candidates;
 mod committee;
+mod compact_block;
 mod elector;
 mod engine;
 mod mempool;
