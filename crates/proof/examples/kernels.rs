@@ -1,9 +1,12 @@
 //! Times each kernel of the prover on generated columns.
 //!
 //! `cargo run --release -p tallyhouse-proof --example kernels -- ROW_BITS [THREADS] [NAME_PREFIX]`
+//!
+//! The column `unloaded` adds up the fastest run of each round, which estimates the time on a
+//! machine that runs nothing else.
 
 use std::hint::black_box;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use rand::RngExt;
 use tallyhouse_field::packed::{Kernel, LANE_COUNT, Packed};
@@ -19,7 +22,8 @@ use tallyhouse_proof::{Column, Expr, Table, Values, VectorId};
 const USAGE: &str = "usage: kernels ROW_BITS [THREADS] [NAME_PREFIX]";
 const ROOFLINE_NAME: &str = "one field product";
 const MIN_RUN_COUNT: usize = 7;
-const MIN_TOTAL_ROWS: usize = 1 << 20;
+const MAX_RUN_COUNT: usize = 500;
+const MIN_TOTAL_ROWS: usize = 1 << 24;
 const PAGE_ROWS: usize = 4096;
 /// Three keys, six digits of values, and five filter bits.
 const COLUMN_BITS: [u32; 14] = [9, 3, 11, 11, 11, 11, 11, 11, 11, 1, 1, 1, 1, 1];
@@ -54,11 +58,22 @@ impl Kernel for Products {
     }
 }
 
-fn run_tree(segments: &[Segment]) {
+type EndStep<'a> = &'a mut dyn FnMut();
+
+/// Returns the duration of each step of `run`.
+fn time_steps(run: &dyn Fn(EndStep)) -> Vec<Duration> {
+    let mut instants = vec![Instant::now()];
+    run(&mut || instants.push(Instant::now()));
+    instants.push(Instant::now());
+    instants.windows(2).map(|pair| pair[1] - pair[0]).collect()
+}
+
+fn run_tree(segments: &[Segment], end_step: EndStep) {
     let mut tree = FractionTree::new(Backend::default(), segments);
     for layer in 0..tree.variable_count() {
         tree.begin_layer(draw_challenge());
         for _ in 0..layer {
+            end_step();
             black_box(tree.compute_round());
             tree.bind(draw_challenge());
         }
@@ -66,9 +81,10 @@ fn run_tree(segments: &[Segment]) {
     }
 }
 
-fn run_row_sumcheck(polynomial: &Polynomial, point: &[Scalar]) {
+fn run_row_sumcheck(polynomial: &Polynomial, point: &[Scalar], end_step: EndStep) {
     let mut sumcheck = RowSumcheck::new(Backend::default(), polynomial, point);
     for _ in point {
+        end_step();
         black_box(sumcheck.compute_round());
         sumcheck.bind(draw_challenge());
     }
@@ -76,21 +92,22 @@ fn run_row_sumcheck(polynomial: &Polynomial, point: &[Scalar]) {
 
 fn time_kernels(row_bits: u32, name_prefix: &str) {
     let row_count = 1 << row_bits;
-    let report = |name: &str, run: &dyn Fn()| {
+    let report = |name: &str, run: &dyn Fn(EndStep)| {
         if !name.starts_with(name_prefix) && name != ROOFLINE_NAME {
             return;
         }
-        let runs = (0..(MIN_TOTAL_ROWS / row_count).max(MIN_RUN_COUNT)).map(|_| {
-            let start = Instant::now();
-            run();
-            start.elapsed().as_nanos() as f64 / row_count as f64
-        });
-        let mut ns: Vec<_> = runs.collect();
-        let first = ns[0];
-        ns.sort_by(f64::total_cmp);
-        let (best, median) = (ns[0], ns[ns.len() / 2]);
-        println!("{name:<28} ns/row: best {best:7.2}, median {median:7.2}, first {first:7.2}");
+        let run_count = (MIN_TOTAL_ROWS / row_count).clamp(MIN_RUN_COUNT, MAX_RUN_COUNT);
+        let runs: Vec<_> = (0..run_count).map(|_| time_steps(run)).collect();
+        let per_row = |duration: Duration| duration.as_nanos() as f64 / row_count as f64;
+        let find_fastest = |step| runs.iter().map(|steps| steps[step]).min();
+        let unloaded = per_row((0..runs[0].len()).filter_map(find_fastest).sum());
+        let mut totals: Vec<Duration> = runs.iter().map(|steps| steps.iter().sum()).collect();
+        let first = per_row(totals[0]);
+        totals.sort();
+        let [best, median] = [0, run_count / 2].map(|index| per_row(totals[index]));
+        println!("{name:<28}{unloaded:>10.2}{best:>10.2}{median:>10.2}{first:>10.2}");
     };
+    println!("ns per row                    unloaded      best    median     first");
 
     let values = COLUMN_BITS.map(|bits| {
         let random = rand::rng().random_iter::<u16>().take(row_count);
@@ -135,7 +152,7 @@ fn time_kernels(row_bits: u32, name_prefix: &str) {
     };
 
     let backend = Backend::default();
-    report(ROOFLINE_NAME, &|| backend.run(Products(row_count)));
+    report(ROOFLINE_NAME, &|_| backend.run(Products(row_count)));
     for (name, weights, keys) in [
         ("tree, count and sum", Some(&[value][..]), &[key][..]),
         ("tree, five filters", Some(&[product, filtered]), &[key]),
@@ -146,24 +163,30 @@ fn time_kernels(row_bits: u32, name_prefix: &str) {
         ),
         ("tree, look-up", None, &[key3]),
     ] {
-        report(name, &|| run_tree(&[create_segment(weights, keys)]));
+        report(name, &|end_step| {
+            run_tree(&[create_segment(weights, keys)], end_step)
+        });
     }
     if row_bits <= 13 {
         let create_check = |index: usize| create_segment(Some(&[]), &[digits[index % 6]]);
         let checks: Vec<_> = (0..32).map(create_check).collect();
-        report("tree, 32 range checks", &|| run_tree(&checks));
+        report("tree, 32 range checks", &|end_step| {
+            run_tree(&checks, end_step)
+        });
     }
     for (name, terms) in [
         ("row, one filter", [a, filtered_once, key]),
         ("row, five filters", [product, filtered, key]),
     ] {
-        report(name, &|| run_row_sumcheck(&combine(&terms), &point));
+        report(name, &|end_step| {
+            run_row_sumcheck(&combine(&terms), &point, end_step)
+        });
     }
     for (name, column, length) in [
         ("pushforward, 3 bits", 1, 8),
         ("pushforward, 11 bits", 2, 2048),
     ] {
-        report(name, &|| {
+        report(name, &|_| {
             drop(compute_pushforward(
                 backend,
                 &columns[column],
@@ -173,14 +196,14 @@ fn time_kernels(row_bits: u32, name_prefix: &str) {
             ))
         });
     }
-    report("evaluate one column", &|| {
+    report("evaluate one column", &|_| {
         drop(evaluate_columns(backend, &[&columns[0]], &point))
     });
     let starts = (0..row_count).step_by(PAGE_ROWS);
     let pages: Vec<_> = starts
         .map(|start| (draw_scalar(), values[0].slice(start..start + PAGE_ROWS)))
         .collect();
-    report("fold one column", &|| {
+    report("fold one column", &|_| {
         drop(combine_vectors(backend, &pages, PAGE_ROWS))
     });
 }

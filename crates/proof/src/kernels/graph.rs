@@ -102,6 +102,14 @@ impl<'a> Graph<'a> {
         (self.facts[node].degree == 0).then_some(self.facts[node].padding)
     }
 
+    pub fn get_degree(&self, terms: &[(Scalar, usize)]) -> usize {
+        terms
+            .iter()
+            .map(|(_, node)| self.facts[*node].degree)
+            .max()
+            .unwrap_or(0)
+    }
+
     /// Returns the value of `combination` where all columns are zero.
     pub fn evaluate_padding(&self, combination: &Combination) -> Scalar {
         (combination.terms.iter()).fold(combination.constant, |sum, (coefficient, node)| {

@@ -12,9 +12,9 @@ pub struct Interpolator {
 }
 
 impl Interpolator {
-    /// Interpolates from the values at `0..=degree`.
-    pub fn from_degree(degree: usize) -> Self {
-        let points = 0..=degree as i64;
+    /// Interpolates from the values at the `degree + 1` consecutive integers from `first_point`.
+    pub fn from_points(first_point: i64, degree: usize) -> Self {
+        let points = first_point..=first_point + degree as i64;
         let mut denominators = Vec::new();
         let mut numerators = Vec::new();
         for point in points.clone() {
@@ -93,6 +93,10 @@ impl Grid {
         }
     }
 
+    pub fn variable_count(&self) -> usize {
+        self.point.len()
+    }
+
     /// Returns the coefficients of the current round's polynomial, from the constant one.
     pub fn compute_round(&self) -> Vec<Scalar> {
         let mut coefficients = self.coefficients.clone();
@@ -118,18 +122,21 @@ impl Grid {
 /// Extends `values`, one per vertex of a hypercube, to a grid. `extend_line` maps the two values of
 /// an edge to the values at the grid's points. The lowest variable varies fastest.
 pub fn extend_to_grid<T>(
-    mut values: Vec<T>,
-    mut extend_line: impl FnMut(&T, &T) -> Option<Vec<T>>,
+    values: Vec<T>,
+    extend_line: &mut impl FnMut(&T, &T) -> Option<Vec<T>>,
 ) -> Option<Vec<T>> {
-    for _ in 0..values.len().ilog2() {
-        let lines = values
-            .chunks(2)
-            .map(|pair| Some(extend_line(&pair[0], &pair[1])?.into_iter()));
-        let mut lines: Vec<_> = lines.collect::<Option<_>>()?;
-        values.clear();
-        while lines[0].len() > 0 {
-            values.extend(lines.iter_mut().filter_map(Iterator::next));
-        }
+    if values.len() == 1 {
+        return Some(values);
     }
-    Some(values)
+    let (low, high) = values.split_at(values.len() / 2);
+    let lines = low
+        .iter()
+        .zip(high)
+        .map(|(low, high)| Some(extend_line(low, high)?.into_iter()));
+    let mut lines: Vec<_> = lines.collect::<Option<_>>()?;
+    let mut grid = Vec::new();
+    while let Some(face) = lines.iter_mut().map(Iterator::next).collect() {
+        grid.extend(extend_to_grid(face, extend_line)?);
+    }
+    Some(grid)
 }

@@ -19,6 +19,7 @@ mod dot_products;
 mod graph;
 mod grid;
 mod integer;
+mod memory;
 mod packed_slices;
 mod parallel;
 #[cfg(test)]
@@ -34,6 +35,8 @@ use tallyhouse_field::{Backend, Challenge, Scalar};
 
 use crate::columns::{ColumnData, Values};
 use crate::program::{Expr, Table};
+
+pub use memory::{estimate_row_sumcheck_bytes, estimate_tree_bytes};
 
 /// Evaluates `$body` on `$backend`, with `$packed` as its packed type. The listed local variables
 /// are moved into the body.
@@ -105,11 +108,16 @@ pub struct FractionTree<'a>(Box<dyn TreeRounds + Send + 'a>);
 impl<'a> FractionTree<'a> {
     /// Builds the tree. `segments` must be in descending order of `row_bits`.
     pub fn new(backend: Backend, segments: &[Segment<'a>]) -> Self {
-        Self::with_first_stored_level(backend, segments, choose_first_stored_level(segments))
+        Self::with_first_stored_level(backend, segments, None)
     }
 
-    fn with_first_stored_level(backend: Backend, segments: &[Segment<'a>], level: usize) -> Self {
-        dispatch!(backend, <'a, 'b, P>(segments: &'b [Segment<'a>], level: usize) -> FractionTree<'a> {
+    /// `level` overrides how many of the lowest levels are recomputed instead of stored.
+    fn with_first_stored_level(
+        backend: Backend,
+        segments: &[Segment<'a>],
+        level: Option<usize>,
+    ) -> Self {
+        dispatch!(backend, <'a, 'b, P>(segments: &'b [Segment<'a>], level: Option<usize>) -> FractionTree<'a> {
             FractionTree(Box::new(tree::TreeProver::<P>::new(segments, level)))
         })
     }
@@ -232,11 +240,6 @@ pub fn build_eq_table(backend: Backend, point: &[Scalar]) -> Vec<Scalar> {
     dispatch!(backend, <'a, P>(point: &'a [Scalar]) -> Vec<Scalar> {
         vectors::build_eq_table::<P>(point)
     })
-}
-
-/// Returns how many of a tree's lowest levels to recompute from the columns.
-fn choose_first_stored_level(_segments: &[Segment]) -> usize {
-    2
 }
 
 /// The methods of [`FractionTree`], for any backend.

@@ -173,8 +173,13 @@ impl RandomTable {
 
 fn check_tree(rng: &mut StdRng, segments: &[Segment], seed: u64) {
     let mut expected = reference::FractionTree::new(segments);
-    let create =
-        |backend| FractionTree::with_first_stored_level(backend, segments, rng.random_range(1..3));
+    let create = |backend| {
+        FractionTree::with_first_stored_level(
+            backend,
+            segments,
+            rng.random_bool(0.8).then(|| rng.random_range(1..5)),
+        )
+    };
     let mut trees: Vec<_> = Backend::list_supported().into_iter().map(create).collect();
     for tree in &trees {
         assert_eq!(
@@ -271,7 +276,7 @@ fn small_trees_match_the_definition() {
 fn large_trees_match_the_definition() {
     check_seeds(24, |rng, seed| {
         let row_bits = [
-            rng.random_range(14..16),
+            rng.random_range(15..17),
             rng.random_range(12..15),
             rng.random_range(3..12),
         ];

@@ -188,7 +188,7 @@ impl<P: Packed> FormCursor<'_, '_, P> {
                 for (index, output) in output.chunks_mut(BLOCK_LENGTH * width).enumerate() {
                     let first_group = first_group + index * BLOCK_LENGTH;
                     self.program
-                        .run(first_group, output.len() / width, &mut self.blocks);
+                        .run::<P>(first_group, output.len() / width, &mut self.blocks);
                     for (column, form) in self.forms.iter().enumerate() {
                         form.evaluate(&self.blocks, output, width, column);
                     }
@@ -262,7 +262,7 @@ fn sum_span<P: Packed>(
                 .collect();
             let mut sums = vec![[P::new_small_sum(&P::zero()); 2]; operand_pairs.len()];
             for (index, weights) in weights.chunks(BLOCK_LENGTH).enumerate() {
-                program.run(first_group + index * BLOCK_LENGTH, weights.len(), blocks);
+                program.run::<P>(first_group + index * BLOCK_LENGTH, weights.len(), blocks);
                 for (stored, [first, second]) in sums.iter_mut().zip(&operand_pairs) {
                     let mut pair = *stored;
                     for (group, weight) in (0..BLOCK_LENGTH).zip(weights) {

@@ -65,35 +65,26 @@ impl Form {
         for (coefficient, register) in &left.terms {
             self.add_term(builder, coefficient * right.constant, *register);
             for (other_coefficient, other) in &right.terms {
-                self.add_register_product(
-                    builder,
-                    coefficient * other_coefficient,
-                    [*register, *other],
-                );
+                let coefficient = coefficient * other_coefficient;
+                for (coefficient, product) in
+                    expand_product(builder, coefficient, [*register, *other])
+                {
+                    self.add_term(builder, coefficient, product);
+                }
             }
         }
     }
 
-    /// Adds a product of registers, halving the wider one until the product fits.
-    fn add_register_product(
+    /// Adds `coefficient` times the product of `factors`, as terms of its own.
+    pub fn push_product(
         &mut self,
         builder: &mut ProgramBuilder,
         coefficient: Scalar,
-        mut factors: [Register; 2],
+        factors: [Register; 2],
     ) {
-        if let Some(product) = builder.multiply(factors[0], factors[1]) {
-            return self.add_term(builder, coefficient, product);
+        for (coefficient, product) in expand_product(builder, coefficient, factors) {
+            self.push_term(builder, coefficient, product);
         }
-        factors.sort_by_key(|factor| builder.get_bounds(*factor).count_bits());
-        let [narrow, wide] = factors;
-        let bits = builder.get_bounds(wide).count_bits() / 2;
-        let [low, high] = builder.split(wide, bits);
-        self.add_register_product(builder, coefficient, [narrow, low]);
-        self.add_register_product(
-            builder,
-            coefficient * Scalar::from(1 << bits),
-            [narrow, high],
-        );
     }
 
     fn add_term(&mut self, builder: &mut ProgramBuilder, coefficient: Scalar, register: Register) {
@@ -116,4 +107,27 @@ impl Form {
         }
         self.push_term(builder, coefficient, register);
     }
+}
+
+/// Returns terms that sum to `coefficient` times the product of `factors`, halving the wider factor
+/// until each product fits a register.
+fn expand_product(
+    builder: &mut ProgramBuilder,
+    coefficient: Scalar,
+    mut factors: [Register; 2],
+) -> Vec<(Scalar, Register)> {
+    if let Some(product) = builder.multiply(factors[0], factors[1]) {
+        return vec![(coefficient, product)];
+    }
+    factors.sort_by_key(|factor| builder.get_bounds(*factor).count_bits());
+    let [narrow, wide] = factors;
+    let bits = builder.get_bounds(wide).count_bits() / 2;
+    let [low, high] = builder.split(wide, bits);
+    let mut terms = expand_product(builder, coefficient, [narrow, low]);
+    terms.extend(expand_product(
+        builder,
+        coefficient * Scalar::from(1 << bits),
+        [narrow, high],
+    ));
+    terms
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use tallyhouse_field::packed::LANE_COUNT;
+use tallyhouse_field::packed::{LANE_COUNT, Packed};
 
 use super::column::SourceKey;
 use super::{BLOCK_LENGTH, Block, Bounds, ColumnSource};
@@ -140,19 +140,40 @@ impl<'a> ProgramBuilder<'a> {
         })
     }
 
+    /// Returns the registers that `outputs` need, depth first, so that few are live at a time.
+    fn schedule_registers(&self, outputs: &[Register]) -> Vec<usize> {
+        let mut is_scheduled = vec![false; self.registers.len()];
+        let mut pending: Vec<_> = outputs.iter().rev().map(|output| output.0).collect();
+        let mut order = Vec::new();
+        while let Some(&index) = pending.last() {
+            match self.registers[index].0 {
+                Definition::Operation(_, left, _) if !is_scheduled[left.0] => pending.push(left.0),
+                Definition::Operation(_, _, right) if !is_scheduled[right.0] => {
+                    pending.push(right.0)
+                }
+                _ => {
+                    if !std::mem::replace(&mut is_scheduled[index], true) {
+                        order.push(index);
+                    }
+                    pending.pop();
+                }
+            }
+        }
+        order
+    }
+
     /// Returns a program that computes `outputs`, and the index of the block that holds each.
     pub(super) fn compile(&self, outputs: &[Register]) -> (Program<'a>, Vec<usize>) {
-        // The last register that reads each register. Unused registers have none.
+        let order = self.schedule_registers(outputs);
+        // The last register that reads each register. Outputs are kept to the end.
         let mut last_uses = vec![None; self.registers.len()];
-        for output in outputs {
-            last_uses[output.0] = Some(usize::MAX);
-        }
-        for (index, (definition, _)) in self.registers.iter().enumerate().rev() {
-            if let (Some(_), Definition::Operation(_, left, right)) = (last_uses[index], definition)
-            {
-                last_uses[left.0].get_or_insert(index);
-                last_uses[right.0].get_or_insert(index);
+        for index in &order {
+            if let Definition::Operation(_, left, right) = self.registers[*index].0 {
+                (last_uses[left.0], last_uses[right.0]) = (Some(*index), Some(*index));
             }
+        }
+        for output in outputs {
+            last_uses[output.0] = None;
         }
         let mut program = Program {
             slot_bits: self.slot_bits,
@@ -161,8 +182,7 @@ impl<'a> ProgramBuilder<'a> {
         let mut source_blocks = vec![None; self.sources.len()];
         let mut blocks = vec![0; self.registers.len()];
         let mut free_blocks = Vec::new();
-        let used = (0..self.registers.len()).filter(|index| last_uses[*index].is_some());
-        for index in used {
+        for index in order {
             blocks[index] = match self.registers[index].0 {
                 Definition::Load { source, index } => {
                     let add_source = || program.add_source(self.sources[source]);
@@ -238,8 +258,15 @@ impl<'a> Program<'a> {
 
     /// Evaluates `group_count` groups, at most [`BLOCK_LENGTH`], into the result of
     /// [`Self::create_blocks`].
+    pub fn run<P: Packed>(&self, first_group: usize, group_count: usize, blocks: &mut [Block]) {
+        P::vectorize(
+            #[inline(always)]
+            || self.run_instructions(first_group, group_count, blocks),
+        );
+    }
+
     #[inline(always)]
-    pub fn run(&self, first_group: usize, group_count: usize, blocks: &mut [Block]) {
+    fn run_instructions(&self, first_group: usize, group_count: usize, blocks: &mut [Block]) {
         let group_rows = LANE_COUNT << self.slot_bits;
         let rows = first_group * group_rows..(first_group + group_count) * group_rows;
         for (first, source) in &self.sources {

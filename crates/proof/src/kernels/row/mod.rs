@@ -1,5 +1,6 @@
 //! The sumcheck of a polynomial over the rows of one table.
 
+mod first_rounds;
 mod part;
 mod summation;
 
@@ -9,9 +10,9 @@ use std::sync::Arc;
 use tallyhouse_field::packed::Packed;
 use tallyhouse_field::{Challenge, Field, Scalar, invert_batch};
 
-use super::circuit::{InputKind, extract_products};
+use super::circuit::{Circuit, InputKind, extract_products};
 use super::graph::{Combination, Graph};
-use super::integer::REGISTER_BITS;
+
 use super::{LANE_BITS, Polynomial, RowRounds};
 use part::Part;
 
@@ -36,41 +37,45 @@ impl<'a, P: Packed> RowProver<'a, P> {
         point.rotate_left(LANE_BITS);
         let combination = Combination::from(polynomial);
         let roots = combination.terms.iter().map(|(_, node)| *node);
-        let graph = Graph::new::<P>(
-            table.nodes(),
-            polynomial.columns,
-            table.row_count(),
-            roots.clone(),
-        );
-        let degree = roots
-            .map(|node| graph.facts[node].degree)
-            .max()
-            .unwrap_or(0);
+        let graph = Graph::new::<P>(table.nodes(), polynomial.columns, table.row_count(), roots);
+        let degree = graph.get_degree(&combination.terms);
 
         let (affine, products) = extract_products(&graph, InputKind::Multilinear, &combination);
         let summands = (affine.terms.into_iter().map(|term| vec![term]))
             .chain(products.into_iter().map(|product| product.terms));
         let mut terms_by_class = BTreeMap::<_, Vec<_>>::new();
         for terms in summands {
-            let facts = terms.iter().map(|(_, node)| graph.facts[*node]);
-            let degree = facts.clone().map(|facts| facts.degree).max().unwrap_or(0);
-            // At the points up to `degree`, a column's range is less than `2 * degree` times wider.
-            let growth_bits = degree * (2 * degree - 1).next_power_of_two().ilog2() as usize;
-            let is_small = facts.map(|facts| facts.bounds).all(|bounds| {
-                bounds.is_some_and(|bounds| {
-                    bounds.count_bits() as usize + growth_bits <= REGISTER_BITS as usize
-                })
-            });
+            let degree = graph.get_degree(&terms);
+            let is_small = terms
+                .iter()
+                .all(|(_, node)| first_rounds::fits_grid(&graph, *node, degree));
             terms_by_class
                 .entry((degree, is_small))
                 .or_default()
                 .extend(terms);
         }
+        let compile = |terms| {
+            // Constants do not affect the messages, so each part can be zero on padding rows.
+            let mut combination = Combination {
+                constant: Scalar::ZERO,
+                terms,
+            };
+            combination.constant = -graph.evaluate_padding(&combination);
+            (
+                Circuit::new(&graph, InputKind::Multilinear, &combination),
+                combination,
+            )
+        };
+        let circuits: Vec<_> = terms_by_class.into_values().map(compile).collect();
+        let input_count = circuits
+            .iter()
+            .map(|(circuit, _)| circuit.inputs.len())
+            .sum();
         let graph = Arc::new(graph);
-        let parts = terms_by_class.into_iter();
-        let parts =
-            parts.map(|((degree, _), terms)| Part::new(graph.clone(), terms, degree, &point));
-        let parts = parts.collect();
+        let create_part = |(circuit, combination)| {
+            Part::new(graph.clone(), &combination, circuit, input_count, &point)
+        };
+        let parts = circuits.into_iter().map(create_part).collect();
         point.reverse();
         invert_batch(&mut point);
         Self {

@@ -4,40 +4,33 @@
 //! the columns, while storing them would take too much memory; over stored chunks, which are bound
 //! in place and in parallel; and over one row per chunk.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use tallyhouse_field::packed::{LANE_COUNT, Packed};
 use tallyhouse_field::pool::Buffer;
 use tallyhouse_field::{Challenge, Field, Scalar, build_eq_table};
 
+use super::first_rounds::compute_grid;
 use super::summation::LineSums;
 use crate::kernels::LANE_BITS;
-use crate::kernels::circuit::{BATCH_LENGTH, Circuit, InputKind};
+use crate::kernels::circuit::{BATCH_LENGTH, Circuit};
 use crate::kernels::dense::DenseRows;
-use crate::kernels::graph::{Combination, Graph, find_position};
-use crate::kernels::grid::{Grid, Interpolator, evaluate_polynomial, extend_to_grid};
-use crate::kernels::integer::{Form, FormEvaluator, ProgramBuilder, sum_forms};
+use crate::kernels::graph::{Combination, Graph};
+use crate::kernels::grid::{Grid, Interpolator, evaluate_polynomial};
+use crate::kernels::integer::{Form, FormEvaluator, ProgramBuilder};
+use crate::kernels::memory::choose_first_stored_round;
 use crate::kernels::packed_slices::{
     add_weighted, bind_rows, build_lane_weights, build_suffix_tables, build_weight_table,
     total_partial_sums,
 };
 use crate::kernels::parallel::map_batches;
 
-/// A part of a large table stores its inputs once they take at most this much per original row.
-pub const STORED_BYTES_PER_ROW: usize = 48;
-/// Inputs of at most this size are stored as early as possible.
-const SMALL_STORAGE_BYTES: usize = 8 << 20;
-/// Later rounds would need too many slots to recompute their inputs.
-const MAX_FIRST_STORED_ROUND: usize = 5;
 /// log2 of the rows in a chunk when it is first stored.
 const CHUNK_BITS: usize = 7;
-/// A grid has at least `2^MIN_GRID_GROUP_BITS` groups to sum, which repays compiling it.
-const MIN_GRID_GROUP_BITS: usize = 6;
 
 pub struct Part<'a, P: Packed> {
     graph: Arc<Graph<'a>>,
-    /// Zero on padding rows, so that they can be skipped. Constants do not affect the messages.
+    /// Zero on padding rows, so that they can be skipped.
     circuit: Circuit,
     degree: usize,
     interpolator: Interpolator,
@@ -65,48 +58,25 @@ struct Chunks<P: Packed> {
 }
 
 impl<'a, P: Packed> Part<'a, P> {
+    /// `circuit` computes `combination`, which must be zero on padding rows. `total_input_count`
+    /// counts the inputs of all parts, which share one memory limit.
     pub fn new(
         graph: Arc<Graph<'a>>,
-        terms: Vec<(Scalar, usize)>,
-        degree: usize,
+        combination: &Combination,
+        circuit: Circuit,
+        total_input_count: usize,
         point: &[Scalar],
     ) -> Self {
-        let mut combination = Combination {
-            constant: Scalar::ZERO,
-            terms,
-        };
-        combination.constant = -graph.evaluate_padding(&combination);
-        let circuit = Circuit::new(&graph, InputKind::Multilinear, &combination);
-        let interpolator = Interpolator::from_degree(degree);
-        let vector_count = graph.get_end(&combination).div_ceil(LANE_COUNT);
+        let degree = graph.get_degree(&combination.terms);
+        let interpolator = Interpolator::from_points(0, degree);
+        let vector_count = graph.get_end(combination).div_ceil(LANE_COUNT);
         let (vector_point, lane_point) = point.split_at(point.len() - LANE_BITS);
 
-        // The grid has (degree + 1)^k points per 2^k vectors, and each round halves the field work.
-        let best_grid_rounds = [4, 3, 2].get(degree - 1).copied().unwrap_or(1);
-        let spare_bits = (vector_count.max(1).ilog2() as usize).saturating_sub(MIN_GRID_GROUP_BITS);
-        let grid_forms = (1..=best_grid_rounds.min(spare_bits.div_ceil(2)))
-            .rev()
-            .find_map(|round_count| build_grid_forms(&graph, &combination, degree, round_count));
-        let grid_rounds = grid_forms
-            .as_ref()
-            .map_or(0, |(builder, _)| builder.slot_bits());
-        let grid = grid_forms.map(|(builder, forms)| {
-            let (grid_point, rest) = point.split_at(grid_rounds);
-            let values = sum_forms::<P>(
-                &builder,
-                &forms,
-                rest,
-                vector_count.div_ceil(1 << grid_rounds),
-            );
-            Grid::new(values, &interpolator, grid_point)
-        });
+        let grid = compute_grid::<P>(&graph, combination, degree, point, vector_count);
+        let grid_rounds = grid.as_ref().map_or(0, Grid::variable_count);
 
-        let vector_bytes = circuit.inputs.len() * size_of::<P>();
-        let max_bytes = SMALL_STORAGE_BYTES.max(vector_count * LANE_COUNT * STORED_BYTES_PER_ROW);
-        let last_choice = MAX_FIRST_STORED_ROUND.min(vector_point.len().saturating_sub(1));
-        let first_stored_round = (grid_rounds..last_choice)
-            .find(|round| (vector_count * vector_bytes) >> round <= max_bytes)
-            .unwrap_or(last_choice);
+        let first_stored_round = choose_first_stored_round(vector_count, total_input_count)
+            .clamp(grid_rounds, vector_point.len().saturating_sub(1));
         let round_count = (first_stored_round + CHUNK_BITS).min(vector_point.len());
         let count = vector_count.div_ceil(1 << round_count).max(1);
         let mut inner_weights = match vector_point.get(grid_rounds + 1..round_count) {
@@ -279,49 +249,4 @@ impl<'a, P: Packed> Part<'a, P> {
             },
         )
     }
-}
-
-/// Returns the form of `combination` at each point of `{0, .., degree}^round_count`, unless a
-/// register may overflow.
-fn build_grid_forms<'a>(
-    graph: &Graph<'a>,
-    combination: &Combination,
-    degree: usize,
-    round_count: usize,
-) -> Option<(ProgramBuilder<'a>, Vec<Form>)> {
-    let mut builder = ProgramBuilder::new(round_count);
-    let dependencies = graph.list_dependencies(combination.terms.iter().map(|(_, node)| *node));
-    let mut column_grids = HashMap::new();
-    for node in &dependencies {
-        graph.facts[*node].bounds?;
-        if let Some(column) = graph.get_column(*node) {
-            let slots = (0..1 << round_count)
-                .map(|slot| builder.load(column, 0, slot))
-                .collect();
-            let grid = extend_to_grid(slots, |low, high| {
-                let mut line = vec![*low, *high];
-                for point in 1..degree {
-                    let slope = builder.subtract(*high, *low)?;
-                    line.push(builder.add(line[point], slope)?);
-                }
-                Some(line)
-            });
-            column_grids.insert(*node, grid?.into_iter());
-        }
-    }
-    let mut forms = Vec::new();
-    for _ in 0..(degree + 1).pow(round_count as u32) {
-        let load_column = |_: &mut ProgramBuilder, node| column_grids.get_mut(&node)?.next();
-        let registers = graph.build_registers(&mut builder, &dependencies, load_column)?;
-        let mut form = Form::from_constant(combination.constant);
-        for (coefficient, node) in &combination.terms {
-            form.push_term(
-                &builder,
-                *coefficient,
-                registers[find_position(&dependencies, *node)],
-            );
-        }
-        forms.push(form);
-    }
-    Some((builder, forms))
 }

@@ -2,15 +2,13 @@
 //!
 //! Each chunk is bound in place and on its own, so chunks run in parallel and padding is skipped.
 
-use std::ops::Range;
-
 use tallyhouse_field::packed::Packed;
-use tallyhouse_field::{Challenge, Field, Scalar};
+use tallyhouse_field::{Challenge, Field, Scalar, prefetch};
 
 use super::arithmetic::{
     NODE_WIDTH, ROW_WIDTH, bind_and_sum_pairs, fold_lambda, sum_leading_coefficients, sum_pairs,
 };
-use super::levels::{Levels, create_scratch};
+use super::levels::{Levels, Origin, create_scratch};
 use super::segment::GRID_ROUND_COUNT;
 use super::{CHUNK_LENGTH, add_scalar_fractions, fill_constant};
 use crate::kernels::LANE_BITS;
@@ -26,21 +24,8 @@ pub const CHUNK_ROUND_COUNT: usize = CHUNK_LENGTH.ilog2() as usize - 1;
 /// The approximate time to bind and sum one pair of rows.
 const PAIR_COST_NS: usize = 200;
 
-#[derive(Clone, Copy)]
-enum Origin {
-    Stored,
-    /// Computed from the columns in rounds 0 and 1.
-    Recomputed,
-    /// Covered by the grid of this segment, and computed from the columns after its rounds.
-    Grid(usize),
-}
-
 pub struct ChunkRounds<P> {
     level: usize,
-    /// The index and origin of each chunk that is not padding.
-    chunks: Vec<(usize, Origin)>,
-    /// The part of the storage that these chunks share equally.
-    range: Range<usize>,
     /// The weights of the pairs within a chunk, by round.
     inner_weights: Vec<Vec<P>>,
     outer_weights: Vec<P>,
@@ -55,51 +40,31 @@ impl<P: Packed> ChunkRounds<P> {
         let (vector_point, lane_point) = point.split_at(point.len() - LANE_BITS);
         let (inner_point, outer_point) = vector_point.split_at(CHUNK_ROUND_COUNT);
         let layout = &tree.levels[level];
-        let is_stored = level >= tree.first_stored_level;
 
         let mut padding_sum = Scalar::ZERO;
-        let mut origins = Vec::with_capacity(layout.constants.len());
+        let mut start = 0;
         for run in layout.constants.chunk_by(|a, b| a == b) {
-            let (start, end) = (origins.len(), origins.len() + run.len());
+            let end = start + run.len();
             if let Some(node) = &run[0] {
                 let [p, q] = add_scalar_fractions(node, node);
                 let weight = sum_eq_prefix(outer_point, end) - sum_eq_prefix(outer_point, start);
                 padding_sum += (p + q * lambda.value()) * weight;
             }
-            let origin = if is_stored {
-                Origin::Stored
-            } else {
-                Origin::Recomputed
-            };
-            origins.resize(end, run[0].is_none().then_some(origin));
+            start = end;
         }
-        let mut grids = Vec::new();
-        for (index, segment) in tree.leaves.segments.iter().enumerate() {
-            let count = segment.count_grid_chunks();
-            if level == 0 && !is_stored && count > 0 {
-                origins[segment.start / CHUNK_LENGTH..][..count].fill(Some(Origin::Grid(index)));
-                grids.push(segment.compute_grid(point, lambda));
-            }
-        }
-        let chunks = origins
-            .into_iter()
-            .enumerate()
-            .filter_map(|(index, origin)| Some((index, origin?)));
-        let chunks: Vec<_> = chunks.collect();
-        let stride = layout.chunk_width >> usize::from(!is_stored);
+        let segments = tree.leaves.segments.iter();
+        let grid_segments = segments.filter(|segment| {
+            level < tree.first_stored_level && segment.count_grid_chunks(level) > 0
+        });
         Self {
             level,
-            range: layout.offset..layout.offset + chunks.len() * stride,
-            chunks,
             inner_weights: build_suffix_tables(&inner_point[1..], P::broadcast(Scalar::ONE)),
             outer_weights: build_weight_table(outer_point, build_lane_weights(lane_point)),
             padding_sum,
-            grids,
+            grids: grid_segments
+                .map(|segment| segment.compute_grid(level, point, lambda))
+                .collect(),
         }
-    }
-
-    fn get_stride(&self) -> usize {
-        self.range.len().checked_div(self.chunks.len()).unwrap_or(1)
     }
 
     /// Binds the last of `challenges`, and returns the next round's polynomial at 0 and its leading
@@ -112,71 +77,65 @@ impl<P: Packed> ChunkRounds<P> {
     ) -> [Scalar; 2] {
         let round = challenges.len();
         let Levels {
-            leaves, storage, ..
+            leaves,
+            storage,
+            levels,
+            ..
         } = tree;
         let bound_rows: Vec<_> = (leaves.segments.iter())
             .map(|segment| {
-                let is_needed = round == GRID_ROUND_COUNT
-                    && !self.grids.is_empty()
-                    && segment.count_grid_chunks() > 0;
-                is_needed.then(|| segment.compile_bound_rows(challenges))
+                let has_grid = !self.grids.is_empty() && segment.count_grid_chunks(self.level) > 0;
+                (has_grid && round == GRID_ROUND_COUNT)
+                    .then(|| segment.compile_bound_rows(self.level, challenges))
             })
             .collect();
         let weights = &self.inner_weights[round];
-        let mut memories: Vec<_> = storage[self.range.clone()]
-            .chunks_mut(self.get_stride())
-            .collect();
-        let partial_sums = map_batches(
-            &mut memories,
-            weights.len() * PAIR_COST_NS,
-            |first, memories| {
-                let mut totals = [P::zero(); 2];
-                let mut scratch = None;
-                for (memory, (index, origin)) in memories.iter_mut().zip(&self.chunks[first..]) {
-                    let source = match *origin {
-                        Origin::Grid(_) if round < GRID_ROUND_COUNT => continue,
-                        Origin::Recomputed if round < 2 => {
-                            let scratch =
-                                scratch.get_or_insert_with(|| create_scratch(self.level + 1));
-                            let (nodes, scratch) = scratch.split_at_mut(CHUNK_LENGTH * NODE_WIDTH);
-                            leaves.fill_nodes(self.level, index * CHUNK_LENGTH, nodes, scratch);
-                            Some(&*nodes)
-                        }
-                        _ => None,
-                    };
-                    let sums = if let (Origin::Grid(segment), GRID_ROUND_COUNT) = (*origin, round) {
-                        let evaluator = bound_rows[segment]
-                            .as_ref()
-                            .expect("the segment has a grid");
-                        let segment = &leaves.segments[segment];
-                        let row_count = 2 * weights.len();
-                        let rows = &mut memory[..row_count * ROW_WIDTH];
-                        segment.fill_bound_rows(
-                            evaluator,
-                            (index - segment.start / CHUNK_LENGTH) * row_count,
-                            rows,
-                        );
-                        fold_lambda(rows, lambda);
-                        sum_pairs(rows, weights)
-                    } else if let Some(challenge) = challenges.last() {
-                        bind_and_sum_pairs(
-                            source,
-                            memory,
-                            weights,
-                            challenge,
-                            (round == 1).then_some(lambda),
-                        )
-                    } else {
-                        [
-                            P::zero(),
-                            sum_leading_coefficients(source.unwrap_or(memory), weights, lambda),
-                        ]
-                    };
-                    add_weighted(&mut totals, &self.outer_weights[*index], &sums);
-                }
-                totals
-            },
-        );
+        let mut chunks = levels[self.level].split_storage(storage);
+        let partial_sums = map_batches(&mut chunks, weights.len() * PAIR_COST_NS, |_, chunks| {
+            let mut totals = [P::zero(); 2];
+            let mut scratch = None;
+            for (index, origin, memory) in chunks {
+                prefetch(&self.outer_weights, *index + 1, 1);
+                let source = match *origin {
+                    Origin::Grid(_) if round < GRID_ROUND_COUNT => continue,
+                    Origin::Recomputed if round < 2 => {
+                        let scratch = scratch.get_or_insert_with(|| create_scratch(self.level + 1));
+                        let (nodes, scratch) = scratch.split_at_mut(CHUNK_LENGTH * NODE_WIDTH);
+                        leaves.fill_nodes(self.level, *index * CHUNK_LENGTH, nodes, scratch);
+                        Some(&*nodes)
+                    }
+                    _ => None,
+                };
+                let sums = if let (Origin::Grid(segment), GRID_ROUND_COUNT) = (*origin, round) {
+                    let evaluator = bound_rows[segment]
+                        .as_ref()
+                        .expect("the segment has a grid");
+                    let segment = &leaves.segments[segment];
+                    let row_count = 2 * weights.len();
+                    let rows = &mut memory[..row_count * ROW_WIDTH];
+                    let first_row =
+                        (*index - segment.start / (CHUNK_LENGTH << self.level)) * row_count;
+                    segment.fill_bound_rows(self.level, evaluator, first_row, rows);
+                    fold_lambda(rows, lambda);
+                    sum_pairs(rows, weights)
+                } else if let Some(challenge) = challenges.last() {
+                    bind_and_sum_pairs(
+                        source,
+                        memory,
+                        weights,
+                        challenge,
+                        (round == 1).then_some(lambda),
+                    )
+                } else {
+                    [
+                        P::zero(),
+                        sum_leading_coefficients(source.unwrap_or(memory), weights, lambda),
+                    ]
+                };
+                add_weighted(&mut totals, &self.outer_weights[*index], &sums);
+            }
+            totals
+        });
 
         let sums = total_partial_sums(&partial_sums, 2);
         let mut sums = [sums[0] + self.padding_sum, sums[1]];
@@ -200,7 +159,9 @@ impl<P: Packed> ChunkRounds<P> {
         challenge: &Challenge,
         mut rows: &mut [P],
     ) {
-        let mut memories = tree.storage[self.range.clone()].chunks_mut(self.get_stride());
+        let mut chunks = tree.levels[self.level]
+            .split_storage(&mut tree.storage)
+            .into_iter();
         for run in tree.levels[self.level].constants.chunk_by(|a, b| a == b) {
             let rows = rows
                 .split_off_mut(..run.len() * ROW_WIDTH)
@@ -209,7 +170,7 @@ impl<P: Packed> ChunkRounds<P> {
                 fill_constant(rows, &[p + q * lambda.value(), q, p, q]);
                 continue;
             }
-            for (row, memory) in rows.chunks_mut(ROW_WIDTH).zip(memories.by_ref()) {
+            for (row, (_, _, memory)) in rows.chunks_mut(ROW_WIDTH).zip(chunks.by_ref()) {
                 bind_rows(memory, ROW_WIDTH, 0..1, challenge);
                 row.copy_from_slice(&memory[..ROW_WIDTH]);
             }

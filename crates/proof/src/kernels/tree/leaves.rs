@@ -12,7 +12,7 @@ use super::segment::{SegmentSource, Side};
 use super::{CHUNK_LENGTH, fill_constant};
 use crate::kernels::graph::{Combination, Graph};
 use crate::kernels::parallel::map_ranges;
-use crate::kernels::{LANE_BITS, Leaves, Polynomial, Segment};
+use crate::kernels::{LANE_BITS, Leaves, Polynomial, Segment, memory};
 use crate::program::Node;
 
 /// The leaves after the last segment.
@@ -27,7 +27,7 @@ pub struct LeafSource<'a, P> {
 }
 
 impl<'a, P: Packed> LeafSource<'a, P> {
-    pub fn new(segments: &[Segment<'a>], max_level: usize) -> Self {
+    pub fn new(segments: &[Segment<'a>]) -> Self {
         assert!(
             segments.is_sorted_by(|a, b| a.row_bits >= b.row_bits)
                 && segments
@@ -48,12 +48,7 @@ impl<'a, P: Packed> LeafSource<'a, P> {
             } = &segments[index];
             let sides =
                 [numerator, denominator].map(|leaves| compile_side(leaves, *row_bits, &graphs));
-            SegmentSource::new(
-                starts[index],
-                *row_bits as usize - LANE_BITS,
-                sides,
-                max_level,
-            )
+            SegmentSource::new(starts[index], *row_bits as usize - LANE_BITS, sides)
         };
         let batches = map_ranges(segments.len(), SEGMENT_COST_NS, |range| {
             range.map(compile).collect::<Vec<_>>()
@@ -62,6 +57,17 @@ impl<'a, P: Packed> LeafSource<'a, P> {
             segments: batches.into_iter().flatten().collect(),
             vector_count: starts[segments.len()],
         }
+    }
+
+    pub fn choose_first_stored_level(&self) -> usize {
+        let vector_count: usize = self.segments.iter().map(|segment| segment.end).sum();
+        let chunk_count: usize = self
+            .segments
+            .iter()
+            .map(|segment| segment.count_grid_chunks(1))
+            .sum();
+        let cheap_count = chunk_count * 2 * CHUNK_LENGTH;
+        memory::choose_first_stored_level(vector_count << LANE_BITS, 2 * cheap_count > vector_count)
     }
 
     /// Returns the index of the segment that holds `vector`, or the number of segments.

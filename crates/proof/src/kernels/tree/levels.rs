@@ -6,6 +6,7 @@ use tallyhouse_field::pool::Buffer;
 
 use super::arithmetic::{NODE_WIDTH, add_fractions};
 use super::leaves::LeafSource;
+use super::segment::GRID_ROUND_COUNT;
 use super::{CHUNK_LENGTH, add_scalar_fractions, fill_constant};
 use crate::kernels::Segment;
 use crate::kernels::parallel::is_worth_splitting;
@@ -13,22 +14,76 @@ use crate::kernels::parallel::is_worth_splitting;
 /// The approximate time to compute one chunk from its children.
 const CHUNK_COST_NS: usize = 50 * CHUNK_LENGTH;
 
+/// Where the first rounds of a layer find the nodes of a chunk.
+#[derive(Clone, Copy)]
+pub enum Origin {
+    Stored,
+    /// Computed from the columns in rounds 0 and 1.
+    Recomputed,
+    /// Covered by the grid of this segment, and computed from the columns after its rounds.
+    Grid(usize),
+}
+
 /// The nodes of one level, in chunks of equal length.
+#[derive(Default)]
 pub struct Level {
     /// For each chunk, the value of all its nodes if they are padding. Such a chunk has no storage.
     pub constants: Vec<Option<[Scalar; NODE_WIDTH]>>,
+    /// The index and origin of each other chunk.
+    origins: Vec<(usize, Origin)>,
     /// The number of packed values in a chunk. Only a level with one chunk has a short one.
-    pub chunk_width: usize,
-    /// Where the other chunks start in the storage, if the level is stored.
-    pub offset: usize,
+    chunk_width: usize,
+    /// Where the chunks start in the storage.
+    offset: usize,
 }
 
 impl Level {
-    pub fn count_live_chunks(&self) -> usize {
-        self.constants
+    /// Lists the chunks that are not padding. `leaves` is given if the level is not stored.
+    fn assign_origins<P: Packed>(&mut self, level: usize, leaves: Option<&LeafSource<P>>) {
+        let origin = leaves.map_or(Origin::Stored, |_| Origin::Recomputed);
+        let mut origins: Vec<_> = self
+            .constants
             .iter()
-            .filter(|constant| constant.is_none())
-            .count()
+            .map(|node| node.is_none().then_some(origin))
+            .collect();
+        for (index, segment) in leaves
+            .iter()
+            .flat_map(|leaves| &leaves.segments)
+            .enumerate()
+        {
+            let first = segment.start / (CHUNK_LENGTH << level);
+            origins[first..][..segment.count_grid_chunks(level)].fill(Some(Origin::Grid(index)));
+        }
+        let origins = origins.into_iter().enumerate();
+        self.origins = origins
+            .filter_map(|(index, origin)| Some((index, origin?)))
+            .collect();
+    }
+
+    /// Returns the number of packed values that a chunk has when it is first stored.
+    fn get_stored_width(&self, origin: Origin) -> usize {
+        match origin {
+            Origin::Stored => self.chunk_width,
+            Origin::Recomputed => self.chunk_width / 2,
+            Origin::Grid(_) => self.chunk_width >> GRID_ROUND_COUNT,
+        }
+    }
+
+    fn count_stored_values(&self) -> usize {
+        self.origins
+            .iter()
+            .map(|(_, origin)| self.get_stored_width(*origin))
+            .sum()
+    }
+
+    /// Returns the index, origin and memory of each chunk that is not padding.
+    pub fn split_storage<'b, P>(&self, storage: &'b mut [P]) -> Vec<(usize, Origin, &'b mut [P])> {
+        let mut remaining = &mut storage[self.offset..];
+        let assign = |(index, origin): &(usize, Origin)| {
+            let memory = remaining.split_off_mut(..self.get_stored_width(*origin));
+            (*index, *origin, memory.expect("storage has room"))
+        };
+        self.origins.iter().map(assign).collect()
     }
 
     fn derive_parent(&self) -> Self {
@@ -39,7 +94,7 @@ impl Level {
         Self {
             constants: constants.collect(),
             chunk_width: self.chunk_width >> usize::from(self.constants.len() == 1),
-            offset: 0,
+            ..Level::default()
         }
     }
 }
@@ -59,8 +114,8 @@ enum Chunk<'b, P> {
 }
 
 impl<'a, P: Packed> Levels<'a, P> {
-    pub fn new(segments: &[Segment<'a>], max_first_stored_level: usize) -> Self {
-        let leaves = LeafSource::new(segments, max_first_stored_level);
+    pub fn new(segments: &[Segment<'a>], first_stored_level: Option<usize>) -> Self {
+        let leaves = LeafSource::new(segments);
         let vector_count = leaves.vector_count.next_power_of_two();
         let chunk_length = vector_count.min(CHUNK_LENGTH);
         let firsts = (0..vector_count).step_by(chunk_length);
@@ -69,25 +124,27 @@ impl<'a, P: Packed> Levels<'a, P> {
                 .map(|first| leaves.get_constant(first, chunk_length))
                 .collect(),
             chunk_width: chunk_length * NODE_WIDTH,
-            offset: 0,
+            ..Level::default()
         };
         let mut levels: Vec<_> = std::iter::successors(Some(leaf_level), |level| {
             (level.chunk_width > NODE_WIDTH).then(|| level.derive_parent())
         })
         .collect();
 
-        let first_stored_level = max_first_stored_level.min(levels.len() - 1);
-        let (recomputed, stored) = levels.split_at_mut(first_stored_level);
-        let mut length = 0;
-        for level in stored {
-            level.offset = length;
-            length += level.count_live_chunks() * level.chunk_width;
+        let first_stored_level =
+            first_stored_level.unwrap_or_else(|| leaves.choose_first_stored_level());
+        let first_stored_level = first_stored_level.min(levels.len() - 1);
+        let (mut stored_length, mut working_length) = (0, 0);
+        for (index, level) in levels.iter_mut().enumerate() {
+            level.assign_origins(index, (index < first_stored_level).then_some(&leaves));
+            if index < first_stored_level {
+                working_length = level.count_stored_values().max(working_length);
+            } else {
+                level.offset = stored_length;
+                stored_length += level.count_stored_values();
+            }
         }
-        // A recomputed level is first stored after one variable is bound, at half its size.
-        let working_lengths = recomputed
-            .iter()
-            .map(|level| level.count_live_chunks() * level.chunk_width / 2);
-        let mut storage = Buffer::new(working_lengths.fold(length, usize::max));
+        let mut storage = Buffer::new(stored_length.max(working_length));
 
         let mut remaining = &mut storage[..];
         let mut chunks = Vec::new();
@@ -123,6 +180,7 @@ impl<'a, P: Packed> Levels<'a, P> {
             constants,
             chunk_width,
             offset,
+            ..
         } = &self.levels[level];
         match constants[0] {
             Some(node) => fill_constant(output, &node),

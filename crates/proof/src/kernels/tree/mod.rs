@@ -60,8 +60,7 @@ pub struct TreeProver<'a, P: Packed> {
 }
 
 impl<'a, P: Packed> TreeProver<'a, P> {
-    /// The levels below `first_stored_level` are recomputed, each halving the memory.
-    pub fn new(segments: &[Segment<'a>], first_stored_level: usize) -> Self {
+    pub fn new(segments: &[Segment<'a>], first_stored_level: Option<usize>) -> Self {
         let tree = Levels::new(segments, first_stored_level);
         let mut roots = [P::zero(); NODE_WIDTH];
         tree.read_level(tree.levels.len() - 1, &mut roots);

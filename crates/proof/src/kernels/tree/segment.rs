@@ -15,17 +15,21 @@ use crate::kernels::graph::{Combination, Graph};
 use crate::kernels::grid::{Grid, Interpolator, extend_to_grid};
 use crate::kernels::integer::{BLOCK_LENGTH, Form, FormEvaluator, ProgramBuilder, sum_forms};
 
-/// The number of rounds of the leaf layer that a grid answers.
+/// The number of rounds of a layer that a grid answers.
 pub const GRID_ROUND_COUNT: usize = 2;
-/// The CPU cycles of one sum of fractions in field arithmetic.
+/// The CPU cycles of one product, and of one sum of fractions, in field arithmetic.
+const PRODUCT_CYCLES: usize = 60;
 const FRACTION_SUM_CYCLES: usize = 160;
-/// A grid is faster than field arithmetic if a parent of leaves takes at most this many cycles.
-const MAX_GRID_PARENT_CYCLES: usize = 200;
-/// Segments with fewer vectors do not repay the time to compile their parents, or their grid.
-const MIN_PARENT_VECTORS: usize = 2 * CHUNK_LENGTH;
-const MIN_GRID_VECTORS: usize = 8 * CHUNK_LENGTH;
+/// The CPU cycles per parent that a grid saves in field arithmetic.
+const FIRST_ROUNDS_CYCLES: usize = 290;
+/// Smaller segments do not repay the time to compile the forms of levels 1 and 2, or a grid.
+const MIN_FORM_VECTORS: [usize; MAX_FORM_LEVEL] = [2 * CHUNK_LENGTH, 16 * CHUNK_LENGTH];
+const MIN_GRID_CHUNKS: usize = 8;
 /// Sums of fractions with more terms in the two forms are not tried in integer arithmetic.
 const MAX_CHILD_TERMS: usize = 12;
+
+/// Products of more leaves are too wide for integer arithmetic to gain.
+const MAX_FORM_LEVEL: usize = 2;
 
 /// The numerators or the denominators of a segment.
 pub struct Side<'a, P> {
@@ -86,6 +90,11 @@ fn add_fractions(
     [p, q]
 }
 
+/// Returns log2 of the vectors below one row of `level` after the grid's rounds.
+fn count_grid_slot_bits(level: usize) -> usize {
+    level + 1 + GRID_ROUND_COUNT
+}
+
 pub struct SegmentSource<'a, P> {
     /// The index of the first vector among all leaves.
     pub start: usize,
@@ -100,13 +109,7 @@ pub struct SegmentSource<'a, P> {
 }
 
 impl<'a, P: Packed> SegmentSource<'a, P> {
-    /// Prepares to compute the levels up to `max_level`.
-    pub fn new(
-        start: usize,
-        vector_bits: usize,
-        sides: [Side<'a, P>; 2],
-        max_level: usize,
-    ) -> Self {
+    pub fn new(start: usize, vector_bits: usize, sides: [Side<'a, P>; 2]) -> Self {
         let mut builder = ProgramBuilder::new(0);
         let forms = sides
             .each_ref()
@@ -123,27 +126,22 @@ impl<'a, P: Packed> SegmentSource<'a, P> {
         };
         let mut term_count: usize = forms.iter().map(|form| form.terms.len()).sum();
         let has_forms = !segment.has_gates() && segment.sides[1].eq.is_none();
-        for level in 1..=max_level {
+        for level in 1..=MAX_FORM_LEVEL {
             if !has_forms
-                || segment.end < MIN_PARENT_VECTORS << (level - 1)
+                || segment.end < MIN_FORM_VECTORS[level - 1]
                 || term_count > MAX_CHILD_TERMS
             {
                 break;
             }
             let mut builder = ProgramBuilder::new(level);
-            let mut nodes = segment.build_leaves(&mut builder);
-            while nodes.len() > 1 {
-                nodes = nodes
-                    .chunks(2)
-                    .map(|pair| add_fractions(&mut builder, &pair[0], &pair[1]))
-                    .collect();
-            }
-            let evaluator = FormEvaluator::new(&builder, &nodes[0]);
-            if evaluator.estimate_cycles() > segment.estimate_cycles(level) {
+            let nodes = segment.build_nodes(&mut builder, level);
+            let field_cycles = segment.estimate_cycles(level);
+            segment.levels.push(FormEvaluator::new(&builder, &nodes[0]));
+            if segment.estimate_cycles(level) > field_cycles {
+                segment.levels.pop();
                 break;
             }
             term_count = nodes[0].iter().map(|form| form.terms.len()).sum();
-            segment.levels.push(evaluator);
         }
         segment
     }
@@ -152,15 +150,22 @@ impl<'a, P: Packed> SegmentSource<'a, P> {
         self.sides.iter().any(|side| !side.circuit.is_identity())
     }
 
-    /// Returns the leaf in each slot. The segment must have no gates.
-    fn build_leaves(&self, builder: &mut ProgramBuilder<'a>) -> Vec<Fraction> {
+    /// Returns the nodes of `level` above one group. The segment must have no gates.
+    fn build_nodes(&self, builder: &mut ProgramBuilder<'a>, level: usize) -> Vec<Fraction> {
         let slots = 0..1 << builder.slot_bits();
         let build_leaf = |slot| {
             self.sides
                 .each_ref()
                 .map(|side| side.build_forms(builder, slot).swap_remove(0))
         };
-        slots.map(build_leaf).collect()
+        let mut nodes: Vec<_> = slots.map(build_leaf).collect();
+        for _ in 0..level {
+            nodes = nodes
+                .chunks(2)
+                .map(|pair| add_fractions(builder, &pair[0], &pair[1]))
+                .collect();
+        }
+        nodes
     }
 
     pub fn get_padding(&self) -> [Scalar; NODE_WIDTH] {
@@ -174,8 +179,9 @@ impl<'a, P: Packed> SegmentSource<'a, P> {
             .iter()
             .map(|side| side.circuit.estimate_cycles())
             .sum();
+        let eq_cycles = PRODUCT_CYCLES * self.sides.iter().filter(|side| side.eq.is_some()).count();
         match self.levels.get(level) {
-            Some(evaluator) => evaluator.estimate_cycles() + gate_cycles,
+            Some(evaluator) => evaluator.estimate_cycles() + gate_cycles + eq_cycles,
             None => 2 * self.estimate_cycles(level - 1) + FRACTION_SUM_CYCLES,
         }
     }
@@ -232,25 +238,31 @@ impl<'a, P: Packed> SegmentSource<'a, P> {
         }
     }
 
-    /// Returns the number of leading chunks of leaves whose first rounds a grid should answer.
-    pub fn count_grid_chunks(&self) -> usize {
-        let is_cheap = self.levels.len() > 1 && self.estimate_cycles(1) <= MAX_GRID_PARENT_CYCLES;
+    /// Returns the number of leading chunks of `level` whose first rounds a grid should answer.
+    pub fn count_grid_chunks(&self, level: usize) -> usize {
+        let chunk_vectors = CHUNK_LENGTH << level;
         let count = self
             .end
-            .div_ceil(CHUNK_LENGTH)
-            .min(self.form_end / CHUNK_LENGTH);
-        if is_cheap && count * CHUNK_LENGTH >= MIN_GRID_VECTORS {
-            count
-        } else {
-            0
+            .div_ceil(chunk_vectors)
+            .min(self.form_end / chunk_vectors);
+        if self.levels.len() <= level + 1 || count < MIN_GRID_CHUNKS {
+            return 0;
         }
+        // Both per parent: 9 grid points per 4 parents, or both children twice.
+        let grid_cycles = 2 * self.estimate_cycles(level + 1) + self.estimate_cycles(level);
+        let field_cycles = 4 * self.estimate_cycles(level) + FIRST_ROUNDS_CYCLES;
+        if grid_cycles < field_cycles { count } else { 0 }
     }
 
-    /// Returns the share of the grid chunks in the leaf layer's sum, whose point is `point`.
-    pub fn compute_grid(&self, point: &[Scalar], lambda: &Challenge) -> Grid {
-        let mut builder = ProgramBuilder::new(GRID_ROUND_COUNT + 1);
-        let rows = self.build_leaves(&mut builder).as_chunks::<2>().0.to_vec();
-        let rows = extend_to_grid(rows, |low, high| {
+    /// Returns the share of the grid chunks in the sum of the layer whose children are `level`.
+    pub fn compute_grid(&self, level: usize, point: &[Scalar], lambda: &Challenge) -> Grid {
+        let mut builder = ProgramBuilder::new(count_grid_slot_bits(level));
+        let rows = self
+            .build_nodes(&mut builder, level)
+            .as_chunks::<2>()
+            .0
+            .to_vec();
+        let rows = extend_to_grid(rows, &mut |low, high| {
             let mut slope = high.clone();
             for (form, low) in slope.as_flattened_mut().iter_mut().zip(low.as_flattened()) {
                 form.add_scaled(&mut builder, -Scalar::ONE, low);
@@ -264,9 +276,9 @@ impl<'a, P: Packed> SegmentSource<'a, P> {
         let (numerators, denominators): (Vec<_>, Vec<_>) = parents.map(|[p, q]| (p, q)).unzip();
 
         let (vector_point, lane_point) = point.split_at(point.len() - LANE_BITS);
-        let (local_point, high_point) = vector_point.split_at(self.vector_bits - 1);
+        let (local_point, high_point) = vector_point.split_at(self.vector_bits - level - 1);
         let group_point = [&local_point[GRID_ROUND_COUNT..], lane_point].concat();
-        let group_count = (self.count_grid_chunks() * CHUNK_LENGTH) >> builder.slot_bits();
+        let group_count = (self.count_grid_chunks(level) * CHUNK_LENGTH) >> (GRID_ROUND_COUNT + 1);
         let sum =
             |forms: &[Form], point: &[Scalar]| sum_forms::<P>(&builder, forms, point, group_count);
         let (factor, sums) = match &self.sides[0].eq {
@@ -292,13 +304,17 @@ impl<'a, P: Packed> SegmentSource<'a, P> {
         Grid::new(values.collect(), &interpolator, &point[..GRID_ROUND_COUNT])
     }
 
-    /// Returns the evaluator of rows of leaves with the grid's variables bound to `challenges`.
-    pub fn compile_bound_rows(&self, challenges: &[Challenge]) -> FormEvaluator<'a, P> {
+    /// Returns the evaluator of the rows of `level` with the grid's variables bound to `challenges`.
+    pub fn compile_bound_rows(
+        &self,
+        level: usize,
+        challenges: &[Challenge],
+    ) -> FormEvaluator<'a, P> {
         let point: Vec<_> = challenges.iter().map(Challenge::value).collect();
-        let mut builder = ProgramBuilder::new(GRID_ROUND_COUNT + 1);
+        let mut builder = ProgramBuilder::new(count_grid_slot_bits(level));
         let mut bound = <[Form; ROW_WIDTH]>::default();
         for (row, weight) in self
-            .build_leaves(&mut builder)
+            .build_nodes(&mut builder, level)
             .chunks(2)
             .zip(build_eq_table(&point))
         {
@@ -312,6 +328,7 @@ impl<'a, P: Packed> SegmentSource<'a, P> {
     /// Computes consecutive rows with the result of [`Self::compile_bound_rows`].
     pub fn fill_bound_rows(
         &self,
+        level: usize,
         evaluator: &FormEvaluator<'a, P>,
         first_row: usize,
         output: &mut [P],
@@ -321,7 +338,9 @@ impl<'a, P: Packed> SegmentSource<'a, P> {
             .iter()
             .flat_map(|eq| [(0, eq), (NODE_WIDTH, eq)]);
         let eq_columns: Vec<_> = eq_columns.collect();
-        create_weighted_cursor(evaluator, GRID_ROUND_COUNT + 1, &eq_columns)(first_row, output);
+        create_weighted_cursor(evaluator, count_grid_slot_bits(level), &eq_columns)(
+            first_row, output,
+        );
     }
 }
 
