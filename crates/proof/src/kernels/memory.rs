@@ -1,7 +1,7 @@
 //! How much the kernels store instead of recomputing it, and the memory that this takes.
 
 use super::LANE_BITS;
-use super::integer::MAX_SLOT_BITS;
+
 use crate::program::Table;
 
 /// The size of a field element on the IFMA backend. The portable one needs 32 bytes.
@@ -14,6 +14,8 @@ const MAX_FIRST_STORED_LEVEL: usize = 3;
 /// A row sumcheck recomputes its inputs until they fit the larger of these two sizes.
 const ROW_SUMCHECK_BYTES_PER_ROW: usize = 48;
 const SMALL_ROW_SUMCHECK_BYTES: usize = 8 << 20;
+/// Recomputing an input after more rounds would need too many integer registers.
+const MAX_FIRST_STORED_ROUND: usize = 5;
 /// Weights, chunk lists and the tables of the last rounds.
 const OVERHEAD_BYTES_PER_ROW: usize = 2;
 
@@ -46,7 +48,9 @@ pub(super) fn choose_first_stored_round(vector_count: usize, input_count: usize)
     let row_count = vector_count << LANE_BITS;
     let max_bytes = SMALL_ROW_SUMCHECK_BYTES.max(row_count * ROW_SUMCHECK_BYTES_PER_ROW);
     let fits = |round: &usize| (row_count * input_count * ELEMENT_BYTES) >> round <= max_bytes;
-    (0..MAX_SLOT_BITS).find(fits).unwrap_or(MAX_SLOT_BITS)
+    (0..MAX_FIRST_STORED_ROUND)
+        .find(fits)
+        .unwrap_or(MAX_FIRST_STORED_ROUND)
 }
 
 /// Estimates the peak memory of a [`FractionTree`](super::FractionTree) with `leaf_count` leaves
@@ -60,8 +64,8 @@ pub fn estimate_tree_bytes(leaf_count: usize) -> usize {
 /// Estimates the peak memory of a [`RowSumcheck`](super::RowSumcheck) over all of `table`.
 pub fn estimate_row_sumcheck_bytes(table: &Table) -> usize {
     let input_bytes = table.nodes().len() * ELEMENT_BYTES;
-    let row_bytes =
-        ROW_SUMCHECK_BYTES_PER_ROW.max(input_bytes >> MAX_SLOT_BITS) + OVERHEAD_BYTES_PER_ROW;
+    let row_bytes = ROW_SUMCHECK_BYTES_PER_ROW.max(input_bytes >> MAX_FIRST_STORED_ROUND)
+        + OVERHEAD_BYTES_PER_ROW;
     let [unbound, bound] =
         [input_bytes, row_bytes].map(|bytes| table.row_count().saturating_mul(bytes));
     unbound.min(SMALL_ROW_SUMCHECK_BYTES).max(bound)

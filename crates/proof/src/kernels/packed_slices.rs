@@ -101,20 +101,6 @@ pub fn build_weight_table<P: Packed>(point: &[Scalar], factor: P) -> Vec<P> {
     build_suffix_tables(point, factor).swap_remove(0)
 }
 
-/// Returns the sum of `eq(point, index)` over the indexes below `count`.
-pub fn sum_eq_prefix(point: &[Scalar], count: usize) -> Scalar {
-    if count >> point.len() > 0 {
-        return Scalar::ONE;
-    }
-    (point.iter().enumerate()).fold(Scalar::ZERO, |sum, (bit, coordinate)| {
-        if count >> bit & 1 == 1 {
-            Scalar::ONE - coordinate + sum * coordinate
-        } else {
-            sum - sum * coordinate
-        }
-    })
-}
-
 /// Sets each of `rows`, of `width` values, to the line through rows `2 * row` and `2 * row + 1` at
 /// `challenge`. Earlier rows must be bound first.
 pub fn bind_rows<P: Packed>(

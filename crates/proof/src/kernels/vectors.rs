@@ -6,7 +6,9 @@ use tallyhouse_primitives::{IntSlice, match_int_slice};
 
 use super::LANE_BITS;
 use super::integer::{ColumnSource, Form, FormEvaluator, ProgramBuilder, sum_forms};
-use super::packed_slices::{add_assign, build_lane_weights, build_weight_table, unpack};
+use super::packed_slices::{
+    add_assign, build_lane_weights, build_weight_table, pack_lanes, unpack,
+};
 use super::parallel::map_ranges;
 use crate::columns::{ColumnData, Values};
 
@@ -24,7 +26,7 @@ pub fn evaluate_columns<P: Packed>(columns: &[&ColumnData], point: &[Scalar]) ->
     let mut point = point.to_vec();
     point.resize(point.len().max(LANE_BITS), Scalar::ZERO);
     point.rotate_left(LANE_BITS);
-    let row_count = 1 << point.len();
+    let row_count = 1usize << point.len();
     let evaluate_batch = |columns: &[&ColumnData]| {
         let mut builder = ProgramBuilder::new(0);
         let mut forms = vec![Form::default(); columns.len()];
@@ -44,10 +46,16 @@ pub fn evaluate_columns<P: Packed>(columns: &[&ColumnData], point: &[Scalar]) ->
             end.min(row_count).div_ceil(LANE_COUNT),
         )
     };
-    columns
-        .chunks(COLUMN_BATCH_LENGTH)
-        .flat_map(evaluate_batch)
-        .collect()
+    let batches: Vec<_> = columns.chunks(COLUMN_BATCH_LENGTH).collect();
+    let batch_cost_ns = row_count.saturating_mul(COLUMN_BATCH_LENGTH) / 2;
+    map_ranges(batches.len(), batch_cost_ns, |range| {
+        batches[range]
+            .iter()
+            .copied()
+            .flat_map(evaluate_batch)
+            .collect::<Vec<_>>()
+    })
+    .concat()
 }
 
 pub fn combine_vectors<P: Packed>(terms: &[(Scalar, Values)], length: usize) -> Vec<Scalar> {
@@ -126,7 +134,7 @@ pub fn compute_pushforward<P: Packed>(
     let unit = P::get_small_scale() * Scalar::ONE.shr(256);
     let digit_weights =
         std::iter::successors(Some(unit), |weight| Some(weight * Scalar::from(1 << 32)));
-    let digit_weights: P = super::packed_slices::pack_lanes(digit_weights);
+    let digit_weights: P = pack_lanes(digit_weights);
 
     let row_count = row_count.min(1 << point.len());
     let partial_sums = map_ranges(row_count.div_ceil(inner.len()), inner.len(), |spans| {

@@ -7,7 +7,7 @@ use tallyhouse_field::packed::{LANE_COUNT, Packed};
 use tallyhouse_field::{Field, Scalar, ScalarExt, prefetch};
 use tallyhouse_primitives::{I256, IntSlice, match_int_slice};
 
-use super::{BLOCK_LENGTH, Block, Bounds, MAX_SLOT_BITS, REGISTER_BITS};
+use super::{Block, Bounds, REGISTER_BITS};
 use crate::columns::Values;
 use crate::kernels::parallel::map_ranges;
 
@@ -187,29 +187,23 @@ fn widen_integer(value: impl Into<I256>) -> I256 {
 
 #[inline(always)]
 fn widen<T: Copy + Into<i64>>(values: &[T], slot_bits: usize, blocks: &mut [Block]) {
-    match slot_bits {
-        0 => widen_groups::<T, 1>(values, blocks),
-        1 => widen_groups::<T, 2>(values, blocks),
-        2 => widen_groups::<T, 4>(values, blocks),
-        3 => widen_groups::<T, 8>(values, blocks),
-        4 => widen_groups::<T, 16>(values, blocks),
-        5 => widen_groups::<T, 32>(values, blocks),
-        _ => unreachable!("slot_bits is at most {MAX_SLOT_BITS}, not {slot_bits}"),
-    }
-}
-
-#[inline(always)]
-fn widen_groups<T: Copy + Into<i64>, const SLOT_COUNT: usize>(values: &[T], blocks: &mut [Block]) {
-    let distance = values.len().max(PREFETCH_BYTES / size_of::<T>());
     let (vectors, _) = values.as_chunks::<LANE_COUNT>();
-    for (group, vectors) in (0..BLOCK_LENGTH).zip(vectors.chunks_exact(SLOT_COUNT)) {
-        prefetch(vectors.as_flattened(), distance, SLOT_COUNT * LANE_COUNT);
-        for (block, vector) in blocks[..SLOT_COUNT].iter_mut().zip(vectors) {
+    let distance = vectors
+        .len()
+        .max(PREFETCH_BYTES / size_of::<[T; LANE_COUNT]>());
+    for (slot, block) in blocks.iter_mut().enumerate() {
+        let mut index = slot;
+        for target in &mut block.0 {
+            let Some(vector) = vectors.get(index) else {
+                break;
+            };
+            prefetch(vectors, index + distance, 1);
             let mut lanes = [0; LANE_COUNT];
             for (lane, value) in lanes.iter_mut().zip(vector) {
                 *lane = (*value).into();
             }
-            block.0[group] = lanes;
+            *target = lanes;
+            index += 1 << slot_bits;
         }
     }
 }

@@ -9,10 +9,10 @@ use super::program::Program;
 use super::{BLOCK_LENGTH, Block, Form, ProgramBuilder};
 use crate::kernels::LANE_BITS;
 use crate::kernels::packed_slices::{
-    add_weighted, build_lane_weights, build_weight_table, multiply, sum_eq_prefix,
-    total_partial_sums,
+    add_weighted, build_lane_weights, build_weight_table, multiply, total_partial_sums,
 };
 use crate::kernels::parallel::map_ranges;
+use crate::multilinear::sum_eq_below;
 
 /// log2 of the groups that [`sum_forms`] accumulates before it reduces.
 const SPAN_BITS: usize = 8;
@@ -228,7 +228,7 @@ pub fn sum_forms<P: Packed>(
         totals
     });
 
-    let total_weight = sum_eq_prefix(group_point, group_count);
+    let total_weight = sum_eq_below(group_point, group_count);
     let mut sums = total_partial_sums(&partial_sums, operands.len());
     for (sum, operand) in sums.iter_mut().zip(&operands) {
         *sum += total_weight * Scalar::from_i64(operand.offset);

@@ -18,8 +18,7 @@ use tallyhouse_field::packed::{LANE_COUNT, SMALL_BITS};
 
 /// Registers are below `2^REGISTER_BITS` in magnitude, so their range fits a small product.
 pub const REGISTER_BITS: u32 = SMALL_BITS - 1;
-/// log2 of the most slots in a group.
-pub const MAX_SLOT_BITS: usize = 5;
+
 /// The number of groups that a program evaluates at once.
 pub const BLOCK_LENGTH: usize = 16;
 

@@ -15,9 +15,10 @@ use crate::kernels::LANE_BITS;
 use crate::kernels::grid::Grid;
 use crate::kernels::packed_slices::{
     add_weighted, bind_rows, build_lane_weights, build_suffix_tables, build_weight_table,
-    sum_eq_prefix, total_partial_sums,
+    total_partial_sums,
 };
 use crate::kernels::parallel::map_batches;
+use crate::multilinear::sum_eq_below;
 
 /// The number of rounds that reduce a chunk to one row.
 pub const CHUNK_ROUND_COUNT: usize = CHUNK_LENGTH.ilog2() as usize - 1;
@@ -47,7 +48,7 @@ impl<P: Packed> ChunkRounds<P> {
             let end = start + run.len();
             if let Some(node) = &run[0] {
                 let [p, q] = add_scalar_fractions(node, node);
-                let weight = sum_eq_prefix(outer_point, end) - sum_eq_prefix(outer_point, start);
+                let weight = sum_eq_below(outer_point, end) - sum_eq_below(outer_point, start);
                 padding_sum += (p + q * lambda.value()) * weight;
             }
             start = end;

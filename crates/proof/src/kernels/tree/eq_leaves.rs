@@ -4,15 +4,19 @@
 //! above them is linear in that weight, so forms leave it out, and it is multiplied in last.
 
 use tallyhouse_field::packed::{LANE_COUNT, Packed};
-use tallyhouse_field::{Field, Scalar, invert_batch};
+use tallyhouse_field::{Field, Scalar, invert_batch, prefetch};
 
 use crate::kernels::LANE_BITS;
 use crate::kernels::packed_slices::{
     build_lane_weights, build_suffix_tables, build_weight_table, multiply, pack_lanes,
 };
 
-/// log2 of the vectors in a span. The weight of a span is multiplied into a form's coefficients.
-pub const SPAN_BITS: usize = 8;
+use crate::multilinear::evaluate_eq_at_index;
+
+/// The range of log2 of the vectors in a span, whose weight is multiplied into a form's
+/// coefficients. Longer spans need fewer such products, but larger tables.
+const MIN_SPAN_BITS: usize = 8;
+const MAX_SPAN_BITS: usize = 11;
 
 pub struct EqLeaves<P> {
     /// In binding order.
@@ -27,13 +31,21 @@ pub struct EqLeaves<P> {
 impl<P: Packed> EqLeaves<P> {
     pub fn new(point: &[Scalar], row_count: usize) -> Self {
         let (lane_point, vector_point) = point.split_at(LANE_BITS);
-        let (inner_point, outer_point) = vector_point.split_at(vector_point.len().min(SPAN_BITS));
+        let span_bits = vector_point
+            .len()
+            .saturating_sub(4)
+            .clamp(MIN_SPAN_BITS, MAX_SPAN_BITS);
+        let (inner_point, outer_point) = vector_point.split_at(vector_point.len().min(span_bits));
         Self {
             point: [vector_point, lane_point].concat(),
             row_count: row_count.min(1 << point.len()),
             inner: build_suffix_tables(inner_point, P::broadcast(Scalar::ONE)),
             outer: build_weight_table(outer_point, build_lane_weights(lane_point)),
         }
+    }
+
+    pub fn count_span_groups(&self, slot_bits: usize) -> usize {
+        self.inner[slot_bits].len()
     }
 
     /// Returns the factor of the leaves in `slot` that the weight of their group lacks.
@@ -55,6 +67,7 @@ impl<P: Packed> EqLeaves<P> {
             #[inline(always)]
             || {
                 for ((group, value), weight) in (first_group..).zip(values).zip(weights) {
+                    prefetch(std::slice::from_ref(weight), 4, 1);
                     *value = value.mul(weight);
                     let live_lanes = self.row_count.saturating_sub(group * LANE_COUNT);
                     if slot_bits == 0 && live_lanes < LANE_COUNT {
@@ -85,15 +98,4 @@ impl<P: Packed> EqLeaves<P> {
                 .collect(),
         )
     }
-}
-
-pub fn evaluate_eq_at_index(point: &[Scalar], index: usize) -> Scalar {
-    let select = |(bit, x): (usize, &Scalar)| {
-        if index >> bit & 1 == 1 {
-            *x
-        } else {
-            Scalar::ONE - x
-        }
-    };
-    point.iter().enumerate().map(select).product()
 }

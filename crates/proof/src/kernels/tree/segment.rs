@@ -7,13 +7,14 @@ use tallyhouse_field::packed::{LANE_COUNT, Packed};
 use tallyhouse_field::{Challenge, Field, Scalar, build_eq_table};
 
 use super::arithmetic::{NODE_WIDTH, ROW_WIDTH};
-use super::eq_leaves::{EqLeaves, SPAN_BITS, evaluate_eq_at_index};
+use super::eq_leaves::EqLeaves;
 use super::{CHUNK_LENGTH, fill_constant};
 use crate::kernels::LANE_BITS;
 use crate::kernels::circuit::{BATCH_LENGTH, Circuit, InputKind};
 use crate::kernels::graph::{Combination, Graph};
 use crate::kernels::grid::{Grid, Interpolator, extend_to_grid};
 use crate::kernels::integer::{BLOCK_LENGTH, Form, FormEvaluator, ProgramBuilder, sum_forms};
+use crate::multilinear::evaluate_eq_at_index;
 
 /// The number of rounds of a layer that a grid answers.
 pub const GRID_ROUND_COUNT: usize = 2;
@@ -353,7 +354,8 @@ fn create_weighted_cursor<'b, P: Packed>(
 ) -> impl FnMut(usize, &mut [P]) + 'b {
     let mut cursor = evaluator.create_cursor();
     let width = evaluator.get_forms().len();
-    let span_length = 1 << (SPAN_BITS - slot_bits);
+    let span_length =
+        (eq_columns.first()).map_or(CHUNK_LENGTH, |(_, eq)| eq.count_span_groups(slot_bits));
     move |first_group, output| {
         // Ranges are aligned, so one that is shorter than a span lies within it.
         for (index, output) in output.chunks_mut(span_length * width).enumerate() {
