@@ -15,13 +15,15 @@ use tallyhouse_primitives::{Digest, Identity};
 use tallyhouse_sql::{Access, Catalog, PlanOutput, TableInfo};
 use tallyhouse_verifier::{CompiledQuery, PieceCache, verify_answer};
 
-use crate::{ClientError, TableSnapshot};
+use crate::{ClientError, TableSnapshot, wallet::Charge};
 
 /// A verified answer to one plan.
 pub(crate) struct PlanAnswer {
     pub output: Arc<PlanOutput>,
     pub encoded: Bytes,
     pub verify_time: Duration,
+    /// What the answer costs if the statement succeeds.
+    pub charge: Option<Charge>,
 }
 
 /// Supplies verified tables and answers, all at one header.
@@ -95,6 +97,7 @@ impl PlanAnswer {
             output,
             encoded,
             verify_time: start.elapsed(),
+            charge: None,
         })
     }
 }

@@ -11,8 +11,9 @@ use crate::{
     ClientError, Profile, QueryResponse, Response, Session,
     delivery::DeliveryGate,
     listing::Listing,
-    query::RemoteCatalog,
-    remote::{HeaderMinimum, QueryCaches},
+    query::{Attempt, RemoteCatalog},
+    remote::QueryCaches,
+    wallet::Wallet,
 };
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -32,6 +33,7 @@ pub struct Client {
     session: Arc<Session>,
     namespace: Identity,
     pub(crate) caches: Arc<QueryCaches>,
+    pub(crate) wallet: Arc<Wallet>,
     pub(crate) delivery_gate: DeliveryGate,
 }
 
@@ -50,6 +52,7 @@ impl Client {
     pub fn new(session: Arc<Session>, namespace: Identity) -> Result<Self, ClientError> {
         let verifier_key = decode_verifier_key(session.genesis()).map_err(ClientError::invalid)?;
         Ok(Self {
+            wallet: Arc::new(Wallet::new(session.clone())),
             session,
             namespace,
             caches: Arc::new(QueryCaches::new(verifier_key)),
@@ -67,6 +70,12 @@ impl Client {
 
     pub fn namespace(&self) -> Identity {
         self.namespace
+    }
+
+    /// Waits until the vouchers of earlier answers have been sent. A process calls this before it
+    /// exits; otherwise its next query carries them.
+    pub async fn flush_payments(&self) {
+        self.wallet.flush_tasks().await;
     }
 
     /// Executes one statement.
@@ -153,7 +162,7 @@ impl Client {
                     query.describe(catalog.as_ref(), types).await
                 };
                 return Ok(self
-                    .evaluate_at_header(HeaderMinimum::default(), deadline, describe)
+                    .evaluate_at_header(Attempt::new(), deadline, describe)
                     .await?
                     .0);
             }

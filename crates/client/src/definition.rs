@@ -13,8 +13,7 @@ use crate::{
     Client, ClientError, Response, TableWriter,
     catalog::resolve_name,
     error::DUPLICATE_TABLE_SQLSTATE,
-    query::RemoteCatalog,
-    remote::HeaderMinimum,
+    query::{Attempt, RemoteCatalog},
     retry_until,
     tables::{UNKNOWN_TABLE_SQLSTATE, report_unknown_table},
 };
@@ -197,7 +196,7 @@ impl Client {
             Ok((catalog.open_table(&table).await?.0.table.id, definition))
         };
         let ((table, definition), _) = self
-            .evaluate_at_header(HeaderMinimum::default(), deadline, define)
+            .evaluate_at_header(Attempt::new(), deadline, define)
             .await?;
         let result = self
             .execute_operations(

@@ -5,26 +5,35 @@
 
 use std::time::Duration;
 
-use tokio::sync::watch;
+use tokio::sync::{Mutex, MutexGuard, watch};
 
 const MAX_HOLD: Duration = Duration::from_millis(800);
 
-/// Counts the retries in progress.
 #[derive(Default)]
-pub(crate) struct DeliveryGate(watch::Sender<usize>);
+pub(crate) struct DeliveryGate {
+    retry_count: watch::Sender<usize>,
+    turn: Mutex<()>,
+}
 
 pub(crate) struct DeliveryHold<'a>(&'a DeliveryGate);
 
 impl DeliveryGate {
     /// Holds back first attempts until the returned value is dropped.
     pub fn hold_deliveries(&self) -> DeliveryHold<'_> {
-        self.0.send_modify(|retry_count| *retry_count += 1);
+        self.retry_count
+            .send_modify(|retry_count| *retry_count += 1);
         DeliveryHold(self)
+    }
+
+    /// Held from the check of the high-water marks until the answer is returned, so that answers
+    /// return in the order of that check.
+    pub async fn wait_for_turn(&self) -> MutexGuard<'_, ()> {
+        self.turn.lock().await
     }
 
     /// Waits until no retry is in progress, or for at most [`MAX_HOLD`].
     pub async fn wait_for_retries(&self) {
-        let mut receiver = self.0.subscribe();
+        let mut receiver = self.retry_count.subscribe();
         let _ = tokio::time::timeout(MAX_HOLD, receiver.wait_for(|retry_count| *retry_count == 0))
             .await;
     }
@@ -32,6 +41,8 @@ impl DeliveryGate {
 
 impl Drop for DeliveryHold<'_> {
     fn drop(&mut self) {
-        self.0.0.send_modify(|retry_count| *retry_count -= 1);
+        self.0
+            .retry_count
+            .send_modify(|retry_count| *retry_count -= 1);
     }
 }

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod client;
+mod credits;
 mod definition;
 mod delivery;
 mod error;
@@ -12,7 +13,9 @@ mod remote;
 mod response;
 mod saved;
 mod session;
+mod state_file;
 mod tables;
+mod wallet;
 mod write;
 
 pub use client::{Client, DEFAULT_TIMEOUT, StatementOptions};

@@ -8,8 +8,9 @@ use tallyhouse_sql::{Bindings, Datum, OutputColumn, Query, QueryOutput, SqlType,
 use tokio::time::Instant;
 
 use crate::{
-    Client, ClientError, QueryResponse, catalog::compile_query, query::RemoteCatalog,
-    remote::HeaderMinimum,
+    Client, ClientError, QueryResponse,
+    catalog::compile_query,
+    query::{Attempt, RemoteCatalog},
 };
 
 #[derive(Clone, Copy)]
@@ -18,11 +19,13 @@ pub(crate) enum Listing {
     Columns,
     Grants,
     Plan,
+    Account,
+    Audit,
 }
 
 impl Listing {
     pub fn list_columns(self) -> Vec<OutputColumn> {
-        use SqlType::{BigInt, Boolean, Text};
+        use SqlType::{BigInt, Boolean, Text, TimestampTz};
         let columns: &[_] = match self {
             Self::Tables => &[("table", Text), ("version", BigInt), ("row_count", BigInt)],
             Self::Columns => &[
@@ -39,6 +42,23 @@ impl Listing {
                 ("price", BigInt),
                 ("query_budget", BigInt),
             ],
+            Self::Account => &[
+                ("balance", BigInt),
+                ("escrowed", BigInt),
+                ("deposited", BigInt),
+                ("received", BigInt),
+                ("sent", BigInt),
+                ("spent", BigInt),
+                ("operator_revenue", BigInt),
+                ("contributor_revenue", BigInt),
+            ],
+            Self::Audit => &[
+                ("role", Text),
+                ("identity", Text),
+                ("answers_or_rows", BigInt),
+                ("credits", BigInt),
+                ("last_settled_at", TimestampTz),
+            ],
             Self::Plan => &[("QUERY PLAN", Text)],
         };
         columns
@@ -50,7 +70,7 @@ impl Listing {
             .collect()
     }
 
-    fn build_response(self, rows: impl IntoIterator<Item = Vec<Datum>>) -> QueryResponse {
+    pub fn build_response(self, rows: impl IntoIterator<Item = Vec<Datum>>) -> QueryResponse {
         let output = QueryOutput {
             columns: self.list_columns(),
             rows: rows.into_iter().collect(),
@@ -63,11 +83,11 @@ impl Listing {
     }
 }
 
-fn to_text(value: impl ToString) -> Datum {
+pub(crate) fn to_text(value: impl ToString) -> Datum {
     Datum::Text(value.to_string().into())
 }
 
-fn to_integer(value: impl Into<Option<u64>>) -> Datum {
+pub(crate) fn to_integer(value: impl Into<Option<u64>>) -> Datum {
     value.into().map_or(Datum::Null, |value| {
         Datum::Integer(value.try_into().unwrap_or(i64::MAX))
     })
@@ -190,11 +210,7 @@ impl Client {
             for (number, (name, plan)) in (1..).zip(&explanation.plans) {
                 let (table, _) = catalog.open_table(name).await?;
                 let compiled = compile_query(self.session().genesis(), &table, plan)?;
-                let terms = table
-                    .access
-                    .aggregate
-                    .as_ref()
-                    .filter(|_| !table.access.can_select);
+                let terms = table.get_aggregate_terms();
                 lines.push(format!(
                     "Proved #{number}: reads {} of {} vectors of {name} at version {}; price {}",
                     compiled.manifest_query().vectors.len(),
@@ -206,7 +222,7 @@ impl Client {
             Ok(lines)
         };
         let (lines, _) = self
-            .evaluate_at_header(HeaderMinimum::default(), deadline, explain)
+            .evaluate_at_header(Attempt::new(), deadline, explain)
             .await?;
         Ok(Listing::Plan.build_response(lines.into_iter().map(|line| vec![to_text(line)])))
     }

@@ -16,20 +16,40 @@ use crate::{
 
 pub(crate) type RemoteCatalog<'a> = RecordingCatalog<RemoteSource<'a>>;
 
+/// One pass over a statement.
+#[derive(Clone, Copy)]
+pub(crate) struct Attempt {
+    statement_id: [u8; 16],
+    minimum: HeaderMinimum,
+}
+
+impl Attempt {
+    pub fn new() -> Self {
+        Self {
+            statement_id: rand::random(),
+            minimum: HeaderMinimum::default(),
+        }
+    }
+}
+
 impl Client {
     /// Runs `evaluate` on a catalog at one header, and retries at newer ones after a failure.
     pub(crate) async fn evaluate_at_header<'a, T, F>(
         &'a self,
-        minimum: HeaderMinimum,
+        attempt: Attempt,
         deadline: Instant,
         evaluate: impl Fn(Arc<RemoteCatalog<'a>>) -> F,
     ) -> Result<(T, QueryRecord), ClientError>
     where
         F: Future<Output = Result<T, ClientError>>,
     {
+        let Attempt {
+            statement_id,
+            minimum,
+        } = attempt;
         let start_ms = self.session().clock().now_ms();
         let attempt = |minimum| {
-            let source = RemoteSource::new(self.session(), &self.caches, minimum, deadline);
+            let source = RemoteSource::new(self, statement_id, minimum, deadline);
             let catalog = Arc::new(RecordingCatalog::new(source, self.namespace()));
             let value = evaluate(catalog.clone());
             async move { Ok((value.await?, catalog.take_record())) }
@@ -66,14 +86,14 @@ impl Client {
         deadline: Instant,
     ) -> Result<QueryResponse, ClientError> {
         let session = self.session();
-        let mut minimum = HeaderMinimum::default();
+        let mut attempt = Attempt::new();
         let mut hold = None;
         loop {
             let execute = |catalog: Arc<RemoteCatalog<'a>>| async move {
                 query.execute(catalog.as_ref(), bindings).await
             };
             let (output, record): (QueryOutput, _) =
-                self.evaluate_at_header(minimum, deadline, execute).await?;
+                self.evaluate_at_header(attempt, deadline, execute).await?;
             let mut response = QueryResponse::new(output, &record);
             let Some((first_table, _)) = record.tables.values().next() else {
                 return Ok(response);
@@ -94,19 +114,28 @@ impl Client {
                 .values()
                 .map(|(snapshot, _)| snapshot.table.head.clone())
                 .collect();
+            let _turn = self.delivery_gate.wait_for_turn().await;
             let advance = session.advance_marks(header.height, heads).await?;
             let reason = match (advance, check_age()) {
                 (Advance::Current { sequence }, Ok(())) => {
+                    for charge in record
+                        .answers
+                        .values()
+                        .filter_map(|answer| answer.charge.as_ref())
+                    {
+                        self.wallet.pay_charge(charge)?;
+                        response.price += charge.price;
+                    }
                     response.delivery_sequence = sequence;
                     response.saved_answer = Some(SavedAnswer::new(self, sql, bindings, record));
                     return Ok(response);
                 }
                 (Advance::Overtaken { height }, _) => {
-                    minimum.height = height;
+                    attempt.minimum.height = height;
                     "newer versions of the table overtook every answer".to_owned()
                 }
                 (_, Err(error)) => {
-                    minimum.height = header.height + 1;
+                    attempt.minimum.height = header.height + 1;
                     error.to_string()
                 }
             };

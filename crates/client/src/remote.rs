@@ -17,9 +17,10 @@ use tallyhouse_verifier::PieceCache;
 use tokio::{sync::Mutex, time::Instant};
 
 use crate::{
-    ClientError, Session, TableSnapshot,
+    Client, ClientError, Session, TableSnapshot,
     catalog::{AnswerSource, PlanAnswer, compile_query, compute_plan_id},
     session::{CALL_TIMEOUT, READ_HEDGE_DELAY},
+    wallet::{Charge, Wallet},
 };
 
 /// A plan is also sent to the next coordinator after this delay. Workers merge equal requests, so a
@@ -80,6 +81,8 @@ pub(crate) struct HeaderMinimum {
 pub(crate) struct RemoteSource<'a> {
     session: &'a Session,
     caches: &'a Arc<QueryCaches>,
+    wallet: &'a Arc<Wallet>,
+    statement_id: [u8; 16],
     minimum: HeaderMinimum,
     deadline: Instant,
     /// The first table that was read, and the height that it selected.
@@ -88,14 +91,16 @@ pub(crate) struct RemoteSource<'a> {
 
 impl<'a> RemoteSource<'a> {
     pub fn new(
-        session: &'a Session,
-        caches: &'a Arc<QueryCaches>,
+        client: &'a Client,
+        statement_id: [u8; 16],
         minimum: HeaderMinimum,
         deadline: Instant,
     ) -> Self {
         Self {
-            session,
-            caches,
+            session: client.session(),
+            caches: &client.caches,
+            wallet: &client.wallet,
+            statement_id,
             minimum,
             deadline,
             header: Mutex::default(),
@@ -175,21 +180,37 @@ impl<'a> RemoteSource<'a> {
     ) -> Result<PlanAnswer, ClientError> {
         let (header, table_id) = (*table.header(), table.table.id);
         let query = Arc::new(compile_query(self.session.genesis(), table, plan)?);
+        let mut coordinators = self.rank_coordinators(table_id, compute_plan_id(table, plan));
+        let price = table.get_aggregate_terms().map(|terms| terms.price);
+        if let Some(price @ 1..) = price {
+            coordinators = self
+                .wallet
+                .select_funded(table_id, price, coordinators, self.deadline)
+                .await?;
+        }
         let attempt = |coordinator| {
             let (query, caches) = (query.clone(), self.caches.clone());
             async move {
                 let request = QueryRequest {
                     coordinator,
                     nonce: rand::random(),
+                    statement_id: self.statement_id,
                     height: header.height,
                     table: table_id,
                     plan: plan.clone(),
                 };
+                let voucher = price
+                    .map(|_| {
+                        self.wallet
+                            .sign_latest_voucher(table_id, coordinator.cluster)
+                    })
+                    .transpose()?;
                 let call = AnswerQuery {
                     request: self.session.sign(request),
+                    voucher,
                 };
                 let timeout = self.deadline.saturating_duration_since(Instant::now());
-                let encoded = self
+                let reply = self
                     .session
                     .pool()
                     .call(coordinator, &call, timeout)
@@ -199,18 +220,25 @@ impl<'a> RemoteSource<'a> {
                         &caches.verifier_key,
                         &header,
                         &query,
-                        encoded,
+                        reply.answer,
                         caches.as_ref(),
                     )
                 };
                 let result = tokio::task::spawn_blocking(verify)
                     .await
                     .map_err(ClientError::verification)?;
-                result
-                    .inspect_err(|error| tracing::warn!(%coordinator, %error, "rejected an answer"))
+                let answer = result.inspect_err(
+                    |error| tracing::warn!(%coordinator, %error, "rejected an answer"),
+                )?;
+                let charge = price.map(|price| Charge {
+                    table: table_id,
+                    coordinator,
+                    price,
+                    coordinator_voucher: reply.voucher,
+                });
+                Ok(PlanAnswer { charge, ..answer })
             }
         };
-        let coordinators = self.rank_coordinators(table_id, compute_plan_id(table, plan));
         let result = self
             .session
             .call_any(coordinators, COORDINATOR_HEDGE_DELAY, attempt)
@@ -260,6 +288,7 @@ impl AnswerSource for RemoteSource<'_> {
                 output,
                 encoded,
                 verify_time: Duration::ZERO,
+                charge: None,
             });
         }
         let answer = self.request_answer(table, plan).await?;

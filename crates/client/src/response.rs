@@ -29,6 +29,8 @@ pub struct QueryResponse {
     /// The size of the answers: results, manifests and proofs.
     pub proof_bytes: usize,
     pub verify_time: Duration,
+    /// The credits that were paid for the answer.
+    pub price: u64,
     /// Orders the answers and receipts of one session: a later one never names an older version.
     pub delivery_sequence: u64,
     /// What [`SavedAnswer::verify`] needs. Absent for listings and for queries that read no table.

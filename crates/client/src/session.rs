@@ -1,6 +1,11 @@
 //! One identity's connection to a network: verified state reads and transactions.
 
-use std::{collections::VecDeque, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    path::{Path, PathBuf},
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
@@ -51,6 +56,8 @@ pub struct Session {
     read_nodes: Mutex<Vec<NodeId>>,
     verified_headers: Mutex<VecDeque<CertifiedHeader>>,
     marks: Arc<HighWaterMarks>,
+    /// Specific to this network.
+    pub(crate) state_directory: PathBuf,
     pub(crate) dictionaries: DictionaryCache,
 }
 
@@ -63,13 +70,13 @@ impl<T> StateRead<T> {
 impl Session {
     /// Sessions that share `state_directory` share their high-water marks, and so act as one client.
     pub fn new(genesis: Arc<Genesis>, pool: Pool, key: SigningKey, state_directory: &Path) -> Self {
+        let state_directory = state_directory.join(genesis.network_id().to_string());
         Self {
             failover: Failover::new(genesis.max_faulty_clusters()),
             read_nodes: Mutex::new(choose_read_nodes(&genesis)),
             verified_headers: Mutex::default(),
-            marks: Arc::new(HighWaterMarks::new(
-                state_directory.join(genesis.network_id().to_string()),
-            )),
+            marks: Arc::new(HighWaterMarks::new(state_directory.clone())),
+            state_directory,
             dictionaries: DictionaryCache::default(),
             clock: Clock::default(),
             genesis,

@@ -5,7 +5,8 @@ use std::collections::HashMap;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tallyhouse_ledger::{
-    Access, Header, ProvenState, StateQuery, StateReader, Table, TableHead, TableId, TableName,
+    Access, AggregateTerms, Header, ProvenState, StateQuery, StateReader, Table, TableHead,
+    TableId, TableName,
 };
 use tallyhouse_primitives::{Identity, NodeId};
 use tallyhouse_rpc::messages::state::{HeaderChoice, ReadDictionary, StateEvidence};
@@ -36,11 +37,17 @@ impl TableSnapshot {
         &self.evidence.certified.header
     }
 
-    /// Returns whether the identity holds only an aggregate grant and this is no release point.
+    /// Returns the terms that queries are subject to, if the identity holds only an aggregate grant.
+    pub fn get_aggregate_terms(&self) -> Option<&AggregateTerms> {
+        self.access
+            .aggregate
+            .as_ref()
+            .filter(|_| !self.access.can_select)
+    }
+
+    /// Returns whether queries need a release point and this header is none.
     pub(crate) fn lacks_release_point(&self) -> bool {
-        !self.access.can_select
-            && self.access.aggregate.is_some()
-            && !self.header().is_release_point()
+        self.get_aggregate_terms().is_some() && !self.header().is_release_point()
     }
 }
 

@@ -2,8 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tallyhouse_ledger::{LaneId, Privilege, Rejection, State, StateReader, Table};
-use tallyhouse_plan::AggregatePolicy;
+use tallyhouse_ledger::{AggregateTerms, LaneId, Privilege, Rejection, State, StateReader, Table};
 use tallyhouse_primitives::Signed;
 use tallyhouse_rpc::{Chain, Finalized, RpcError, messages::query::QueryRequest};
 use tallyhouse_verifier::CompiledQuery;
@@ -17,8 +16,8 @@ pub struct AdmittedQuery {
     /// The block that the request names.
     pub block: Arc<Finalized>,
     pub compiled: CompiledQuery,
-    /// The requester's current policy, or `None` if it may read the rows.
-    pub policy: Option<AggregatePolicy>,
+    /// The requester's current aggregate grant, or `None` if it may read the rows.
+    pub terms: Option<AggregateTerms>,
 }
 
 pub async fn admit_query(
@@ -66,8 +65,8 @@ pub async fn admit_query(
         )));
     }
     let compiled = CompiledQuery::new(genesis, &table, &message.plan).map_err(RpcError::invalid)?;
-    let policy = check_policy(&latest.state, &table, &request)?;
-    if policy.is_some() && !block.header().is_release_point() {
+    let terms = check_policy(&latest.state, &table, &request)?;
+    if terms.is_some() && !block.header().is_release_point() {
         let reason = format!(
             "an aggregate grant is answered at release points only, and height {} is not one",
             message.height
@@ -78,16 +77,16 @@ pub async fn admit_query(
         request,
         block,
         compiled,
-        policy,
+        terms,
     }))
 }
 
-/// Checks a validated plan against the requester's grant in `state`, and returns its policy.
+/// Checks a validated plan against the requester's grant in `state`, and returns its terms.
 fn check_policy(
     state: &State,
     table: &Table,
     request: &Signed<QueryRequest>,
-) -> Result<Option<AggregatePolicy>, RpcError> {
+) -> Result<Option<AggregateTerms>, RpcError> {
     let access = state
         .get_access(table.id, request.signer)
         .ok_or(Rejection::UnknownTable(table.id))?;
@@ -101,5 +100,5 @@ fn check_policy(
         .policy
         .check_plan(&request.message.plan, &table.definition.schema)
         .map_err(RpcError::denied)?;
-    Ok(Some(terms.policy))
+    Ok(Some(terms))
 }

@@ -5,7 +5,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bytes::Bytes;
 use futures::future::try_join_all;
 use tallyhouse_circuit::{
     FinalProof, VerifiedPiece, check_secret, estimate_final_cost, prove_final, verify_piece,
@@ -13,11 +12,15 @@ use tallyhouse_circuit::{
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_plan::QueryResult;
 use tallyhouse_primitives::{Digest, NodeId, codec};
-use tallyhouse_rpc::{ErrorKind, FORGERY_PENALTY, RpcError, messages::query::AnswerQuery};
+use tallyhouse_rpc::{
+    ErrorKind, FORGERY_PENALTY, RpcError,
+    messages::query::{AnswerQuery, QueryReply},
+};
 use tallyhouse_verifier::{ANSWER_FORMAT_VERSION, Answer, Piece};
 
 use crate::{
     admission::{AdmittedQuery, admit_query},
+    billing::Reservation,
     messages::{ProvePiece, ProvedPiece},
     partition::{PieceUnits, partition_units},
     scheduler::JobCost,
@@ -50,7 +53,7 @@ impl QueryService {
         self: Arc<Self>,
         _peer: Option<NodeId>,
         call: AnswerQuery,
-    ) -> Result<Bytes, RpcError> {
+    ) -> Result<QueryReply, RpcError> {
         let coordinator = call.request.message.coordinator;
         if coordinator != self.node {
             return Err(RpcError::denied(format!(
@@ -71,10 +74,17 @@ impl QueryService {
         {
             return Err(RpcError::denied("the request's nonce has been used"));
         }
+        if let Some(voucher) = call.voucher {
+            self.billing.accept_voucher(voucher)?;
+        }
+        let reservation = self.billing.reserve_answer(&query)?;
         self.metrics.answer_requests.inc();
         let query = self.corrupt_query(query).await;
         let answer = self.corrupt_answer(self.prove_answer(&query).await?);
-        Ok(codec::encode(&answer).into())
+        Ok(QueryReply {
+            answer: codec::encode(&answer).into(),
+            voucher: reservation.and_then(Reservation::record_delivery),
+        })
     }
 
     async fn prove_answer(
@@ -90,8 +100,9 @@ impl QueryService {
         .await?
         .concat();
         let proved = self.prove_result(query, &pieces).await?;
-        if let Some(policy) = &query.policy {
-            policy
+        if let Some(terms) = &query.terms {
+            terms
+                .policy
                 .check_result_size(&query.request.message.plan, proved.result.rows.len())
                 .map_err(RpcError::denied)?;
         }

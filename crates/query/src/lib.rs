@@ -5,6 +5,7 @@
 //! (`worker`), and proves their merge (`coordinator`). All proving is queued by `scheduler`.
 
 mod admission;
+mod billing;
 mod coordinator;
 mod messages;
 mod metrics;

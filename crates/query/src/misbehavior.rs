@@ -46,7 +46,7 @@ impl QueryService {
                 request: query.request.clone(),
                 block,
                 compiled,
-                policy: query.policy.clone(),
+                terms: query.terms.clone(),
             }))
         };
         let is_stale = self.misbehavior.is_active(Misbehavior::StaleState);

@@ -9,6 +9,7 @@ use tallyhouse_rpc::{Chain, Failover, MisbehaviorSwitch, Pool, RpcError, Service
 use tallyhouse_storage::Store;
 
 use crate::{
+    billing::Billing,
     coordinator::{CheckedPiece, ProvedResult},
     messages::ProvedPiece,
     metrics::Metrics,
@@ -28,6 +29,7 @@ pub(crate) struct QueryService {
     pub store: Arc<Store>,
     pub scheduler: Scheduler,
     pub failover: Failover,
+    pub billing: Arc<Billing>,
     pub metrics: Metrics,
     /// The pieces that this node proved, by the digest of their statement.
     pub proved_pieces: ProofCache<ProvedPiece>,
@@ -90,6 +92,7 @@ pub fn start_service(context: ServiceContext, store: Arc<Store>) {
     let request_lifetime =
         Duration::from_millis(2 * context.genesis.parameters().max_header_age_ms);
     let service = Arc::new(QueryService {
+        billing: Billing::start(context.chain.clone(), context.node.cluster, &context.router),
         node: context.node,
         chain: context.chain,
         pool: context.pool,

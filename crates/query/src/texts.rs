@@ -74,7 +74,7 @@ impl QueryService {
         call: ReadTexts,
     ) -> Result<Vec<String>, RpcError> {
         let query = self.admit_forwarded_query(peer, call.request).await?;
-        if query.policy.is_some() {
+        if query.terms.is_some() {
             return Err(RpcError::denied("reading strings needs a SELECT grant"));
         }
         let (piece, store) = (find_piece(&query, call.piece)?, self.store.clone());

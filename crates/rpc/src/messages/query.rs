@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tallyhouse_ledger::TableId;
+use tallyhouse_ledger::{TableId, Voucher};
 use tallyhouse_plan::QueryPlan;
 use tallyhouse_primitives::{NodeId, Signable, Signed};
 
@@ -20,6 +20,8 @@ pub struct QueryRequest {
     pub coordinator: NodeId,
     /// A random value. The coordinator accepts it once, so a captured request cannot be replayed.
     pub nonce: [u8; 16],
+    /// A random value that the retries of one statement share, so that they count as one answer.
+    pub statement_id: [u8; 16],
     pub height: u64,
     pub table: TableId,
     pub plan: QueryPlan,
@@ -29,10 +31,19 @@ impl Signable for QueryRequest {
     const NAMESPACE: &'static str = "tallyhouse/query/v1";
 }
 
-/// Returns an encoded answer, which only the verifier decodes.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct AnswerQuery {
     pub request: Signed<QueryRequest>,
+    /// The buyer's latest voucher for the coordinator's cluster, in case it was not delivered.
+    pub voucher: Option<Signed<Voucher>>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct QueryReply {
+    /// An encoded answer, which only the verifier decodes.
+    pub answer: Bytes,
+    /// The latest voucher that the coordinator has from this buyer.
+    pub voucher: Option<Signed<Voucher>>,
 }
 
 impl Rpc for AnswerQuery {
@@ -40,5 +51,14 @@ impl Rpc for AnswerQuery {
     const MAX_REQUEST_BYTES: usize = MAX_QUERY_REQUEST_BYTES;
     const MAX_RESPONSE_BYTES: usize = MAX_ANSWER_BYTES;
     const MAX_CONCURRENT_REQUESTS: usize = 512;
-    type Response = Bytes;
+    type Response = QueryReply;
+}
+
+/// Pays a coordinator for answers that the buyer has verified.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PayVoucher(pub Signed<Voucher>);
+
+impl Rpc for PayVoucher {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/PayVoucher";
+    type Response = ();
 }

@@ -1,0 +1,77 @@
+//! Statements of credits, from the verified state.
+
+use tallyhouse_ledger::{StateQuery, StateReader};
+use tallyhouse_primitives::Identity;
+use tallyhouse_sql::{Datum, TableName};
+use tokio::time::Instant;
+
+use crate::{
+    Client, ClientError, QueryResponse,
+    listing::{Listing, to_integer, to_text},
+};
+
+impl Client {
+    /// Returns the balance and cumulative totals of `key`. Payments count once they are settled.
+    pub async fn show_account(
+        &self,
+        key: Identity,
+        deadline: Instant,
+    ) -> Result<QueryResponse, ClientError> {
+        let account = self
+            .read_current_state(vec![StateQuery::Account(key)], deadline, |state| {
+                state.get_account(key)
+            })
+            .await?;
+        let totals = [
+            account.balance,
+            account.escrowed,
+            account.deposited,
+            account.received,
+            account.sent,
+            account.spent,
+            account.operator_revenue,
+            account.contributor_revenue,
+        ];
+        Ok(Listing::Account.build_response([totals.map(to_integer).to_vec()]))
+    }
+
+    /// Returns a table's audit log: each buyer's settled answers, and each writer's rows and revenue.
+    pub async fn show_audit(
+        &self,
+        name: &TableName,
+        deadline: Instant,
+    ) -> Result<QueryResponse, ClientError> {
+        let table = self.find_table(name, deadline).await?.id;
+        let read = self.read_current_state(vec![StateQuery::Audit(table)], deadline, |state| {
+            (
+                state.get_revenue(table),
+                state.list_purchases(table),
+                state.list_contributions(table),
+            )
+        });
+        let (revenue, purchases, contributions) = read.await?;
+        let buyers = purchases.into_iter().map(|(buyer, purchases)| {
+            let settled_at =
+                Datum::TimestampTz((purchases.last_settled_at_ms as i64).saturating_mul(1_000));
+            vec![
+                to_text("buyer"),
+                to_text(buyer),
+                to_integer(purchases.answer_count),
+                to_integer(purchases.amount),
+                settled_at,
+            ]
+        });
+        let writers = contributions.into_iter().map(|(writer, contribution)| {
+            let claimable = revenue.map_or(0, |revenue| contribution.compute_claimable(&revenue));
+            let earned = contribution.claimed.saturating_add(claimable);
+            vec![
+                to_text("writer"),
+                to_text(writer),
+                to_integer(contribution.row_count),
+                to_integer(earned),
+                Datum::Null,
+            ]
+        });
+        Ok(Listing::Audit.build_response(buyers.chain(writers)))
+    }
+}
