@@ -1,6 +1,6 @@
 //! Integer expressions over one row.
 
-use std::{cell::Cell, ops::Deref};
+use std::{cell::Cell, collections::BTreeSet, ops::Deref};
 
 use serde::{Deserialize, Deserializer, Serialize};
 use tallyhouse_primitives::I256;
@@ -131,6 +131,17 @@ impl Expr {
         for operand in self.list_operands() {
             operand.visit_nodes(visit);
         }
+    }
+
+    /// Returns the columns whose value or validity this expression reads.
+    pub fn list_columns(&self) -> BTreeSet<ColumnIndex> {
+        let mut columns = BTreeSet::new();
+        self.visit_nodes(&mut |node| {
+            if let Self::Value(column) | Self::IsValid(column) = node {
+                columns.insert(*column);
+            }
+        });
+        columns
     }
 
     /// Evaluates a validated expression. `read_column` returns `None` for NULL.

@@ -97,7 +97,7 @@ impl AggregatePolicy {
                 ));
             }
         }
-        for index in self.expressions.iter().flat_map(list_columns) {
+        for index in self.expressions.iter().flat_map(Expr::list_columns) {
             let column = get_column(index)?;
             if column.role == Role::Identifier {
                 return Err(format!(
@@ -149,16 +149,6 @@ impl AggregatePolicy {
         }
         Ok(())
     }
-}
-
-fn list_columns(expression: &Expr) -> BTreeSet<ColumnIndex> {
-    let mut columns = BTreeSet::new();
-    expression.visit_nodes(&mut |node| {
-        if let Expr::Value(column) | Expr::IsValid(column) = node {
-            columns.insert(*column);
-        }
-    });
-    columns
 }
 
 fn require_option(is_allowed: bool, usage: &str, option: &str) -> Result<(), PolicyViolation> {
@@ -331,7 +321,7 @@ impl<'a> PlanChecker<'a> {
     /// Checks that `is_valid` only excludes NULLs. Rows that it excludes are not counted by the
     /// suppression rule, so any other condition there would bypass the rule for filters.
     fn check_validity(&mut self, aggregate: &Aggregate) -> Result<(), PolicyViolation> {
-        let argument_columns = list_columns(&aggregate.argument);
+        let argument_columns = aggregate.argument.list_columns();
         for conjunct in aggregate.is_valid.clone().into_conjuncts() {
             match conjunct {
                 Expr::Constant(_) => {}

@@ -2,6 +2,7 @@
 
 use std::{fmt, sync::Arc};
 
+use serde::{Deserialize, Serialize};
 use tallyhouse_plan::{AggregatePolicy, QueryPlan, QueryResult, TableBounds};
 use tallyhouse_primitives::Identity;
 use tallyhouse_schema::{DayRange, Dictionaries, Dictionary, TableSchema};
@@ -67,7 +68,7 @@ pub struct PlanOutput {
 }
 
 /// The values that a statement depends on, besides its tables.
-#[derive(Debug, Clone, Default, PartialEq)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Bindings {
     /// The value of `now()`, in microseconds since 1970-01-01 UTC.
     pub now_microseconds: i64,

@@ -3,11 +3,13 @@
 //! A query is parsed (`statement`), bound to a tree of relational operators (`bind`), and split
 //! (`lower`) into plans that a [`Catalog`] executes and a remainder that runs over their verified
 //! results (`local`). This crate performs no I/O.
-#![allow(dead_code)]
 
 mod bind;
 mod catalog;
 mod error;
+mod explain;
+mod local;
+mod logical;
 mod lower;
 mod output;
 mod query;
@@ -16,6 +18,7 @@ mod value;
 
 pub use catalog::{Access, Bindings, Catalog, PlanOutput, TableInfo, TableName};
 pub use error::{SqlError, SqlState};
+pub use local::MAX_ROWS;
 pub use output::{Description, Explanation, OutputColumn, QueryOutput};
 pub use statement::{
     GrantStatement, Insert, MAX_STATEMENT_BYTES, Query, Statement, parse_statement,

@@ -1,43 +1,265 @@
 //! The entry points for queries.
 
-use tallyhouse_plan::ViewDefinition;
+use std::sync::Arc;
 
-use crate::{Bindings, Catalog, Description, Explanation, Query, QueryOutput, SqlType, TableName};
+use futures::future::try_join_all;
+use indexmap::IndexSet;
+use tallyhouse_plan::{Aggregate, AggregateFunction, Cell, Expr, QueryPlan, ViewDefinition};
+
+use crate::{
+    Access, Bindings, Catalog, Description, Explanation, PlanOutput, Query, QueryOutput, SqlError,
+    SqlType, TableName,
+    bind::{Binder, Tables},
+    error::bail,
+    explain,
+    local::{Context, Evaluator, Rows},
+    logical::{ColumnId, ColumnSet, Node, Relation, fold, prune::prune_columns},
+    lower::{Planner, Request},
+};
+
+/// A bound query, and the progress of its execution.
+struct Execution {
+    relation: Relation,
+    description: Description,
+    tables: Tables,
+    allocator: ColumnId,
+    /// The decoded result of each request so far.
+    results: Vec<Rows>,
+    /// The flags so far.
+    output: QueryOutput,
+}
 
 impl Query {
     /// Returns the types of the parameters and result columns without executing any plan.
     pub async fn describe<C: Catalog>(
         &self,
-        _catalog: &C,
-        _declared_types: &[Option<SqlType>],
+        catalog: &C,
+        declared_types: &[Option<SqlType>],
     ) -> Result<Description, C::Error> {
-        todo!()
+        Ok(self.bind(catalog, declared_types).await?.description)
     }
 
     /// Executes the provable parts through `catalog`, and the remainder on the calling task.
     pub async fn execute<C: Catalog>(
         &self,
-        _catalog: &C,
-        _bindings: &Bindings,
+        catalog: &C,
+        bindings: &Bindings,
     ) -> Result<QueryOutput, C::Error> {
-        todo!()
+        let mut execution = self.bind(catalog, &bindings.parameter_types).await?;
+        execution.prepare(Some(bindings))?;
+        loop {
+            let requests = execution.plan_round(false)?;
+            if requests.is_empty() {
+                break;
+            }
+            execution
+                .execute_requests(catalog, &requests, |_| true)
+                .await?;
+        }
+        let rows = Evaluator::new(&execution.results)
+            .run(&execution.relation, &Context::default())?
+            .rows;
+        Ok(QueryOutput {
+            columns: execution.description.columns,
+            rows,
+            ..execution.output
+        })
     }
 
-    /// Plans the query. It executes only those plans that other plans are built from, and none
-    /// under an aggregate grant.
+    /// Plans the query. It executes only those plans that other plans may be built from, and none
+    /// under an aggregate grant: such a result is taken to be empty.
     pub async fn explain<C: Catalog>(
         &self,
-        _catalog: &C,
-        _bindings: &Bindings,
+        catalog: &C,
+        bindings: &Bindings,
     ) -> Result<Explanation, C::Error> {
-        todo!()
+        let mut execution = self.bind(catalog, &bindings.parameter_types).await?;
+        execution.prepare(Some(bindings))?;
+        let (tables, mut plans) = (execution.tables.clone(), Vec::new());
+        loop {
+            let requests = execution.plan_round(false)?;
+            plans.extend(
+                requests
+                    .iter()
+                    .map(|request| (request.table.clone(), request.plan.clone())),
+            );
+            if !explain::has_scans(&execution.relation) {
+                return Ok(Explanation {
+                    lines: explain::describe_query(&execution.relation, &plans, &tables),
+                    plans,
+                });
+            }
+            execution
+                .execute_requests(catalog, &requests, |name| {
+                    tables[name].access == Access::Select
+                })
+                .await?;
+        }
     }
 
-    /// Returns the table and the definition of the materialized view that this query defines.
+    /// Returns the table and the definition of the materialized view that this query defines. Its
+    /// plan always counts rows.
     pub async fn define_view<C: Catalog>(
         &self,
-        _catalog: &C,
+        catalog: &C,
     ) -> Result<(TableName, ViewDefinition), C::Error> {
-        todo!()
+        let mut execution = self.bind(catalog, &[]).await?;
+        execution.prepare(None)?;
+        check_view_shape(&execution.relation)?;
+        let requests = execution.plan_round(true)?;
+        let Ok(
+            [
+                Request {
+                    table, mut plan, ..
+                },
+            ],
+        ) = <[Request; 1]>::try_from(requests)
+        else {
+            bail!(Unsupported, "a materialized view cannot have subqueries");
+        };
+        if plan.suppression.is_some() || explain::has_scans(&execution.relation) {
+            bail!(
+                Denied,
+                "a materialized view needs SELECT access to {table}, and no other table"
+            );
+        }
+        check_view_plan(&plan)?;
+        if !plan.aggregates.contains(&Aggregate::COUNT_ROWS) {
+            plan.aggregates.push(Aggregate::COUNT_ROWS);
+        }
+        Ok((
+            table,
+            ViewDefinition {
+                sql: self.syntax.to_string(),
+                plan,
+            },
+        ))
     }
+
+    /// Binds the query, and starts again after fetching each table that it turns out to need.
+    async fn bind<C: Catalog>(
+        &self,
+        catalog: &C,
+        declared_types: &[Option<SqlType>],
+    ) -> Result<Execution, C::Error> {
+        let mut tables = Tables::new();
+        loop {
+            let mut binder = Binder::new(&tables, declared_types);
+            let bound = binder.bind_statement(&self.syntax);
+            let (parameter_types, allocator) = (binder.list_parameter_types(), binder.allocator);
+            let Some(name) = binder.missing_table else {
+                let (relation, columns) = bound?;
+                let description = Description {
+                    parameter_types,
+                    columns,
+                };
+                return Ok(Execution {
+                    relation,
+                    description,
+                    tables,
+                    allocator,
+                    results: Vec::new(),
+                    output: QueryOutput::default(),
+                });
+            };
+            let table = catalog.get_table(&name).await?;
+            tables.insert(name, table);
+        }
+    }
+}
+
+impl Execution {
+    fn prepare(&mut self, bindings: Option<&Bindings>) -> Result<(), SqlError> {
+        self.relation
+            .visit_scalars(&mut |scalar| fold::substitute_bindings(scalar, bindings))?;
+        let columns = ColumnSet::from_iter(self.relation.list_columns());
+        prune_columns(&mut self.relation, &columns);
+        Ok(())
+    }
+
+    fn plan_round(&mut self, is_view: bool) -> Result<Vec<Request>, SqlError> {
+        Planner::new(&self.results, &mut self.allocator, is_view).plan_round(&mut self.relation)
+    }
+
+    /// Executes equal plans once, and different ones concurrently. A plan on a table for which
+    /// `is_executed` does not hold gets an empty result.
+    async fn execute_requests<C: Catalog>(
+        &mut self,
+        catalog: &C,
+        requests: &[Request],
+        is_executed: impl Fn(&TableName) -> bool,
+    ) -> Result<(), C::Error> {
+        let plans: IndexSet<_> = requests
+            .iter()
+            .filter(|request| is_executed(&request.table))
+            .map(|request| (&request.table, &request.plan))
+            .collect();
+        let futures = Vec::from_iter(
+            plans
+                .iter()
+                .map(|(table, plan)| catalog.execute_plan(table, plan)),
+        );
+        let (outputs, empty) = (
+            try_join_all(futures).await?,
+            Arc::new(PlanOutput::default()),
+        );
+        for request in requests {
+            let output = plans
+                .get_index_of(&(&request.table, &request.plan))
+                .map_or(&empty, |index| &outputs[index]);
+            self.output.has_suppressed_groups |= output.result.has_suppressed_groups;
+            self.output.has_withheld_values |= output
+                .result
+                .rows
+                .iter()
+                .any(|row| row.cells.contains(&Cell::Withheld));
+            self.results.push(request.decode_result(output)?);
+        }
+        Ok(())
+    }
+}
+
+fn check_view_shape(mut relation: &Relation) -> Result<(), SqlError> {
+    let mut aggregation_count = 0;
+    loop {
+        match relation.node {
+            Node::Scan(_) if aggregation_count == 1 => return Ok(()),
+            Node::Project(_) => {}
+            Node::Filter(_) if aggregation_count == 1 => {}
+            Node::Aggregate(_) => aggregation_count += 1,
+            _ => bail!(
+                Unsupported,
+                "a materialized view must be one GROUP BY over one table, without joins, HAVING, windows, ORDER BY or LIMIT"
+            ),
+        }
+        relation = &relation.inputs[0];
+    }
+}
+
+fn check_view_plan(plan: &QueryPlan) -> Result<(), SqlError> {
+    let is_plain = |key: &Expr| {
+        matches!(key, Expr::IsValid(_))
+            || key
+                .list_columns()
+                .iter()
+                .any(|column| key.match_divided_column(*column).is_some())
+    };
+    if !plan.group_keys.iter().all(is_plain) {
+        bail!(
+            Unsupported,
+            "the keys of a materialized view must be columns, or date_trunc of a timestamp to a day or less"
+        );
+    }
+    if !plan.aggregates.iter().all(|aggregate| {
+        matches!(
+            aggregate.function,
+            AggregateFunction::Count | AggregateFunction::Sum
+        )
+    }) {
+        bail!(
+            Unsupported,
+            "a materialized view supports COUNT, SUM, AVG and variances; for MIN, MAX, percentiles or distinct counts, group it by that column"
+        );
+    }
+    Ok(())
 }

@@ -1,5 +1,298 @@
-//! Name resolution and type checking.
+//! Name resolution and type checking, by PostgreSQL's rules.
 
+mod aggregate;
+mod expression;
+mod from;
+mod function;
+mod query;
+mod select;
 mod type_name;
+mod window;
+
+use std::{collections::HashMap, sync::Arc};
+
+use sqlparser::ast;
+use tallyhouse_schema::{DataType, TableSchema};
 
 pub use type_name::bind_type;
+
+use crate::{
+    OutputColumn, SqlType, TableInfo, TableName,
+    error::{Result, bail},
+    logical::{AggregateCall, ColumnId, MAX_SCALAR_DEPTH, Operator, Relation, Scalar, WindowCall},
+};
+
+/// Bounds the depth of the operator tree, and the expansion of common table expressions.
+const MAX_TABLE_REFERENCES: usize = 128;
+const MAX_SELECT_ENTRIES: usize = 1024;
+
+pub type Tables = HashMap<TableName, Arc<TableInfo>>;
+
+pub struct Binder<'a> {
+    tables: &'a Tables,
+    /// Set when binding fails because this table is not in `tables`.
+    pub missing_table: Option<TableName>,
+    pub allocator: ColumnId,
+    parameter_types: Vec<SqlType>,
+    /// The enclosing `SELECT`s, innermost last.
+    scopes: Vec<Scope<'a>>,
+    /// The visible common table expressions, each with the number of scopes that enclose it.
+    common_tables: Vec<(&'a ast::Cte, usize)>,
+    depth: usize,
+    table_reference_count: usize,
+}
+
+#[derive(Default)]
+struct Scope<'a> {
+    columns: Vec<ScopeColumn>,
+    allows_aggregates: bool,
+    allows_windows: bool,
+    aggregates: Vec<(ColumnId, AggregateCall)>,
+    windows: Vec<(ColumnId, WindowCall)>,
+    /// The arguments of each `GROUPING(...)`, and the column that stands for its result.
+    grouping_calls: Vec<(ColumnId, Vec<Scalar>)>,
+    named_windows: &'a [ast::NamedWindowDefinition],
+}
+
+#[derive(Clone)]
+struct ScopeColumn {
+    table: Option<String>,
+    name: String,
+    value: Scalar,
+    /// Set for the two columns that `USING` merges into a third.
+    needs_qualifier: bool,
+}
+
+/// A relation with named expressions over it, which may still have the type `Unknown`.
+struct Table {
+    relation: Relation,
+    columns: Vec<ScopeColumn>,
+}
+
+impl ScopeColumn {
+    fn new(name: String, value: Scalar) -> Self {
+        Self {
+            table: None,
+            name,
+            value,
+            needs_qualifier: false,
+        }
+    }
+}
+
+impl<'a> Binder<'a> {
+    pub fn new(tables: &'a Tables, declared_types: &[Option<SqlType>]) -> Self {
+        Self {
+            tables,
+            missing_table: None,
+            allocator: ColumnId::default(),
+            parameter_types: declared_types
+                .iter()
+                .map(|declared| declared.unwrap_or(SqlType::Unknown))
+                .collect(),
+            scopes: vec![Scope::default()],
+            common_tables: Vec::new(),
+            depth: 0,
+            table_reference_count: 0,
+        }
+    }
+
+    /// Returns a relation whose columns are those of the result.
+    pub fn bind_statement(
+        &mut self,
+        query: &'a ast::Query,
+    ) -> Result<(Relation, Vec<OutputColumn>)> {
+        let table = self.bind_query(query)?;
+        let Table { relation, columns } = self.materialize(table)?;
+        let describe = |column: ScopeColumn| OutputColumn {
+            name: column.name,
+            sql_type: column.value.sql_type,
+        };
+        Ok((relation, columns.into_iter().map(describe).collect()))
+    }
+
+    /// Binds a value that is assigned to a column of type `data_type`.
+    pub fn bind_assignment(
+        &mut self,
+        syntax: &'a ast::Expr,
+        data_type: DataType,
+    ) -> Result<Scalar> {
+        let (value, target) = (self.bind_expression(syntax)?, SqlType::from(data_type));
+        if value.sql_type.unify(target).is_none() && target != SqlType::Text {
+            bail!(
+                TypeMismatch,
+                "the column is of type {target} but the expression is of type {}",
+                value.sql_type
+            );
+        }
+        self.convert(value, target)
+    }
+
+    /// Binds an expression over one row of a table, and returns the identifiers of its columns.
+    pub fn bind_row_expression(
+        &mut self,
+        syntax: &'a ast::Expr,
+        schema: &TableSchema,
+    ) -> Result<(Scalar, Vec<ColumnId>)> {
+        let (ids, columns) = self.define_columns(schema);
+        self.get_scope().columns = columns;
+        Ok((self.bind_expression(syntax)?, ids))
+    }
+
+    /// Returns the parameter types. A parameter that nothing constrains is `text`.
+    pub fn list_parameter_types(&self) -> Vec<SqlType> {
+        self.parameter_types
+            .iter()
+            .copied()
+            .map(resolve_unknown)
+            .collect()
+    }
+
+    fn define_columns(&mut self, schema: &TableSchema) -> (Vec<ColumnId>, Vec<ScopeColumn>) {
+        let define = |column: &tallyhouse_schema::Column| {
+            let id = self.allocator.allocate();
+            (
+                id,
+                ScopeColumn::new(
+                    column.name.clone(),
+                    Scalar::from_column(id, column.data_type.into()),
+                ),
+            )
+        };
+        schema.columns().iter().map(define).unzip()
+    }
+
+    fn get_scope(&mut self) -> &mut Scope<'a> {
+        self.scopes
+            .last_mut()
+            .expect("the outermost scope is never removed")
+    }
+
+    /// Runs `bind` in a new scope that has `columns`.
+    fn enter_scope<T>(
+        &mut self,
+        columns: Vec<ScopeColumn>,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        self.scopes.push(Scope {
+            columns,
+            ..Scope::default()
+        });
+        let result = bind(self);
+        self.scopes.pop();
+        result
+    }
+
+    /// Runs `bind` one level deeper, within the nesting limit.
+    fn descend<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        if self.depth >= MAX_SCALAR_DEPTH {
+            bail!(
+                LimitExceeded,
+                "the statement has more than {MAX_SCALAR_DEPTH} levels of operators and subqueries"
+            );
+        }
+        self.depth += 1;
+        let result = bind(self);
+        self.depth -= 1;
+        result
+    }
+
+    /// Casts explicitly. An untyped literal is parsed, and an untyped parameter takes the type.
+    fn convert(&mut self, mut value: Scalar, target: SqlType) -> Result<Scalar> {
+        if value.sql_type == SqlType::Unknown {
+            match &mut value.operator {
+                Operator::Literal(datum) => {
+                    (*datum, value.sql_type) = (datum.cast(target)?, target)
+                }
+                Operator::Parameter(index) => {
+                    let inferred = &mut self.parameter_types[*index];
+                    if *inferred == SqlType::Unknown {
+                        *inferred = target;
+                    }
+                    value.sql_type = *inferred;
+                }
+                _ => {}
+            }
+        }
+        if !value.sql_type.can_cast_to(target) {
+            bail!(
+                TypeMismatch,
+                "cannot cast type {} to {target}",
+                value.sql_type
+            );
+        }
+        Ok(value.cast(target))
+    }
+
+    /// Casts implicitly.
+    fn coerce(&mut self, value: Scalar, target: SqlType) -> Result<Scalar> {
+        if value.sql_type.unify(target) != Some(target) {
+            bail!(
+                TypeMismatch,
+                "expected an expression of type {target}, not {}",
+                value.sql_type
+            );
+        }
+        self.convert(value, target)
+    }
+
+    /// Casts `values` to their common type, and returns it.
+    fn unify(&mut self, values: Vec<Scalar>) -> Result<(Vec<Scalar>, SqlType)> {
+        let common = find_common_type(values.iter().map(|value| value.sql_type))?;
+        Ok((
+            values
+                .into_iter()
+                .map(|value| self.convert(value, common))
+                .collect::<Result<_>>()?,
+            common,
+        ))
+    }
+
+    /// Gives an untyped literal or parameter the type `text`.
+    fn resolve_type(&mut self, value: Scalar) -> Result<Scalar> {
+        let target = resolve_unknown(value.sql_type);
+        self.convert(value, target)
+    }
+}
+
+fn resolve_unknown(sql_type: SqlType) -> SqlType {
+    if sql_type == SqlType::Unknown {
+        SqlType::Text
+    } else {
+        sql_type
+    }
+}
+
+fn find_common_type(types: impl IntoIterator<Item = SqlType>) -> Result<SqlType> {
+    let unify = |common: SqlType, next| match common.unify(next) {
+        Some(common) => Ok(common),
+        None => bail!(
+            TypeMismatch,
+            "the types {common} and {next} cannot be matched; add an explicit cast"
+        ),
+    };
+    types
+        .into_iter()
+        .try_fold(SqlType::Unknown, unify)
+        .map(resolve_unknown)
+}
+
+/// Returns the column of `value` in `list`, after appending it if it is new.
+fn intern<T: PartialEq>(
+    list: &mut Vec<(ColumnId, T)>,
+    value: T,
+    allocator: &mut ColumnId,
+) -> Result<ColumnId> {
+    if let Some((column, _)) = list.iter().find(|(_, other)| *other == value) {
+        return Ok(*column);
+    }
+    if list.len() >= MAX_SELECT_ENTRIES {
+        bail!(
+            LimitExceeded,
+            "a SELECT has more than {MAX_SELECT_ENTRIES} columns, aggregates or window functions"
+        );
+    }
+    let column = allocator.allocate();
+    list.push((column, value));
+    Ok(column)
+}

@@ -68,3 +68,22 @@ pub fn bind_type(syntax: &DataType) -> Result<TypeName> {
         scale: scale as u32,
     })
 }
+
+/// Returns the name of the type in PostgreSQL's catalog.
+pub fn get_internal_name(syntax: &DataType) -> &'static str {
+    match bind_type(syntax).map_or(SqlType::Unknown, |name| name.sql_type) {
+        SqlType::Unknown => "unknown",
+        SqlType::Boolean => "bool",
+        SqlType::SmallInt => "int2",
+        SqlType::Integer => "int4",
+        SqlType::BigInt => "int8",
+        SqlType::Numeric => "numeric",
+        SqlType::Double => "float8",
+        SqlType::Text if *syntax == DataType::Text => "text",
+        SqlType::Text => "varchar",
+        SqlType::Date => "date",
+        SqlType::Timestamp => "timestamp",
+        SqlType::TimestampTz => "timestamptz",
+        SqlType::Interval => "interval",
+    }
+}

@@ -1,8 +1,165 @@
-//! Lowering to provable plans.
+//! Splitting of a query into provable plans and a local remainder.
+//!
+//! `planner` finds each *source*: one scanned table with the filters, projections and joins above
+//! it (`source`). Expressions over a source become integer expressions (`number`, `predicate`,
+//! `key`), or look-up tables if they depend on one key alone (`domain`). `request` assembles them
+//! into a plan, and `grouping` decides what remains to be done locally.
 
-pub fn lower_named_expression(
-    _: &sqlparser::ast::Expr,
-    _: &tallyhouse_schema::TableSchema,
-) -> crate::error::Result<tallyhouse_plan::Expr> {
-    todo!()
+mod aggregate;
+mod algebra;
+mod decode;
+mod domain;
+mod grouping;
+mod key;
+mod number;
+mod planner;
+mod predicate;
+mod request;
+mod resolution;
+mod source;
+
+use std::cell::{Cell, OnceCell, RefCell};
+
+use sqlparser::ast;
+use tallyhouse_plan::{AggregatePolicy, Expr, TableBounds};
+use tallyhouse_schema::{Column, ColumnIndex, DayRange, TableSchema};
+
+pub use decode::Request;
+pub use planner::Planner;
+
+use crate::{
+    Access, SqlError, SqlState, TableInfo,
+    bind::{Binder, Tables},
+    error::{Result, bail},
+    local::Evaluator,
+    logical::{ColumnId, Operator, Scalar, fold},
+};
+
+/// Bounds the time spent on expressions whose operands are lowered more than once.
+const MAX_LOWERING_STEPS: usize = 100_000;
+
+/// Translates expressions over one table to integer expressions.
+///
+/// An error means that a plan cannot express the expression, and gives the reason. With `SELECT`
+/// access, the caller then evaluates it locally.
+struct Lowerer<'a> {
+    table: &'a TableInfo,
+    /// The identifier of each column of the table.
+    columns: &'a [ColumnId],
+    bounds: TableBounds,
+    evaluator: &'a Evaluator<'a>,
+    /// Unset for definitions, which must not depend on dictionaries or on the day range.
+    uses_table_state: bool,
+    /// The domain of each dictionary-coded column, built on first use.
+    dictionary_domains: Vec<OnceCell<domain::Domain>>,
+    /// The domains that small tables are joined to.
+    joined_domains: Vec<domain::Domain>,
+    /// The domains over the time column, with their resolutions in microseconds.
+    time_domains: RefCell<Vec<(i64, domain::Domain)>>,
+    step_count: Cell<usize>,
+}
+
+impl<'a> Lowerer<'a> {
+    fn new(
+        table: &'a TableInfo,
+        columns: &'a [ColumnId],
+        evaluator: &'a Evaluator<'a>,
+        uses_table_state: bool,
+    ) -> Self {
+        Self {
+            table,
+            columns,
+            bounds: table.compute_bounds(),
+            evaluator,
+            uses_table_state,
+            dictionary_domains: columns.iter().map(|_| OnceCell::new()).collect(),
+            joined_domains: Vec::new(),
+            time_domains: RefCell::default(),
+            step_count: Cell::new(0),
+        }
+    }
+
+    fn get_policy(&self) -> Option<&'a AggregatePolicy> {
+        if let Access::Aggregate(policy) = &self.table.access {
+            Some(policy)
+        } else {
+            None
+        }
+    }
+
+    fn find_column(&self, id: ColumnId) -> Option<(ColumnIndex, &'a Column)> {
+        self.table
+            .schema
+            .iter_columns()
+            .nth(self.columns.iter().position(|other| *other == id)?)
+    }
+
+    /// Returns the table's column if `scalar` is one.
+    fn match_column(&self, scalar: &Scalar) -> Option<(ColumnIndex, &'a Column)> {
+        self.find_column(scalar.as_column()?)
+    }
+
+    fn get_validity(&self, index: ColumnIndex) -> Expr {
+        if self.table.schema.columns()[usize::from(index)].is_nullable {
+            Expr::IsValid(index)
+        } else {
+            Expr::TRUE
+        }
+    }
+
+    /// Accounts for the size of an expression that has just been built.
+    fn count_steps(&self, expression: &Expr) -> Result<()> {
+        expression.visit_nodes(&mut |_| self.step_count.set(self.step_count.get() + 1));
+        if self.step_count.get() > MAX_LOWERING_STEPS {
+            bail!(
+                LimitExceeded,
+                "the expressions over one table are too large to be proved"
+            );
+        }
+        Ok(())
+    }
+
+    /// Returns the error for an operator that no plan expresses over these operands.
+    fn refuse(&self, scalar: &Scalar) -> SqlError {
+        self.step_count.set(self.step_count.get() + 1);
+        let columns = scalar
+            .list_columns()
+            .into_iter()
+            .filter_map(|id| self.find_column(id));
+        let names = Vec::from_iter(columns.map(|(_, column)| column.name.as_str())).join(", ");
+        let operator = match &scalar.operator {
+            Operator::Call(function) => function.describe(),
+            Operator::Subquery(..) => "a correlated subquery",
+            Operator::Column(_) if names.is_empty() => "a reference to a column of an outer query",
+            _ => "an expression",
+        };
+        let operands = if names.is_empty() {
+            names
+        } else {
+            format!(" over {names}")
+        };
+        SqlState::Unsupported.with_message(format!(
+            "{operator} of type {}{operands} cannot be proved",
+            scalar.sql_type
+        ))
+    }
+}
+
+/// Lowers an entry of a grant's `expressions` to the argument that an aggregate of it has.
+pub fn lower_named_expression(syntax: &ast::Expr, schema: &TableSchema) -> Result<Expr> {
+    let (tables, evaluator) = (Tables::new(), Evaluator::default());
+    let (mut scalar, columns) = Binder::new(&tables, &[]).bind_row_expression(syntax, schema)?;
+    fold::substitute_bindings(&mut scalar, None)?;
+    fold::fold_scalar(&mut scalar, &evaluator)?;
+    let table = TableInfo {
+        schema: schema.clone(),
+        dictionaries: Default::default(),
+        days: DayRange::EMPTY,
+        row_count: 0,
+        access: Access::Select,
+    };
+    let lowerer = Lowerer::new(&table, &columns, &evaluator, false);
+    Ok(lowerer
+        .lower_argument(aggregate::split_factors(&scalar).0)?
+        .0)
 }

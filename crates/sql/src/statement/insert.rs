@@ -5,12 +5,15 @@ use sqlparser::{
     keywords::Keyword,
     parser::{IsOptional, Parser},
 };
-use tallyhouse_schema::{RowBatch, TableSchema};
+use tallyhouse_schema::{MAX_BATCH_ROWS, RowBatch, TableSchema, Value};
 
-use super::parser::parse_name;
+use super::{normalize_identifier, parser::parse_name};
 use crate::{
-    Bindings, SqlType, TableName,
+    Bindings, SqlState, SqlType, TableName,
+    bind::{Binder, Tables},
     error::{Result, bail},
+    local::Evaluator,
+    logical::{Scalar, fold::substitute_bindings},
 };
 
 /// `INSERT INTO table [(columns)] VALUES rows`.
@@ -44,14 +47,110 @@ impl Insert {
     /// Infers the types of the parameters that `declared_types` leaves open.
     pub fn infer_parameter_types(
         &self,
-        _schema: &TableSchema,
-        _declared_types: &[Option<SqlType>],
+        schema: &TableSchema,
+        declared_types: &[Option<SqlType>],
     ) -> Result<Vec<SqlType>> {
-        todo!()
+        let tables = Tables::new();
+        let mut binder = Binder::new(&tables, declared_types);
+        self.visit_values(schema, &mut binder, |_, _, _| Ok(()))?;
+        Ok(binder.list_parameter_types())
     }
 
     /// Evaluates the rows, and validates them against `schema`. Omitted columns are NULL.
-    pub fn to_batch(&self, _schema: &TableSchema, _bindings: &Bindings) -> Result<RowBatch> {
-        todo!()
+    pub fn to_batch(&self, schema: &TableSchema, bindings: &Bindings) -> Result<RowBatch> {
+        if self.rows.len() > MAX_BATCH_ROWS {
+            bail!(
+                LimitExceeded,
+                "the INSERT has {} rows; the limit is {MAX_BATCH_ROWS}",
+                self.rows.len()
+            );
+        }
+        let (tables, evaluator) = (Tables::new(), Evaluator::default());
+        let mut batch = RowBatch {
+            columns: vec![vec![Value::Null; self.rows.len()]; schema.columns().len()],
+        };
+        self.visit_values(
+            schema,
+            &mut Binder::new(&tables, &bindings.parameter_types),
+            |row, column, mut value| {
+                substitute_bindings(&mut value, Some(bindings))?;
+                batch.columns[column][row] = evaluator
+                    .evaluate_constant(&value)?
+                    .to_value(schema.columns()[column].data_type)?;
+                Ok(())
+            },
+        )?;
+        batch
+            .validate(schema)
+            .map_err(|error| SqlState::ConstraintViolation.with_message(error.to_string()))?;
+        Ok(batch)
+    }
+
+    /// Binds each value, and calls `visit` with its row index and column index.
+    fn visit_values<'a>(
+        &'a self,
+        schema: &TableSchema,
+        binder: &mut Binder<'a>,
+        mut visit: impl FnMut(usize, usize, Scalar) -> Result<()>,
+    ) -> Result<()> {
+        let targets = self.resolve_targets(schema)?;
+        for (row_index, row) in self.rows.iter().enumerate() {
+            if row.len() != targets.len() {
+                bail!(
+                    Syntax,
+                    "row {} has {} values, expected {}",
+                    row_index + 1,
+                    row.len(),
+                    targets.len()
+                );
+            }
+            for (syntax, column_index) in row.iter().zip(&targets) {
+                if matches!(syntax, Expr::Identifier(word) if word.to_string().eq_ignore_ascii_case("default"))
+                {
+                    continue;
+                }
+                let column = &schema.columns()[*column_index];
+                binder
+                    .bind_assignment(syntax, column.data_type)
+                    .and_then(|value| visit(row_index, *column_index, value))
+                    .map_err(|error| {
+                        error.state.with_message(format!(
+                            "row {}, column {:?}: {error}",
+                            row_index + 1,
+                            column.name
+                        ))
+                    })?;
+            }
+        }
+        Ok(())
+    }
+
+    fn resolve_targets(&self, schema: &TableSchema) -> Result<Vec<usize>> {
+        if self.columns.is_empty() {
+            return Ok((0..self
+                .rows
+                .first()
+                .map_or(0, Vec::len)
+                .min(schema.columns().len()))
+                .collect());
+        }
+        let mut targets = Vec::new();
+        for name in &self.columns {
+            match schema
+                .find_column(&normalize_identifier(name))
+                .map(usize::from)
+            {
+                Some(index) if targets.contains(&index) => {
+                    bail!(Syntax, "column {name} is specified more than once")
+                }
+                Some(index) => targets.push(index),
+                None => bail!(
+                    UndefinedColumn,
+                    "column {name} of {} does not exist",
+                    self.table
+                ),
+            }
+        }
+        Ok(targets)
     }
 }

@@ -19,7 +19,7 @@ pub const MAX_STATEMENT_BYTES: usize = 4 << 20;
 const MAX_PARSER_DEPTH: usize = 48;
 /// Operator chains and joins nest without recursion in the parser, so their length has its own
 /// limit. Comma-separated items are counted separately.
-const MAX_CHAIN_TOKENS: usize = 2048;
+const MAX_CHAIN_TOKENS: usize = 4096;
 
 /// Parses one statement, with an optional trailing semicolon.
 pub fn parse_statement(sql: &str) -> Result<Statement> {
@@ -92,29 +92,30 @@ fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
 
 /// Bounds the depth of the syntax tree, which is dropped, cloned and printed recursively.
 fn check_chain_length(tokens: &[TokenWithSpan]) -> Result<()> {
-    // For each open parenthesis: the set operations so far, and the tokens of the current item.
-    let mut enclosing = Vec::new();
-    let (mut set_operation_count, mut token_count) = (0, 0);
+    let (mut level, mut enclosing) = (NestingLevel::default(), Vec::new());
     for token in tokens {
         match &token.token {
             Token::Whitespace(_) => {}
-            Token::LParen => enclosing.push((
-                std::mem::take(&mut set_operation_count),
-                std::mem::take(&mut token_count),
-            )),
-            Token::RParen => {
-                (set_operation_count, token_count) = enclosing.pop().unwrap_or_default()
+            Token::LParen | Token::LBracket => enclosing.push(std::mem::take(&mut level)),
+            Token::RParen | Token::RBracket => {
+                let inner_depth = level.get_depth();
+                level = enclosing.pop().unwrap_or_default();
+                level.inner_depth = level.inner_depth.max(inner_depth);
+                level.item_length += 1;
             }
-            Token::Comma => token_count = 0,
+            Token::Comma => {
+                (level.longest_item, level.item_length) =
+                    (level.longest_item.max(level.item_length), 0)
+            }
             Token::Word(word)
                 if matches!(
                     word.keyword,
                     Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT
                 ) =>
             {
-                set_operation_count += 1;
+                level.set_operation_count += 1
             }
-            _ => token_count += 1,
+            _ => level.item_length += 1,
         }
         if enclosing.len() > MAX_PARSER_DEPTH {
             bail!(
@@ -122,7 +123,7 @@ fn check_chain_length(tokens: &[TokenWithSpan]) -> Result<()> {
                 "parentheses are nested more than {MAX_PARSER_DEPTH} deep"
             );
         }
-        if set_operation_count + token_count > MAX_CHAIN_TOKENS {
+        if level.get_depth() > MAX_CHAIN_TOKENS {
             bail!(
                 LimitExceeded,
                 "an expression or chain of queries has more than {MAX_CHAIN_TOKENS} tokens"
@@ -130,6 +131,21 @@ fn check_chain_length(tokens: &[TokenWithSpan]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+/// The token counts within one pair of parentheses.
+#[derive(Default)]
+struct NestingLevel {
+    set_operation_count: usize,
+    item_length: usize,
+    longest_item: usize,
+    inner_depth: usize,
+}
+
+impl NestingLevel {
+    fn get_depth(&self) -> usize {
+        self.set_operation_count + self.item_length.max(self.longest_item) + self.inner_depth
+    }
 }
 
 fn parse_any_statement(parser: &mut Parser) -> Result<Statement> {

@@ -8,6 +8,7 @@ use std::{
 };
 
 use bigdecimal::{BigDecimal, ToPrimitive};
+use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{DataType, Value};
 
@@ -17,7 +18,7 @@ use crate::error::{Result, bail};
 /// One value. `Display` prints PostgreSQL's text format.
 ///
 /// Values of one type are ordered as by `ORDER BY` with collation C: NULLs are equal, and last.
-#[derive(Debug, Clone)]
+#[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Datum {
     Null,
     /// A NULL in place of a value that an aggregate grant withholds, or of one computed from it.
@@ -26,7 +27,7 @@ pub enum Datum {
     /// A `smallint`, `integer` or `bigint`.
     Integer(i64),
     /// Its scale is never negative.
-    Numeric(BigDecimal),
+    Numeric(#[serde(with = "numeric::as_text")] BigDecimal),
     /// Always finite.
     Double(f64),
     Text(Arc<str>),

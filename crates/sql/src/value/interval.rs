@@ -3,6 +3,7 @@
 use std::fmt;
 
 use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
+use serde::{Deserialize, Serialize};
 use tallyhouse_schema::MICROSECONDS_PER_DAY;
 
 use crate::error::{Result, bail};
@@ -10,7 +11,7 @@ use crate::error::{Result, bail};
 const DAYS_PER_MONTH: i64 = 30;
 
 /// A duration. In comparisons, a month is 30 days and a day is 24 hours.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub struct TimeInterval {
     pub months: i32,
     pub days: i32,

@@ -139,3 +139,20 @@ fn find_leading_digit(number: &BigDecimal) -> (i64, u32) {
             .unwrap_or(0),
     )
 }
+
+/// Serializes a number as its text, and limits its size when it is decoded.
+pub mod as_text {
+    use bigdecimal::BigDecimal;
+    use serde::{Deserialize, Deserializer, Serializer, de::Error};
+
+    pub fn serialize<S: Serializer>(number: &BigDecimal, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&number.to_plain_string())
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<BigDecimal, D::Error> {
+        let number = String::deserialize(deserializer)?
+            .parse()
+            .map_err(D::Error::custom)?;
+        super::check_size(number).map_err(D::Error::custom)
+    }
+}

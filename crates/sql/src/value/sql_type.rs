@@ -2,12 +2,11 @@
 
 use std::fmt;
 
+use serde::{Deserialize, Serialize};
 use tallyhouse_schema::DataType;
 
 /// The type of an expression. Within a category, an earlier type casts implicitly to a later one.
-#[derive(
-    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
-)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum SqlType {
     /// A string literal, NULL or parameter that has no type yet. No result column has this type.
     Unknown,

@@ -1,0 +1,371 @@
+//! Aggregate functions, as expressions over the primitive aggregates.
+
+use sqlparser::ast;
+
+use super::{Binder, function::Call, intern, query::to_sort_key};
+use crate::{
+    SqlType,
+    error::{Result, bail},
+    logical::{
+        AggregateCall, AggregateKind, ColumnSet, Comparison, Function, Operator, Scalar, Window,
+        WindowFunction,
+    },
+};
+
+#[derive(Clone, Copy)]
+enum Formula {
+    Count,
+    Sum,
+    Average,
+    Min,
+    Max,
+    /// `bool_or` looks for a true value, and `bool_and` for a false one.
+    FindBoolean(bool),
+    Variance {
+        is_sample: bool,
+        is_root: bool,
+    },
+    Covariance {
+        is_sample: bool,
+    },
+    Correlation,
+    Percentile {
+        is_continuous: bool,
+    },
+}
+
+/// The clauses that apply to every primitive aggregate of one call.
+#[derive(Clone)]
+struct Clauses {
+    filter: Scalar,
+    is_distinct: bool,
+    window: Option<Window>,
+}
+
+fn find_formula(name: &str) -> Option<Formula> {
+    Some(match name {
+        "count" => Formula::Count,
+        "sum" => Formula::Sum,
+        "avg" => Formula::Average,
+        "min" => Formula::Min,
+        "max" => Formula::Max,
+        "bool_or" | "bool_and" | "every" => Formula::FindBoolean(name == "bool_or"),
+        "variance" | "var_samp" | "var_pop" | "stddev" | "stddev_samp" | "stddev_pop" => {
+            Formula::Variance {
+                is_sample: !name.ends_with("pop"),
+                is_root: name.starts_with("stddev"),
+            }
+        }
+        "covar_samp" | "covar_pop" => Formula::Covariance {
+            is_sample: name == "covar_samp",
+        },
+        "corr" => Formula::Correlation,
+        "percentile_cont" | "percentile_disc" => Formula::Percentile {
+            is_continuous: name == "percentile_cont",
+        },
+        _ => return None,
+    })
+}
+
+impl<'a> Binder<'a> {
+    /// Binds `call` if it is an aggregate function.
+    pub(super) fn bind_aggregate(&mut self, call: &Call<'a>) -> Result<Option<Scalar>> {
+        let Some(formula) = find_formula(&call.name) else {
+            return Ok(None);
+        };
+        let window = call
+            .syntax
+            .over
+            .as_ref()
+            .map(|window| self.bind_window(window))
+            .transpose()?;
+        let scope = self.get_scope();
+        let allowed = (scope.allows_aggregates, scope.allows_windows);
+        if !allowed.0 {
+            bail!(
+                Grouping,
+                "the aggregate {} is not allowed in WHERE, in a join condition or inside another aggregate",
+                call.name
+            );
+        }
+        (scope.allows_aggregates, scope.allows_windows) = (window.is_some(), false);
+        let result = self.bind_formula(formula, call, window);
+        let scope = self.get_scope();
+        (scope.allows_aggregates, scope.allows_windows) = allowed;
+        result.map(Some)
+    }
+
+    fn bind_formula(
+        &mut self,
+        formula: Formula,
+        call: &Call<'a>,
+        window: Option<Window>,
+    ) -> Result<Scalar> {
+        use SqlType::{BigInt, Boolean, Double, Interval, Numeric};
+        let filter = call
+            .syntax
+            .filter
+            .as_deref()
+            .map_or(Ok(Scalar::from_boolean(true)), |filter| {
+                self.bind_predicate(filter)
+            })?;
+        let clauses = Clauses {
+            filter,
+            is_distinct: call.is_distinct,
+            window,
+        };
+        match (
+            formula,
+            call.arguments.as_slice(),
+            call.syntax.within_group.as_slice(),
+        ) {
+            (Formula::Percentile { is_continuous }, [fraction], [order])
+                if !call.is_distinct && clauses.window.is_none() =>
+            {
+                return self.bind_percentiles(fraction, order, is_continuous, &clauses);
+            }
+            (Formula::Percentile { .. }, ..) => bail!(
+                Syntax,
+                "expected {}(fraction) WITHIN GROUP (ORDER BY value)",
+                call.name
+            ),
+            (_, _, [_, ..]) => bail!(Syntax, "{} does not take WITHIN GROUP", call.name),
+            _ => {}
+        }
+        let arguments = self.bind_expressions(call.arguments.iter().copied())?;
+        let arguments = arguments
+            .into_iter()
+            .map(|argument| self.resolve_type(argument))
+            .collect::<Result<Vec<_>>>()?;
+        let is_additive = |value: &Scalar| value.sql_type.is_number() || value.sql_type == Interval;
+        let widen = |value: &Scalar| value.clone().cast(value.sql_type.max(Numeric));
+        let mut add =
+            |kind, argument: &Scalar| self.add_primitive(kind, argument.clone(), &clauses);
+        match (formula, arguments.as_slice()) {
+            (Formula::Count, []) => add(AggregateKind::Count, &Scalar::from_boolean(true)),
+            (Formula::Count, [value]) => add(AggregateKind::Count, value),
+            (Formula::Min, [value]) if value.sql_type != Boolean => add(AggregateKind::Min, value),
+            (Formula::Max, [value]) if value.sql_type != Boolean => add(AggregateKind::Max, value),
+            (Formula::Sum, [value]) if is_additive(value) => add(
+                AggregateKind::Sum,
+                &if value.sql_type < BigInt {
+                    value.clone().cast(BigInt)
+                } else {
+                    widen(value)
+                },
+            ),
+            (Formula::Average, [value]) if is_additive(value) => {
+                let sum = add(AggregateKind::Sum, &widen(value))?;
+                let count = add(AggregateKind::Count, value)?.cast(sum.sql_type.min(Double));
+                Ok(sum.combine(Function::Divide, count))
+            }
+            (Formula::Variance { is_sample, is_root }, [value]) if value.sql_type.is_number() => {
+                let value = widen(value);
+                let moments = [
+                    AggregateKind::Count,
+                    AggregateKind::Sum,
+                    AggregateKind::SumSquares,
+                ];
+                let exact = strip_double_cast(&value);
+                let moments = moments
+                    .into_iter()
+                    .map(|kind| Ok(add(kind, &exact)?.cast(Numeric)))
+                    .collect::<Result<Vec<_>>>()?;
+                Ok(
+                    Scalar::call(Function::Variance { is_sample, is_root }, moments, Numeric)
+                        .cast(value.sql_type),
+                )
+            }
+            (Formula::FindBoolean(target), [value]) if value.sql_type == Boolean => {
+                let is_target = if target {
+                    value.clone()
+                } else {
+                    value.clone().negate()
+                };
+                let is_found = is_positive(add(
+                    AggregateKind::Count,
+                    &Scalar::from_boolean(true).only_if(is_target),
+                )?);
+                let has_values = is_positive(add(AggregateKind::Count, value)?);
+                Ok(if target { is_found } else { is_found.negate() }.only_if(has_values))
+            }
+            (Formula::Covariance { .. } | Formula::Correlation, [first, second])
+                if !call.is_distinct
+                    && first.sql_type.is_number()
+                    && second.sql_type.is_number() =>
+            {
+                self.build_covariance(
+                    formula,
+                    strip_double_cast(first),
+                    strip_double_cast(second),
+                    clauses,
+                )
+            }
+            _ => {
+                let types = Vec::from_iter(
+                    arguments
+                        .iter()
+                        .map(|argument| argument.sql_type.to_string()),
+                )
+                .join(", ");
+                bail!(
+                    UndefinedFunction,
+                    "the aggregate {}({types}) does not exist or is not supported",
+                    call.name
+                )
+            }
+        }
+    }
+
+    fn build_covariance(
+        &mut self,
+        formula: Formula,
+        first: Scalar,
+        second: Scalar,
+        mut clauses: Clauses,
+    ) -> Result<Scalar> {
+        use Function::{Divide, Multiply, Subtract};
+        let is_present = |value: &Scalar| value.clone().test(Operator::IsNull).negate();
+        clauses.filter = Scalar::all([clauses.filter, is_present(&first), is_present(&second)]);
+        let count = self
+            .add_primitive(AggregateKind::Count, Scalar::from_boolean(true), &clauses)?
+            .cast(SqlType::Numeric);
+        // n * sum(x * y) - sum(x) * sum(y), which is exact until the final cast.
+        let mut compute_comoment = |left: &Scalar, right: &Scalar| -> Result<Scalar> {
+            let mut add_sum =
+                |value: Scalar| self.add_primitive(AggregateKind::Sum, value, &clauses);
+            let products = add_sum(left.clone().combine(Multiply, right.clone()))?;
+            let sums = add_sum(left.clone())?.combine(Multiply, add_sum(right.clone())?);
+            Ok(count
+                .clone()
+                .combine(Multiply, products)
+                .combine(Subtract, sums)
+                .cast(SqlType::Double))
+        };
+        let numerator = compute_comoment(&first, &second)?;
+        let denominator = if let Formula::Covariance { is_sample } = formula {
+            let correction = Scalar::from_integer(is_sample.into()).cast(SqlType::Numeric);
+            count
+                .clone()
+                .combine(Multiply, count.clone().combine(Subtract, correction))
+                .cast(SqlType::Double)
+        } else {
+            let product = compute_comoment(&first, &first)?
+                .combine(Multiply, compute_comoment(&second, &second)?);
+            Scalar::call(Function::SquareRoot, [product], SqlType::Double)
+        };
+        Ok(numerator
+            .combine(Divide, denominator.clone())
+            .only_if(is_positive(denominator)))
+    }
+
+    /// Binds one percentile, or an array of them, which is returned as the text of an array.
+    fn bind_percentiles(
+        &mut self,
+        fractions: &'a ast::Expr,
+        order: &'a ast::OrderByExpr,
+        is_continuous: bool,
+        clauses: &Clauses,
+    ) -> Result<Scalar> {
+        let key = to_sort_key(order, self.bind_expression(&order.expr)?)?;
+        let value = if is_continuous && key.value.sql_type != SqlType::Interval {
+            self.coerce(key.value, SqlType::Double)?
+        } else {
+            self.resolve_type(key.value)?
+        };
+        let mut bind_percentile = |fraction| {
+            let fraction = self
+                .bind_expression(fraction)
+                .and_then(|fraction| self.coerce(fraction, SqlType::Double))?;
+            if !fraction.list_columns().is_empty() {
+                bail!(
+                    Unsupported,
+                    "the fraction of a percentile must be a constant"
+                );
+            }
+            self.add_primitive(
+                AggregateKind::Percentile {
+                    fraction,
+                    is_continuous,
+                    is_descending: key.is_descending,
+                },
+                value.clone(),
+                clauses,
+            )
+        };
+        match fractions {
+            ast::Expr::Array(array) if value.sql_type.is_number() && !array.elem.is_empty() => {
+                let mut parts = Vec::new();
+                for fraction in &array.elem {
+                    parts.extend([
+                        Scalar::from_text(if parts.is_empty() { "{" } else { "," }),
+                        bind_percentile(fraction)?.cast(SqlType::Text),
+                    ]);
+                }
+                parts.push(Scalar::from_text("}"));
+                Ok(Scalar::call(Function::Concatenate, parts, SqlType::Text))
+            }
+            fraction => bind_percentile(fraction),
+        }
+    }
+
+    fn add_primitive(
+        &mut self,
+        kind: AggregateKind,
+        argument: Scalar,
+        clauses: &Clauses,
+    ) -> Result<Scalar> {
+        let call = AggregateCall {
+            filter: clauses.filter.clone(),
+            is_distinct: clauses.is_distinct,
+            ..AggregateCall::new(kind, argument)
+        };
+        let sql_type = call.get_type();
+        if let Some(window) = &clauses.window {
+            return self.add_window_call(
+                WindowFunction::Aggregate(call.into()),
+                Vec::new(),
+                window.clone(),
+                sql_type,
+            );
+        }
+        let scope = self.scopes.last_mut().expect("a scope exists");
+        let mut columns = call.argument.list_columns();
+        call.filter.collect_columns(&mut columns);
+        let own_columns = ColumnSet::from_iter(
+            scope
+                .columns
+                .iter()
+                .filter_map(|column| column.value.as_column()),
+        );
+        if !columns.is_empty() && columns.is_disjoint(&own_columns) {
+            bail!(
+                Unsupported,
+                "an aggregate in a subquery must read a column of that subquery's tables"
+            );
+        }
+        Ok(Scalar::from_column(
+            intern(&mut scope.aggregates, call, &mut self.allocator)?,
+            sql_type,
+        ))
+    }
+}
+
+fn is_positive(value: Scalar) -> Scalar {
+    let zero = Scalar::from_integer(0).cast(value.sql_type);
+    value.compare(Comparison::GREATER, zero)
+}
+
+/// Casts a number to `numeric`, without going through a preceding cast to `double precision`.
+fn strip_double_cast(value: &Scalar) -> Scalar {
+    match value.as_call() {
+        Some((Function::Cast, [exact]))
+            if value.sql_type == SqlType::Double && exact.sql_type.is_number() =>
+        {
+            exact
+        }
+        _ => value,
+    }
+    .clone()
+    .cast(SqlType::Numeric)
+}

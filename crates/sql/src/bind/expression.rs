@@ -1,0 +1,552 @@
+//! Expressions other than function calls.
+
+use sqlparser::ast::{
+    self, BinaryOperator, CastKind, CeilFloorKind, DateTimeField, Expr, TrimWhereField,
+    UnaryOperator,
+};
+
+use super::{Binder, ScopeColumn, Table, bind_type};
+use crate::{
+    Datum, SqlType,
+    error::{Result, bail},
+    logical::{Comparison, Function, Node, Operator, Relation, Scalar, SubqueryKind},
+    statement::normalize_identifier,
+};
+
+const MAX_PARAMETERS: usize = 65_535;
+
+impl<'a> Binder<'a> {
+    pub(super) fn bind_expression(&mut self, syntax: &'a Expr) -> Result<Scalar> {
+        let scalar = self.descend(|binder| binder.bind_operator(syntax))?;
+        scalar.check_size()?;
+        Ok(scalar)
+    }
+
+    pub(super) fn bind_expressions(
+        &mut self,
+        list: impl IntoIterator<Item = &'a Expr>,
+    ) -> Result<Vec<Scalar>> {
+        list.into_iter()
+            .map(|syntax| self.bind_expression(syntax))
+            .collect()
+    }
+
+    pub(super) fn bind_predicate(&mut self, syntax: &'a Expr) -> Result<Scalar> {
+        let value = self.bind_expression(syntax)?;
+        self.coerce(value, SqlType::Boolean)
+    }
+
+    fn bind_operator(&mut self, syntax: &'a Expr) -> Result<Scalar> {
+        match syntax {
+            Expr::Identifier(name) => self.bind_column(None, name),
+            Expr::CompoundIdentifier(parts) if let [.., table, name] = parts.as_slice() => {
+                self.bind_column(Some(table), name)
+            }
+            Expr::Nested(inner) => self.bind_expression(inner),
+            Expr::Collate { expr, collation } if collation.to_string() == "\"C\"" => {
+                self.bind_expression(expr)
+            }
+            Expr::Value(literal) => self.bind_literal(&literal.value),
+            Expr::TypedString(typed) => self
+                .bind_literal(&typed.value.value)
+                .and_then(|text| self.bind_cast(text, &typed.data_type)),
+            Expr::Interval(interval) => self.bind_interval(interval),
+            Expr::Cast {
+                kind: CastKind::Cast | CastKind::DoubleColon,
+                expr,
+                data_type,
+                format: None,
+            } => self
+                .bind_expression(expr)
+                .and_then(|value| self.bind_cast(value, data_type)),
+            Expr::UnaryOp { op, expr } => self.bind_unary(op, expr),
+            Expr::BinaryOp { left, op, right } => self.bind_binary(left, op, right),
+            Expr::Case {
+                operand,
+                conditions,
+                else_result,
+                ..
+            } => self.bind_case(operand.as_deref(), conditions, else_result.as_deref()),
+            Expr::Function(function) => self.bind_function(function),
+            Expr::Subquery(query) => {
+                let (relation, value) = self.bind_single_column(query)?;
+                Ok(Scalar::new(
+                    Operator::Subquery(SubqueryKind::Value, relation.into()),
+                    [],
+                    value.sql_type,
+                ))
+            }
+            _ => match self.bind_test(syntax)? {
+                Some((test, is_negated)) => Ok(if is_negated { test.negate() } else { test }),
+                None => self.bind_keyword_call(syntax),
+            },
+        }
+    }
+
+    /// Binds a predicate that has a negated form, and returns whether `syntax` is that form.
+    fn bind_test(&mut self, syntax: &'a Expr) -> Result<Option<(Scalar, bool)>> {
+        use Expr::*;
+        Ok(Some(match syntax {
+            IsNull(operand) | IsNotNull(operand) | IsUnknown(operand) | IsNotUnknown(operand) => {
+                let value = self
+                    .bind_expression(operand)
+                    .and_then(|value| self.resolve_type(value))?;
+                (
+                    value.test(Operator::IsNull),
+                    matches!(syntax, IsNotNull(_) | IsNotUnknown(_)),
+                )
+            }
+            IsTrue(operand) | IsNotTrue(operand) => (
+                self.bind_predicate(operand)?.test(Operator::IsTrue),
+                matches!(syntax, IsNotTrue(_)),
+            ),
+            IsFalse(operand) | IsNotFalse(operand) => (
+                self.bind_predicate(operand)?
+                    .negate()
+                    .test(Operator::IsTrue),
+                matches!(syntax, IsNotFalse(_)),
+            ),
+            IsDistinctFrom(left, right) | IsNotDistinctFrom(left, right) => {
+                let equality = self.bind_binary(left, &BinaryOperator::Eq, right)?;
+                let are_null = Scalar::all(
+                    equality
+                        .operands
+                        .iter()
+                        .map(|operand| operand.clone().test(Operator::IsNull)),
+                );
+                (
+                    Scalar::any([equality.test(Operator::IsTrue), are_null]),
+                    matches!(syntax, IsDistinctFrom(..)),
+                )
+            }
+            Between {
+                expr,
+                negated,
+                low,
+                high,
+            } => {
+                let value = self.bind_expression(expr)?;
+                let is_above = self.bind_comparison(value.clone(), Comparison::AT_LEAST, low)?;
+                (
+                    Scalar::all([
+                        is_above,
+                        self.bind_comparison(value, Comparison::AT_MOST, high)?,
+                    ]),
+                    *negated,
+                )
+            }
+            InList {
+                expr,
+                list,
+                negated,
+            } => (self.bind_in_list(expr, list)?, *negated),
+            AnyOp {
+                left,
+                compare_op: BinaryOperator::Eq,
+                right,
+                ..
+            } if let Array(array) = &**right => (self.bind_in_list(left, &array.elem)?, false),
+            InSubquery {
+                expr,
+                subquery,
+                negated,
+            } => {
+                let operand = self.bind_expression(expr)?;
+                let (relation, value) = self.bind_single_column(subquery)?;
+                let (mut values, _) = self.unify(vec![operand, value])?;
+                let keys = relation.apply(Node::Project(vec![(
+                    self.allocator.allocate(),
+                    values.remove(1),
+                )]));
+                (
+                    Scalar::new(
+                        Operator::Subquery(SubqueryKind::In, keys.into()),
+                        values,
+                        SqlType::Boolean,
+                    ),
+                    *negated,
+                )
+            }
+            Exists { subquery, negated } => (
+                self.bind_query(subquery)?
+                    .relation
+                    .into_exists(&mut self.allocator),
+                *negated,
+            ),
+            Like {
+                negated,
+                any: false,
+                expr,
+                pattern,
+                escape_char,
+            }
+            | ILike {
+                negated,
+                any: false,
+                expr,
+                pattern,
+                escape_char,
+            } => {
+                let mut operands = self.bind_expressions(
+                    [&**expr, pattern].into_iter().chain(escape_char.as_deref()),
+                )?;
+                operands.resize(3, Scalar::from_text("\\"));
+                (
+                    self.resolve_call(
+                        if matches!(syntax, Like { .. }) {
+                            "LIKE"
+                        } else {
+                            "ILIKE"
+                        },
+                        operands,
+                    )?,
+                    *negated,
+                )
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    /// Binds a function that has its own syntax.
+    fn bind_keyword_call(&mut self, syntax: &'a Expr) -> Result<Scalar> {
+        const NO_FIELD: CeilFloorKind = CeilFloorKind::DateTimeField(DateTimeField::NoDateTime);
+        let (name, operands) = match syntax {
+            Expr::AtTimeZone {
+                timestamp,
+                time_zone,
+            } => (
+                "timezone",
+                self.bind_expressions([&**time_zone, timestamp])?,
+            ),
+            Expr::Extract { field, expr, .. } => (
+                "extract",
+                vec![
+                    Scalar::from_text(field.to_string().trim_matches('\'')),
+                    self.bind_expression(expr)?,
+                ],
+            ),
+            Expr::Floor { expr, field } if *field == NO_FIELD => {
+                ("floor", vec![self.bind_expression(expr)?])
+            }
+            Expr::Ceil { expr, field } if *field == NO_FIELD => {
+                ("ceil", vec![self.bind_expression(expr)?])
+            }
+            Expr::Position { expr, r#in } => ("strpos", self.bind_expressions([&**r#in, expr])?),
+            Expr::Substring {
+                expr,
+                substring_from,
+                substring_for,
+                ..
+            } => {
+                let mut operands = self.bind_expressions(
+                    [expr]
+                        .into_iter()
+                        .chain(substring_from)
+                        .chain(substring_for)
+                        .map(|operand| &**operand),
+                )?;
+                if substring_from.is_none() {
+                    operands.insert(1, Scalar::from_integer(1));
+                }
+                ("substring", operands)
+            }
+            Expr::Trim {
+                trim_where,
+                trim_what,
+                expr,
+                trim_characters,
+            } => {
+                let characters = trim_what
+                    .as_deref()
+                    .into_iter()
+                    .chain(trim_characters.iter().flatten());
+                (
+                    get_trim_name(trim_where.as_ref()),
+                    self.bind_expressions([&**expr].into_iter().chain(characters))?,
+                )
+            }
+            _ => bail!(
+                Unsupported,
+                "the expression \"{:.60}\" is not supported",
+                syntax.to_string()
+            ),
+        };
+        self.resolve_call(name, operands)
+    }
+
+    fn bind_column(&mut self, table: Option<&ast::Ident>, name: &ast::Ident) -> Result<Scalar> {
+        let (table, name) = (table.map(normalize_identifier), normalize_identifier(name));
+        let is_match = |column: &&ScopeColumn| {
+            column.name == name
+                && if table.is_some() {
+                    column.table == table
+                } else {
+                    !column.needs_qualifier
+                }
+        };
+        for scope in self.scopes.iter().rev() {
+            let mut matches = scope.columns.iter().filter(is_match);
+            match (matches.next(), matches.next()) {
+                (Some(column), None) => return Ok(column.value.clone()),
+                (Some(_), Some(_)) => {
+                    bail!(AmbiguousColumn, "column reference {name:?} is ambiguous")
+                }
+                _ if table.is_some()
+                    && scope.columns.iter().any(|column| column.table == table) =>
+                {
+                    break;
+                }
+                _ => {}
+            }
+        }
+        bail!(
+            UndefinedColumn,
+            "column {:?} does not exist",
+            table.map_or(name.clone(), |table| format!("{table}.{name}"))
+        )
+    }
+
+    fn bind_literal(&mut self, literal: &ast::Value) -> Result<Scalar> {
+        use ast::Value::*;
+        match literal {
+            Null => Ok(Scalar::from_datum(Datum::Null, SqlType::Unknown)),
+            Boolean(boolean) => Ok(Scalar::from_boolean(*boolean)),
+            Number(text, _) => parse_number(text),
+            SingleQuotedString(text)
+            | EscapedStringLiteral(text)
+            | UnicodeStringLiteral(text)
+            | DollarQuotedString(ast::DollarQuotedString { value: text, .. }) => {
+                Ok(Scalar::from_datum(text.as_str().into(), SqlType::Unknown))
+            }
+            Placeholder(name) => {
+                let Some(number @ 1..=MAX_PARAMETERS) = name
+                    .strip_prefix('$')
+                    .and_then(|number| number.parse().ok())
+                else {
+                    bail!(
+                        UndefinedParameter,
+                        "there is no parameter {name}; expected $1 to ${MAX_PARAMETERS}"
+                    );
+                };
+                self.parameter_types
+                    .resize(self.parameter_types.len().max(number), SqlType::Unknown);
+                Ok(Scalar::new(
+                    Operator::Parameter(number - 1),
+                    [],
+                    self.parameter_types[number - 1],
+                ))
+            }
+            _ => bail!(Unsupported, "the literal {literal} is not supported"),
+        }
+    }
+
+    fn bind_interval(&mut self, interval: &'a ast::Interval) -> Result<Scalar> {
+        let mut value = self.bind_expression(&interval.value)?;
+        match (
+            &interval.leading_field,
+            &interval.last_field,
+            &mut value.operator,
+        ) {
+            (None, None, _) => {}
+            (Some(unit), None, Operator::Literal(amount))
+                if amount.cast(SqlType::BigInt).is_ok() =>
+            {
+                *amount = format!("{amount} {unit}").into()
+            }
+            _ => bail!(
+                Unsupported,
+                "{interval} is not supported; write the units inside the string"
+            ),
+        }
+        self.coerce(value, SqlType::Interval)
+    }
+
+    fn bind_cast(&mut self, value: Scalar, syntax: &ast::DataType) -> Result<Scalar> {
+        let target = bind_type(syntax)?;
+        let value = self.convert(value, target.sql_type)?;
+        Ok(match target.length {
+            None => value,
+            Some(length) if target.sql_type == SqlType::Text => {
+                value.combine(Function::Left, Scalar::from_integer(length.into()))
+            }
+            Some(precision) => Scalar::call(
+                Function::FitNumeric {
+                    precision,
+                    scale: target.scale,
+                },
+                [value],
+                SqlType::Numeric,
+            ),
+        })
+    }
+
+    fn bind_unary(&mut self, operator: &UnaryOperator, operand: &'a Expr) -> Result<Scalar> {
+        match (operator, operand) {
+            (UnaryOperator::Not, _) => Ok(self.bind_predicate(operand)?.negate()),
+            (
+                UnaryOperator::Minus,
+                Expr::Value(ast::ValueWithSpan {
+                    value: ast::Value::Number(text, _),
+                    ..
+                }),
+            ) => parse_number(&format!("-{text}")),
+            (UnaryOperator::Minus | UnaryOperator::Plus, _) => {
+                let sign = Datum::Integer(if *operator == UnaryOperator::Minus {
+                    -1
+                } else {
+                    1
+                });
+                let operands = vec![
+                    self.bind_expression(operand)?,
+                    Scalar::from_datum(sign, SqlType::SmallInt),
+                ];
+                self.resolve_call("*", operands)
+            }
+            _ => bail!(Unsupported, "the operator {operator} is not supported"),
+        }
+    }
+
+    fn bind_binary(
+        &mut self,
+        mut left: &'a Expr,
+        operator: &BinaryOperator,
+        right: &'a Expr,
+    ) -> Result<Scalar> {
+        let comparison = match operator {
+            BinaryOperator::And | BinaryOperator::Or => {
+                // A loop, so that long chains do not count against the nesting limit.
+                let mut operands = vec![right];
+                while let Expr::BinaryOp {
+                    left: rest,
+                    op,
+                    right: last,
+                } = left
+                    && op == operator
+                {
+                    operands.push(last);
+                    left = rest;
+                }
+                operands.push(left);
+                let operands = operands
+                    .into_iter()
+                    .rev()
+                    .map(|operand| self.bind_predicate(operand))
+                    .collect::<Result<Vec<_>>>()?;
+                return Ok(if *operator == BinaryOperator::And {
+                    Scalar::all(operands)
+                } else {
+                    Scalar::any(operands)
+                });
+            }
+            BinaryOperator::Eq => Comparison::EQUAL,
+            BinaryOperator::NotEq => Comparison::NOT_EQUAL,
+            BinaryOperator::Lt => Comparison::LESS,
+            BinaryOperator::LtEq => Comparison::AT_MOST,
+            BinaryOperator::Gt => Comparison::GREATER,
+            BinaryOperator::GtEq => Comparison::AT_LEAST,
+            _ => {
+                let (symbol, operands) =
+                    (operator.to_string(), self.bind_expressions([left, right])?);
+                return match symbol.strip_prefix('!') {
+                    Some(positive) => Ok(self.resolve_call(positive, operands)?.negate()),
+                    None => self.resolve_call(&symbol, operands),
+                };
+            }
+        };
+        let left = self.bind_expression(left)?;
+        self.bind_comparison(left, comparison, right)
+    }
+
+    fn bind_comparison(
+        &mut self,
+        left: Scalar,
+        comparison: Comparison,
+        right: &'a Expr,
+    ) -> Result<Scalar> {
+        let right = self.bind_expression(right)?;
+        Ok(Scalar::call(
+            Function::Compare(comparison),
+            self.unify(vec![left, right])?.0,
+            SqlType::Boolean,
+        ))
+    }
+
+    fn bind_in_list(&mut self, operand: &'a Expr, list: &'a [Expr]) -> Result<Scalar> {
+        let values = self.bind_expressions([operand].into_iter().chain(list))?;
+        let (mut values, _) = self.unify(values)?;
+        let operand = values.remove(0);
+        operand.check_copies(values.len())?;
+        Ok(Scalar::any(values.into_iter().map(|value| {
+            operand.clone().compare(Comparison::EQUAL, value)
+        })))
+    }
+
+    fn bind_case(
+        &mut self,
+        operand: Option<&'a Expr>,
+        branches: &'a [ast::CaseWhen],
+        default: Option<&'a Expr>,
+    ) -> Result<Scalar> {
+        let operand = operand
+            .map(|operand| self.bind_expression(operand))
+            .transpose()?;
+        operand
+            .iter()
+            .try_for_each(|operand| operand.check_copies(branches.len()))?;
+        let mut results =
+            self.bind_expressions(branches.iter().map(|branch| &branch.result).chain(default))?;
+        results.resize(
+            branches.len() + 1,
+            Scalar::from_datum(Datum::Null, SqlType::Unknown),
+        );
+        let (results, sql_type) = self.unify(results)?;
+        let mut operands = Vec::new();
+        for (index, result) in results.into_iter().enumerate() {
+            match (branches.get(index), &operand) {
+                (Some(branch), Some(operand)) => operands.push(self.bind_comparison(
+                    operand.clone(),
+                    Comparison::EQUAL,
+                    &branch.condition,
+                )?),
+                (Some(branch), None) => operands.push(self.bind_predicate(&branch.condition)?),
+                (None, _) => {}
+            }
+            operands.push(result);
+        }
+        Ok(Scalar::new(Operator::Case, operands, sql_type))
+    }
+
+    fn bind_single_column(&mut self, query: &'a ast::Query) -> Result<(Relation, Scalar)> {
+        let table = self.bind_query(query)?;
+        let Table {
+            relation,
+            mut columns,
+        } = self.materialize(table)?;
+        if columns.len() != 1 {
+            bail!(
+                Syntax,
+                "a subquery returns {} columns, expected 1",
+                columns.len()
+            );
+        }
+        Ok((relation, columns.remove(0).value))
+    }
+}
+
+fn parse_number(text: &str) -> Result<Scalar> {
+    match text.parse() {
+        Ok(integer) => Ok(Scalar::from_integer(integer)),
+        Err(_) => Ok(Scalar::from_datum(
+            Datum::from(text).into_cast(SqlType::Numeric)?,
+            SqlType::Numeric,
+        )),
+    }
+}
+
+pub(super) fn get_trim_name(side: Option<&TrimWhereField>) -> &'static str {
+    match side {
+        None | Some(TrimWhereField::Both) => "btrim",
+        Some(TrimWhereField::Leading) => "ltrim",
+        Some(TrimWhereField::Trailing) => "rtrim",
+    }
+}

@@ -1,0 +1,248 @@
+//! `FROM` clauses.
+
+use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
+
+use super::{Binder, MAX_TABLE_REFERENCES, ScopeColumn, Table};
+use crate::{
+    Access,
+    error::{Result, bail},
+    logical::{Comparison, JoinKind, Node, Operator, Relation, Scalar, Scan},
+    statement::{normalize_identifier, parse_table_name},
+};
+
+impl<'a> Binder<'a> {
+    pub(super) fn bind_from(&mut self, items: &'a [ast::TableWithJoins]) -> Result<Table> {
+        let tables = items
+            .iter()
+            .map(|item| self.bind_joins(item))
+            .collect::<Result<Vec<_>>>()?;
+        let cross_join = |mut left: Table, right: Table| {
+            left.columns.extend(right.columns);
+            Table {
+                relation: left.relation.join(
+                    JoinKind::Inner,
+                    right.relation,
+                    Scalar::from_boolean(true),
+                ),
+                ..left
+            }
+        };
+        Ok(tables.into_iter().reduce(cross_join).unwrap_or(Table {
+            relation: Relation::from_empty_row(),
+            columns: Vec::new(),
+        }))
+    }
+
+    fn bind_joins(&mut self, item: &'a ast::TableWithJoins) -> Result<Table> {
+        use JoinOperator::*;
+        let mut table = self.bind_table(&item.relation)?;
+        for join in &item.joins {
+            let (kind, constraint) = match &join.join_operator {
+                Join(constraint) | Inner(constraint) | CrossJoin(constraint) => {
+                    (JoinKind::Inner, constraint)
+                }
+                Left(constraint)
+                | LeftOuter(constraint)
+                | Right(constraint)
+                | RightOuter(constraint) => (JoinKind::Left, constraint),
+                FullOuter(constraint) => (JoinKind::Full, constraint),
+                _ => bail!(
+                    Unsupported,
+                    "only inner, outer and cross joins are supported"
+                ),
+            };
+            let is_swapped = matches!(join.join_operator, Right(_) | RightOuter(_));
+            let mut right = self.bind_table(&join.relation)?;
+            let (mut columns, mut conjuncts) = (Vec::new(), Vec::new());
+            for name in list_shared_names(constraint, &table, &right) {
+                let values = vec![
+                    hide_column(&mut table, &name)?,
+                    hide_column(&mut right, &name)?,
+                ];
+                let (mut values, sql_type) = self.unify(values)?;
+                conjuncts.push(
+                    values[0]
+                        .clone()
+                        .compare(Comparison::EQUAL, values[1].clone()),
+                );
+                let merged = if kind == JoinKind::Full {
+                    Scalar::new(Operator::Coalesce, values, sql_type)
+                } else {
+                    values.remove(is_swapped.into())
+                };
+                columns.push(ScopeColumn::new(name, merged));
+            }
+            columns.extend(table.columns.into_iter().chain(right.columns));
+            match constraint {
+                JoinConstraint::On(condition) => conjuncts.push(
+                    self.enter_scope(columns.clone(), |binder| binder.bind_predicate(condition))?,
+                ),
+                JoinConstraint::None if !matches!(join.join_operator, CrossJoin(_)) => {
+                    bail!(Syntax, "a JOIN needs ON or USING")
+                }
+                _ => {}
+            }
+            let (left, right) = if is_swapped {
+                (right.relation, table.relation)
+            } else {
+                (table.relation, right.relation)
+            };
+            table = Table {
+                relation: left.join(kind, right, Scalar::all(conjuncts)),
+                columns,
+            };
+        }
+        Ok(table)
+    }
+
+    fn bind_table(&mut self, factor: &'a TableFactor) -> Result<Table> {
+        self.table_reference_count += 1;
+        if self.table_reference_count > MAX_TABLE_REFERENCES {
+            bail!(
+                LimitExceeded,
+                "the statement expands to more than {MAX_TABLE_REFERENCES} table references"
+            );
+        }
+        let (mut table, alias) = match factor {
+            TableFactor::Table {
+                name,
+                alias,
+                args: None,
+                sample: None,
+                version: None,
+                with_hints,
+                ..
+            } if with_hints.is_empty() => (self.bind_named_table(name)?, alias),
+            TableFactor::Derived {
+                lateral: false,
+                subquery,
+                alias,
+                sample: None,
+            } => {
+                let table = self.bind_query(subquery)?;
+                (self.materialize(table)?, alias)
+            }
+            TableFactor::NestedJoin {
+                table_with_joins,
+                alias,
+            } => (self.bind_joins(table_with_joins)?, alias),
+            _ => bail!(
+                Unsupported,
+                "LATERAL, TABLESAMPLE and table functions are not supported: {:.60}",
+                factor.to_string()
+            ),
+        };
+        if let Some(alias) = alias {
+            apply_alias(&mut table, alias)?;
+        }
+        Ok(table)
+    }
+
+    fn bind_named_table(&mut self, syntax: &ast::ObjectName) -> Result<Table> {
+        let name = parse_table_name(syntax)?;
+        let has_name = |(table, _): &(&ast::Cte, usize)| {
+            syntax.0.len() == 1 && normalize_identifier(&table.alias.name) == name.name
+        };
+        if let Some(index) = self.common_tables.iter().rposition(has_name) {
+            return self.bind_common_table(index);
+        }
+        let Some(table) = self.tables.get(&name).cloned() else {
+            self.missing_table = Some(name.clone());
+            bail!(UndefinedTable, "relation {name} does not exist");
+        };
+        if table.access == Access::None {
+            bail!(
+                Denied,
+                "permission denied for table {name}; the owner would have to grant SELECT or AGGREGATE"
+            );
+        }
+        let (ids, mut columns) = self.define_columns(&table.schema);
+        columns
+            .iter_mut()
+            .for_each(|column| column.table = Some(name.name.clone()));
+        Ok(Table {
+            relation: Relation::new(
+                Node::Scan(Scan {
+                    columns: ids,
+                    name,
+                    table,
+                }),
+                [],
+            ),
+            columns,
+        })
+    }
+
+    /// Binds a common table expression again for each use, so that each has its own columns.
+    fn bind_common_table(&mut self, index: usize) -> Result<Table> {
+        let (definition, scope_count) = self.common_tables[index];
+        let (later_tables, inner_scopes) = (
+            self.common_tables.split_off(index),
+            self.scopes.split_off(scope_count),
+        );
+        let table = self.bind_query(&definition.query);
+        self.common_tables.extend(later_tables);
+        self.scopes.extend(inner_scopes);
+        let mut table = self.materialize(table?)?;
+        apply_alias(&mut table, &definition.alias)?;
+        Ok(table)
+    }
+}
+
+fn apply_alias(table: &mut Table, alias: &ast::TableAlias) -> Result<()> {
+    table.columns.retain(|column| !column.needs_qualifier);
+    if alias.columns.len() > table.columns.len() {
+        bail!(
+            Syntax,
+            "{} has {} columns, but {} are named",
+            alias.name,
+            table.columns.len(),
+            alias.columns.len()
+        );
+    }
+    for (index, column) in table.columns.iter_mut().enumerate() {
+        column.table = Some(normalize_identifier(&alias.name));
+        if let Some(definition) = alias.columns.get(index) {
+            column.name = normalize_identifier(&definition.name);
+        }
+    }
+    Ok(())
+}
+
+/// Returns the column names of `USING` or `NATURAL`.
+fn list_shared_names(constraint: &JoinConstraint, left: &Table, right: &Table) -> Vec<String> {
+    match constraint {
+        JoinConstraint::Using(names) => names
+            .iter()
+            .filter_map(|name| name.0.last()?.as_ident())
+            .map(normalize_identifier)
+            .collect(),
+        JoinConstraint::Natural => {
+            let is_shared = |column: &&ScopeColumn| {
+                !column.needs_qualifier
+                    && right.columns.iter().any(|other| other.name == column.name)
+            };
+            left.columns
+                .iter()
+                .filter(is_shared)
+                .map(|column| column.name.clone())
+                .collect()
+        }
+        _ => Vec::new(),
+    }
+}
+
+fn hide_column(table: &mut Table, name: &str) -> Result<Scalar> {
+    let mut matches = table
+        .columns
+        .iter_mut()
+        .filter(|column| column.name == name && !column.needs_qualifier);
+    let (Some(column), None) = (matches.next(), matches.next()) else {
+        bail!(
+            UndefinedColumn,
+            "column {name:?} of USING must occur exactly once in each table"
+        );
+    };
+    column.needs_qualifier = true;
+    Ok(column.value.clone())
+}

@@ -1,0 +1,284 @@
+//! Function calls, and the signatures of functions and operators.
+
+use std::cmp::Ordering;
+
+use bigdecimal::RoundingMode;
+use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArguments};
+
+use super::{Binder, intern};
+use crate::{
+    SqlType,
+    error::{Result, bail},
+    logical::{Comparison, Function, Operator, Scalar},
+    statement::normalize_identifier,
+};
+
+/// The parameter types and the result type.
+type Signature = (&'static [SqlType], SqlType);
+
+/// The syntax of a call, without its parentheses.
+pub(super) struct Call<'a> {
+    pub name: String,
+    /// Empty for `count(*)`.
+    pub arguments: Vec<&'a ast::Expr>,
+    pub is_distinct: bool,
+    pub syntax: &'a ast::Function,
+}
+
+impl<'a> Binder<'a> {
+    pub(super) fn bind_function(&mut self, syntax: &'a ast::Function) -> Result<Scalar> {
+        let call = parse_call(syntax)?;
+        if let Some(result) = self.bind_aggregate(&call)? {
+            return Ok(result);
+        }
+        if call.is_distinct || syntax.filter.is_some() || !syntax.within_group.is_empty() {
+            bail!(
+                UndefinedFunction,
+                "{} is not a supported aggregate function",
+                call.name
+            );
+        }
+        let mut operands = self.bind_expressions(call.arguments.iter().copied())?;
+        if let Some(window) = &syntax.over {
+            return self.bind_window_function(&call.name, operands, window);
+        }
+        let now = Scalar::new(Operator::Now, [], SqlType::TimestampTz);
+        let operator = match (call.name.as_str(), operands.len()) {
+            ("now" | "current_timestamp" | "transaction_timestamp" | "statement_timestamp", 0) => {
+                return Ok(now);
+            }
+            ("localtimestamp", 0) => return Ok(now.cast(SqlType::Timestamp)),
+            ("current_date", 0) => return Ok(now.cast(SqlType::Date)),
+            ("date", 1) => return self.convert(operands.remove(0), SqlType::Date),
+            ("date_part", 2) => {
+                return Ok(self
+                    .resolve_call("extract", operands)?
+                    .cast(SqlType::Double));
+            }
+            ("date_trunc", 3) => return self.bind_zoned_truncation(operands),
+            ("concat", 1..) => return self.bind_concatenation(operands),
+            ("grouping", 1..) if self.get_scope().allows_aggregates => {
+                let calls = &mut self
+                    .scopes
+                    .last_mut()
+                    .expect("a scope exists")
+                    .grouping_calls;
+                return Ok(Scalar::from_column(
+                    intern(calls, operands, &mut self.allocator)?,
+                    SqlType::Integer,
+                ));
+            }
+            ("nullif", 2) => {
+                let first = self.resolve_type(operands[0].clone())?;
+                let (mut values, common) = self.unify(operands)?;
+                let is_equal = Scalar::call(
+                    Function::Compare(Comparison::EQUAL),
+                    values.clone(),
+                    SqlType::Boolean,
+                );
+                let value = if common.is_integer() && first.sql_type.is_integer() {
+                    first
+                } else {
+                    values.remove(0)
+                };
+                return Ok(value.only_if(is_equal.test(Operator::IsTrue).negate()));
+            }
+            ("coalesce", 1..) => Operator::Coalesce,
+            ("greatest", 1..) => Operator::Extreme(Ordering::Greater),
+            ("least", 1..) => Operator::Extreme(Ordering::Less),
+            (name, _) => return self.resolve_call(name, operands),
+        };
+        let (operands, sql_type) = self.unify(operands)?;
+        Ok(Scalar::new(operator, operands, sql_type))
+    }
+
+    /// Binds `date_trunc(unit, time, zone)`.
+    fn bind_zoned_truncation(&mut self, mut operands: Vec<Scalar>) -> Result<Scalar> {
+        let zone = operands.remove(2);
+        let time = self.coerce(operands.remove(1), SqlType::TimestampTz)?;
+        operands.push(self.resolve_call("timezone", vec![zone.clone(), time])?);
+        let local = self.resolve_call("date_trunc", operands)?;
+        self.resolve_call("timezone", vec![zone, local])
+    }
+
+    /// Binds `concat`, which skips NULLs.
+    fn bind_concatenation(&mut self, operands: Vec<Scalar>) -> Result<Scalar> {
+        let to_text = |operand: Scalar| {
+            let is_boolean = operand.sql_type == SqlType::Boolean;
+            let text = self.convert(operand, SqlType::Text)?;
+            let text = if is_boolean {
+                text.combine(Function::Left, Scalar::from_integer(1))
+            } else {
+                text
+            };
+            Ok(Scalar::new(
+                Operator::Coalesce,
+                [text, Scalar::from_text("")],
+                SqlType::Text,
+            ))
+        };
+        Ok(Scalar::call(
+            Function::Concatenate,
+            operands
+                .into_iter()
+                .map(to_text)
+                .collect::<Result<Vec<_>>>()?,
+            SqlType::Text,
+        ))
+    }
+
+    /// Resolves a function or operator: a signature that matches exactly, or else the first one
+    /// that matches with implicit casts.
+    pub(super) fn resolve_call(&mut self, name: &str, operands: Vec<Scalar>) -> Result<Scalar> {
+        let types = Vec::from_iter(operands.iter().map(|operand| operand.sql_type));
+        let is_text = |sql_type: &SqlType| matches!(sql_type, SqlType::Text | SqlType::Unknown);
+        let accepts = |(parameters, _): &&Signature| {
+            name == "||" && types.iter().any(is_text)
+                || parameters.len() == types.len()
+                    && types
+                        .iter()
+                        .zip(*parameters)
+                        .all(|(actual, expected)| actual.unify(*expected) == Some(*expected))
+        };
+        let (function, signatures) = find_signatures(name, &types).unwrap_or((Function::Cast, &[]));
+        let exact = signatures
+            .iter()
+            .find(|(parameters, _)| *parameters == types);
+        let Some((parameters, result)) = exact.or_else(|| signatures.iter().find(accepts)) else {
+            let types = Vec::from_iter(types.iter().map(SqlType::to_string)).join(", ");
+            bail!(
+                UndefinedFunction,
+                "the function or operator {name}({types}) does not exist or is not supported"
+            );
+        };
+        let operands = operands
+            .into_iter()
+            .zip(*parameters)
+            .map(|(operand, target)| self.convert(operand, *target));
+        Ok(Scalar::call(
+            function,
+            operands.collect::<Result<Vec<_>>>()?,
+            *result,
+        ))
+    }
+}
+
+fn parse_call(syntax: &ast::Function) -> Result<Call<'_>> {
+    let name = syntax
+        .name
+        .0
+        .last()
+        .and_then(|part| part.as_ident())
+        .map(normalize_identifier)
+        .unwrap_or_default();
+    let mut call = Call {
+        name,
+        arguments: Vec::new(),
+        is_distinct: false,
+        syntax,
+    };
+    match &syntax.args {
+        FunctionArguments::None => {}
+        FunctionArguments::List(list)
+            if list.clauses.is_empty() && syntax.null_treatment.is_none() =>
+        {
+            call.is_distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
+            for argument in &list.args {
+                match argument {
+                    FunctionArg::Unnamed(FunctionArgExpr::Expr(argument)) => {
+                        call.arguments.push(argument)
+                    }
+                    FunctionArg::Unnamed(FunctionArgExpr::Wildcard)
+                        if call.name == "count" && list.args.len() == 1 && !call.is_distinct => {}
+                    _ => bail!(
+                        Unsupported,
+                        "the argument {argument} of {} is not supported",
+                        call.name
+                    ),
+                }
+            }
+        }
+        _ => bail!(
+            Unsupported,
+            "this form of a call to {} is not supported",
+            call.name
+        ),
+    }
+    Ok(call)
+}
+
+#[rustfmt::skip]
+fn find_signatures(name: &str, types: &[SqlType]) -> Option<(Function, &'static [Signature])> {
+    use Function::*;
+    use SqlType::{BigInt, Boolean, Date, Double, Integer, Interval, Numeric, SmallInt, Text, Timestamp, TimestampTz, Unknown};
+    const ARITHMETIC: &[Signature] = &[
+        (&[SmallInt, SmallInt], SmallInt), (&[Integer, Integer], Integer), (&[BigInt, BigInt], BigInt),
+        (&[Numeric, Numeric], Numeric), (&[Double, Double], Double),
+    ];
+    const ROUNDING: &[Signature] = &[(&[Double], Double), (&[Numeric], Numeric), (&[Numeric, Integer], Numeric)];
+    const FLOATING: &[Signature] = &[(&[Double], Double)];
+    const TRANSFORM: &[Signature] = &[(&[Text], Text)];
+    const TRIMMING: &[Signature] = &[(&[Text], Text), (&[Text, Text], Text)];
+    const MATCHING: &[Signature] = &[(&[Text, Text], Boolean)];
+    let is_arithmetic = types.iter().all(|operand| operand.is_number() || *operand == Unknown);
+    Some(match name {
+        "+" if is_arithmetic => (Add, ARITHMETIC),
+        "-" if is_arithmetic => (Subtract, ARITHMETIC),
+        "*" if is_arithmetic => (Multiply, ARITHMETIC),
+        "/" if is_arithmetic => (Divide, ARITHMETIC),
+        "%" | "mod" => (Modulo, &ARITHMETIC[..4]),
+        "+" => (Add, &[
+            (&[Date, Integer], Date), (&[Integer, Date], Date), (&[Interval, Interval], Interval),
+            (&[Timestamp, Interval], Timestamp), (&[TimestampTz, Interval], TimestampTz),
+            (&[Interval, Timestamp], Timestamp), (&[Interval, TimestampTz], TimestampTz),
+        ]),
+        "-" => (Subtract, &[
+            (&[Date, Date], Integer), (&[Date, Integer], Date), (&[Interval, Interval], Interval),
+            (&[Timestamp, Timestamp], Interval), (&[TimestampTz, TimestampTz], Interval),
+            (&[Timestamp, Interval], Timestamp), (&[TimestampTz, Interval], TimestampTz),
+        ]),
+        "*" => (Multiply, &[(&[Interval, Double], Interval), (&[Double, Interval], Interval)]),
+        "/" => (Divide, &[(&[Interval, Double], Interval)]),
+        "abs" => (Abs, &[
+            (&[Double], Double), (&[SmallInt], SmallInt), (&[Integer], Integer), (&[BigInt], BigInt),
+            (&[Numeric], Numeric),
+        ]),
+        "sign" => (Sign, &ROUNDING[..2]),
+        "round" => (Round(RoundingMode::HalfUp), ROUNDING),
+        "trunc" => (Round(RoundingMode::Down), ROUNDING),
+        "floor" => (Round(RoundingMode::Floor), &ROUNDING[..2]),
+        "ceil" | "ceiling" => (Round(RoundingMode::Ceiling), &ROUNDING[..2]),
+        "sqrt" => (SquareRoot, &ROUNDING[..2]),
+        "^" | "power" | "pow" => (Power, &ARITHMETIC[4..]),
+        "exp" => (Exponential, FLOATING),
+        "ln" => (NaturalLogarithm, FLOATING),
+        "log" | "log10" => (DecimalLogarithm, FLOATING),
+        "date_trunc" if types.last() == Some(&Timestamp) => (TruncateByName, &[(&[Text, Timestamp], Timestamp)]),
+        "date_trunc" => (TruncateByName, &[(&[Text, TimestampTz], TimestampTz)]),
+        "extract" => (ExtractByName, &[
+            (&[Text, Date], Numeric), (&[Text, Timestamp], Numeric), (&[Text, TimestampTz], Numeric),
+            (&[Text, Interval], Numeric),
+        ]),
+        "timezone" if types.last() == Some(&Timestamp) => (AtTimeZone, &[(&[Text, Timestamp], TimestampTz)]),
+        "timezone" => (AtTimeZone, &[(&[Text, TimestampTz], Timestamp)]),
+        "to_char" => (FormatTime, &[(&[TimestampTz, Text], Text)]),
+        "||" => (Concatenate, &TRIMMING[1..]),
+        "lower" => (Lower, TRANSFORM),
+        "upper" => (Upper, TRANSFORM),
+        "reverse" => (Reverse, TRANSFORM),
+        "length" | "char_length" | "character_length" => (Length, &[(&[Text], Integer)]),
+        "substr" | "substring" => (Substring, &[(&[Text, Integer], Text), (&[Text, Integer, Integer], Text)]),
+        "left" => (Left, &[(&[Text, Integer], Text)]),
+        "right" => (Right, &[(&[Text, Integer], Text)]),
+        "btrim" => (Trim { is_leading: true, is_trailing: true }, TRIMMING),
+        "ltrim" => (Trim { is_leading: true, is_trailing: false }, TRIMMING),
+        "rtrim" => (Trim { is_leading: false, is_trailing: true }, TRIMMING),
+        "replace" => (Replace, &[(&[Text, Text, Text], Text)]),
+        "strpos" => (Position, &[(&[Text, Text], Integer)]),
+        "starts_with" => (StartsWith, MATCHING),
+        "split_part" => (SplitPart, &[(&[Text, Text, Integer], Text)]),
+        "LIKE" | "ILIKE" => (Like { ignores_case: name == "ILIKE" }, &[(&[Text, Text, Text], Boolean)]),
+        "~" | "~*" => (MatchRegex { ignores_case: name == "~*" }, MATCHING),
+        _ => return None,
+    })
+}

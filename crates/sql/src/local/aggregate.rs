@@ -1,0 +1,225 @@
+//! Aggregation of weighted rows.
+
+use std::collections::BTreeMap;
+
+use indexmap::IndexMap;
+use tallyhouse_plan::Fraction;
+
+use super::{
+    Context, Evaluator, Row, Rows,
+    arithmetic::{add_non_null, apply_operator},
+    check_result_size,
+};
+use crate::{
+    Datum, SqlType,
+    error::{Result, bail},
+    logical::{AggregateCall, AggregateKind, Function, Grouping, Scalar},
+};
+
+/// The state of one aggregate over one group or frame.
+pub(super) struct Accumulator<'a> {
+    call: &'a AggregateCall,
+    result: Datum,
+    /// The weight of each value, kept only for `DISTINCT` and percentiles.
+    histogram: BTreeMap<Datum, i64>,
+}
+
+impl<'a> Accumulator<'a> {
+    pub fn new(call: &'a AggregateCall) -> Self {
+        let result = if call.kind == AggregateKind::Count {
+            Datum::Integer(0)
+        } else {
+            Datum::Null
+        };
+        Self {
+            call,
+            result,
+            histogram: BTreeMap::new(),
+        }
+    }
+
+    pub fn add_row(&mut self, evaluator: &Evaluator, context: &Context) -> Result<()> {
+        if !evaluator.accepts([&self.call.filter], context)? {
+            return Ok(());
+        }
+        let value = evaluator.evaluate(&self.call.argument, context)?;
+        let mut weight = evaluator
+            .evaluate_count(&self.call.weight, context)?
+            .unwrap_or(0) as i64;
+        if value.is_null() || weight == 0 {
+            return Ok(());
+        }
+        if self.call.is_distinct {
+            if self.histogram.insert(value.clone(), 1).is_some() {
+                return Ok(());
+            }
+            weight = 1;
+        }
+        let (result, sql_type) = (
+            std::mem::replace(&mut self.result, Datum::Null),
+            self.call.get_type(),
+        );
+        let multiply =
+            |left: &Datum, right: &Datum| apply_operator(Function::Multiply, left, right, sql_type);
+        let apply_weight = |value: Datum| match weight {
+            1 => Ok(value),
+            _ => multiply(
+                &value,
+                &Datum::Integer(weight).into_cast(sql_type.min(SqlType::Double))?,
+            ),
+        };
+        self.result = match self.call.kind {
+            AggregateKind::Count => add_non_null(result, Datum::Integer(weight), sql_type)?,
+            AggregateKind::Sum => add_non_null(result, apply_weight(value)?, sql_type)?,
+            AggregateKind::SumSquares => {
+                add_non_null(result, apply_weight(multiply(&value, &value)?)?, sql_type)?
+            }
+            AggregateKind::Max if !result.is_null() => result.max(value),
+            // NULL is greater than every value.
+            AggregateKind::Min | AggregateKind::Max => result.min(value),
+            AggregateKind::Percentile { .. } => {
+                let total = self.histogram.entry(value).or_default();
+                *total = total.saturating_add(weight);
+                Datum::Null
+            }
+        };
+        Ok(())
+    }
+
+    pub fn get_result(&self, evaluator: &Evaluator) -> Result<Datum> {
+        let AggregateKind::Percentile {
+            fraction,
+            is_continuous,
+            is_descending,
+        } = &self.call.kind
+        else {
+            return Ok(self.result.clone());
+        };
+        let count: i128 = self.histogram.values().copied().map(i128::from).sum();
+        let Some(fraction) = evaluator.evaluate_fraction(fraction)?.filter(|_| count > 0) else {
+            return Ok(Datum::Null);
+        };
+        let get_value = |index: i128| {
+            let mut remaining = if *is_descending {
+                count - 1 - index
+            } else {
+                index
+            };
+            let contains_index = |(_, weight): &(&Datum, &i64)| {
+                remaining -= i128::from(**weight);
+                remaining < 0
+            };
+            self.histogram
+                .iter()
+                .find(contains_index)
+                .map_or(Datum::Null, |(value, _)| value.clone())
+        };
+        let (numerator, denominator) = (
+            i128::from(fraction.numerator),
+            i128::from(fraction.denominator),
+        );
+        if !is_continuous {
+            return Ok(get_value(
+                ((count * numerator + denominator - 1) / denominator - 1).max(0),
+            ));
+        }
+        let (index, remainder) = (
+            (count - 1) * numerator / denominator,
+            (count - 1) * numerator % denominator,
+        );
+        let (low, high) = (
+            get_value(index),
+            get_value(index + i128::from(remainder > 0)),
+        );
+        let apply = |function, left: &Datum, right: &Datum| {
+            apply_operator(function, left, right, self.call.get_type())
+        };
+        let increment = apply(
+            Function::Multiply,
+            &apply(Function::Subtract, &high, &low)?,
+            &Datum::Double(remainder as f64 / denominator as f64),
+        )?;
+        apply(Function::Add, &low, &increment)
+    }
+}
+
+impl Evaluator<'_> {
+    /// Evaluates the fraction of a percentile to nine decimal digits, in lowest terms.
+    pub fn evaluate_fraction(&self, fraction: &Scalar) -> Result<Option<Fraction>> {
+        const DENOMINATOR: u32 = 1_000_000_000;
+        let Datum::Double(value) = self.evaluate_constant(fraction)? else {
+            return Ok(None);
+        };
+        if !(0.0..=1.0).contains(&value) {
+            bail!(
+                OutOfRange,
+                "percentile value {value} is not between 0 and 1"
+            );
+        }
+        // Thirds and the like are recognized, since rounding them could change the rank.
+        let is_exact = |denominator: &u32| {
+            (value * f64::from(*denominator)).round() / f64::from(*denominator) == value
+        };
+        let denominator = (1..=1000).find(is_exact).unwrap_or(DENOMINATOR);
+        let numerator = (value * f64::from(denominator)).round() as u32;
+        let divisor = num_integer::gcd(numerator, denominator);
+        Ok(Some(Fraction {
+            numerator: numerator / divisor,
+            denominator: denominator / divisor,
+        }))
+    }
+
+    pub(super) fn run_grouping(
+        &self,
+        grouping: &Grouping,
+        input: &Rows,
+        outer: &Context,
+    ) -> Result<Vec<Row>> {
+        let create_accumulators = || {
+            Vec::from_iter(
+                grouping
+                    .calls
+                    .iter()
+                    .map(|(_, call)| Accumulator::new(call)),
+            )
+        };
+        let mut output = Vec::new();
+        for (set_index, set) in (0..).zip(&grouping.sets) {
+            let mut groups = IndexMap::<Row, Vec<Accumulator>>::new();
+            if !set.contains(&true) {
+                groups.insert(vec![Datum::Null; set.len()], create_accumulators());
+            }
+            for row in &input.rows {
+                let context = outer.with_row(&input.columns, row);
+                let evaluate_key = |((_, key), is_member): (&(_, Scalar), &bool)| {
+                    if *is_member {
+                        self.evaluate(key, &context)
+                    } else {
+                        Ok(Datum::Null)
+                    }
+                };
+                let key = grouping
+                    .keys
+                    .iter()
+                    .zip(set)
+                    .map(evaluate_key)
+                    .collect::<Result<_>>()?;
+                for accumulator in groups.entry(key).or_insert_with(create_accumulators) {
+                    accumulator.add_row(self, &context)?;
+                }
+                check_result_size(
+                    output.len() + groups.len(),
+                    set.len() + grouping.calls.len(),
+                )?;
+            }
+            for (mut row, accumulators) in groups {
+                for accumulator in accumulators {
+                    row.push(accumulator.get_result(self)?);
+                }
+                row.push(Datum::Integer(set_index));
+                output.push(row);
+            }
+        }
+        Ok(output)
+    }
+}

@@ -1,0 +1,103 @@
+//! Row-at-a-time evaluation of everything that is not proved.
+
+mod aggregate;
+mod arithmetic;
+mod join;
+mod relation;
+mod scalar;
+mod text;
+mod window;
+
+use std::{
+    cell::{Cell, RefCell},
+    collections::HashMap,
+};
+
+pub use join::JoinIndex;
+
+use crate::{
+    Datum,
+    error::{Result, bail},
+    logical::ColumnId,
+};
+
+/// The most rows of a result, of an intermediate result, and of a table that is read in full.
+pub const MAX_ROWS: usize = 1 << 20;
+const MAX_CELLS: usize = 1 << 25;
+/// The most operator applications in one evaluation: some seconds of CPU time.
+const MAX_STEPS: u64 = 1 << 28;
+
+pub type Row = Vec<Datum>;
+
+#[derive(Debug, Clone, Default)]
+pub struct Rows {
+    pub columns: Vec<ColumnId>,
+    pub rows: Vec<Row>,
+}
+
+/// The current row of a query and of each enclosing query.
+#[derive(Clone, Copy, Default)]
+pub struct Context<'a> {
+    columns: &'a [ColumnId],
+    row: &'a [Datum],
+    outer: Option<&'a Context<'a>>,
+}
+
+#[derive(Default)]
+pub struct Evaluator<'a> {
+    /// The rows of each `Proved` node.
+    results: &'a [Rows],
+    step_count: Cell<u64>,
+    regexes: RefCell<HashMap<text::Pattern, regex::Regex>>,
+}
+
+impl<'a> Context<'a> {
+    pub fn with_row(&'a self, columns: &'a [ColumnId], row: &'a [Datum]) -> Self {
+        Self {
+            columns,
+            row,
+            outer: Some(self),
+        }
+    }
+
+    fn get_column(&self, column: ColumnId) -> Result<&'a Datum> {
+        match (
+            self.columns.iter().position(|other| *other == column),
+            self.outer,
+        ) {
+            (Some(index), _) => Ok(&self.row[index]),
+            (None, Some(outer)) => outer.get_column(column),
+            (None, None) => bail!(Internal, "{column:?} is not in scope"),
+        }
+    }
+}
+
+impl<'a> Evaluator<'a> {
+    pub fn new(results: &'a [Rows]) -> Self {
+        Self {
+            results,
+            ..Self::default()
+        }
+    }
+
+    fn count_steps(&self, count: usize) -> Result<()> {
+        self.step_count.set(self.step_count.get() + count as u64);
+        if self.step_count.get() > MAX_STEPS {
+            bail!(
+                LimitExceeded,
+                "the local part of the query needs more than {MAX_STEPS} steps"
+            );
+        }
+        Ok(())
+    }
+}
+
+pub fn check_result_size(row_count: usize, column_count: usize) -> Result<()> {
+    if row_count > MAX_ROWS || row_count.saturating_mul(column_count) > MAX_CELLS {
+        bail!(
+            LimitExceeded,
+            "the query needs more than {MAX_ROWS} rows or {MAX_CELLS} values on the client; filter or aggregate further"
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,234 @@
+//! Evaluation of expressions.
+
+use super::{Context, Evaluator, Row, arithmetic};
+use crate::{
+    Datum, SqlType,
+    error::{Result, bail},
+    logical::{Function, Operator, Relation, Scalar, SubqueryKind},
+    value::calendar,
+};
+
+impl Evaluator<'_> {
+    pub fn evaluate_constant(&self, scalar: &Scalar) -> Result<Datum> {
+        self.evaluate(scalar, &Context::default())
+    }
+
+    pub fn evaluate_all<'s>(
+        &self,
+        scalars: impl IntoIterator<Item = &'s Scalar>,
+        context: &Context,
+    ) -> Result<Row> {
+        scalars
+            .into_iter()
+            .map(|scalar| self.evaluate(scalar, context))
+            .collect()
+    }
+
+    /// Returns whether every conjunct is true.
+    pub fn accepts<'s>(
+        &self,
+        conjuncts: impl IntoIterator<Item = &'s Scalar>,
+        context: &Context,
+    ) -> Result<bool> {
+        for conjunct in conjuncts {
+            if !self.evaluate(conjunct, context)?.is_true() {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    pub fn evaluate(&self, scalar: &Scalar, context: &Context) -> Result<Datum> {
+        self.count_steps(1)?;
+        let operands = &scalar.operands;
+        let evaluate = |operand| self.evaluate(operand, context);
+        match &scalar.operator {
+            Operator::Literal(datum) => Ok(datum.clone()),
+            Operator::Column(column) => context.get_column(*column).cloned(),
+            Operator::Parameter(_) | Operator::Now => {
+                bail!(Internal, "a parameter was not substituted")
+            }
+            Operator::Call(function) => match operands.as_slice() {
+                [only] => self.call_strictly(*function, &[evaluate(only)?], scalar.sql_type),
+                [left, right] => self.call_strictly(
+                    *function,
+                    &[evaluate(left)?, evaluate(right)?],
+                    scalar.sql_type,
+                ),
+                _ => self.call_strictly(
+                    *function,
+                    &self.evaluate_all(operands, context)?,
+                    scalar.sql_type,
+                ),
+            },
+            Operator::Subquery(kind, relation) => {
+                self.evaluate_subquery(*kind, relation, operands, context)
+            }
+            Operator::InSet(set) => {
+                let value = evaluate(&operands[0])?;
+                Ok(test_membership(&value, set.is_empty(), |datum| {
+                    set.contains(datum)
+                }))
+            }
+            Operator::And | Operator::Or => {
+                let decisive = scalar.operator == Operator::Or;
+                let mut result = Datum::Boolean(!decisive);
+                for operand in operands {
+                    match evaluate(operand)? {
+                        Datum::Boolean(value) if value == decisive => {
+                            return Ok(Datum::Boolean(decisive));
+                        }
+                        Datum::Boolean(_) => {}
+                        null => result = null,
+                    }
+                }
+                Ok(result)
+            }
+            Operator::IsNull => Ok(Datum::Boolean(evaluate(&operands[0])?.is_null())),
+            Operator::IsTrue => Ok(Datum::Boolean(evaluate(&operands[0])?.is_true())),
+            Operator::Case => self.evaluate_case(operands, context),
+            Operator::Coalesce => {
+                let mut values = operands.iter().map(evaluate);
+                values
+                    .find(|value| !value.as_ref().is_ok_and(Datum::is_null))
+                    .unwrap_or(Ok(Datum::Null))
+            }
+            Operator::Extreme(direction) => {
+                let values = self
+                    .evaluate_all(operands, context)?
+                    .into_iter()
+                    .filter(|value| !value.is_null());
+                Ok(values
+                    .reduce(|best, value| {
+                        if value.cmp(&best) == *direction {
+                            value
+                        } else {
+                            best
+                        }
+                    })
+                    .unwrap_or(Datum::Null))
+            }
+            Operator::AddParts => operands.iter().try_fold(Datum::Null, |sum, operand| {
+                match (sum, evaluate(operand)?) {
+                    (Datum::Withheld, _) | (_, Datum::Withheld) => Ok(Datum::Withheld),
+                    (sum, part) => arithmetic::add_non_null(sum, part, scalar.sql_type),
+                }
+            }),
+        }
+    }
+
+    fn evaluate_case(&self, operands: &[Scalar], context: &Context) -> Result<Datum> {
+        let (branches, default) = operands.as_chunks::<2>();
+        let (mut chosen, mut is_withheld) = (&default[0], false);
+        for [condition, result] in branches {
+            let condition = self.evaluate(condition, context)?;
+            is_withheld |= matches!(condition, Datum::Withheld);
+            if condition.is_true() {
+                chosen = result;
+                break;
+            }
+        }
+        let result = self.evaluate(chosen, context)?;
+        Ok(if is_withheld && result.is_null() {
+            Datum::Withheld
+        } else {
+            result
+        })
+    }
+
+    fn evaluate_subquery(
+        &self,
+        kind: SubqueryKind,
+        relation: &Relation,
+        operands: &[Scalar],
+        context: &Context,
+    ) -> Result<Datum> {
+        let mut rows = self.run(relation, context)?.rows;
+        match kind {
+            SubqueryKind::Exists => Ok(Datum::Boolean(!rows.is_empty())),
+            SubqueryKind::Value if rows.len() > 1 => bail!(
+                CardinalityViolation,
+                "more than one row returned by a subquery used as an expression"
+            ),
+            SubqueryKind::Value => Ok(rows
+                .pop()
+                .and_then(|mut row| row.pop())
+                .unwrap_or(Datum::Null)),
+            SubqueryKind::In => {
+                let value = self.evaluate(&operands[0], context)?;
+                Ok(test_membership(&value, rows.is_empty(), |datum| {
+                    rows.iter().any(|row| row[0] == *datum)
+                }))
+            }
+        }
+    }
+
+    fn call_strictly(
+        &self,
+        function: Function,
+        arguments: &[Datum],
+        sql_type: SqlType,
+    ) -> Result<Datum> {
+        use {Datum::*, Function::*};
+        if arguments.iter().any(Datum::is_null) {
+            return Ok(
+                if arguments
+                    .iter()
+                    .any(|argument| matches!(argument, Withheld))
+                {
+                    Withheld
+                } else {
+                    Null
+                },
+            );
+        }
+        match (function, arguments) {
+            (Not, [Boolean(value)]) => Ok(Boolean(!value)),
+            (Compare(comparison), [left, right]) => {
+                Ok(Boolean(comparison.accepts(left.cmp(right))))
+            }
+            (Cast, [value]) => value.cast(sql_type),
+            (Add | Subtract | Multiply | Divide | Modulo, [left, right]) => {
+                arithmetic::apply_operator(function, left, right, sql_type)
+            }
+            (TruncateByName, [Text(name), time]) => self.call_strictly(
+                Truncate(calendar::Field::parse(name)?),
+                std::slice::from_ref(time),
+                sql_type,
+            ),
+            (ExtractByName, [Text(name), source]) => {
+                calendar::extract_field(source, calendar::Field::parse(name)?)
+            }
+            (Truncate(unit), [Timestamp(time) | TimestampTz(time)]) => calendar::create_timestamp(
+                calendar::truncate_timestamp(*time, unit)?.into(),
+                sql_type,
+            ),
+            (Extract(field), [source]) => calendar::extract_field(source, field),
+            (AtTimeZone, [Text(zone), Timestamp(local)]) => calendar::create_timestamp(
+                calendar::convert_to_utc(*local, calendar::parse_zone(zone)?).into(),
+                sql_type,
+            ),
+            (AtTimeZone, [Text(zone), TimestampTz(utc)]) => calendar::create_timestamp(
+                calendar::convert_to_local(*utc, calendar::parse_zone(zone)?).into(),
+                sql_type,
+            ),
+            (FormatTime, [TimestampTz(time), Text(template)]) => Ok(calendar::to_datetime(*time)
+                .format(&calendar::translate_template(template)?.0)
+                .to_string()
+                .into()),
+            (_, [Text(text), rest @ ..]) => self.call_text_function(function, text, rest),
+            _ => arithmetic::call_math_function(function, arguments, sql_type),
+        }
+    }
+}
+
+/// Evaluates `value IN (set)`.
+fn test_membership(value: &Datum, is_empty: bool, contains: impl Fn(&Datum) -> bool) -> Datum {
+    match value {
+        _ if is_empty => Datum::Boolean(false),
+        _ if value.is_null() => value.clone(),
+        _ if contains(value) => Datum::Boolean(true),
+        _ if contains(&Datum::Null) => Datum::Null,
+        _ => Datum::Boolean(false),
+    }
+}

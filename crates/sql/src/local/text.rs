@@ -1,0 +1,226 @@
+//! String functions, with collation C: only ASCII letters have a case.
+
+use std::sync::Arc;
+
+use regex::RegexBuilder;
+
+use super::Evaluator;
+use crate::{
+    Datum,
+    error::{Result, bail},
+    logical::Function,
+};
+
+const MAX_TEXT_BYTES: usize = 1 << 20;
+const MAX_CACHED_REGEXES: usize = 64;
+/// Copying this many bytes counts as one evaluation step.
+const BYTES_PER_STEP: usize = 8;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub struct Pattern {
+    text: Arc<str>,
+    /// The escape character of a `LIKE` pattern, or `None` for a regular expression.
+    escape: Option<Arc<str>>,
+    ignores_case: bool,
+}
+
+impl Evaluator<'_> {
+    pub(super) fn call_text_function(
+        &self,
+        function: Function,
+        text: &str,
+        rest: &[Datum],
+    ) -> Result<Datum> {
+        use {Datum::*, Function::*};
+        let count_characters = |text: &str| text.chars().count() as i64;
+        let result = match (function, rest) {
+            (Length, []) => return Ok(Integer(count_characters(text))),
+            (Position, [Text(part)]) => {
+                return Ok(Integer(
+                    text.find(&**part)
+                        .map_or(0, |offset| count_characters(&text[..offset]) + 1),
+                ));
+            }
+            (StartsWith, [Text(prefix)]) => return Ok(Boolean(text.starts_with(&**prefix))),
+            (Like { ignores_case }, [Text(pattern), Text(escape)]) => {
+                return self.match_pattern(
+                    text,
+                    Pattern {
+                        text: pattern.clone(),
+                        escape: Some(escape.clone()),
+                        ignores_case,
+                    },
+                );
+            }
+            (MatchRegex { ignores_case }, [Text(pattern)]) => {
+                return self.match_pattern(
+                    text,
+                    Pattern {
+                        text: pattern.clone(),
+                        escape: None,
+                        ignores_case,
+                    },
+                );
+            }
+            (Concatenate, _) => rest.iter().try_fold(text.to_owned(), |joined, part| {
+                check_length(joined.len()).map(|()| joined + &part.to_string())
+            })?,
+            (Lower, []) => text.to_ascii_lowercase(),
+            (Upper, []) => text.to_ascii_uppercase(),
+            (Reverse, []) => text.chars().rev().collect(),
+            (Substring, [Integer(start)]) => slice_characters(text, start - 1, i64::MAX),
+            (Substring, [_, Integer(..0)]) => bail!(
+                InvalidParameter,
+                "a negative substring length is not allowed"
+            ),
+            (Substring, [Integer(start), Integer(length)]) => {
+                slice_characters(text, start - 1, start - 1 + length)
+            }
+            (Left, [Integer(count)]) => slice_characters(
+                text,
+                0,
+                if *count < 0 {
+                    count_characters(text) + count
+                } else {
+                    *count
+                },
+            ),
+            (Right, [Integer(count)]) => slice_characters(
+                text,
+                if *count < 0 {
+                    -count
+                } else {
+                    count_characters(text) - count
+                },
+                i64::MAX,
+            ),
+            (
+                Trim {
+                    is_leading,
+                    is_trailing,
+                },
+                _,
+            ) => {
+                let characters = if let [Text(characters)] = rest {
+                    characters
+                } else {
+                    " "
+                };
+                let text = text
+                    .trim_start_matches(|character| is_leading && characters.contains(character));
+                text.trim_end_matches(|character| is_trailing && characters.contains(character))
+                    .to_owned()
+            }
+            (Replace, [Text(old), Text(_)]) if old.is_empty() => text.to_owned(),
+            (Replace, [Text(old), Text(new)]) => {
+                check_length(text.matches(&**old).count() * new.len())?;
+                text.replace(&**old, new)
+            }
+            (SplitPart, [_, Integer(0)]) => bail!(
+                InvalidParameter,
+                "the field position of split_part must not be zero"
+            ),
+            (SplitPart, [Text(delimiter), Integer(position)]) => {
+                let parts = if delimiter.is_empty() {
+                    vec![text]
+                } else {
+                    text.split(&**delimiter).collect()
+                };
+                let index = if *position > 0 {
+                    position - 1
+                } else {
+                    parts.len() as i64 + position
+                };
+                usize::try_from(index)
+                    .ok()
+                    .and_then(|index| parts.get(index).copied())
+                    .unwrap_or("")
+                    .to_owned()
+            }
+            _ => bail!(
+                Internal,
+                "{function:?} is not defined for a text and {rest:?}"
+            ),
+        };
+        check_length(result.len())?;
+        self.count_steps(result.len() / BYTES_PER_STEP)?;
+        Ok(result.into())
+    }
+
+    fn match_pattern(&self, text: &str, pattern: Pattern) -> Result<Datum> {
+        let mut regexes = self.regexes.borrow_mut();
+        if !regexes.contains_key(&pattern) {
+            // Compiling takes about as long as this many steps.
+            self.count_steps(1000)?;
+            if regexes.len() >= MAX_CACHED_REGEXES {
+                regexes.clear();
+            }
+            regexes.insert(pattern.clone(), pattern.compile()?);
+        }
+        Ok(Datum::Boolean(regexes[&pattern].is_match(text)))
+    }
+}
+
+impl Pattern {
+    fn compile(&self) -> Result<regex::Regex> {
+        let source = match &self.escape {
+            Some(escape) => self.translate_like(escape)?,
+            None => self.text.to_string(),
+        };
+        match RegexBuilder::new(&source)
+            .dot_matches_new_line(true)
+            .case_insensitive(self.ignores_case && self.escape.is_none())
+            .build()
+        {
+            Ok(regex) => Ok(regex),
+            Err(error) => bail!(InvalidParameter, "invalid pattern {:?}: {error}", self.text),
+        }
+    }
+
+    fn translate_like(&self, escape: &str) -> Result<String> {
+        if escape.chars().count() > 1 {
+            bail!(
+                InvalidParameter,
+                "the escape string {escape:?} has more than one character"
+            );
+        }
+        let quote = |character: char| match character {
+            'a'..='z' | 'A'..='Z' if self.ignores_case => format!("(?i-u:{character})"),
+            _ => regex::escape(&character.to_string()),
+        };
+        let (mut source, mut characters) = ("^".to_owned(), self.text.chars());
+        while let Some(character) = characters.next() {
+            match character {
+                _ if escape.starts_with(character) => match characters.next() {
+                    Some(escaped) => source += &quote(escaped),
+                    None => bail!(
+                        InvalidParameter,
+                        "a LIKE pattern must not end with the escape character"
+                    ),
+                },
+                '%' => source += ".*",
+                '_' => source += ".",
+                _ => source += &quote(character),
+            }
+        }
+        Ok(source + "$")
+    }
+}
+
+fn check_length(byte_count: usize) -> Result<()> {
+    if byte_count > MAX_TEXT_BYTES {
+        bail!(
+            LimitExceeded,
+            "a computed text has more than {MAX_TEXT_BYTES} bytes"
+        );
+    }
+    Ok(())
+}
+
+/// Returns the characters with zero-based indexes in `start..end`.
+fn slice_characters(text: &str, start: i64, end: i64) -> String {
+    text.chars()
+        .take(end.max(0) as usize)
+        .skip(start.max(0) as usize)
+        .collect()
+}

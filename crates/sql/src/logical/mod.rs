@@ -1,0 +1,10 @@
+//! Typed, name-resolved queries.
+
+pub mod fold;
+pub mod predicate;
+pub mod prune;
+mod relation;
+mod scalar;
+
+pub use relation::*;
+pub use scalar::*;

@@ -1,0 +1,310 @@
+//! Relational operators.
+
+use std::sync::Arc;
+
+use sqlparser::ast::{SetOperator, WindowFrameUnits};
+
+use super::{ColumnId, ColumnSet, Scalar};
+use crate::{SqlType, TableInfo, TableName, error::Result};
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct Relation {
+    pub node: Node,
+    pub inputs: Vec<Relation>,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum Node {
+    /// A stored table. Planning replaces every scan by a `Proved` node.
+    Scan(Scan),
+    /// The decoded result of the planner's request with this index.
+    Proved {
+        index: usize,
+        columns: Vec<ColumnId>,
+    },
+    Values {
+        columns: Vec<ColumnId>,
+        rows: Vec<Vec<Scalar>>,
+    },
+    /// Keeps the rows for which every conjunct is true.
+    Filter(Vec<Scalar>),
+    Project(Vec<(ColumnId, Scalar)>),
+    Join(JoinKind, Vec<Scalar>),
+    Aggregate(Grouping),
+    /// Appends one column for each call.
+    Window(Vec<(ColumnId, WindowCall)>),
+    Sort(Vec<SortKey>),
+    /// Keeps the first row of each key.
+    DistinctOn(Vec<Scalar>),
+    Limit {
+        offset: Scalar,
+        limit: Scalar,
+    },
+    /// All inputs have the same columns.
+    SetOperation {
+        operator: SetOperator,
+        keeps_duplicates: bool,
+    },
+    /// Repeats each row as often as the expression says.
+    Repeat(Scalar),
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct Scan {
+    /// One for each column of the schema.
+    pub columns: Vec<ColumnId>,
+    pub name: TableName,
+    pub table: Arc<TableInfo>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum JoinKind {
+    Inner,
+    Left,
+    Full,
+}
+
+/// Outputs the keys, the calls and `set_column`.
+#[derive(Debug, Clone, PartialEq)]
+pub struct Grouping {
+    pub keys: Vec<(ColumnId, Scalar)>,
+    /// For each grouping set, whether it contains each key.
+    pub sets: Vec<Vec<bool>>,
+    /// The index of the set that produced a row.
+    pub set_column: ColumnId,
+    pub calls: Vec<(ColumnId, AggregateCall)>,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct AggregateCall {
+    pub kind: AggregateKind,
+    /// NULLs do not contribute. For all kinds but `Count`, this has the type of the result.
+    pub argument: Scalar,
+    pub filter: Scalar,
+    pub is_distinct: bool,
+    /// The number of rows that an input row represents.
+    pub weight: Scalar,
+}
+
+/// The primitive aggregates. The others are expressions over these.
+#[derive(Debug, Clone, PartialEq)]
+pub enum AggregateKind {
+    Count,
+    Sum,
+    SumSquares,
+    Min,
+    Max,
+    Percentile {
+        fraction: Scalar,
+        is_continuous: bool,
+        is_descending: bool,
+    },
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct SortKey {
+    pub value: Scalar,
+    pub is_descending: bool,
+    pub has_nulls_first: bool,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct WindowCall {
+    pub function: WindowFunction,
+    pub arguments: Vec<Scalar>,
+    pub window: Window,
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum WindowFunction {
+    RowNumber,
+    Rank,
+    DenseRank,
+    PercentRank,
+    CumulativeDistribution,
+    Tile,
+    /// `lag` (-1) or `lead` (1), of a value, an offset and a default.
+    Shift(i64),
+    /// Takes a value and its one-based index in the frame.
+    NthValue,
+    LastValue,
+    Aggregate(Box<AggregateCall>),
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub struct Window {
+    pub partition: Vec<Scalar>,
+    pub order: Vec<SortKey>,
+    pub units: WindowFrameUnits,
+    /// The start and the end.
+    pub bounds: [FrameBound; 2],
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum FrameBound {
+    Unbounded,
+    Current,
+    /// A number of rows or peer groups, in the direction -1 or 1.
+    Offset(Scalar, i64),
+    /// The sort key at the boundary of a `RANGE` frame.
+    Key(Scalar),
+}
+
+impl AggregateCall {
+    pub fn new(kind: AggregateKind, argument: Scalar) -> Self {
+        Self {
+            kind,
+            argument,
+            filter: Scalar::from_boolean(true),
+            is_distinct: false,
+            weight: Scalar::from_integer(1),
+        }
+    }
+
+    pub fn get_type(&self) -> SqlType {
+        if self.kind == AggregateKind::Count {
+            SqlType::BigInt
+        } else {
+            self.argument.sql_type
+        }
+    }
+}
+
+/// Defines a method that lists a node's expressions, by shared or by mutable reference.
+macro_rules! define_list_scalars {
+    ($name:ident $(, $mutable:tt)?) => {
+        pub fn $name(&$($mutable)? self) -> Vec<&$($mutable)? Scalar> {
+            let (mut scalars, mut aggregates) = (Vec::new(), Vec::<&$($mutable)? AggregateCall>::new());
+            match self {
+                Self::Scan(_) | Self::Proved { .. } | Self::SetOperation { .. } => {}
+                Self::Values { rows, .. } => scalars.extend(rows.into_iter().flatten()),
+                Self::Filter(list) | Self::Join(_, list) | Self::DistinctOn(list) => scalars.extend(list),
+                Self::Project(outputs) => scalars.extend(outputs.into_iter().map(|(_, scalar)| scalar)),
+                Self::Sort(keys) => scalars.extend(keys.into_iter().map(|SortKey { value, .. }| value)),
+                Self::Limit { offset, limit } => scalars.extend([offset, limit]),
+                Self::Repeat(count) => scalars.push(count),
+                Self::Aggregate(Grouping { keys, calls, .. }) => {
+                    scalars.extend(keys.into_iter().map(|(_, scalar)| scalar));
+                    aggregates.extend(calls.into_iter().map(|(_, call)| call));
+                }
+                Self::Window(calls) => {
+                    for (_, WindowCall { function, arguments, window: Window { partition, order, bounds, .. } }) in calls {
+                        scalars.extend(arguments.into_iter().chain(partition));
+                        scalars.extend(order.into_iter().map(|SortKey { value, .. }| value));
+                        for bound in bounds {
+                            if let FrameBound::Offset(scalar, _) | FrameBound::Key(scalar) = bound {
+                                scalars.push(scalar);
+                            }
+                        }
+                        if let WindowFunction::Aggregate(call) = function {
+                            aggregates.push(call);
+                        }
+                    }
+                }
+            }
+            for AggregateCall { kind, argument, filter, weight, .. } in aggregates {
+                scalars.extend([argument, filter, weight]);
+                if let AggregateKind::Percentile { fraction, .. } = kind {
+                    scalars.push(fraction);
+                }
+            }
+            scalars
+        }
+    };
+}
+
+impl Node {
+    define_list_scalars!(list_scalars);
+    define_list_scalars!(list_scalars_mut, mut);
+}
+
+impl Relation {
+    pub fn new(node: Node, inputs: impl Into<Vec<Self>>) -> Self {
+        Self {
+            node,
+            inputs: inputs.into(),
+        }
+    }
+
+    /// Returns one row without columns.
+    pub fn from_empty_row() -> Self {
+        Self::new(
+            Node::Values {
+                columns: Vec::new(),
+                rows: vec![Vec::new()],
+            },
+            [],
+        )
+    }
+
+    /// Returns `node` with this relation as its input.
+    pub fn apply(self, node: Node) -> Self {
+        Self::new(node, [self])
+    }
+
+    /// Moves the relation out, and leaves a placeholder.
+    pub fn take(&mut self) -> Self {
+        std::mem::replace(self, Self::from_empty_row())
+    }
+
+    /// Returns the output columns, in the order of a row.
+    pub fn list_columns(&self) -> Vec<ColumnId> {
+        let inherited = self.inputs.iter().flat_map(Self::list_columns);
+        match &self.node {
+            Node::Scan(Scan { columns, .. })
+            | Node::Proved { columns, .. }
+            | Node::Values { columns, .. } => columns.clone(),
+            Node::Project(outputs) => list_ids(outputs).collect(),
+            Node::Aggregate(grouping) => list_ids(&grouping.keys)
+                .chain(list_ids(&grouping.calls))
+                .chain([grouping.set_column])
+                .collect(),
+            Node::Window(calls) => inherited.chain(list_ids(calls)).collect(),
+            Node::SetOperation { .. } => self.inputs[0].list_columns(),
+            _ => inherited.collect(),
+        }
+    }
+
+    /// Returns the columns that this relation reads from enclosing queries.
+    pub fn list_outer_columns(&self) -> ColumnSet {
+        let mut columns = ColumnSet::new();
+        self.node
+            .list_scalars()
+            .iter()
+            .for_each(|scalar| scalar.collect_columns(&mut columns));
+        for column in self.inputs.iter().flat_map(Self::list_columns) {
+            columns.remove(&column);
+        }
+        columns.extend(self.inputs.iter().flat_map(Self::list_outer_columns));
+        columns
+    }
+
+    /// Calls `visit` on the root of each expression of this node and of the nodes below it.
+    pub fn visit_scalars(
+        &mut self,
+        visit: &mut dyn FnMut(&mut Scalar) -> Result<()>,
+    ) -> Result<()> {
+        self.node
+            .list_scalars_mut()
+            .into_iter()
+            .try_for_each(&mut *visit)?;
+        self.inputs
+            .iter_mut()
+            .try_for_each(|input| input.visit_scalars(visit))
+    }
+
+    pub(super) fn count_nodes(&self) -> usize {
+        let scalar_counts = self
+            .node
+            .list_scalars()
+            .into_iter()
+            .map(|scalar| scalar.measure_size().0);
+        1 + scalar_counts
+            .chain(self.inputs.iter().map(Self::count_nodes))
+            .sum::<usize>()
+    }
+}
+
+fn list_ids<T>(outputs: &[(ColumnId, T)]) -> impl Iterator<Item = ColumnId> {
+    outputs.iter().map(|(column, _)| *column)
+}

@@ -1,0 +1,364 @@
+//! Aggregates as expressions over the cells of a plan.
+
+use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, Fraction};
+
+use super::{
+    Lowerer, algebra::Affine, decode::Coding, number::Number, predicate::is_nonzero_literal,
+    request::RequestBuilder,
+};
+use crate::{
+    Datum, SqlType,
+    error::{Result, bail},
+    logical::{AggregateCall, AggregateKind, Comparison, Function, Operator, Scalar},
+};
+
+/// A non-NULL result of a `CASE`, and the predicate under which it is chosen.
+type Branch = (Expr, Scalar);
+
+/// Splits `scalar` into a core, and the constants by which that is then multiplied or divided.
+/// Widening casts are dropped. Sums are linear, so they are taken over the core alone.
+pub fn split_factors(scalar: &Scalar) -> (&Scalar, Vec<(Function, Scalar)>) {
+    let is_fractional = matches!(scalar.sql_type, SqlType::Numeric | SqlType::Double);
+    let (inner, factor) = match scalar.as_call() {
+        Some((Function::Cast, [inner]))
+            if inner.sql_type.is_number()
+                && inner.sql_type < scalar.sql_type
+                && scalar.sql_type.is_number() =>
+        {
+            (inner, None)
+        }
+        Some((Function::Multiply, [inner, constant] | [constant, inner]))
+            if scalar.sql_type.is_number() && is_nonzero_literal(constant) =>
+        {
+            (inner, Some((Function::Multiply, constant.clone())))
+        }
+        Some((Function::Divide, [inner, constant]))
+            if is_fractional && is_nonzero_literal(constant) =>
+        {
+            (inner, Some((Function::Divide, constant.clone())))
+        }
+        _ => return (scalar, Vec::new()),
+    };
+    let (core, mut factors) = split_factors(inner);
+    factors.extend(factor);
+    (core, factors)
+}
+
+impl Lowerer<'_> {
+    /// Returns the summed expression, its validity, and the coding of its sum.
+    pub(super) fn lower_argument(&self, scalar: &Scalar) -> Result<(Expr, Expr, (u32, i128))> {
+        let Number {
+            value,
+            validity,
+            scale,
+        } = self.lower_number(scalar)?;
+        let (value, factor) = match Affine::split(&value) {
+            Affine {
+                base,
+                factor,
+                offset: 0,
+            } => (base, factor),
+            _ => (value, 1),
+        };
+        Ok((value, validity, (scale, factor)))
+    }
+
+    /// Returns the branches of a `CASE`, or of a boolean that is cast to an integer. Any other
+    /// expression, and one that the grant names, is its own only branch.
+    fn list_branches(&self, scalar: &Scalar) -> Result<Vec<Branch>> {
+        let is_named = || {
+            let expressions = self
+                .get_policy()
+                .map_or(&[][..], |policy| &policy.expressions);
+            !expressions.is_empty()
+                && self
+                    .lower_argument(scalar)
+                    .is_ok_and(|argument| expressions.contains(&argument.0))
+        };
+        match (&scalar.operator, scalar.operands.as_slice()) {
+            (Operator::Literal(Datum::Null), _) => Ok(Vec::new()),
+            (Operator::Call(Function::Cast), [condition])
+                if condition.sql_type == SqlType::Boolean && scalar.sql_type.is_integer() =>
+            {
+                [true, false]
+                    .into_iter()
+                    .map(|value| {
+                        Ok((
+                            self.lower_predicate(condition, value)?,
+                            Scalar::from_integer(value.into()),
+                        ))
+                    })
+                    .collect()
+            }
+            (Operator::Case, operands) if !is_named() => {
+                let (mut branches, mut is_unmatched) = (Vec::new(), Expr::TRUE);
+                for branch in operands.chunks(2) {
+                    let condition = if branch.len() == 2 {
+                        self.lower_predicate(&branch[0], true)?
+                    } else {
+                        Expr::TRUE
+                    };
+                    for (inner, result) in self.list_branches(&branch[branch.len() - 1])? {
+                        branches.push((
+                            Expr::all([is_unmatched.clone(), condition.clone(), inner]),
+                            result,
+                        ));
+                    }
+                    is_unmatched = Expr::all([is_unmatched, !condition]);
+                    self.count_steps(&is_unmatched)?;
+                }
+                Ok(branches)
+            }
+            _ => Ok(vec![(Expr::TRUE, scalar.clone())]),
+        }
+    }
+}
+
+impl RequestBuilder<'_> {
+    /// Adds the aggregates that `call` needs, and returns its value for one group. After an error,
+    /// the plan may have unused aggregates.
+    pub fn add_call(&mut self, call: &AggregateCall) -> Result<Scalar> {
+        let filter = self.lowerer.lower_predicate(&call.filter, true)?;
+        match &call.kind {
+            AggregateKind::Count if !call.is_distinct => {
+                self.add_counts(split_factors(&call.argument).0, filter)
+            }
+            AggregateKind::Sum | AggregateKind::SumSquares if !call.is_distinct => {
+                self.add_sums(call, filter)
+            }
+            AggregateKind::Sum | AggregateKind::SumSquares => bail!(
+                Unsupported,
+                "DISTINCT in SUM, AVG or a variance cannot be proved"
+            ),
+            _ => self.add_order_statistic(call, filter),
+        }
+    }
+
+    fn add_counts(&mut self, argument: &Scalar, filter: Expr) -> Result<Scalar> {
+        let validity = self.lowerer.lower_validity(argument)?;
+        let branches = if argument.operator == Operator::Case && validity != Expr::TRUE {
+            self.lowerer.list_branches(argument)?
+        } else {
+            Vec::new()
+        };
+        if branches.is_empty() {
+            return Ok(self.add_count(filter, validity));
+        }
+        let mut parts = Vec::new();
+        for (condition, result) in branches {
+            parts.push(self.add_count(
+                Expr::all([filter.clone(), condition]),
+                self.lowerer.lower_validity(&result)?,
+            ));
+        }
+        Ok(add_parts(parts, SqlType::BigInt))
+    }
+
+    fn add_sums(&mut self, call: &AggregateCall, filter: Expr) -> Result<Scalar> {
+        let is_squared = call.kind == AggregateKind::SumSquares;
+        let (core, factors) = split_factors(&call.argument);
+        let is_cast_exact = factors.is_empty() && call.get_type() == SqlType::BigInt;
+        let sql_type = if is_cast_exact || core.sql_type == SqlType::Interval {
+            call.get_type()
+        } else {
+            SqlType::Numeric
+        };
+        let apply_factors = |sum: Scalar, factors: &[(Function, Scalar)]| {
+            let repeated = factors
+                .iter()
+                .flat_map(|factor| std::iter::repeat_n(factor, 1 + usize::from(is_squared)));
+            repeated.fold(sum, |sum, (function, constant)| {
+                sum.combine(
+                    *function,
+                    constant.clone().cast(sql_type.min(SqlType::Double)),
+                )
+            })
+        };
+        let branches = self.lowerer.list_branches(core)?;
+        let is_zero = |result: &Scalar| {
+            result.sql_type.is_number()
+                && result.as_literal().is_some()
+                && !is_nonzero_literal(result)
+        };
+        // A zero matters only for whether the sum is NULL. That needs no count if every row of
+        // the group contributes, or under suppression, which withholds any part without rows.
+        let omits_zeros = branches.iter().any(|(_, result)| is_zero(result))
+            && (filter == Expr::TRUE && self.lowerer.lower_validity(core)? == Expr::TRUE
+                || self.lowerer.get_policy().is_some()
+                    && !branches.iter().all(|(_, result)| is_zero(result)));
+        let mut parts = Vec::from_iter(omits_zeros.then(|| self.add_zero(sql_type)));
+        for (condition, result) in branches
+            .into_iter()
+            .filter(|(_, result)| !(omits_zeros && is_zero(result)))
+        {
+            let filter = Expr::all([filter.clone(), condition]);
+            let (result, inner_factors) = split_factors(&result);
+            let part = if result.as_literal().is_some() && result.sql_type.is_number() {
+                let count = self.add_count(filter, Expr::TRUE);
+                let has_rows = count
+                    .clone()
+                    .compare(Comparison::GREATER, Scalar::from_integer(0));
+                apply_factors(
+                    count.cast(sql_type),
+                    &[(Function::Multiply, result.clone())],
+                )
+                .only_if(has_rows)
+            } else {
+                self.add_sum(result, filter, is_squared, sql_type)?
+            };
+            parts.push(apply_factors(part, &inner_factors));
+        }
+        Ok(apply_factors(add_parts(parts, sql_type), &factors).cast(call.get_type()))
+    }
+
+    fn add_sum(
+        &mut self,
+        scalar: &Scalar,
+        filter: Expr,
+        is_squared: bool,
+        sql_type: SqlType,
+    ) -> Result<Scalar> {
+        let (mut argument, is_valid, (mut scale, mut factor)) =
+            self.lowerer.lower_argument(scalar)?;
+        if is_squared {
+            let Some(squared_factor) = factor.checked_mul(factor) else {
+                return Err(self.lowerer.refuse(scalar));
+            };
+            (argument, scale, factor) = (argument.clone() * argument, 2 * scale, squared_factor);
+        }
+        self.lowerer.bounds.bound_expression(&argument)?;
+        let aggregate = Aggregate {
+            function: AggregateFunction::Sum,
+            argument,
+            is_valid,
+            filter,
+        };
+        Ok(self.add_aggregate(
+            aggregate,
+            sql_type,
+            Coding::Number {
+                scale,
+                factor,
+                offset: 0,
+            },
+        ))
+    }
+
+    /// Adds a distinct count, minimum, maximum or percentile.
+    fn add_order_statistic(&mut self, call: &AggregateCall, mut filter: Expr) -> Result<Scalar> {
+        let mut argument = match split_factors(&call.argument) {
+            (core, factors)
+                if factors.is_empty()
+                    && call.argument.sql_type == SqlType::Double
+                    && call.kind != AggregateKind::Count =>
+            {
+                core.clone()
+            }
+            _ => call.argument.clone(),
+        };
+        if let Ok([(condition, result)]) = self.lowerer.list_branches(&argument).as_deref() {
+            (filter, argument) = (Expr::all([filter, condition.clone()]), result.clone());
+        }
+        let function = match &call.kind {
+            AggregateKind::Min => AggregateFunction::Min,
+            AggregateKind::Max => AggregateFunction::Max,
+            AggregateKind::Percentile {
+                fraction,
+                is_continuous,
+                is_descending,
+            } => match (
+                self.lowerer.evaluator.evaluate_fraction(fraction)?,
+                is_continuous,
+            ) {
+                (None, _) => return Ok(Scalar::from_datum(Datum::Null, call.get_type())),
+                (
+                    Some(Fraction {
+                        numerator,
+                        denominator,
+                    }),
+                    true,
+                ) => AggregateFunction::PercentileContinuous(Fraction {
+                    numerator: if *is_descending {
+                        denominator - numerator
+                    } else {
+                        numerator
+                    },
+                    denominator,
+                }),
+                (Some(_), false) if *is_descending => bail!(
+                    Unsupported,
+                    "percentile_disc in descending order cannot be proved"
+                ),
+                (Some(fraction), false) => AggregateFunction::PercentileDiscrete(fraction),
+            },
+            _ => {
+                let key = self.lowerer.lower_key(&argument)?;
+                let aggregate = Aggregate {
+                    function: AggregateFunction::CountDistinct,
+                    argument: key.value,
+                    is_valid: key.validity,
+                    filter,
+                };
+                return Ok(self.add_aggregate(aggregate, SqlType::BigInt, Coding::INTEGER));
+            }
+        };
+        let (value, is_valid, coding, sql_type) = if argument.sql_type == SqlType::Text {
+            let key = self.lowerer.lower_ordered_key(&argument)?;
+            (key.value, key.validity, key.coding, SqlType::Text)
+        } else {
+            let Number {
+                value,
+                validity,
+                scale,
+            } = self.lowerer.lower_number(&argument)?;
+            let Affine {
+                base,
+                factor,
+                offset,
+            } = Affine::split(&value);
+            match function {
+                AggregateFunction::PercentileContinuous(Fraction { denominator, .. }) => (
+                    base,
+                    validity,
+                    Coding::Interpolated {
+                        scale,
+                        factor,
+                        offset,
+                        denominator,
+                    },
+                    call.get_type(),
+                ),
+                _ => (
+                    base,
+                    validity,
+                    Coding::Number {
+                        scale,
+                        factor,
+                        offset,
+                    },
+                    argument.sql_type,
+                ),
+            }
+        };
+        Ok(self
+            .add_aggregate(
+                Aggregate {
+                    function,
+                    argument: value,
+                    is_valid,
+                    filter,
+                },
+                sql_type,
+                coding,
+            )
+            .cast(call.get_type()))
+    }
+}
+
+fn add_parts(mut parts: Vec<Scalar>, sql_type: SqlType) -> Scalar {
+    if parts.len() == 1 {
+        parts.remove(0)
+    } else {
+        Scalar::new(Operator::AddParts, parts, sql_type)
+    }
+}

@@ -1,0 +1,206 @@
+//! Conversion of a plan's integer result to SQL values.
+
+use std::collections::HashMap;
+
+use tallyhouse_plan::{Cell, QueryPlan, ResultRow};
+use tallyhouse_primitives::I256;
+use tallyhouse_schema::{DataType, Dictionary, decode_short_text, encode_text};
+
+use crate::{
+    Datum, PlanOutput, SqlState, SqlType, TableName,
+    error::{Result, bail},
+    local::{Rows, check_result_size},
+    logical::ColumnId,
+    value::numeric,
+};
+
+/// A plan, and the meaning of its result.
+pub struct Request {
+    pub table: TableName,
+    pub plan: QueryPlan,
+    pub(super) columns: Vec<ProvedColumn>,
+    /// Set for an aggregate without `GROUP BY`, which has a row even if no input row passes.
+    pub(super) has_default_row: bool,
+}
+
+pub(super) struct ProvedColumn {
+    pub id: ColumnId,
+    pub sql_type: SqlType,
+    pub origin: Origin,
+    pub coding: Coding,
+}
+
+#[derive(PartialEq)]
+pub(super) enum Origin {
+    Key { value: Slot, validity: Slot },
+    Count(usize),
+    Cell(usize),
+}
+
+/// A group key, which is left out of the plan if it is constant.
+#[derive(PartialEq)]
+pub(super) enum Slot {
+    Index(usize),
+    Constant(i128),
+}
+
+#[derive(PartialEq)]
+pub(super) enum Coding {
+    /// `(integer * factor + offset) / 10^scale`.
+    Number {
+        scale: u32,
+        factor: i128,
+        offset: i128,
+    },
+    /// `(integer * factor / denominator + offset) / 10^scale`, as a double or an interval.
+    Interpolated {
+        scale: u32,
+        factor: i128,
+        offset: i128,
+        denominator: u32,
+    },
+    /// A one-based index. In this coding and the following ones, 0 is NULL.
+    Labels(Vec<Datum>),
+    Dictionary(Dictionary, DataType),
+    Text,
+}
+
+impl Coding {
+    pub const INTEGER: Self = Self::Number {
+        scale: 0,
+        factor: 1,
+        offset: 0,
+    };
+
+    fn decode(
+        &self,
+        integer: I256,
+        sql_type: SqlType,
+        long_texts: &HashMap<I256, &str>,
+    ) -> Result<Datum> {
+        let apply_affine = |factor: i128, offset: I256| {
+            let scaled = integer
+                .checked_mul(factor.into())
+                .and_then(|product| product.checked_add(offset));
+            scaled
+                .ok_or_else(|| SqlState::OutOfRange.with_message("a proved value exceeds 255 bits"))
+        };
+        let datum = match self {
+            Self::Number {
+                scale,
+                factor,
+                offset,
+            } => Some(Datum::from_scaled(
+                apply_affine(*factor, (*offset).into())?,
+                *scale,
+                sql_type,
+            )?),
+            Self::Interpolated {
+                scale,
+                factor,
+                offset,
+                denominator,
+            } => {
+                let numerator = numeric::from_scaled(
+                    apply_affine(*factor, I256::from(*offset) * I256::from(*denominator))?,
+                    *scale,
+                );
+                let quotient = Datum::Numeric(numeric::divide(
+                    &numerator.with_scale(i64::from(*scale) + 20),
+                    &(*denominator).into(),
+                ));
+                Some(match quotient.cast(SqlType::BigInt) {
+                    Ok(Datum::Integer(microseconds)) if sql_type == SqlType::Interval => {
+                        Datum::from_scaled(microseconds.into(), 0, sql_type)?
+                    }
+                    _ => quotient.into_cast(sql_type)?,
+                })
+            }
+            _ if integer == 0 => Some(Datum::Null),
+            Self::Labels(labels) => usize::try_from(integer - 1)
+                .ok()
+                .and_then(|index| labels.get(index))
+                .cloned(),
+            Self::Dictionary(dictionary, data_type) => {
+                let value = u32::try_from(integer)
+                    .ok()
+                    .and_then(|code| dictionary.get_value(code));
+                value
+                    .map(|value| Datum::from_value(value, *data_type))
+                    .transpose()?
+            }
+            Self::Text => decode_short_text(integer)
+                .map(Datum::from)
+                .or_else(|| long_texts.get(&integer).copied().map(Datum::from)),
+        };
+        datum.ok_or_else(|| {
+            SqlState::Internal.with_message(format!(
+                "the result has the code {integer}, whose {sql_type} value is unknown"
+            ))
+        })
+    }
+}
+
+impl Request {
+    pub fn decode_result(&self, output: &PlanOutput) -> Result<Rows> {
+        check_result_size(output.result.rows.len(), self.columns.len())?;
+        let long_texts = output
+            .long_texts
+            .iter()
+            .map(|text| (encode_text(text), text.as_str()))
+            .collect();
+        let decode_row = |row: &ResultRow| {
+            if (row.keys.len(), row.cells.len())
+                != (self.plan.group_keys.len(), self.plan.aggregates.len())
+            {
+                bail!(
+                    Internal,
+                    "a result row has {} keys and {} cells, which does not match its plan",
+                    row.keys.len(),
+                    row.cells.len()
+                );
+            }
+            self.columns
+                .iter()
+                .map(|column| column.decode(row, &long_texts))
+                .collect()
+        };
+        let mut rows = output
+            .result
+            .rows
+            .iter()
+            .map(decode_row)
+            .collect::<Result<Vec<_>>>()?;
+        if rows.is_empty() && self.has_default_row {
+            let get_default = |column: &ProvedColumn| match column.origin {
+                _ if output.result.has_suppressed_groups => Datum::Withheld,
+                Origin::Count(_) => Datum::Integer(0),
+                _ => Datum::Null,
+            };
+            rows.push(self.columns.iter().map(get_default).collect());
+        }
+        Ok(Rows {
+            columns: self.columns.iter().map(|column| column.id).collect(),
+            rows,
+        })
+    }
+}
+
+impl ProvedColumn {
+    fn decode(&self, row: &ResultRow, long_texts: &HashMap<I256, &str>) -> Result<Datum> {
+        let read = |slot: &Slot| match *slot {
+            Slot::Index(index) => row.keys[index],
+            Slot::Constant(constant) => constant.into(),
+        };
+        let cell = match &self.origin {
+            Origin::Key { validity, .. } if read(validity) == 0 => Cell::Null,
+            Origin::Key { value, .. } => Cell::Value(read(value)),
+            Origin::Count(index) | Origin::Cell(index) => row.cells[*index],
+        };
+        match cell {
+            Cell::Null => Ok(Datum::Null),
+            Cell::Withheld => Ok(Datum::Withheld),
+            Cell::Value(integer) => self.coding.decode(integer, self.sql_type, long_texts),
+        }
+    }
+}

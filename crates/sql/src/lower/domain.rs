@@ -1,0 +1,464 @@
+//! Functions of one key, evaluated locally for each of its values.
+//!
+//! The key is a dictionary code, a time bucket, or the key of a join. A join with at most one match
+//! for each key only adds columns to the key's domain.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use chrono::{Datelike, NaiveDate};
+use tallyhouse_plan::{Expr, StepFunction};
+use tallyhouse_primitives::I256;
+use tallyhouse_schema::{ColumnIndex, Dictionary, MICROSECONDS_PER_DAY};
+
+use super::{
+    Lowerer,
+    algebra::{select_predicate, select_value},
+    number::{Number, convert_datum},
+    resolution::TimeColumn,
+};
+use crate::{
+    Datum, SqlType,
+    error::{Result, bail},
+    local::{Context, JoinIndex, Rows},
+    logical::{ColumnId, ColumnSet, Comparison, Scalar},
+    value::calendar,
+};
+
+/// 800 years of days, 33 years of hours, or 8 years of quarter hours.
+const MAX_TIME_BUCKETS: i64 = 300_000;
+
+#[derive(Clone)]
+pub struct Domain {
+    key: Key,
+    /// Row 0 is for a NULL or unlisted key, and row `i + 1` for `key.points[i]`.
+    rows: Arc<Rows>,
+}
+
+#[derive(Clone)]
+struct Key {
+    input: Expr,
+    /// Whether the key is not NULL. Where it is NULL, `input` is 0.
+    validity: Expr,
+    /// Increasing values of `input`.
+    points: Arc<[I256]>,
+    /// Whether `input` takes only the listed values, unless the key is NULL.
+    is_exhaustive: bool,
+    is_time: bool,
+}
+
+/// The value of an expression for each row of a domain.
+pub struct LookupTable {
+    key: Key,
+    pub values: Vec<Datum>,
+}
+
+impl Domain {
+    fn covers(&self, columns: &ColumnSet) -> bool {
+        columns
+            .iter()
+            .all(|column| self.rows.columns.contains(column))
+    }
+}
+
+impl LookupTable {
+    /// Returns the function on non-NULL keys, and the value for NULL.
+    fn build_function(&self, encode: impl Fn(&Datum) -> i128) -> (StepFunction, i128) {
+        let default = encode(&self.values[0]);
+        let points = self
+            .key
+            .points
+            .iter()
+            .copied()
+            .zip(self.values[1..].iter().map(&encode));
+        let function = match self.values.get(1) {
+            Some(first) if self.key.is_exhaustive && self.key.validity == Expr::TRUE => {
+                StepFunction::new(encode(first), points)
+            }
+            _ if self.key.is_exhaustive => StepFunction::new(default, points),
+            _ => StepFunction::from_points(default, points),
+        };
+        (function, default)
+    }
+
+    pub fn to_expression(&self, encode: impl Fn(&Datum) -> i128) -> Expr {
+        let (function, default) = self.build_function(encode);
+        let covers_null = function.evaluate(I256::ZERO) == default;
+        let value = self.key.input.clone().apply_step(function);
+        if covers_null {
+            value
+        } else {
+            select_value(self.key.validity.clone(), value, Expr::Constant(default))
+        }
+    }
+
+    pub fn to_predicate(&self, test: impl Fn(&Datum) -> bool) -> Expr {
+        let (function, default) = self.build_function(|datum| test(datum).into());
+        // Pruning needs the validity test of the time column, even where it is redundant.
+        let covers_null =
+            function.evaluate(I256::ZERO) == default && !(self.key.is_time && default == 0);
+        let value = self.key.input.clone().apply_step(function);
+        if covers_null {
+            value
+        } else {
+            select_predicate(self.key.validity.clone(), value, Expr::Constant(default))
+        }
+    }
+
+    pub fn to_number(&self) -> Result<Number> {
+        let scale = self.values.iter().map(Datum::get_scale).max().unwrap_or(0);
+        self.values
+            .iter()
+            .filter(|datum| !datum.is_null())
+            .try_for_each(|datum| convert_datum(datum, scale).map(drop))?;
+        let value = self.to_expression(|datum| datum.to_scaled(scale).unwrap_or(0));
+        Ok(Number {
+            value,
+            validity: self.to_predicate(|datum| !datum.is_null()),
+            scale,
+        })
+    }
+
+    /// Returns the distinct non-NULL values in order, and the one-based index among them.
+    pub fn to_labels(&self) -> (Expr, Vec<Datum>) {
+        let labels = Vec::from_iter(BTreeSet::from_iter(
+            self.values.iter().filter(|datum| !datum.is_null()),
+        ));
+        let index = self.to_expression(|datum| {
+            labels
+                .binary_search(&datum)
+                .map_or(0, |index| index as i128 + 1)
+        });
+        (index, labels.into_iter().cloned().collect())
+    }
+}
+
+impl Lowerer<'_> {
+    /// Lowers a function of one dimension or join key by `convert`, and anything else by `lower`.
+    /// If that fails, a function of the time bucket is lowered by `convert` too.
+    pub(super) fn lower_or_tabulate<T>(
+        &self,
+        scalar: &Scalar,
+        lower: impl FnOnce(&Self, &Scalar) -> Result<T>,
+        convert: impl FnOnce(LookupTable) -> Result<T>,
+    ) -> Result<T> {
+        self.count_steps(&Expr::TRUE)?;
+        match self.tabulate(scalar) {
+            Some(table) => convert(table?),
+            None => lower(self, scalar).or_else(|error| match self.find_time_domain(scalar) {
+                Some(domain) => convert(self.evaluate_on_domain(scalar, domain)?),
+                None => Err(error),
+            }),
+        }
+    }
+
+    /// Evaluates `scalar` if it depends on one dimension or join key alone.
+    pub(super) fn tabulate(&self, scalar: &Scalar) -> Option<Result<LookupTable>> {
+        let domain = self.find_domain(&scalar.list_columns())?;
+        Some(self.evaluate_on_domain(scalar, domain))
+    }
+
+    fn evaluate_on_domain(&self, scalar: &Scalar, domain: Domain) -> Result<LookupTable> {
+        let root = Context::default();
+        let values = domain.rows.rows.iter().map(|row| {
+            self.evaluator
+                .evaluate(scalar, &root.with_row(&domain.rows.columns, row))
+        });
+        Ok(LookupTable {
+            values: values.collect::<Result<_>>()?,
+            key: domain.key,
+        })
+    }
+
+    fn find_domain(&self, columns: &ColumnSet) -> Option<Domain> {
+        let first = *columns.first().filter(|_| self.uses_table_state)?;
+        if let Some(domain) = self
+            .joined_domains
+            .iter()
+            .rfind(|domain| domain.covers(columns))
+        {
+            return Some(domain.clone());
+        }
+        let (index, _) = self
+            .find_column(first)
+            .filter(|(_, column)| columns.len() == 1 && column.has_dictionary())?;
+        Some(
+            self.dictionary_domains[usize::from(index)]
+                .get_or_init(|| self.build_dictionary_domain(index))
+                .clone(),
+        )
+    }
+
+    fn build_dictionary_domain(&self, index: ColumnIndex) -> Domain {
+        let data_type = self.table.schema.columns()[usize::from(index)].data_type;
+        let values = self
+            .table
+            .dictionaries
+            .get(&index)
+            .into_iter()
+            .flat_map(Dictionary::iter_values);
+        let datums = values.map(|value| Datum::from_value(value, data_type).unwrap_or(Datum::Null));
+        let rows = Vec::from_iter(
+            [Datum::Null]
+                .into_iter()
+                .chain(datums)
+                .map(|datum| vec![datum]),
+        );
+        let points = (1..rows.len() as u64).map(I256::from).collect();
+        let key = Key {
+            input: Expr::Value(index),
+            validity: self.get_validity(index),
+            points,
+            is_exhaustive: true,
+            is_time: false,
+        };
+        Domain {
+            key,
+            rows: Rows {
+                columns: vec![self.columns[usize::from(index)]],
+                rows,
+            }
+            .into(),
+        }
+    }
+
+    /// Returns the buckets on which `scalar` is constant, if it reads only the time column. They
+    /// cover whole years, so that a plan changes at most once a year as rows arrive.
+    fn find_time_domain(&self, scalar: &Scalar) -> Option<Domain> {
+        let (index, column) = self
+            .table
+            .schema
+            .find_time_column()
+            .filter(|_| self.uses_table_state)?;
+        let id = self.columns[usize::from(index)];
+        if scalar.list_columns() != ColumnSet::from([id]) {
+            return None;
+        }
+        let find_day = |day, month, day_of_month| {
+            Some(i64::from(
+                NaiveDate::from_ymd_opt(calendar::to_date(day).year(), month, day_of_month)?
+                    .to_epoch_days(),
+            ))
+        };
+        let days = if self.table.days.is_empty() {
+            0..0
+        } else {
+            find_day(self.table.days.first, 1, 1)?..find_day(self.table.days.last, 12, 31)? + 1
+        };
+        let resolution = TimeColumn {
+            id,
+            days: days.clone(),
+        }
+        .find_resolution(scalar);
+        if let Some((_, domain)) = self
+            .time_domains
+            .borrow()
+            .iter()
+            .find(|entry| entry.0 == resolution)
+        {
+            return Some(domain.clone());
+        }
+        let buckets_per_day = MICROSECONDS_PER_DAY / resolution;
+        let buckets = days.start * buckets_per_day..days.end * buckets_per_day;
+        if buckets.end - buckets.start > MAX_TIME_BUCKETS || buckets_per_day > MAX_TIME_BUCKETS {
+            return None;
+        }
+        let sql_type = SqlType::from(column.data_type);
+        let ticks = column.data_type.ticks_per_day()? / buckets_per_day;
+        let datums = buckets.clone().map(|bucket| {
+            Datum::from_scaled((bucket * ticks).into(), 0, sql_type).unwrap_or(Datum::Null)
+        });
+        let rows = [Datum::Null]
+            .into_iter()
+            .chain(datums)
+            .map(|datum| vec![datum])
+            .collect();
+        let input = Expr::Value(index).floor_divide(Expr::Constant(ticks.into()));
+        let key = Key {
+            input,
+            validity: self.get_validity(index),
+            points: buckets.map(I256::from).collect(),
+            is_exhaustive: true,
+            is_time: true,
+        };
+        let domain = Domain {
+            key,
+            rows: Rows {
+                columns: vec![id],
+                rows,
+            }
+            .into(),
+        };
+        self.time_domains
+            .borrow_mut()
+            .push((resolution, domain.clone()));
+        Some(domain)
+    }
+
+    /// Makes the columns of `side` functions of a key of the table, as by a left join, and defines
+    /// `marker` as whether a row of `side` matches. Returns the conjuncts that the join does not use.
+    pub(super) fn attach_table(
+        &mut self,
+        side: &Rows,
+        conjuncts: &[Scalar],
+        marker: ColumnId,
+    ) -> Result<Vec<Scalar>> {
+        let side_columns = ColumnSet::from_iter(side.columns.iter().copied());
+        let list_other_columns = |conjunct: &Scalar| &conjunct.list_columns() - &side_columns;
+        // An equality is the most likely to identify one row.
+        let Some(anchor) = conjuncts
+            .iter()
+            .find(|conjunct| conjunct.split_equality(&side_columns).is_some())
+            .or(conjuncts.first())
+        else {
+            return self.attach_single_row(side, marker).map(|()| Vec::new());
+        };
+        let (domain, mut used) = match (
+            self.find_domain(&list_other_columns(anchor)),
+            anchor.split_equality(&side_columns),
+        ) {
+            (Some(domain), _) => (domain, vec![anchor.clone()]),
+            (None, Some((table_key, side_key))) => {
+                let (domain, key) = self.build_key_domain(table_key, side, side_key, marker)?;
+                (
+                    domain,
+                    vec![key.compare(Comparison::EQUAL, side_key.clone())],
+                )
+            }
+            (None, None) => bail!(
+                Unsupported,
+                "a join that has neither an equality nor a condition on one dimension cannot be proved"
+            ),
+        };
+        let others = conjuncts
+            .iter()
+            .filter(|conjunct| *conjunct != anchor)
+            .cloned();
+        let (covered, unused): (Vec<_>, Vec<_>) =
+            others.partition(|conjunct| domain.covers(&list_other_columns(conjunct)));
+        used.extend(covered);
+        self.extend_domain(domain, side, &used, marker)
+            .map(|()| unused)
+    }
+
+    /// Attaches a table without a join condition, which must have at most one row.
+    fn attach_single_row(&mut self, side: &Rows, marker: ColumnId) -> Result<()> {
+        let key = Key {
+            input: Expr::Constant(0),
+            validity: Expr::TRUE,
+            points: [].into(),
+            is_exhaustive: true,
+            is_time: false,
+        };
+        self.extend_domain(
+            Domain {
+                key,
+                rows: Rows {
+                    columns: Vec::new(),
+                    rows: vec![Vec::new()],
+                }
+                .into(),
+            },
+            side,
+            &[],
+            marker,
+        )
+    }
+
+    /// Returns the domain of the values of `table_key` that occur in `side`. Its one column, which
+    /// is also returned, temporarily has the identifier `marker`.
+    fn build_key_domain(
+        &self,
+        table_key: &Scalar,
+        side: &Rows,
+        side_key: &Scalar,
+        marker: ColumnId,
+    ) -> Result<(Domain, Scalar)> {
+        let matcher = self.create_matcher(table_key)?;
+        let keys = self
+            .evaluator
+            .map_rows(side, [side_key].into_iter(), &Context::default())?;
+        let mut entries = Vec::from_iter(
+            keys.into_iter()
+                .filter_map(|key| Some((matcher.encode(&key[0])?, key))),
+        );
+        entries.sort_unstable_by_key(|(point, _)| *point);
+        entries.dedup_by_key(|(point, _)| *point);
+        let points = entries.iter().map(|(point, _)| *point).collect();
+        let rows = [vec![Datum::Null]]
+            .into_iter()
+            .chain(entries.into_iter().map(|(_, key)| key))
+            .collect();
+        let is_time = self
+            .table
+            .schema
+            .find_time_column()
+            .is_some_and(|(index, _)| matcher.input.match_divided_column(index).is_some());
+        let input = super::key::zero_if_null(matcher.input, &matcher.validity);
+        let key = Key {
+            input,
+            validity: matcher.validity,
+            points,
+            is_exhaustive: false,
+            is_time,
+        };
+        Ok((
+            Domain {
+                key,
+                rows: Rows {
+                    columns: vec![marker],
+                    rows,
+                }
+                .into(),
+            },
+            Scalar::from_column(marker, side_key.sql_type),
+        ))
+    }
+
+    fn extend_domain(
+        &mut self,
+        domain: Domain,
+        side: &Rows,
+        conjuncts: &[Scalar],
+        marker: ColumnId,
+    ) -> Result<()> {
+        let index = JoinIndex::build(self.evaluator, side, conjuncts)?;
+        let (root, nulls) = (Context::default(), vec![Datum::Null; side.columns.len()]);
+        let Rows {
+            mut columns,
+            mut rows,
+        } = Arc::unwrap_or_clone(domain.rows);
+        let kept_count = if columns == [marker] {
+            0
+        } else {
+            columns.len()
+        };
+        for row in &mut rows {
+            let matches = index.find_matches(self.evaluator, &root.with_row(&columns, row))?;
+            if matches.len() > 1 {
+                bail!(
+                    Unsupported,
+                    "a join in which one key matches several rows cannot be proved"
+                );
+            }
+            row.truncate(kept_count);
+            row.extend_from_slice(matches.first().map_or(&nulls, |index| &side.rows[*index]));
+            row.push(Datum::Boolean(!matches.is_empty()));
+        }
+        columns.truncate(kept_count);
+        columns.extend(side.columns.iter().chain([&marker]));
+        self.joined_domains.push(Domain {
+            key: domain.key,
+            rows: Rows { columns, rows }.into(),
+        });
+        Ok(())
+    }
+
+    /// Returns whether `column` belongs to the table or to an attached one.
+    pub(super) fn has_column(&self, column: ColumnId) -> bool {
+        self.columns.contains(&column)
+            || self
+                .joined_domains
+                .iter()
+                .any(|domain| domain.rows.columns.contains(&column))
+    }
+}

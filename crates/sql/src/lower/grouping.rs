@@ -1,0 +1,223 @@
+//! The choice of a plan's groups, and the local operators that complete it.
+
+use tallyhouse_plan::Expr;
+
+use super::{Lowerer, Request, request::RequestBuilder, source::Source};
+use crate::{
+    Access, SqlError, SqlState,
+    error::{Result, bail},
+    local::{Evaluator, MAX_ROWS},
+    logical::{AggregateCall, AggregateKind, ColumnId, Grouping, JoinKind, Node, Relation, Scalar},
+};
+
+/// Plans one source, and the aggregation or projection above it.
+pub struct SourcePlanner<'a> {
+    pub evaluator: &'a Evaluator<'a>,
+    pub allocator: &'a mut ColumnId,
+    /// The index that the request will have.
+    pub request_index: usize,
+    pub is_view: bool,
+    /// What reads the rows if they are not aggregated, for error messages.
+    pub consumer: &'static str,
+}
+
+impl SourcePlanner<'_> {
+    /// Returns the request, and a relation over its result that equals `node` over `source`.
+    /// `node` is an aggregation or a projection.
+    pub fn plan_node(&mut self, source: Source, node: &Node) -> Result<(Request, Relation)> {
+        let can_join_locally =
+            !source.sides.is_empty() && source.scan.table.access == Access::Select;
+        match self.plan_with_options(source.clone(), node, true) {
+            Err(error) if can_join_locally && error.state == SqlState::LimitExceeded => {
+                self.plan_with_options(source, node, false)
+            }
+            result => result,
+        }
+    }
+
+    fn plan_with_options(
+        &mut self,
+        mut source: Source,
+        node: &Node,
+        attaches_sides: bool,
+    ) -> Result<(Request, Relation)> {
+        let scan = source.scan.clone();
+        let mut lowerer = Lowerer::new(&scan.table, &scan.columns, self.evaluator, !self.is_view);
+        let join_failure = attaches_sides
+            .then(|| source.attach_sides(&mut lowerer, self.allocator))
+            .flatten();
+        let (filter, filter_failure) = source.take_filter(&lowerer);
+        let mut failure = join_failure.or(filter_failure);
+        let mut planned = None;
+        if let (Node::Aggregate(grouping @ Grouping { sets, .. }), None, true) =
+            (node, &failure, source.sides.is_empty())
+            && sets.len() == 1
+        {
+            let mut builder = RequestBuilder::new(&lowerer, &scan.name, &filter, self.allocator);
+            match plan_exact_groups(&mut builder, grouping) {
+                Ok(projection) => planned = Some((builder.request, vec![projection])),
+                Err(error) => failure = Some(error),
+            }
+        }
+        let (request, nodes) = match (planned, failure) {
+            (Some(planned), _) => planned,
+            (None, Some(error)) if self.is_view || lowerer.get_policy().is_some() => {
+                return Err(self.explain_failure(error));
+            }
+            (None, _) => {
+                self.check_row_access(&source, node, &filter)?;
+                let mut builder =
+                    RequestBuilder::new(&lowerer, &scan.name, &filter, self.allocator);
+                let nodes = plan_finer_groups(&mut builder, &mut source, node.clone())?;
+                (builder.request, nodes)
+            }
+        };
+        request.plan.validate(&lowerer.bounds)?;
+        if let Some(policy) = lowerer.get_policy() {
+            policy.check_plan(&request.plan, &scan.table.schema)?;
+        }
+        let columns = request.columns.iter().map(|column| column.id).collect();
+        let mut relation = Relation::new(
+            Node::Proved {
+                index: self.request_index,
+                columns,
+            },
+            [],
+        );
+        for side in source.sides {
+            let kind = if side.left_condition.is_some() {
+                JoinKind::Left
+            } else {
+                JoinKind::Inner
+            };
+            relation = relation.join(
+                kind,
+                side.relation,
+                Scalar::all(side.left_condition.unwrap_or_default()),
+            );
+        }
+        Ok((
+            request,
+            nodes.into_iter().fold(
+                relation.filter(Scalar::all(source.conjuncts)),
+                Relation::apply,
+            ),
+        ))
+    }
+
+    fn explain_failure(&self, error: SqlError) -> SqlError {
+        match error.state {
+            SqlState::Unsupported if self.is_view => SqlState::Unsupported.with_message(format!(
+                "{error} in a materialized view, which cannot depend on dictionaries or the calendar; group by the column or by date_trunc('day', ...)"
+            )),
+            SqlState::Unsupported => SqlState::Unsupported.with_message(format!("{error} under an aggregate grant; it needs SELECT access")),
+            _ => error,
+        }
+    }
+
+    /// Refuses to read rows that the grant hides, or that certainly exceed the limit.
+    fn check_row_access(&self, source: &Source, node: &Node, filter: &Expr) -> Result<()> {
+        let (name, table, consumer) = (&source.scan.name, &source.scan.table, self.consumer);
+        if self.is_view {
+            bail!(
+                Unsupported,
+                "a materialized view must be one GROUP BY, without grouping sets"
+            );
+        }
+        if table.access != Access::Select {
+            bail!(
+                Denied,
+                "the aggregate grant does not allow {consumer}, which reads the rows of {name}; the owner would have to grant SELECT"
+            );
+        }
+        if matches!(node, Node::Project(_))
+            && *filter == Expr::TRUE
+            && table.row_count > MAX_ROWS as u64
+        {
+            bail!(
+                Unsupported,
+                "{consumer} is not supported: it reads all {} rows of {name}, and the limit is {MAX_ROWS}; filter or aggregate first",
+                table.row_count
+            );
+        }
+        Ok(())
+    }
+}
+
+/// Makes the plan's groups those of `grouping`, and returns the projection of its outputs.
+fn plan_exact_groups(builder: &mut RequestBuilder, grouping: &Grouping) -> Result<Node> {
+    builder.request.has_default_row = grouping.keys.is_empty();
+    let mut outputs = vec![(grouping.set_column, Scalar::from_integer(0))];
+    for (column, key) in &grouping.keys {
+        outputs.push((*column, builder.add_key(key)?));
+    }
+    for (column, call) in &grouping.calls {
+        outputs.push((*column, builder.add_call(call)?));
+    }
+    Ok(Node::Project(outputs))
+}
+
+/// Groups by everything that the remaining joins, the remaining conjuncts and `node` read, and
+/// returns the nodes that compute `node` from these groups.
+fn plan_finer_groups(
+    builder: &mut RequestBuilder,
+    source: &mut Source,
+    mut node: Node,
+) -> Result<Vec<Node>> {
+    let is_projection = matches!(node, Node::Project(_));
+    let conditions = source
+        .sides
+        .iter_mut()
+        .flat_map(|side| side.left_condition.iter_mut().flatten());
+    for conjunct in conditions.chain(&mut source.conjuncts) {
+        builder.extract_keys(conjunct, is_projection)?;
+    }
+    if let Node::Aggregate(grouping) = &mut node {
+        for (_, call) in &mut grouping.calls {
+            match merge_partial_results(builder, call) {
+                Some(merged) => *call = merged,
+                None => call.weight = builder.add_count(Expr::TRUE, Expr::TRUE),
+            }
+        }
+    }
+    for scalar in node.list_scalars_mut() {
+        builder.extract_keys(scalar, is_projection)?;
+    }
+    Ok(if is_projection {
+        vec![
+            Node::Repeat(builder.add_count(Expr::TRUE, Expr::TRUE)),
+            node,
+        ]
+    } else {
+        vec![node]
+    })
+}
+
+/// Proves `call` for each fine group if possible, and returns the call that merges the results.
+fn merge_partial_results(
+    builder: &mut RequestBuilder,
+    call: &AggregateCall,
+) -> Option<AggregateCall> {
+    let kind = match &call.kind {
+        AggregateKind::Percentile { .. } => return None,
+        _ if call.is_distinct => return None,
+        AggregateKind::SumSquares => AggregateKind::Sum,
+        kind => kind.clone(),
+    };
+    let counts = (
+        builder.request.plan.aggregates.len(),
+        builder.request.columns.len(),
+    );
+    let Ok(partial) = builder.add_call(call) else {
+        builder.request.plan.aggregates.truncate(counts.0);
+        builder.request.columns.truncate(counts.1);
+        return None;
+    };
+    Some(match kind {
+        AggregateKind::Count => AggregateCall {
+            weight: partial,
+            ..AggregateCall::new(kind, Scalar::from_boolean(true))
+        },
+        _ => AggregateCall::new(kind, partial),
+    })
+}

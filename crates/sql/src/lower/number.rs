@@ -1,0 +1,353 @@
+//! Expressions whose values are fixed-point integers: numbers, booleans, times and durations.
+
+use std::cmp::Ordering;
+
+use bigdecimal::RoundingMode;
+use tallyhouse_plan::{Expr, StepFunction};
+use tallyhouse_primitives::I256;
+use tallyhouse_schema::MICROSECONDS_PER_DAY;
+
+use super::{
+    Lowerer,
+    algebra::{
+        build_disjunction, compare_values, divide_floor, select_by_sign, select_predicate,
+        select_value,
+    },
+};
+use crate::{
+    Datum, SqlState, SqlType,
+    error::{Result, bail},
+    logical::{Comparison, Function, Operator, Scalar},
+    value::{calendar::Field, numeric},
+};
+
+/// Below this many bits, a quotient with 16 significant digits rounds like the exact quotient.
+const MAX_EXACT_DIVIDEND_BITS: u32 = 48;
+
+/// The SQL value `value / 10^scale` where `validity` holds, and NULL elsewhere.
+#[derive(Debug, Clone)]
+pub struct Number {
+    pub value: Expr,
+    pub validity: Expr,
+    pub scale: u32,
+}
+
+impl Number {
+    pub const NULL: Self = Self {
+        value: Expr::Constant(0),
+        validity: Expr::FALSE,
+        scale: 0,
+    };
+
+    fn map_value(self, map: impl FnOnce(Expr) -> Expr) -> Self {
+        Self {
+            value: map(self.value),
+            ..self
+        }
+    }
+
+    fn rescale(self, scale: u32) -> Result<Self> {
+        let factor = compute_power_of_ten(scale - self.scale)?;
+        Ok(Self {
+            value: self.value * Expr::Constant(factor),
+            scale,
+            ..self
+        })
+    }
+
+    /// Returns both at the larger scale.
+    pub fn align(self, other: Self) -> Result<(Self, Self)> {
+        let scale = self.scale.max(other.scale);
+        Ok((self.rescale(scale)?, other.rescale(scale)?))
+    }
+
+    /// Returns `self` where `condition` holds, and `other` elsewhere.
+    fn select(self, condition: Expr, other: Self) -> Result<Self> {
+        let (first, second) = self.align(other)?;
+        let value = select_value(condition.clone(), first.value, second.value);
+        Ok(Self {
+            value,
+            validity: select_predicate(condition, first.validity, second.validity),
+            scale: first.scale,
+        })
+    }
+}
+
+impl Lowerer<'_> {
+    pub(super) fn lower_number(&self, scalar: &Scalar) -> Result<Number> {
+        let number = match scalar.as_literal() {
+            Some(datum) => convert_literal(datum)?,
+            None if scalar.sql_type == SqlType::Boolean => Number {
+                value: self.lower_predicate(scalar, true)?,
+                validity: self.lower_validity(scalar)?,
+                scale: 0,
+            },
+            None => {
+                self.lower_or_tabulate(scalar, Self::lower_arithmetic, |table| table.to_number())?
+            }
+        };
+        self.count_steps(&number.value)?;
+        self.count_steps(&number.validity)?;
+        Ok(number)
+    }
+
+    /// Lowers the root of `scalar` without a look-up table.
+    pub(super) fn lower_arithmetic(&self, scalar: &Scalar) -> Result<Number> {
+        let lower = |operand| self.lower_number(operand);
+        match (&scalar.operator, scalar.operands.as_slice()) {
+            _ if matches!(scalar.sql_type, SqlType::Text | SqlType::Double) => {
+                Err(self.refuse(scalar))
+            }
+            (Operator::Column(_), _) => match self.match_column(scalar) {
+                Some((index, column)) if !column.has_dictionary() => Ok(Number {
+                    value: Expr::Value(index),
+                    validity: self.get_validity(index),
+                    scale: numeric::get_scale(column.data_type),
+                }),
+                _ => Err(self.refuse(scalar)),
+            },
+            (Operator::Case, [branches @ .., default]) => {
+                branches
+                    .rchunks(2)
+                    .try_fold(lower(default)?, |rest, branch| {
+                        lower(&branch[1])?.select(self.lower_predicate(&branch[0], true)?, rest)
+                    })
+            }
+            (Operator::Coalesce | Operator::Extreme(_), [first, rest @ ..]) => {
+                rest.iter().try_fold(lower(first)?, |best, next| {
+                    let (best, next) = best.align(lower(next)?)?;
+                    let validity =
+                        build_disjunction([best.validity.clone(), next.validity.clone()]);
+                    let is_kept = match scalar.operator {
+                        Operator::Extreme(direction) => {
+                            let comparison = if direction == Ordering::Greater {
+                                Comparison::AT_LEAST
+                            } else {
+                                Comparison::AT_MOST
+                            };
+                            let is_better =
+                                compare_values(best.value.clone(), comparison, next.value.clone());
+                            Expr::all([
+                                best.validity.clone(),
+                                build_disjunction([!next.validity.clone(), is_better]),
+                            ])
+                        }
+                        _ => best.validity.clone(),
+                    };
+                    let selected = Number {
+                        validity,
+                        ..best.select(is_kept, next)?
+                    };
+                    self.count_steps(&selected.value).map(|()| selected)
+                })
+            }
+            (Operator::Call(function), operands) => self.lower_call(scalar, *function, operands),
+            _ => Err(self.refuse(scalar)),
+        }
+    }
+
+    fn lower_call(
+        &self,
+        scalar: &Scalar,
+        function: Function,
+        operands: &[Scalar],
+    ) -> Result<Number> {
+        let lower = |operand| self.lower_number(operand);
+        let day = i128::from(MICROSECONDS_PER_DAY);
+        Ok(match (function, operands) {
+            (Function::Cast, [operand]) => match (operand.sql_type, scalar.sql_type) {
+                (SqlType::Numeric, _) => self.lower_rounding(operand, 0, RoundingMode::HalfUp)?,
+                (SqlType::Date, _) => lower(operand)?.map_value(|days| days * Expr::Constant(day)),
+                (_, SqlType::Date) => lower(operand)?.map_value(|time| divide_floor(time, day)),
+                _ => lower(operand)?,
+            },
+            (Function::Add | Function::Subtract, [left, right]) => {
+                let (left, right) = lower(left)?.align(lower(right)?)?;
+                let value = if function == Function::Add {
+                    left.value + right.value
+                } else {
+                    left.value - right.value
+                };
+                Number {
+                    value,
+                    validity: Expr::all([left.validity, right.validity]),
+                    scale: left.scale,
+                }
+            }
+            (Function::Multiply, [left, right]) => {
+                let (left, right) = (lower(left)?, lower(right)?);
+                let value = left.value * right.value;
+                self.bounds.bound_expression(&value)?;
+                Number {
+                    value,
+                    validity: Expr::all([left.validity, right.validity]),
+                    scale: left.scale + right.scale,
+                }
+            }
+            (Function::Divide, [dividend, divisor])
+                if scalar.sql_type.is_integer()
+                    && let Some(Datum::Integer(divisor @ (..=-1 | 1..))) = divisor.as_literal() =>
+            {
+                let dividend = lower(dividend)?;
+                let quotient = self.divide_rounded(
+                    dividend.value,
+                    i128::from(*divisor).abs(),
+                    RoundingMode::Down,
+                )?;
+                Number {
+                    value: quotient * Expr::Constant(divisor.signum().into()),
+                    ..dividend
+                }
+            }
+            (Function::Modulo, [dividend, divisor]) => {
+                let (dividend, divisor) = lower(dividend)?.align(lower(divisor)?)?;
+                let (
+                    Expr::Constant(modulus @ (-0x7fff_ffff_ffff_ffff..=-1 | 1..)),
+                    Expr::Constant(1),
+                ) = (divisor.value, divisor.validity)
+                else {
+                    return Err(self.refuse(scalar));
+                };
+                let quotient =
+                    self.divide_rounded(dividend.value.clone(), modulus.abs(), RoundingMode::Down)?;
+                dividend.map_value(|value| value - quotient * Expr::Constant(modulus.abs()))
+            }
+            (Function::Abs, [operand]) => lower(operand)?
+                .map_value(|value| value.clone().apply_step(select_by_sign(-1, 1)) * value),
+            (Function::Sign, [operand]) => {
+                let number = lower(operand)?.map_value(|value| {
+                    value.apply_step(StepFunction::new(-1, [(I256::ZERO, 0), (I256::ONE, 1)]))
+                });
+                Number { scale: 0, ..number }
+            }
+            (Function::Round(mode), [operand]) => self.lower_rounding(operand, 0, mode)?,
+            (Function::Round(mode), [operand, digits])
+                if let Some(Datum::Integer(digits @ -38..=38)) = digits.as_literal() =>
+            {
+                self.lower_rounding(operand, *digits, mode)?
+            }
+            (Function::FitNumeric { scale, .. }, [operand]) => {
+                self.lower_rounding(operand, scale.into(), RoundingMode::HalfUp)?
+            }
+            (Function::Truncate(unit), [operand]) if unit <= Field::Day => {
+                let resolution = unit.get_resolution().into();
+                lower(operand)?
+                    .map_value(|time| divide_floor(time, resolution) * Expr::Constant(resolution))
+            }
+            (Function::Extract(Field::Epoch), [operand]) if operand.sql_type == SqlType::Date => {
+                lower(operand)?.map_value(|days| days * Expr::Constant(86_400))
+            }
+            (Function::Extract(Field::Epoch), [operand]) => Number {
+                scale: 6,
+                ..lower(operand)?
+            },
+            (Function::Extract(field), [operand])
+                if field <= Field::Hour && operand.sql_type.is_timestamp() =>
+            {
+                let (resolution, period, scale) = match field {
+                    Field::Second => (1, 60_000_000, 6),
+                    Field::Minute => (field.get_resolution(), 60, 0),
+                    _ => (field.get_resolution(), 24, 0),
+                };
+                let number =
+                    lower(operand)?.map_value(|time| divide_floor(time, resolution.into()));
+                Number {
+                    scale,
+                    ..number.map_value(|count| {
+                        count.clone() - divide_floor(count, period) * Expr::Constant(period)
+                    })
+                }
+            }
+            _ => return Err(self.refuse(scalar)),
+        })
+    }
+
+    /// Rounds `operand`, which may be a quotient with a constant divisor, to `digits` digits.
+    fn lower_rounding(&self, operand: &Scalar, digits: i64, mode: RoundingMode) -> Result<Number> {
+        let (number, divisor, divisor_scale) = match operand.as_call() {
+            Some((Function::Divide, [dividend, divisor]))
+                if let Some(Ok(Number {
+                    value: Expr::Constant(divisor @ 1..),
+                    scale,
+                    ..
+                })) = divisor.as_literal().map(convert_literal) =>
+            {
+                (self.lower_number(dividend)?, divisor, scale)
+            }
+            _ => (self.lower_number(operand)?, 1, 0),
+        };
+        let exponent = digits + i64::from(divisor_scale) - i64::from(number.scale);
+        let power = compute_power_of_ten(exponent.unsigned_abs() as u32)?;
+        let (factor, Some(full_divisor)) = (if exponent > 0 {
+            (power, Some(divisor))
+        } else {
+            (1, divisor.checked_mul(power))
+        }) else {
+            return Err(self.refuse(operand));
+        };
+        let common = num_integer::gcd(factor, full_divisor);
+        let dividend = number.value * Expr::Constant(factor / common);
+        if divisor > 1
+            && !self
+                .bounds
+                .bound_expression(&dividend)?
+                .fits_bits(MAX_EXACT_DIVIDEND_BITS)
+        {
+            return Err(self.refuse(operand));
+        }
+        let value = self.divide_rounded(dividend, full_divisor / common, mode)?
+            * Expr::Constant(compute_power_of_ten((-digits).max(0) as u32)?);
+        Ok(Number {
+            value,
+            validity: number.validity,
+            scale: digits.max(0) as u32,
+        })
+    }
+
+    /// Divides by a positive `divisor`.
+    fn divide_rounded(&self, dividend: Expr, divisor: i128, mode: RoundingMode) -> Result<Expr> {
+        let offset = match mode {
+            RoundingMode::Floor => select_by_sign(0, 0),
+            RoundingMode::Ceiling => select_by_sign(divisor - 1, divisor - 1),
+            RoundingMode::Down => select_by_sign(divisor - 1, 0),
+            _ => select_by_sign((divisor - 1) / 2, divisor / 2),
+        };
+        let offset = offset.restrict_domain(self.bounds.bound_expression(&dividend)?);
+        Ok(divide_floor(
+            dividend.clone() + dividend.apply_step(offset),
+            divisor,
+        ))
+    }
+}
+
+/// Returns the integer that stands for `datum` at `scale`. An interval with months has none.
+pub fn convert_datum(datum: &Datum, scale: u32) -> Result<i128> {
+    match datum.to_scaled(scale) {
+        Some(integer) if !matches!(datum, Datum::Interval(interval) if interval.months != 0) => {
+            Ok(integer)
+        }
+        _ => bail!(
+            Unsupported,
+            "the value {datum} cannot be represented in a proof"
+        ),
+    }
+}
+
+fn convert_literal(datum: &Datum) -> Result<Number> {
+    if datum.is_null() {
+        return Ok(Number::NULL);
+    }
+    Ok(Number {
+        value: Expr::Constant(convert_datum(datum, datum.get_scale())?),
+        validity: Expr::TRUE,
+        scale: datum.get_scale(),
+    })
+}
+
+pub fn compute_power_of_ten(exponent: u32) -> Result<i128> {
+    10i128.checked_pow(exponent).ok_or_else(|| {
+        SqlState::Unsupported.with_message(format!(
+            "a change of scale by {exponent} digits cannot be proved"
+        ))
+    })
+}

@@ -1,0 +1,211 @@
+//! Planning in rounds: each round requests the plans whose inputs are known.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use sqlparser::ast::SetOperator;
+
+use super::{
+    Request,
+    grouping::SourcePlanner,
+    source::{Source, find_main_input, is_source},
+};
+use crate::{
+    Access, Datum,
+    error::{Result, bail},
+    local::{Context, Evaluator, Rows},
+    logical::{
+        ColumnId, Grouping, Node, Operator, Relation, Scalar, SubqueryKind, fold::fold_root,
+    },
+};
+
+/// The most plans of one statement. Under an aggregate grant, each is a paid answer.
+const MAX_REQUESTS: usize = 128;
+
+const RAW_SELECT: &str = "a SELECT without aggregation";
+const LARGE_JOIN: &str = "a join of two large tables, or with the large table on the nullable side";
+const LATEST_ROW: &str = "\"latest row per key\" (a window function or DISTINCT ON over rows)";
+
+/// One round of planning.
+pub struct Planner<'a> {
+    evaluator: Evaluator<'a>,
+    result_count: usize,
+    allocator: &'a mut ColumnId,
+    is_view: bool,
+    requests: Vec<Request>,
+}
+
+impl<'a> Planner<'a> {
+    /// `results` has the rows of all requests of earlier rounds.
+    pub fn new(results: &'a [Rows], allocator: &'a mut ColumnId, is_view: bool) -> Self {
+        Self {
+            evaluator: Evaluator::new(results),
+            result_count: results.len(),
+            allocator,
+            is_view,
+            requests: Vec::new(),
+        }
+    }
+
+    /// Replaces scans by requests, and returns those. If there are none, `relation` can be run.
+    pub fn plan_round(mut self, relation: &mut Relation) -> Result<Vec<Request>> {
+        self.resolve_relation(relation, RAW_SELECT)?;
+        Ok(self.requests)
+    }
+
+    /// Returns whether `relation` can be run. `consumer` describes what reads its rows.
+    fn resolve_relation(
+        &mut self,
+        relation: &mut Relation,
+        consumer: &'static str,
+    ) -> Result<bool> {
+        if let Node::Aggregate(grouping) = &relation.node
+            && grouping.sets.len() > 1
+            && has_aggregate_grant(&relation.inputs[0])
+            && is_source(&relation.inputs[0])
+        {
+            *relation = expand_grouping_sets(grouping, &relation.inputs[0]);
+        }
+        let mut is_ready = self.resolve_scalars(relation)?;
+        match &relation.node {
+            Node::Proved { index, .. } => Ok(*index < self.result_count),
+            Node::Aggregate(_) | Node::Project(_) if is_source(&relation.inputs[0]) => {
+                if self.resolve_source(&mut relation.inputs[0])? && is_ready {
+                    *relation = self.request_source(relation.take(), consumer)?;
+                }
+                Ok(false)
+            }
+            node => {
+                let consumer = match node {
+                    Node::Window(_) | Node::DistinctOn(_) => LATEST_ROW,
+                    Node::Join(..) => LARGE_JOIN,
+                    Node::Aggregate(_) => RAW_SELECT,
+                    _ => consumer,
+                };
+                for input in &mut relation.inputs {
+                    is_ready &= self.resolve_relation(input, consumer)?;
+                }
+                Ok(is_ready)
+            }
+        }
+    }
+
+    /// Resolves everything in a source but its scan, and returns whether all that can be run.
+    fn resolve_source(&mut self, relation: &mut Relation) -> Result<bool> {
+        let main_index = find_main_input(relation);
+        let mut is_ready = self.resolve_scalars(relation)?;
+        for (index, input) in relation.inputs.iter_mut().enumerate() {
+            is_ready &= if Some(index) == main_index {
+                self.resolve_source(input)?
+            } else {
+                self.resolve_relation(input, LARGE_JOIN)?
+            };
+        }
+        Ok(is_ready)
+    }
+
+    fn resolve_scalars(&mut self, relation: &mut Relation) -> Result<bool> {
+        relation
+            .node
+            .list_scalars_mut()
+            .into_iter()
+            .try_fold(true, |is_ready, scalar| {
+                Ok(self.resolve_scalar(scalar)? && is_ready)
+            })
+    }
+
+    /// Resolves subqueries and folds constants, uncorrelated subqueries included.
+    fn resolve_scalar(&mut self, scalar: &mut Scalar) -> Result<bool> {
+        let mut is_ready = true;
+        for operand in &mut scalar.operands {
+            is_ready &= self.resolve_scalar(operand)?;
+        }
+        if let Operator::Subquery(kind, relation) = &mut scalar.operator {
+            if !self.resolve_relation(relation, RAW_SELECT)? {
+                return Ok(false);
+            }
+            if relation.list_outer_columns().is_empty() {
+                scalar.operator = match kind {
+                    SubqueryKind::In => {
+                        let rows = self.evaluator.run(relation, &Context::default())?.rows;
+                        Operator::InSet(Arc::new(BTreeSet::from_iter(rows.into_iter().flatten())))
+                    }
+                    _ => Operator::Literal(self.evaluator.evaluate_constant(scalar)?),
+                };
+            }
+        }
+        fold_root(scalar, &self.evaluator)?;
+        Ok(is_ready)
+    }
+
+    fn request_source(
+        &mut self,
+        mut relation: Relation,
+        consumer: &'static str,
+    ) -> Result<Relation> {
+        let request_index = self.result_count + self.requests.len();
+        if request_index >= MAX_REQUESTS {
+            bail!(
+                LimitExceeded,
+                "the statement needs more than {MAX_REQUESTS} proofs"
+            );
+        }
+        let source = Source::flatten(relation.inputs.remove(0), &self.evaluator)?;
+        source.inline_projections(&mut relation.node, &self.evaluator)?;
+        let mut planner = SourcePlanner {
+            evaluator: &self.evaluator,
+            allocator: self.allocator,
+            request_index,
+            is_view: self.is_view,
+            consumer,
+        };
+        let (request, remainder) = planner.plan_node(source, &relation.node)?;
+        self.requests.push(request);
+        Ok(remainder)
+    }
+}
+
+fn has_aggregate_grant(relation: &Relation) -> bool {
+    matches!(&relation.node, Node::Scan(scan) if scan.table.access != Access::Select)
+        || relation.inputs.iter().any(has_aggregate_grant)
+}
+
+/// Returns a union of one aggregation for each grouping set, so that suppression applies to each.
+fn expand_grouping_sets(grouping: &Grouping, input: &Relation) -> Relation {
+    let expand_set = |(set_index, set): (i64, &Vec<bool>)| {
+        let mut outputs = vec![(grouping.set_column, Scalar::from_integer(set_index))];
+        let mut keys = Vec::new();
+        for ((column, key), is_member) in grouping.keys.iter().zip(set) {
+            keys.extend(is_member.then(|| (*column, key.clone())));
+            let value = if *is_member {
+                Scalar::from_column(*column, key.sql_type)
+            } else {
+                Scalar::from_datum(Datum::Null, key.sql_type)
+            };
+            outputs.push((*column, value));
+        }
+        outputs.extend(
+            grouping
+                .calls
+                .iter()
+                .map(|(column, call)| (*column, Scalar::from_column(*column, call.get_type()))),
+        );
+        let single = Grouping {
+            sets: vec![vec![true; keys.len()]],
+            keys,
+            set_column: grouping.set_column,
+            calls: grouping.calls.clone(),
+        };
+        input
+            .clone()
+            .apply(Node::Aggregate(single))
+            .apply(Node::Project(outputs))
+    };
+    let union = Node::SetOperation {
+        operator: SetOperator::Union,
+        keeps_duplicates: true,
+    };
+    Relation::new(
+        union,
+        Vec::from_iter((0..).zip(&grouping.sets).map(expand_set)),
+    )
+}

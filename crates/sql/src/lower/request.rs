@@ -1,0 +1,207 @@
+//! Assembly of one plan from lowered expressions.
+
+use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan};
+
+use super::{
+    Lowerer, Request,
+    algebra::{assume_true, simplify},
+    decode::{Coding, Origin, ProvedColumn, Slot},
+};
+use crate::{
+    SqlType, TableName,
+    error::Result,
+    logical::{ColumnId, Operator, Scalar},
+};
+
+pub struct RequestBuilder<'a> {
+    pub lowerer: &'a Lowerer<'a>,
+    pub allocator: &'a mut ColumnId,
+    pub request: Request,
+    /// The validity tests that the filter includes.
+    known_validities: Vec<Expr>,
+}
+
+impl<'a> RequestBuilder<'a> {
+    pub(super) fn new(
+        lowerer: &'a Lowerer<'a>,
+        table: &TableName,
+        filter: &Expr,
+        allocator: &'a mut ColumnId,
+    ) -> Self {
+        let mut known_validities = filter.clone().into_conjuncts();
+        known_validities.retain(|conjunct| matches!(conjunct, Expr::IsValid(_)));
+        let plan = QueryPlan {
+            filter: simplify(filter, &lowerer.table.schema),
+            group_keys: Vec::new(),
+            aggregates: Vec::new(),
+            suppression: lowerer.get_policy().map(|policy| policy.suppression),
+        };
+        Self {
+            lowerer,
+            allocator,
+            known_validities,
+            request: Request {
+                table: table.clone(),
+                plan,
+                columns: Vec::new(),
+                has_default_row: false,
+            },
+        }
+    }
+
+    /// Groups by `scalar`, and returns the column that has its value. A column keeps its identifier.
+    pub fn add_key(&mut self, scalar: &Scalar) -> Result<Scalar> {
+        let key = self.lowerer.lower_key(scalar)?;
+        let value = self.add_slot(&key.value);
+        let validity = if matches!(key.coding, Coding::Number { .. }) {
+            self.add_slot(&key.validity)
+        } else {
+            Slot::Constant(1)
+        };
+        Ok(self.add_column(
+            scalar.as_column(),
+            scalar.sql_type,
+            Origin::Key { value, validity },
+            key.coding,
+        ))
+    }
+
+    fn add_slot(&mut self, expression: &Expr) -> Slot {
+        match simplify(
+            &assume_true(expression, &self.known_validities),
+            &self.lowerer.table.schema,
+        ) {
+            Expr::Constant(constant) => Slot::Constant(constant),
+            key => Slot::Index(find_or_push(&mut self.request.plan.group_keys, key)),
+        }
+    }
+
+    /// Returns a column that is 0 in each group, and NULL in the default row.
+    pub fn add_zero(&mut self, sql_type: SqlType) -> Scalar {
+        self.add_column(
+            None,
+            sql_type,
+            Origin::Key {
+                value: Slot::Constant(0),
+                validity: Slot::Constant(1),
+            },
+            Coding::INTEGER,
+        )
+    }
+
+    /// Adds an aggregate. Conditions other than NULL tests of its columns go to its filter, where
+    /// the suppression rule accounts for them.
+    pub(super) fn add_aggregate(
+        &mut self,
+        mut aggregate: Aggregate,
+        sql_type: SqlType,
+        coding: Coding,
+    ) -> Scalar {
+        let schema = &self.lowerer.table.schema;
+        let is_count = aggregate.function == AggregateFunction::Count;
+        let columns = aggregate.argument.list_columns();
+        let is_null_test = |conjunct: &Expr| matches!(conjunct, Expr::IsValid(column) if is_count || columns.contains(column));
+        let (mut tests, conditions): (Vec<_>, Vec<_>) = aggregate
+            .is_valid
+            .into_conjuncts()
+            .into_iter()
+            .map(|conjunct| simplify(&conjunct, schema))
+            .partition(is_null_test);
+        tests.sort_by_key(Expr::list_columns);
+        aggregate.is_valid = Expr::all(tests);
+        aggregate.filter = simplify(
+            &Expr::all(conditions.into_iter().chain([aggregate.filter])),
+            schema,
+        );
+        let is_counting = is_count || aggregate.function == AggregateFunction::CountDistinct;
+        let index = find_or_push(&mut self.request.plan.aggregates, aggregate);
+        self.add_column(
+            None,
+            sql_type,
+            if is_counting {
+                Origin::Count(index)
+            } else {
+                Origin::Cell(index)
+            },
+            coding,
+        )
+    }
+
+    pub fn add_count(&mut self, filter: Expr, is_valid: Expr) -> Scalar {
+        self.add_aggregate(
+            Aggregate {
+                filter,
+                is_valid,
+                ..Aggregate::COUNT_ROWS
+            },
+            SqlType::BigInt,
+            Coding::INTEGER,
+        )
+    }
+
+    fn add_column(
+        &mut self,
+        id: Option<ColumnId>,
+        sql_type: SqlType,
+        origin: Origin,
+        coding: Coding,
+    ) -> Scalar {
+        let is_same = |column: &&ProvedColumn| match id {
+            Some(id) => column.id == id,
+            None => {
+                column.origin == origin && column.sql_type == sql_type && column.coding == coding
+            }
+        };
+        let existing = self
+            .request
+            .columns
+            .iter()
+            .find(is_same)
+            .map(|column| column.id);
+        let id = existing.or(id).unwrap_or_else(|| self.allocator.allocate());
+        if existing.is_none() {
+            self.request.columns.push(ProvedColumn {
+                id,
+                sql_type,
+                origin,
+                coding,
+            });
+        }
+        Scalar::from_column(id, sql_type)
+    }
+
+    /// Rewrites `scalar` over group keys, which it adds: the largest provable subexpressions, or
+    /// only columns if `keeps_expressions`.
+    pub fn extract_keys(&mut self, scalar: &mut Scalar, keeps_expressions: bool) -> Result<()> {
+        let columns = scalar.list_columns();
+        if !columns
+            .iter()
+            .any(|column| self.lowerer.has_column(*column))
+        {
+            return Ok(());
+        }
+        if scalar.as_column().is_some() {
+            return self.add_key(scalar).map(drop);
+        }
+        if !keeps_expressions && let Ok(key) = self.add_key(scalar) {
+            *scalar = key;
+            return Ok(());
+        }
+        if let Operator::Subquery(_, relation) = &mut scalar.operator {
+            relation.visit_scalars(&mut |inner| self.extract_keys(inner, true))?;
+        }
+        scalar
+            .operands
+            .iter_mut()
+            .try_for_each(|operand| self.extract_keys(operand, keeps_expressions))
+    }
+}
+
+fn find_or_push<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
+    list.iter()
+        .position(|other| *other == item)
+        .unwrap_or_else(|| {
+            list.push(item);
+            list.len() - 1
+        })
+}
