@@ -4,7 +4,7 @@ use tallyhouse_plan::Interval;
 use tallyhouse_primitives::I256;
 
 /// Operations on [`Interval`] that never fail. A saturated end means "unbounded".
-pub(crate) trait IntervalExt: Sized {
+pub(crate) trait IntervalExt: Copy {
     fn add(self, other: Self) -> Self;
     fn subtract(self, other: Self) -> Self;
     fn multiply(self, other: Self) -> Self;

@@ -10,6 +10,7 @@ use tallyhouse_primitives::I256;
 use super::{GroupShape, Rows};
 use crate::{
     builder::{Evaluator, Lane, Wire},
+    interval::count_bits,
     packing::Packing,
 };
 
@@ -17,11 +18,49 @@ use crate::{
 const MAX_ARRAY_BITS: u32 = 17;
 const MIN_TASK_ROWS: usize = 1 << 16;
 
-/// A key with at least one non-zero sum.
-pub(super) struct Group {
-    /// The packed key.
-    pub words: Vec<I256>,
-    pub sums: Vec<I256>,
+/// The keys that have a non-zero sum, in increasing order.
+pub(super) struct Groups {
+    word_count: usize,
+    stride: usize,
+    /// For each group, the words of its packed key and then its sums.
+    values: Vec<I256>,
+}
+
+impl Groups {
+    /// Returns the words and the sums of each group.
+    pub fn iter_groups(&self) -> impl ExactSizeIterator<Item = (&[I256], &[I256])> + Clone {
+        (self.values.chunks_exact(self.stride)).map(|group| group.split_at(self.word_count))
+    }
+
+    /// Sorts the groups, adds up those with equal keys, and drops those that cancel.
+    fn merge_duplicates(self) -> Self {
+        let get_group = |index: usize| {
+            self.values[index * self.stride..][..self.stride].split_at(self.word_count)
+        };
+        // The high bits of the first word decide most comparisons without an indirection.
+        let first_words = self.iter_groups().map(|(words, _)| words[0]);
+        let shift = count_bits(first_words.clone().max().unwrap_or_default()).saturating_sub(63);
+        let mut order = Vec::from_iter(first_words.map(|word| (word >> shift).as_i64()).zip(0..));
+        order.par_sort_unstable_by(|left, right| {
+            (left.0.cmp(&right.0)).then_with(|| get_group(left.1).0.cmp(get_group(right.1).0))
+        });
+        let mut values = Vec::with_capacity(self.values.len());
+        for run in order.chunk_by(|x, y| x.0 == y.0 && get_group(x.1).0 == get_group(y.1).0) {
+            let start = values.len();
+            values.extend(get_group(run[0].1).0);
+            values.resize(start + self.stride, I256::ZERO);
+            let totals = &mut values[start + self.word_count..];
+            for (_, index) in run {
+                for (total, sum) in totals.iter_mut().zip(get_group(*index).1) {
+                    *total = total.wrapping_add(*sum);
+                }
+            }
+            if totals.iter().all(|total| *total == 0) {
+                values.truncate(start);
+            }
+        }
+        Self { values, ..self }
+    }
 }
 
 /// Maps packed keys to slots. In the hashed forms, slot 0 absorbs the rows without weight.
@@ -31,15 +70,15 @@ enum SlotMap {
     Wide(HashMap<Vec<I256>, usize>),
 }
 
-/// Returns the groups of `sources` in increasing order of their keys.
-pub(super) fn compute_groups(sources: &[Rows], shape: &GroupShape) -> Vec<Group> {
+pub(super) fn compute_groups(sources: &[Rows], shape: &GroupShape) -> Groups {
     let key_bits = Packing::new(shape.key_bounds.iter().copied()).count_bits();
     let is_narrow = key_bits < 63 && shape.sum_bounds.iter().all(|sum| sum.fits_bits(63));
-    let mut groups = Vec::new();
+    let word_count = Packing::split_words(&shape.key_bounds).len();
+    let mut values = Vec::new();
     for source in sources {
         let mut evaluator =
             Evaluator::new(source.table, &[&source.keys[..], &source.sums].concat());
-        let word_count = evaluator.pack_keys(&shape.key_bounds);
+        evaluator.pack_keys(&shape.key_bounds);
         let task = Task {
             evaluator: &evaluator,
             key_bits,
@@ -49,27 +88,28 @@ pub(super) fn compute_groups(sources: &[Rows], shape: &GroupShape) -> Vec<Group>
         let row_count = source.row_count;
         let task_rows = (row_count.div_ceil(rayon::current_num_threads())).max(MIN_TASK_ROWS);
         let starts = (0..row_count).into_par_iter().step_by(task_rows);
-        groups.par_extend(starts.flat_map_iter(|start| {
+        let parts = starts.map(|start| {
             let rows = start..row_count.min(start + task_rows);
             if is_narrow {
                 task.sum_rows::<i64>(rows)
             } else {
                 task.sum_rows::<I256>(rows)
             }
-        }));
-    }
-    groups.par_sort_unstable_by(|left, right| left.words.cmp(&right.words));
-    groups.dedup_by(|group, kept| {
-        let is_duplicate = group.words == kept.words;
-        if is_duplicate {
-            for (total, sum) in kept.sums.iter_mut().zip(&group.sums) {
-                *total = total.wrapping_add(*sum);
+        });
+        for part in parts.collect::<Vec<_>>() {
+            if values.is_empty() {
+                values = part;
+            } else {
+                values.extend(part);
             }
         }
-        is_duplicate
-    });
-    groups.retain(|group| group.sums.iter().any(|sum| *sum != 0));
-    groups
+    }
+    let groups = Groups {
+        word_count,
+        stride: word_count + shape.sum_bounds.len(),
+        values,
+    };
+    groups.merge_duplicates()
 }
 
 /// Evaluates `word_count` key words, followed by `sum_count` weights.
@@ -81,7 +121,8 @@ struct Task<'a> {
 }
 
 impl Task<'_> {
-    fn sum_rows<L: Lane>(&self, rows: Range<usize>) -> Vec<Group> {
+    /// Returns the groups of `rows` in any order, laid out as in [`Groups`].
+    fn sum_rows<L: Lane>(&self, rows: Range<usize>) -> Vec<I256> {
         let mut slot_map = match self.key_bits {
             bits @ ..=MAX_ARRAY_BITS => SlotMap::Array {
                 mask: (1 << bits) - 1,
@@ -101,21 +142,24 @@ impl Task<'_> {
                 }
             }
         });
-        let to_words = |word: usize| vec![I256::from(word as u64)];
-        let to_group = |(words, slot): (Vec<I256>, usize)| Group {
-            words,
-            sums: totals.iter().map(|totals| totals[slot].into()).collect(),
+        let mut values = Vec::new();
+        let mut push_group = |words: &[I256], slot: usize| {
+            if totals.iter().any(|totals| totals[slot] != L::default()) {
+                values.extend(words);
+                values.extend(totals.iter().map(|totals| totals[slot].into()));
+            }
         };
+        let to_words = |word: usize| [I256::from(word as u64)];
         match slot_map {
-            SlotMap::Array { mask } => (0..=mask)
-                .filter(|slot| totals.iter().any(|totals| totals[*slot] != L::default()))
-                .map(|slot| to_group((to_words(slot), slot)))
-                .collect(),
-            SlotMap::Narrow(map) => (map.into_iter())
-                .map(|(word, slot)| to_group((to_words(word), slot)))
-                .collect(),
-            SlotMap::Wide(map) => map.into_iter().map(to_group).collect(),
+            SlotMap::Array { mask } => (0..=mask).for_each(|x| push_group(&to_words(x), x)),
+            SlotMap::Narrow(map) => map
+                .iter()
+                .for_each(|(x, slot)| push_group(&to_words(*x), *slot)),
+            SlotMap::Wide(map) => map
+                .iter()
+                .for_each(|(words, slot)| push_group(words, *slot)),
         }
+        values
     }
 }
 

@@ -7,7 +7,7 @@ use tallyhouse_primitives::{I256, IntVector};
 
 use super::{
     RowLocator,
-    aggregation::{Group, compute_groups},
+    aggregation::{Groups, compute_groups},
     order::assert_increasing,
     pack_wires,
 };
@@ -59,7 +59,7 @@ pub(crate) struct Grouping<'a, 's> {
     builder: &'a Builder<'a>,
     sources: &'s [Rows<'a>],
     shape: &'s GroupShape,
-    groups: OnceCell<Vec<Group>>,
+    groups: OnceCell<Groups>,
 }
 
 impl<'a> Rows<'a> {
@@ -126,7 +126,7 @@ impl<'a, 's> Grouping<'a, 's> {
             return GroupLayout::Dense;
         }
         let max_count = self.shape.max_group_count;
-        let capacity = (self.builder).choose_capacity(max_count, || self.get_groups().len());
+        let capacity = (self.builder).choose_capacity(max_count, || self.count_groups());
         if key_bits <= capacity.ilog2() + 1 {
             GroupLayout::Dense
         } else {
@@ -163,7 +163,7 @@ impl<'a, 's> Grouping<'a, 's> {
 
     /// Returns the number of groups. Only the prover may call it.
     pub fn count_groups(&self) -> usize {
-        self.get_groups().len()
+        self.iter_groups().len()
     }
 
     /// Returns each key column of the groups. Only the prover may call it.
@@ -173,15 +173,18 @@ impl<'a, 's> Grouping<'a, 's> {
             .flat_map(|(word, (_, packing))| packing.fields.into_iter().map(move |x| (word, x)));
         fields
             .map(|(word, field)| {
-                let groups = self.get_groups().iter();
-                let values = groups.map(|group| field.extract_value(group.words[word]));
+                let values = self
+                    .iter_groups()
+                    .map(|(words, _)| field.extract_value(words[word]));
                 IntVector::from_values(&Vec::from_iter(values))
             })
             .collect()
     }
 
-    fn get_groups(&self) -> &[Group] {
-        (self.groups).get_or_init(|| compute_groups(self.sources, self.shape))
+    fn iter_groups(&self) -> impl ExactSizeIterator<Item = (&[I256], &[I256])> {
+        (self.groups)
+            .get_or_init(|| compute_groups(self.sources, self.shape))
+            .iter_groups()
     }
 
     fn commit_layout(&self, layout: GroupLayout, is_sorted: bool) -> GroupTable<'a> {
@@ -229,10 +232,10 @@ impl<'a, 's> Grouping<'a, 's> {
         let mut groups = GroupTable { rows, is_active };
         for (index, bounds) in self.shape.sum_bounds.iter().enumerate() {
             let sum = groups.add_sum("group sum", *bounds, |sums| {
-                for (rank, group) in self.get_groups().iter().enumerate() {
-                    let row = packing.as_ref().map_or(rank, |_| group.words[0].as_usize());
+                for (rank, (words, totals)) in self.iter_groups().enumerate() {
+                    let row = packing.as_ref().map_or(rank, |_| words[0].as_usize());
                     if let Some(sum) = sums.get_mut(row) {
-                        *sum = group.sums[index];
+                        *sum = totals[index];
                     }
                 }
             });

@@ -99,7 +99,14 @@ impl<'a> RankSelector<'a> {
         let selected_rows = LazyCell::new(|| {
             let starts = Vec::from_iter(entry[2].evaluate().as_slice().iter());
             let find_row = |x: I256| (x > 0).then(|| starts.partition_point(|start| *start >= x));
-            Vec::from_iter(position.evaluate().as_slice().iter().map(find_row))
+            let rows = Vec::from_iter(position.evaluate().as_slice().iter().map(find_row));
+            let rows = IntVector::I64(
+                rows.iter()
+                    .map(|row| row.map_or(-1, |x| x as i64))
+                    .collect(),
+            );
+            let rows = table.builder.intercept_values("selected row", rows);
+            Vec::from_iter(rows.as_slice().iter().map(|row| usize::try_from(row).ok()))
         });
         let selected = entry.map(|column| {
             table.add_witness("selected entry", column.bounds.include_zero(), || {

@@ -71,6 +71,10 @@ impl Term {
         let Kind::Step(input, function) = term.kind() else {
             return term;
         };
+        if !input.is_affine() {
+            // Expanding nested steps would copy the inner ones exponentially often.
+            return term;
+        }
         let split = (input.list_weights().into_iter())
             .filter_map(|weight| Some((weight, input.split_digits(weight)?)))
             .find(|(_, (high, _))| count_domain_bits(high.variables()) <= max_index_bits);
@@ -78,8 +82,11 @@ impl Term {
             return term;
         };
         let inner_starts = function.iter_steps().filter(|step| step.0 % weight != 0);
-        let blocks = BTreeSet::from_iter(inner_starts.map(|step| divide_floor(step.0, weight)));
-        if blocks.len() > MAX_SPLIT_BLOCKS {
+        let blocks = Vec::from_iter(inner_starts.map(|step| divide_floor(step.0, weight)));
+        let is_last_split = count_domain_bits(low.variables()) <= max_index_bits;
+        let has_many_thresholds = !is_last_split && blocks.len() > 2 * MAX_SPLIT_BLOCKS;
+        let blocks = BTreeSet::from_iter(blocks);
+        if has_many_thresholds || blocks.len() > MAX_SPLIT_BLOCKS {
             return term;
         }
         let block_starts = high.clone().apply_step(&sample_blocks(function, weight));

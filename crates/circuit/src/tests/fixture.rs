@@ -18,7 +18,20 @@ use crate::{
 
 pub const GEOMETRY: Geometry = Geometry::SMALLEST;
 pub const CONTEXT: &[u8] = b"test";
-pub static KEY: LazyLock<ProverKey> = LazyLock::new(|| ProverKey::generate(GEOMETRY).unwrap());
+/// Generated on its own pool, because workers of the global one may be waiting for it.
+pub static KEY: LazyLock<ProverKey> = LazyLock::new(|| {
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(2)
+        .build()
+        .unwrap();
+    let generate = || pool.install(|| ProverKey::generate(GEOMETRY).unwrap());
+    std::thread::scope(|scope| scope.spawn(generate).join().unwrap())
+});
+
+/// Returns the number of random tables, which `TALLYHOUSE_CIRCUIT_SEEDS` overrides.
+pub fn count_seeds() -> u64 {
+    std::env::var("TALLYHOUSE_CIRCUIT_SEEDS").map_or(100, |count| count.parse().unwrap())
+}
 
 pub struct TestTable {
     pub schema: TableSchema,

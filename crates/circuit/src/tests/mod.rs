@@ -1,5 +1,8 @@
 //! Tests against the reference executor, and against provers that cheat.
 
+mod cheating;
 mod completeness;
 mod fixture;
 mod generator;
+mod protocol;
+mod shipments;
