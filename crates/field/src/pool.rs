@@ -3,10 +3,14 @@
 //! The first touch of fresh memory can cost more than the proof that uses it, so buffers are backed
 //! by huge pages and kept for reuse.
 
-#![allow(unsafe_code, reason = "views mapped bytes as packed elements")]
+#![allow(
+    unsafe_code,
+    reason = "resizes mappings and views them as packed elements"
+)]
 
 use std::alloc::{Layout, handle_alloc_error};
 use std::collections::VecDeque;
+use std::io;
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
 
@@ -18,9 +22,9 @@ use crate::packed::Packed;
 /// The default of [`set_idle_limit`].
 pub const DEFAULT_IDLE_LIMIT_BYTES: usize = 2 << 30;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// A request is not served by a mapping more than this many times its size, which a larger request
-/// would then have to create again.
-const MAX_OVERSIZE_FACTOR: usize = 4;
+/// A request takes only a mapping within this ratio of its size, and leaves the others to the
+/// requests that they suit.
+const MAX_SIZE_RATIO: usize = 8;
 
 static POOL: Mutex<Pool> = Mutex::new(Pool::new(DEFAULT_IDLE_LIMIT_BYTES));
 
@@ -45,12 +49,14 @@ impl Pool {
         }
     }
 
-    /// Removes the smallest suitable mapping, preferring the most recently used.
+    /// Removes the smallest mapping that holds `size_bytes`, or else the largest smaller one,
+    /// preferring the most recently used.
     fn take_mapping(&mut self, size_bytes: usize) -> Option<MmapMut> {
-        let sizes = size_bytes..=size_bytes.saturating_mul(MAX_OVERSIZE_FACTOR);
+        let sizes = size_bytes / MAX_SIZE_RATIO..=size_bytes.saturating_mul(MAX_SIZE_RATIO);
         let candidates = self.idle.iter().map(|mapping| mapping.len()).enumerate();
         let suitable = candidates.rev().filter(|(_, size)| sizes.contains(size));
-        let (index, _) = suitable.min_by_key(|(_, size)| *size)?;
+        let (index, _) =
+            suitable.min_by_key(|(_, size)| (*size < size_bytes, size.abs_diff(size_bytes)))?;
         self.idle.remove(index)
     }
 
@@ -69,6 +75,28 @@ impl Pool {
     }
 }
 
+/// Returns a mapping of at least `size_bytes`.
+fn acquire_mapping(size_bytes: usize) -> io::Result<MmapMut> {
+    let reused = POOL.lock().take_mapping(size_bytes);
+    match reused {
+        Some(mapping) if mapping.len() >= size_bytes => Ok(mapping),
+        // Growing keeps the pages that were already touched.
+        #[cfg(target_os = "linux")]
+        Some(mut mapping) => {
+            // SAFETY: the mapping is anonymous, so the added range is valid and zero.
+            unsafe { mapping.remap(size_bytes, memmap2::RemapOptions::new().may_move(true))? };
+            Ok(mapping)
+        }
+        _ => {
+            let mapping = MmapMut::map_anon(size_bytes)?;
+            // A kernel without transparent huge pages refuses the advice, which costs only time.
+            #[cfg(target_os = "linux")]
+            let _ = mapping.advise(memmap2::Advice::HugePage);
+            Ok(mapping)
+        }
+    }
+}
+
 /// A slice of packed elements whose memory returns to the pool when dropped.
 pub struct Buffer<P: Packed> {
     /// `None` only if `length` is 0.
@@ -82,17 +110,8 @@ impl<P: Packed> Buffer<P> {
     pub fn new(length: usize) -> Self {
         let layout = Layout::array::<P>(length).expect("length fits in the address space");
         let size_bytes = layout.size().next_multiple_of(HUGE_PAGE_BYTES);
-        let mapping = (length > 0).then(|| {
-            let reused = POOL.lock().take_mapping(size_bytes);
-            reused.unwrap_or_else(|| {
-                let mapping =
-                    MmapMut::map_anon(size_bytes).unwrap_or_else(|_| handle_alloc_error(layout));
-                // A kernel without transparent huge pages refuses the advice, which costs only time.
-                #[cfg(target_os = "linux")]
-                let _ = mapping.advise(memmap2::Advice::HugePage);
-                mapping
-            })
-        });
+        let acquire = || acquire_mapping(size_bytes).unwrap_or_else(|_| handle_alloc_error(layout));
+        let mapping = (length > 0).then(acquire);
         Self {
             mapping,
             length,
@@ -149,10 +168,21 @@ mod tests {
     }
 
     #[test]
-    fn smallest_suitable_mapping_is_reused() {
-        let mut pool = create_pool(usize::MAX, &[100, 300, 200, 900]);
-        let sizes = [(); 3].map(|()| pool.take_mapping(150).map(|mapping| mapping.len()));
-        assert_eq!(sizes, [Some(200), Some(300), None]);
+    fn the_closest_sufficient_mapping_is_reused_first() {
+        let mut pool = create_pool(usize::MAX, &[10, 100, 140, 300, 200, 1300]);
+        let sizes = [(); 5].map(|()| pool.take_mapping(150).map(|mapping| mapping.len()));
+        assert_eq!(sizes, [Some(200), Some(300), Some(140), Some(100), None]);
+    }
+
+    #[test]
+    fn a_reused_mapping_grows_to_the_requested_size() {
+        POOL.lock()
+            .idle
+            .push_back(MmapMut::map_anon(HUGE_PAGE_BYTES).unwrap());
+        let mut mapping = acquire_mapping(3 * HUGE_PAGE_BYTES).unwrap();
+        mapping.fill(1);
+        assert_eq!(mapping.len(), 3 * HUGE_PAGE_BYTES);
+        assert!(POOL.lock().idle.is_empty());
     }
 
     #[test]

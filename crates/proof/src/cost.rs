@@ -5,6 +5,7 @@ use std::time::Duration;
 use tallyhouse_primitives::{Geometry, Level};
 
 use crate::{
+    kernels::{estimate_row_sumcheck_bytes, estimate_tree_bytes},
     layout::{Layout, find_column_end},
     program::{Column, Node, Program, ProgramError, Table},
 };
@@ -13,14 +14,12 @@ use crate::{
 const FIXED_NS: u64 = 13_000_000;
 /// For each unit level above the page.
 const LEVEL_NS: u64 = 7_000_000;
-const LEAF_NS: u64 = 50;
-const ROW_PRODUCT_NS: u64 = 4;
+const LEAF_NS: u64 = 35;
+const ROW_PRODUCT_NS: u64 = 2;
 const COMMITTED_VALUE_NS: u64 = 1;
 const WITNESS_VALUE_NS: u64 = 200;
 const FIELD_COMMITMENT_NS: u64 = 1_500;
 const FIXED_BYTES: u64 = 16 << 20;
-const LEAF_BYTES: u64 = 80;
-const ROW_COLUMN_BYTES: u64 = 24;
 const DERIVED_VALUE_BYTES: u64 = 8;
 
 /// The resources that [`prove`](crate::prove) needs besides its arguments.
@@ -49,7 +48,7 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
         if layout.has_row_sumcheck(index) {
             let product_count = count_products(table) * layout.table_degrees[index] as u64;
             time_ns += ROW_PRODUCT_NS * product_count * row_count;
-            sumcheck_bytes += ROW_COLUMN_BYTES * table.columns().len() as u64 * row_count;
+            sumcheck_bytes += estimate_row_sumcheck_bytes(table, row_count as usize) as u64;
         }
     }
     let lookup_leaves = (layout.lookup_groups.iter())
@@ -67,7 +66,7 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
     let page_capacity = geometry.row_capacity(Level::Page);
     let closing_bytes = 4 * 32 * page_capacity * program.witnesses.len().min(page_capacity);
     // The two trees and the sumchecks run one after the other.
-    let tree_bytes = LEAF_BYTES * bus_leaves.max(lookup_leaves);
+    let tree_bytes = estimate_tree_bytes(bus_leaves.max(lookup_leaves) as usize) as u64;
     let phase_bytes = tree_bytes.max(sumcheck_bytes).max(closing_bytes as u64);
     Ok(ProverCost {
         cpu_time: Duration::from_nanos(time_ns),

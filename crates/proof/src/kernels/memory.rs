@@ -61,13 +61,13 @@ pub fn estimate_tree_bytes(leaf_count: usize) -> usize {
     stored_bytes.saturating_add(leaf_count.saturating_mul(OVERHEAD_BYTES_PER_ROW))
 }
 
-/// Estimates the peak memory of a [`RowSumcheck`](super::RowSumcheck) over all of `table`.
-pub fn estimate_row_sumcheck_bytes(table: &Table) -> usize {
+/// Estimates the peak memory of a [`RowSumcheck`](super::RowSumcheck) over `table`, whose columns
+/// are zero from `row_count` on.
+pub fn estimate_row_sumcheck_bytes(table: &Table, row_count: usize) -> usize {
     let input_bytes = table.nodes().len() * ELEMENT_BYTES;
     let row_bytes = ROW_SUMCHECK_BYTES_PER_ROW.max(input_bytes >> MAX_FIRST_STORED_ROUND)
         + OVERHEAD_BYTES_PER_ROW;
-    let [unbound, bound] =
-        [input_bytes, row_bytes].map(|bytes| table.row_count().saturating_mul(bytes));
+    let [unbound, bound] = [input_bytes, row_bytes].map(|bytes| row_count.saturating_mul(bytes));
     unbound.min(SMALL_ROW_SUMCHECK_BYTES).max(bound)
 }
 

@@ -13,7 +13,7 @@ use crate::program::{Column, VectorId};
 
 const PAGE_ROWS: usize = 256;
 
-/// Runs `check` for each seed, in parallel and with a name for the failing seed.
+/// Runs `check` for each seed below `count`, in parallel.
 fn check_seeds(count: u64, check: impl Fn(&mut StdRng, u64) + Sync) {
     (0..count)
         .into_par_iter()
@@ -314,34 +314,83 @@ fn row_sumchecks_match_the_definition() {
     });
 }
 
+/// Checks a combination of the expressions that `build` makes of columns with these `widths`.
+fn check_built_polynomial(
+    rng: &mut StdRng,
+    seed: u64,
+    row_bits: u32,
+    widths: &[u32],
+    build: impl FnOnce(&mut Table, Vec<Expr>) -> Vec<Expr>,
+) {
+    let mut table = Table::new("built", row_bits);
+    let end = draw_end(rng, row_bits).max(table.row_count() / 2);
+    let owned: Vec<_> = widths
+        .iter()
+        .map(|bits| OwnedColumn::draw(rng, end, &[*bits]))
+        .collect();
+    let columns: Vec<_> = owned.iter().map(OwnedColumn::borrow).collect();
+    let add_column = |index| table.add_column(Column::Committed(VectorId::Witness(index)));
+    let inputs = (0..widths.len()).map(add_column).collect();
+    let expressions = build(&mut table, inputs);
+    let terms = draw_scalars(rng, expressions.len())
+        .into_iter()
+        .zip(expressions)
+        .collect();
+    let (table, columns, constant) = (&table, &columns[..], Scalar::ONE);
+    check_row_sumcheck(
+        rng,
+        &Polynomial {
+            table,
+            columns,
+            constant,
+            terms,
+        },
+        seed,
+    );
+}
+
+/// A count and a sum under up to eight filters, with values that overflow a register on the grid.
+#[test]
+fn filtered_sums_match_the_definition() {
+    check_seeds(24, |rng, seed| {
+        let mut widths = vec![[11, 33, 44][seed as usize % 3]];
+        widths.resize(2 + seed as usize / 3, 1);
+        check_built_polynomial(rng, seed, 13, &widths, |table, columns| {
+            let filter = columns[2..]
+                .iter()
+                .fold(columns[1], |x, y| table.multiply(x, *y));
+            vec![filter, table.multiply(filter, columns[0])]
+        });
+    });
+}
+
+/// Nested sums of products with shared operands, up to the highest degree of a program.
+#[test]
+fn deeply_nested_polynomials_match_the_definition() {
+    check_seeds(3, |rng, seed| {
+        let (row_bits, degree) = [(5, 24), (9, 11), (12, 6)][seed as usize];
+        check_built_polynomial(rng, seed, row_bits, &[1; 4], |table, columns| {
+            let mut sums = [columns[0], columns[1], columns[2]];
+            for _ in 1..degree {
+                let [x, y] = [2, 3].map(|index| sums.map(|z| table.multiply(columns[index], z)));
+                sums = [0, 1, 2].map(|index| table.subtract(x[index], y[(index + 1) % 3]));
+            }
+            sums.to_vec()
+        });
+    });
+}
+
 /// Exceeds the term limits of sums, and the size up to which inputs are stored at once.
 #[test]
 fn polynomials_with_many_terms_match_the_definition() {
     check_seeds(2, |rng, seed| {
-        let (row_bits, column_count, widths) =
-            [(5, 600, MEDIUM_WIDTHS), (13, 90, NARROW_WIDTHS)][seed as usize];
-        let mut table = Table::new("wide", row_bits);
-        let owned: Vec<_> = (0..column_count)
-            .map(|_| OwnedColumn::draw(rng, 1 << row_bits, widths))
-            .collect();
-        let columns: Vec<_> = owned.iter().map(OwnedColumn::borrow).collect();
-        let mut terms = Vec::new();
-        for index in 0..column_count {
-            let column = table.add_column(Column::Committed(VectorId::Witness(index)));
-            let expressions = [column, table.multiply(column, column)];
-            terms.extend(draw_scalars(rng, 2).into_iter().zip(expressions));
-        }
-        let (table, columns, constant) = (&table, &columns[..], Scalar::ONE);
-        check_row_sumcheck(
-            rng,
-            &Polynomial {
-                table,
-                columns,
-                constant,
-                terms,
-            },
-            seed,
-        );
+        let (row_bits, widths) = [(5, vec![44; 600]), (13, vec![11; 90])][seed as usize].clone();
+        check_built_polynomial(rng, seed, row_bits, &widths, |table, columns| {
+            let squares = columns
+                .iter()
+                .map(|column| table.multiply(*column, *column));
+            squares.chain(columns.iter().copied()).collect()
+        });
     });
 }
 
