@@ -1,0 +1,12 @@
+//! Differential testing of SQL against PostgreSQL.
+
+mod differential;
+mod oracle;
+pub mod random;
+mod reference;
+mod system;
+
+pub use differential::{Report, compare_outputs, run_differential_test};
+pub use oracle::Postgres;
+pub use reference::ReferenceDatabase;
+pub use system::{Failure, SqlSystem, User};

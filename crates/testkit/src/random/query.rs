@@ -1,0 +1,253 @@
+//! The grammar of queries. Every query orders its rows completely.
+
+use super::{
+    Column, Kind, Workload,
+    expression::{EXACT_AGGREGATES, OTHER_AGGREGATES},
+};
+
+/// Window functions over the columns `k` (a key), `g` (a coarser key) and `v` (an exact number).
+#[rustfmt::skip]
+const WINDOW_CALLS: &[&str] = &[
+    "<rank|dense_rank|percent_rank|cume_dist>() OVER (<|PARTITION BY g> ORDER BY v <|DESC>)",
+    "<row_number()|ntile(3)|lag(v)|lead(v, 2, 0)|first_value(v)|last_value(k)|nth_value(v, 2)> OVER (<|PARTITION BY g> ORDER BY k, g)",
+    "<sum|avg|min|count|stddev>(v) OVER (<|PARTITION BY g> <|ORDER BY v|ORDER BY k DESC NULLS LAST>)",
+    "<sum|max|last_value>(v) OVER (ORDER BY k, g ROWS BETWEEN <2 PRECEDING|UNBOUNDED PRECEDING> AND <CURRENT ROW|1 FOLLOWING|1 PRECEDING>)",
+    "<sum|count>(v) OVER (ORDER BY v <|DESC> <RANGE|GROUPS> BETWEEN <1 PRECEDING|CURRENT ROW> AND <2 FOLLOWING|UNBOUNDED FOLLOWING>)",
+];
+
+impl Workload {
+    pub fn generate_query(&mut self) -> String {
+        self.is_simple = self.draw(0.4);
+        match self.pick(&[0, 0, 0, 0, 0, 0, 0, 1, 2, 3]) {
+            0 => self.generate_aggregation(),
+            1 => self.generate_row_query(),
+            2 => self.generate_outer_query(),
+            _ => self.generate_set_operation(),
+        }
+    }
+
+    fn generate_aggregation(&mut self) -> String {
+        let source = self.generate_source();
+        let keys = self.repeat(0, 3, Self::generate_any_expression);
+        let mut aggregates = self.repeat(1, 3, |workload| {
+            let templates = workload.pick(&[EXACT_AGGREGATES, OTHER_AGGREGATES]);
+            workload.generate_aggregate(templates)
+        });
+        let (list, mut order) = (keys.join(", "), list_positions(keys.len()));
+        let mut clauses = match keys.as_slice() {
+            [] => String::new(),
+            [first, ..] if self.draw(0.15) => {
+                aggregates.insert(0, format!("grouping({list})"));
+                order = list_positions(keys.len() + 1);
+                self.pick(&[
+                    format!("GROUP BY ROLLUP ({list})"),
+                    format!("GROUP BY CUBE ({list})"),
+                    format!("GROUP BY GROUPING SETS (({list}), ({first}), ())"),
+                ])
+            }
+            _ => format!("GROUP BY {}", self.pick(&[&list, &order])),
+        };
+        if self.draw(0.2) {
+            clauses += &format!(
+                " HAVING {} {}",
+                self.generate_aggregate(EXACT_AGGREGATES),
+                self.expand_template("<cmp> <#int>", Kind::Integer, 0)
+            );
+        }
+        if !keys.is_empty() {
+            let first = if self.draw(0.2) {
+                format!("{} DESC,", self.generate_aggregate(EXACT_AGGREGATES))
+            } else {
+                String::new()
+            };
+            clauses += &format!(" ORDER BY {first} {order} {}", self.generate_order_suffix());
+        }
+        format!(
+            "SELECT {} {source} {clauses}",
+            [keys, aggregates].concat().join(", ")
+        )
+    }
+
+    fn generate_row_query(&mut self) -> String {
+        let source = self.generate_source();
+        let outputs = self.repeat(1, 4, Self::generate_any_expression);
+        let distinct = self.pick(&["", "DISTINCT"]);
+        format!(
+            "SELECT {distinct} {} {source} ORDER BY {} {}",
+            outputs.join(", "),
+            list_positions(outputs.len()),
+            self.generate_order_suffix()
+        )
+    }
+
+    /// Returns a query with the columns `k` of kind `kind`, `g` and `v`, grouped by `k` and `g`.
+    fn generate_groups(&mut self, kind: Kind) -> String {
+        let (source, depth) = (self.generate_source(), self.pick_depth());
+        let (key, class, value) = (
+            self.generate_expression(kind, depth),
+            self.generate_predicate(),
+            self.generate_aggregate(EXACT_AGGREGATES),
+        );
+        format!("SELECT {key} AS k, {class} AS g, {value} AS v {source} GROUP BY 1, 2")
+    }
+
+    fn generate_outer_query(&mut self) -> String {
+        let kind = self.pick(&Kind::ALL);
+        let groups = self.generate_groups(kind);
+        let windows = format!(
+            "SELECT k, g, {} FROM r ORDER BY 1, 2",
+            self.pick(WINDOW_CALLS)
+        );
+        let outer = [
+            &windows,
+            &windows,
+            &windows,
+            "SELECT g, <sum|max|avg|count>(v) FROM r GROUP BY g ORDER BY 1",
+            "SELECT k, g, v FROM r WHERE v <cmp> (SELECT <min|max>(v) FROM r <|o WHERE o.g = r.g>) ORDER BY 1, 2",
+            "SELECT DISTINCT ON (g) g, k, v FROM r ORDER BY g, v DESC, k",
+            "SELECT k, a.v, b.v FROM (SELECT * FROM r WHERE g) a <|LEFT|RIGHT|FULL> JOIN (SELECT * FROM r WHERE NOT g) b USING (k) ORDER BY 1, 2, 3",
+        ];
+        format!(
+            "WITH r AS ({groups}) {}",
+            self.pick_and_expand(&outer, kind, 0)
+        )
+    }
+
+    fn generate_set_operation(&mut self) -> String {
+        let kind = self.pick(&Kind::ALL);
+        let operator = self.pick(&[
+            "UNION ALL",
+            "UNION ALL",
+            "UNION",
+            "INTERSECT",
+            "EXCEPT",
+            "INTERSECT ALL",
+            "EXCEPT ALL",
+        ]);
+        format!(
+            "{} {operator} {} ORDER BY 1, 2, 3",
+            self.generate_groups(kind),
+            self.generate_groups(kind)
+        )
+    }
+
+    fn generate_any_expression(&mut self) -> String {
+        let (kind, depth) = (self.pick(&Kind::ALL), self.pick_depth());
+        self.generate_expression(kind, depth)
+    }
+
+    fn generate_order_suffix(&mut self) -> String {
+        self.expand_template(
+            "<||DESC|NULLS FIRST|DESC NULLS LAST> <|||LIMIT 3|LIMIT 5 OFFSET 2>",
+            Kind::Integer,
+            0,
+        )
+    }
+
+    /// Returns the `FROM` and `WHERE` clauses, and sets the scope to their columns.
+    fn generate_source(&mut self) -> String {
+        self.scope = self.qualify_columns(0, "f");
+        let mut sql = format!("FROM {} f", self.tables[0].name);
+        if self.draw(0.1) {
+            let define = |column: &Column| {
+                format!(
+                    "{} AS {}",
+                    column.name,
+                    column.name.trim_start_matches("f.")
+                )
+            };
+            let mut outputs = Vec::from_iter(self.scope.iter().map(define));
+            outputs[1] = format!("{} AS c1", self.generate_expression(Kind::Integer, 1));
+            sql = format!(
+                "FROM (SELECT {} {sql} WHERE {}) f",
+                outputs.join(", "),
+                self.generate_predicate()
+            );
+        }
+        for (index, alias) in [(1, "s"), (2, "t")] {
+            if self.draw(0.2) {
+                let side = self.qualify_columns(index, alias);
+                let mut condition = self.generate_join_condition(&side);
+                self.scope.extend(side);
+                if self.draw(0.25) {
+                    condition += &format!(" AND {}", self.generate_predicate());
+                }
+                let kind = self.pick(&["", "", "", "LEFT", "LEFT", "LEFT", "RIGHT"]);
+                sql += &format!(
+                    " {kind} JOIN {} {alias} ON {condition}",
+                    self.tables[index].name
+                );
+            }
+        }
+        let mut conjuncts = self.repeat(0, 2, Self::generate_predicate);
+        if self.draw(0.15) {
+            conjuncts.push(self.generate_subquery_test());
+        }
+        if conjuncts.is_empty() {
+            sql
+        } else {
+            format!("{sql} WHERE {}", conjuncts.join(" AND "))
+        }
+    }
+
+    fn generate_join_condition(&mut self, side: &[Column]) -> String {
+        let kind = self.pick(&[
+            Kind::Text,
+            Kind::Text,
+            Kind::Integer,
+            Kind::Integer,
+            Kind::Date,
+        ]);
+        let (depth, operator) = (
+            self.pick(&[0, 0, 0, 1]),
+            if self.draw(0.9) { "=" } else { "<" },
+        );
+        let key = side
+            .iter()
+            .find(|column| column.kind == kind)
+            .expect("a table has a column of each kind");
+        format!(
+            "{} {operator} {}",
+            self.generate_expression(kind, depth),
+            key.name
+        )
+    }
+
+    fn generate_subquery_test(&mut self) -> String {
+        let (side, kind) = (self.qualify_columns(1, "q"), self.pick(&Kind::ALL[1..]));
+        let (operand, correlation) = (
+            self.generate_expression(kind, 0),
+            self.generate_join_condition(&side),
+        );
+        let outer_scope = std::mem::replace(&mut self.scope, side);
+        let (value, predicate) = (self.generate_expression(kind, 0), self.generate_predicate());
+        self.scope = outer_scope;
+        let (source, negation) = (
+            format!("FROM {} q WHERE {predicate}", self.tables[1].name),
+            self.pick(&["", "NOT"]),
+        );
+        self.pick(&[
+            format!("{operand} {negation} IN (SELECT {value} {source})"),
+            format!("{negation} EXISTS (SELECT 1 {source} AND {correlation})"),
+            format!("{operand} >= (SELECT min({value}) {source})"),
+            format!("{operand} <= (SELECT max({value}) {source} AND {correlation})"),
+        ])
+    }
+
+    fn qualify_columns(&self, table_index: usize, alias: &str) -> Vec<Column> {
+        let qualify = |mut column: Column| {
+            column.name = format!("{alias}.{}", column.name);
+            column
+        };
+        self.tables[table_index]
+            .columns
+            .iter()
+            .cloned()
+            .map(qualify)
+            .collect()
+    }
+}
+
+fn list_positions(count: usize) -> String {
+    Vec::from_iter((1..=count).map(|position| position.to_string())).join(", ")
+}

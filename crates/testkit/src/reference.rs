@@ -1,0 +1,188 @@
+//! An in-memory database that executes plans with the reference executor, without proofs.
+
+use std::{collections::HashMap, sync::Arc};
+
+use futures::executor::block_on;
+use parking_lot::Mutex;
+use tallyhouse_ledger::Grant;
+use tallyhouse_plan::{AggregatePolicy, QueryPlan, reference};
+use tallyhouse_schema::{DayRange, EncodedRows, Layout, RowBatch};
+use tallyhouse_sql::{
+    Access, Bindings, Catalog, PlanOutput, QueryOutput, SqlError, SqlState, Statement, TableInfo,
+    TableName, parse_statement,
+};
+
+use crate::{Failure, SqlSystem, User};
+
+#[derive(Default)]
+pub struct ReferenceDatabase {
+    tables: HashMap<String, Table>,
+    pub bindings: Bindings,
+    /// The plans that were executed, in order.
+    pub executed_plans: Mutex<Vec<QueryPlan>>,
+}
+
+struct Table {
+    /// The owner's view of the table.
+    info: Arc<TableInfo>,
+    buyer_access: Access,
+    batches: Vec<EncodedRows>,
+}
+
+struct UserCatalog<'a> {
+    database: &'a ReferenceDatabase,
+    user: User,
+}
+
+impl ReferenceDatabase {
+    pub fn get_catalog(&self, user: User) -> impl Catalog<Error = SqlError> {
+        UserCatalog {
+            database: self,
+            user,
+        }
+    }
+
+    /// Registers the dimension values of `batch`, and appends it.
+    pub fn append_batch(&mut self, name: &str, batch: &RowBatch) -> Result<(), SqlError> {
+        let table = self
+            .tables
+            .get_mut(name)
+            .ok_or_else(|| report_missing_table(name))?;
+        let info = Arc::make_mut(&mut table.info);
+        for (column, values) in batch.find_unregistered_values(&info.schema, &info.dictionaries) {
+            let dictionary = info.dictionaries.entry(column).or_default();
+            values
+                .into_iter()
+                .for_each(|value| drop(dictionary.insert(value)));
+        }
+        let rows = batch
+            .encode(&info.schema, &info.dictionaries)
+            .map_err(|error| SqlState::InvalidData.with_message(error.to_string()))?;
+        info.days = info
+            .days
+            .union(rows.compute_day_range(&Layout::new(&info.schema), 0..rows.row_count));
+        info.row_count += rows.row_count as u64;
+        table.batches.push(rows);
+        Ok(())
+    }
+
+    fn get_table(&self, name: &TableName) -> Result<&Table, SqlError> {
+        self.tables
+            .get(&name.name)
+            .ok_or_else(|| report_missing_table(&name.name))
+    }
+
+    fn apply_statement(&mut self, user: User, sql: &str) -> Result<QueryOutput, SqlError> {
+        match parse_statement(sql)? {
+            Statement::Query(query) => {
+                return block_on(query.execute(&self.get_catalog(user), &self.bindings));
+            }
+            Statement::CreateTable { table, schema, .. } => {
+                let info = TableInfo {
+                    schema,
+                    dictionaries: Default::default(),
+                    days: DayRange::EMPTY,
+                    row_count: 0,
+                    access: Access::Select,
+                };
+                self.tables.insert(
+                    table.name,
+                    Table {
+                        info: info.into(),
+                        buyer_access: Access::None,
+                        batches: Vec::new(),
+                    },
+                );
+            }
+            Statement::DropTable { table, .. } => drop(self.tables.remove(&table.name)),
+            Statement::Insert(insert) => {
+                let batch =
+                    insert.to_batch(&self.get_table(&insert.table)?.info.schema, &self.bindings)?;
+                self.append_batch(&insert.table.name, &batch)?;
+            }
+            Statement::Grant(statement) => {
+                for grant in statement.to_grants(&self.get_table(&statement.table)?.info.schema)? {
+                    let access = match grant {
+                        Grant::Insert => continue,
+                        Grant::Select => Access::Select,
+                        Grant::Aggregate(terms) => Access::Aggregate(terms.policy),
+                    };
+                    self.tables
+                        .entry(statement.table.name.clone())
+                        .and_modify(|table| table.buyer_access = access);
+                }
+            }
+            Statement::CreateView { query, .. } => {
+                drop(block_on(query.define_view(&self.get_catalog(user)))?)
+            }
+            _ => {
+                return Err(SqlState::Unsupported
+                    .with_message("the reference database does not run this kind of statement"));
+            }
+        }
+        Ok(QueryOutput::default())
+    }
+}
+
+impl SqlSystem for ReferenceDatabase {
+    fn run_statement(&mut self, user: User, sql: &str) -> Result<QueryOutput, Failure> {
+        Ok(self.apply_statement(user, sql)?)
+    }
+}
+
+impl Catalog for UserCatalog<'_> {
+    type Error = SqlError;
+
+    async fn get_table(&self, name: &TableName) -> Result<Arc<TableInfo>, SqlError> {
+        let table = self.database.get_table(name)?;
+        Ok(match self.user {
+            User::Owner => table.info.clone(),
+            User::Buyer => TableInfo {
+                access: table.buyer_access.clone(),
+                ..TableInfo::clone(&table.info)
+            }
+            .into(),
+        })
+    }
+
+    async fn execute_plan(
+        &self,
+        name: &TableName,
+        plan: &QueryPlan,
+    ) -> Result<Arc<PlanOutput>, SqlError> {
+        let table = self.database.get_table(name)?;
+        let schema = &table.info.schema;
+        let policy: Option<&AggregatePolicy> = match (self.user, &table.buyer_access) {
+            (User::Buyer, Access::Aggregate(policy)) => Some(policy),
+            _ => None,
+        };
+        policy
+            .iter()
+            .try_for_each(|policy| policy.check_plan(plan, schema))?;
+        // Batches are pruned as units are, so that a wrong day range changes the result.
+        let (layout, days) = (Layout::new(schema), plan.compute_day_range(schema));
+        let is_read = |batch: &&EncodedRows| {
+            days.is_none_or(|days| {
+                days.overlaps(batch.compute_day_range(&layout, 0..batch.row_count))
+            })
+        };
+        let batches = Vec::from_iter(table.batches.iter().filter(is_read).cloned());
+        let result = reference::execute_plan(plan, &layout, &batches);
+        policy
+            .iter()
+            .try_for_each(|policy| policy.check_result_size(plan, result.rows.len()))?;
+        self.database.executed_plans.lock().push(plan.clone());
+        Ok(PlanOutput {
+            result,
+            long_texts: batches
+                .into_iter()
+                .flat_map(|batch| batch.long_texts)
+                .collect(),
+        }
+        .into())
+    }
+}
+
+fn report_missing_table(name: &str) -> SqlError {
+    SqlState::UndefinedTable.with_message(format!("relation {name:?} does not exist"))
+}
