@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 use tallyhouse_schema::{Column, ColumnIndex, MICROSECONDS_PER_DAY, Role, TableSchema};
 
-use crate::{Aggregate, AggregateFunction, Expr, QueryPlan, Suppression};
+use crate::{Aggregate, AggregateFunction, Expr, Fraction, QueryPlan, Suppression};
 
 const SECONDS_PER_DAY: u32 = 86_400;
 
@@ -151,6 +151,14 @@ impl AggregatePolicy {
     }
 }
 
+/// Returns whether a percentile other than the median can be the least or the greatest of
+/// `min_count` values.
+fn selects_extreme(fraction: Fraction, min_count: u32) -> bool {
+    let [below, total, count] =
+        [fraction.numerator, fraction.denominator, min_count].map(u64::from);
+    2 * below != total && (below * count <= total || total.saturating_sub(below) * count < total)
+}
+
 fn require_option(is_allowed: bool, usage: &str, option: &str) -> Result<(), PolicyViolation> {
     if is_allowed {
         Ok(())
@@ -177,11 +185,27 @@ impl<'a> PlanChecker<'a> {
             || self.policy.expressions.contains(expression)
     }
 
+    /// Returns whether `expression` is a measure, scaled and offset as rounding it requires.
+    fn is_shifted_measure(&self, expression: &Expr) -> bool {
+        match (expression, expression.list_operands().as_slice()) {
+            _ if self.is_measure(expression) => true,
+            (Expr::Add(..) | Expr::Multiply(..), [operand, Expr::Constant(_)]) => {
+                self.is_shifted_measure(operand)
+            }
+            (Expr::Add(..), [operand, Expr::Step(input, _)]) => {
+                **operand == **input && self.is_shifted_measure(operand)
+            }
+            _ => false,
+        }
+    }
+
     /// Checks an expression that selects or groups rows.
     fn check_classifier(&mut self, expression: &Expr) -> Result<(), PolicyViolation> {
         match expression {
             _ if self.is_coarse_time(expression) => Ok(()),
-            Expr::Step(input, _) | Expr::FloorDivide(input, _) if self.is_measure(input) => {
+            Expr::Step(input, _) | Expr::FloorDivide(input, _)
+                if self.is_shifted_measure(input) =>
+            {
                 self.require_thresholds()?;
                 let other_operands = expression.list_operands().into_iter().skip(1);
                 other_operands
@@ -276,23 +300,22 @@ impl<'a> PlanChecker<'a> {
         let (policy, argument) = (self.policy, &aggregate.argument);
         self.check_classifier(&aggregate.filter)?;
         self.check_validity(aggregate)?;
+        self.check_contributors(aggregate)?;
         match aggregate.function {
-            Count => return Ok(()),
+            Count => return self.check_classifier(argument),
             CountDistinct => {
                 require_option(
                     policy.allows_distinct_counts,
                     "COUNT(DISTINCT)",
                     "distinct_counts = true",
                 )?;
-                return if self.is_measure(argument) {
-                    Ok(())
-                } else {
-                    self.check_classifier(argument)
-                };
+                if !self.is_measure(argument) {
+                    return self.check_classifier(argument);
+                }
             }
             Sum if matches!(argument, Expr::Multiply(left, right) if left == right && self.is_measure(left)) =>
             {
-                return Ok(());
+                return self.check_nulls_are_excluded(aggregate);
             }
             Sum => {}
             Min | Max => require_option(policy.allows_min_max, "MIN and MAX", "min_max = true")?,
@@ -302,11 +325,10 @@ impl<'a> PlanChecker<'a> {
                     "percentiles",
                     "percentiles = true",
                 )?;
-                let is_extreme =
-                    fraction.numerator == 0 || fraction.numerator == fraction.denominator;
                 require_option(
-                    !is_extreme || policy.allows_min_max,
-                    "the percentiles 0 and 1",
+                    policy.allows_min_max
+                        || !selects_extreme(fraction, policy.suppression.min_group_size),
+                    "a percentile this close to 0 or 1, which is the MIN or MAX of a small group",
                     "min_max = true",
                 )?;
             }
@@ -315,7 +337,8 @@ impl<'a> PlanChecker<'a> {
             self.is_measure(argument),
             "aggregating anything but a declared measure",
             "expressions = '...'",
-        )
+        )?;
+        self.check_nulls_are_excluded(aggregate)
     }
 
     /// Checks that `is_valid` only excludes NULLs. Rows that it excludes are not counted by the
@@ -343,6 +366,53 @@ impl<'a> PlanChecker<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Contributors are counted for each group, so a filter inside it could select one of them.
+    fn check_contributors(&self, aggregate: &Aggregate) -> Result<(), PolicyViolation> {
+        let Some(minimum) = self.policy.suppression.contributors else {
+            return Ok(());
+        };
+        let filter_columns = aggregate.filter.list_columns();
+        let is_allowed = match aggregate.function {
+            AggregateFunction::Count => !filter_columns.contains(&minimum.column),
+            _ => filter_columns.is_empty(),
+        };
+        if is_allowed {
+            return Ok(());
+        }
+        Err(PolicyViolation {
+            usage: "this FILTER or CASE inside an aggregate, because it has min_contributors"
+                .into(),
+            remedy: "move the condition to WHERE or GROUP BY".into(),
+        })
+    }
+
+    /// Checks that NULLs of the argument's columns, which read as 0, do not count as contributing
+    /// rows. Otherwise nine NULLs would hide one value in a sum that is shown.
+    fn check_nulls_are_excluded(&self, aggregate: &Aggregate) -> Result<(), PolicyViolation> {
+        let mut tests = aggregate.is_valid.clone().into_conjuncts();
+        aggregate.argument.visit_nodes(&mut |node| {
+            tests.extend(matches!(node, Expr::IsValid(_)).then(|| node.clone()))
+        });
+        let is_untested = |index: &ColumnIndex| {
+            self.get_column(*index).is_nullable && !tests.contains(&Expr::IsValid(*index))
+        };
+        match aggregate
+            .argument
+            .list_columns()
+            .into_iter()
+            .find(is_untested)
+        {
+            None => Ok(()),
+            Some(index) => Err(PolicyViolation {
+                usage: format!(
+                    "counting NULLs of {:?} as contributing rows",
+                    self.get_column(index).name
+                ),
+                remedy: "aggregate an expression that is NULL where this column is".into(),
+            }),
+        }
     }
 
     fn check_dimension_set(&self) -> Result<(), PolicyViolation> {
