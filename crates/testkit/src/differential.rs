@@ -4,7 +4,10 @@ use std::ops::Range;
 
 use tallyhouse_sql::{Datum, QueryOutput, SqlType};
 
-use crate::{Failure, Postgres, SqlSystem, User, random::Workload};
+use crate::{
+    Failure, Postgres, SqlSystem, User,
+    random::{RandomQuery, Workload},
+};
 
 /// Applies to doubles, and to quotients, which have at least this many fractional digits.
 const TOLERANCE: f64 = 1e-10;
@@ -43,11 +46,11 @@ pub fn run_differential_test(
             };
         run_on_both(workload.generate_setup(), system, oracle)?;
         for _ in 0..query_count {
-            let sql = workload.generate_query();
-            if let Err(difference) = check_query(system, oracle, &sql, &mut report) {
+            let query = workload.generate_query();
+            if let Err(difference) = check_query(system, oracle, &query, &mut report) {
                 report
                     .mismatches
-                    .push(format!("seed {seed}: {sql}\n  {difference}"));
+                    .push(format!("seed {seed}: {}\n  {difference}", query.sql));
             }
         }
         run_on_both(workload.generate_teardown(), system, oracle)?;
@@ -58,9 +61,10 @@ pub fn run_differential_test(
 fn check_query(
     system: &mut dyn SqlSystem,
     oracle: &mut Postgres,
-    sql: &str,
+    query: &RandomQuery,
     report: &mut Report,
 ) -> Result<(), String> {
+    let sql = &query.sql;
     let actual = system.run_statement(User::Owner, sql);
     let expected = match oracle.run_statement(User::Owner, sql) {
         Ok(expected) => expected,
@@ -77,9 +81,18 @@ fn check_query(
     compare_outputs(&actual.map_err(|failure| failure.to_string())?, &expected)?;
     report.matched_count += 1;
     match system.run_statement(User::Buyer, sql) {
-        // A withheld value is NULL, which changes whatever is computed from it.
-        Ok(output) if output.has_withheld_values => {}
-        Ok(output) => {
+        // A withheld value is NULL, which changes whatever is filtered or sorted by it.
+        Ok(output) if output.has_withheld_values && !query.is_aggregation_last => {}
+        Ok(mut output) => {
+            let cells = output
+                .rows
+                .iter_mut()
+                .flatten()
+                .zip(expected.rows.iter().flatten());
+            for (actual, expected) in cells.filter(|(actual, _)| matches!(actual, Datum::Withheld))
+            {
+                *actual = expected.clone();
+            }
             compare_outputs(&output, &expected)
                 .map_err(|difference| format!("as the buyer: {difference}"))?;
             report.buyer_matched_count += 1;
@@ -142,9 +155,9 @@ fn are_equal(actual: &Datum, expected: &Datum, sql_type: SqlType) -> bool {
             Ok(Datum::Double(expected)),
         ) if is_rounded => (actual - expected).abs() <= TOLERANCE * expected.abs().max(1.0),
         // Equal values of these types can print differently: 1.0 and 1.00, or 1 day and 24 hours.
-        (SqlType::Numeric | SqlType::Interval, ..) => {
-            expected.cast(sql_type).as_ref() == Ok(actual)
-        }
+        (SqlType::Numeric | SqlType::Interval, ..) => expected
+            .cast(sql_type)
+            .is_ok_and(|expected| actual.cast(sql_type) == Ok(expected)),
         _ => actual.to_string() == expected_text,
     }
 }

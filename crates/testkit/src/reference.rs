@@ -51,9 +51,9 @@ impl ReferenceDatabase {
         let info = Arc::make_mut(&mut table.info);
         for (column, values) in batch.find_unregistered_values(&info.schema, &info.dictionaries) {
             let dictionary = info.dictionaries.entry(column).or_default();
-            values
-                .into_iter()
-                .for_each(|value| drop(dictionary.insert(value)));
+            for value in values {
+                dictionary.insert(value);
+            }
         }
         let rows = batch
             .encode(&info.schema, &info.dictionaries)

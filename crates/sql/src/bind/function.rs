@@ -76,7 +76,9 @@ impl<'a> Binder<'a> {
                     values.clone(),
                     SqlType::Boolean,
                 );
-                let value = if common.is_integer() && first.sql_type.is_integer() {
+                let value = if common.is_integer() && first.sql_type.is_integer()
+                    || first.sql_type.is_datetime()
+                {
                     first
                 } else {
                     values.remove(0)
@@ -163,7 +165,7 @@ impl<'a> Binder<'a> {
     }
 }
 
-fn parse_call(syntax: &ast::Function) -> Result<Call<'_>> {
+pub(super) fn parse_call(syntax: &ast::Function) -> Result<Call<'_>> {
     let name = syntax
         .name
         .0

@@ -6,7 +6,7 @@ use sqlparser::ast::{
     self, Distinct, Expr, GroupByExpr, SelectItem, SelectItemQualifiedWildcardKind,
 };
 
-use super::{Binder, ScopeColumn, Table, intern, query::to_sort_key};
+use super::{Binder, ScopeColumn, Table, function::parse_call, intern, query::to_sort_key};
 use crate::{
     SqlType,
     error::{Result, bail},
@@ -125,18 +125,11 @@ impl<'a> Binder<'a> {
                     "for SELECT DISTINCT, ORDER BY expressions must appear in the select list"
                 );
             }
-            // The constant key keeps the result empty for an empty input.
-            let keys = Vec::from_iter(
-                references
-                    .into_iter()
-                    .chain([(self.allocator.allocate(), Scalar::from_boolean(true))]),
-            );
-            nodes.push(Node::Aggregate(Grouping {
-                sets: vec![vec![true; keys.len()]],
-                keys,
-                set_column: self.allocator.allocate(),
-                calls: Vec::new(),
-            }));
+            nodes.push(Node::Aggregate(Grouping::from_keys(
+                references,
+                Vec::new(),
+                &mut self.allocator,
+            )));
         }
         nodes.extend((!sort_keys.is_empty()).then_some(Node::Sort(sort_keys)));
         nodes.extend((!distinct_keys.is_empty()).then_some(Node::DistinctOn(distinct_keys)));
@@ -266,36 +259,50 @@ impl<'a> Binder<'a> {
                 .map(|key| self.bind_group_key(key, outputs))
                 .collect::<Result<Vec<_>>>()
         };
-        let lists = match item {
-            Expr::GroupingSets(lists) | Expr::Rollup(lists) | Expr::Cube(lists) => {
-                check_set_count(lists.len())?;
-                lists
-                    .iter()
-                    .map(|keys| bind_list(keys))
-                    .collect::<Result<_>>()?
+        let list_keys = |item: &'a Expr| {
+            if let Expr::Tuple(keys) = item {
+                keys
+            } else {
+                std::slice::from_ref(item)
             }
-            Expr::Tuple(keys) => vec![bind_list(keys)?],
-            key => vec![bind_list(std::slice::from_ref(key))?],
         };
-        Ok(match item {
-            Expr::Rollup(_) => (0..=lists.len())
-                .rev()
-                .map(|length| lists[..length].concat())
-                .collect(),
-            Expr::Cube(_) => {
-                check_set_count(2usize.saturating_pow(lists.len() as u32))?;
-                let select = |mask: usize| {
-                    lists
-                        .iter()
-                        .enumerate()
-                        .filter(move |(index, _)| mask >> index & 1 == 0)
-                };
-                (0..1 << lists.len())
-                    .map(|mask| select(mask).flat_map(|(_, keys)| keys.clone()).collect())
-                    .collect()
+        match item {
+            Expr::GroupingSets(lists) => {
+                check_set_count(lists.len())?;
+                lists.iter().map(|keys| bind_list(keys)).collect()
             }
-            _ => lists,
-        })
+            Expr::Function(function)
+                if let call = parse_call(function)?
+                    && matches!(call.name.as_str(), "rollup" | "cube") =>
+            {
+                let count = call.arguments.len();
+                check_set_count(if call.name == "cube" {
+                    2usize.saturating_pow(count as u32)
+                } else {
+                    count + 1
+                })?;
+                let lists = call
+                    .arguments
+                    .iter()
+                    .map(|item| bind_list(list_keys(item)))
+                    .collect::<Result<Vec<_>>>()?;
+                if call.name == "rollup" {
+                    return Ok((0..=count)
+                        .rev()
+                        .map(|length| lists[..length].concat())
+                        .collect());
+                }
+                let select = |mask: usize| (0..count).filter(move |index| mask >> index & 1 == 0);
+                Ok((0..1 << count)
+                    .map(|mask| {
+                        select(mask)
+                            .flat_map(|index| lists[index].clone())
+                            .collect()
+                    })
+                    .collect())
+            }
+            _ => Ok(vec![bind_list(list_keys(item))?]),
+        }
     }
 
     /// Unlike in `ORDER BY`, an input column takes precedence over an output column.

@@ -150,6 +150,23 @@ pub enum FrameBound {
     Key(Scalar),
 }
 
+impl Grouping {
+    /// Returns a grouping with one set. A constant key is added, so that an empty input has no group.
+    pub fn from_keys(
+        mut keys: Vec<(ColumnId, Scalar)>,
+        calls: Vec<(ColumnId, AggregateCall)>,
+        allocator: &mut ColumnId,
+    ) -> Self {
+        keys.push((allocator.allocate(), Scalar::from_boolean(true)));
+        Self {
+            sets: vec![vec![true; keys.len()]],
+            keys,
+            set_column: allocator.allocate(),
+            calls,
+        }
+    }
+}
+
 impl AggregateCall {
     pub fn new(kind: AggregateKind, argument: Scalar) -> Self {
         Self {

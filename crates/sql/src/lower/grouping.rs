@@ -198,26 +198,31 @@ fn merge_partial_results(
     builder: &mut RequestBuilder,
     call: &AggregateCall,
 ) -> Option<AggregateCall> {
-    let kind = match &call.kind {
-        AggregateKind::Percentile { .. } => return None,
-        _ if call.is_distinct => return None,
-        AggregateKind::SumSquares => AggregateKind::Sum,
-        kind => kind.clone(),
-    };
     let counts = (
         builder.request.plan.aggregates.len(),
         builder.request.columns.len(),
     );
-    let Ok(partial) = builder.add_call(call) else {
+    let merged = builder
+        .add_call(call)
+        .ok()
+        .and_then(|partial| merge_call(call, partial));
+    if merged.is_none() {
         builder.request.plan.aggregates.truncate(counts.0);
         builder.request.columns.truncate(counts.1);
-        return None;
-    };
-    Some(match kind {
+    }
+    merged
+}
+
+/// Returns the call that computes `call` from its results over parts of a group, if there is one.
+pub(super) fn merge_call(call: &AggregateCall, partial: Scalar) -> Option<AggregateCall> {
+    Some(match &call.kind {
+        _ if call.is_distinct => return None,
+        AggregateKind::Percentile { .. } => return None,
         AggregateKind::Count => AggregateCall {
             weight: partial,
-            ..AggregateCall::new(kind, Scalar::from_boolean(true))
+            ..AggregateCall::new(AggregateKind::Count, Scalar::from_boolean(true))
         },
-        _ => AggregateCall::new(kind, partial),
+        AggregateKind::SumSquares => AggregateCall::new(AggregateKind::Sum, partial),
+        kind => AggregateCall::new(kind.clone(), partial),
     })
 }

@@ -12,6 +12,7 @@ mod domain;
 mod grouping;
 mod key;
 mod number;
+mod outer_join;
 mod planner;
 mod predicate;
 mod request;

@@ -7,6 +7,7 @@ use sqlparser::ast::SetOperator;
 use super::{
     Request,
     grouping::SourcePlanner,
+    outer_join::aggregate_nullable_side,
     source::{Source, find_main_input, is_source},
 };
 use crate::{
@@ -58,12 +59,16 @@ impl<'a> Planner<'a> {
         relation: &mut Relation,
         consumer: &'static str,
     ) -> Result<bool> {
-        if let Node::Aggregate(grouping) = &relation.node
-            && grouping.sets.len() > 1
-            && has_aggregate_grant(&relation.inputs[0])
-            && is_source(&relation.inputs[0])
-        {
-            *relation = expand_grouping_sets(grouping, &relation.inputs[0]);
+        match &relation.node {
+            Node::Aggregate(_) if !has_aggregate_grant(relation) => {
+                aggregate_nullable_side(relation, self.allocator)
+            }
+            Node::Aggregate(grouping)
+                if grouping.sets.len() > 1 && is_source(&relation.inputs[0]) =>
+            {
+                *relation = expand_grouping_sets(grouping, &relation.inputs[0]);
+            }
+            _ => {}
         }
         let mut is_ready = self.resolve_scalars(relation)?;
         match &relation.node {

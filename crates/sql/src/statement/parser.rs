@@ -67,8 +67,17 @@ pub fn split_statements(script: &str) -> Result<Vec<&str>> {
 
 /// Runs `parse` on `sql` within the size limits, and checks that it consumes every token.
 pub(super) fn parse_fully<T>(sql: &str, parse: impl FnOnce(&mut Parser) -> Result<T>) -> Result<T> {
-    let tokens = tokenize(sql)?;
+    let mut tokens = tokenize(sql)?;
     check_chain_length(&tokens)?;
+    // The parser takes a leading parenthesis in `ROLLUP ((a + b) * c)` for the start of a list. As
+    // ordinary words, `ROLLUP` and `CUBE` are parsed as function calls instead.
+    for token in &mut tokens {
+        if let Token::Word(word) = &mut token.token
+            && matches!(word.keyword, Keyword::ROLLUP | Keyword::CUBE)
+        {
+            word.keyword = Keyword::NoKeyword;
+        }
+    }
     let mut parser = Parser::new(&PostgreSqlDialect {})
         .with_recursion_limit(MAX_PARSER_DEPTH)
         .with_tokens_with_locations(tokens);

@@ -38,7 +38,7 @@ impl TimeInterval {
     pub(crate) fn parse(text: &str) -> Option<Self> {
         let expand_word = |word: &str| {
             if !word.contains(':') {
-                return word.to_owned();
+                return vec![word.to_owned()];
             }
             let sign = if word.starts_with('-') { "-" } else { "" };
             let parts = word
@@ -46,10 +46,10 @@ impl TimeInterval {
                 .splitn(3, ':')
                 .zip(["hours", "minutes", "seconds"]);
             parts
-                .map(|(amount, unit)| format!("{sign}{amount} {unit} "))
+                .map(|(amount, unit)| format!("{sign}{amount} {unit}"))
                 .collect()
         };
-        let mut text = Vec::from_iter(text.split_whitespace().map(expand_word)).join(" ");
+        let mut text = Vec::from_iter(text.split_whitespace().flat_map(expand_word)).join(" ");
         if text.ends_with(|character: char| character.is_ascii_digit()) {
             text.push_str(" seconds");
         }

@@ -10,6 +10,7 @@ mod table;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+pub use query::RandomQuery;
 use table::{Column, Table};
 
 pub struct Workload {

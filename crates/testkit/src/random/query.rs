@@ -15,18 +15,29 @@ const WINDOW_CALLS: &[&str] = &[
     "<sum|count>(v) OVER (ORDER BY v <|DESC> <RANGE|GROUPS> BETWEEN <1 PRECEDING|CURRENT ROW> AND <2 FOLLOWING|UNBOUNDED FOLLOWING>)",
 ];
 
+pub struct RandomQuery {
+    pub sql: String,
+    /// Whether nothing is filtered, sorted or computed by the value of an aggregate.
+    pub is_aggregation_last: bool,
+}
+
 impl Workload {
-    pub fn generate_query(&mut self) -> String {
-        self.is_simple = self.draw(0.4);
-        match self.pick(&[0, 0, 0, 0, 0, 0, 0, 1, 2, 3]) {
-            0 => self.generate_aggregation(),
-            1 => self.generate_row_query(),
-            2 => self.generate_outer_query(),
+    pub fn generate_query(&mut self) -> RandomQuery {
+        self.is_simple = self.draw(0.5);
+        let shape = self.pick(&[0, 0, 0, 0, 0, 1, 1, 2, 3, 4]);
+        let sql = match shape {
+            0 | 1 => self.generate_aggregation(shape == 1),
+            2 => self.generate_row_query(),
+            3 => self.generate_outer_query(),
             _ => self.generate_set_operation(),
+        };
+        RandomQuery {
+            sql,
+            is_aggregation_last: shape == 0,
         }
     }
 
-    fn generate_aggregation(&mut self) -> String {
+    fn generate_aggregation(&mut self, uses_results: bool) -> String {
         let source = self.generate_source();
         let keys = self.repeat(0, 3, Self::generate_any_expression);
         let mut aggregates = self.repeat(1, 3, |workload| {
@@ -47,7 +58,7 @@ impl Workload {
             }
             _ => format!("GROUP BY {}", self.pick(&[&list, &order])),
         };
-        if self.draw(0.2) {
+        if uses_results && self.draw(0.7) {
             clauses += &format!(
                 " HAVING {} {}",
                 self.generate_aggregate(EXACT_AGGREGATES),
@@ -55,7 +66,7 @@ impl Workload {
             );
         }
         if !keys.is_empty() {
-            let first = if self.draw(0.2) {
+            let first = if uses_results && self.draw(0.7) {
                 format!("{} DESC,", self.generate_aggregate(EXACT_AGGREGATES))
             } else {
                 String::new()

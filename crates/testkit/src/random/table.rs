@@ -73,20 +73,26 @@ impl Workload {
             Some(Kind::Date),
             None,
         ]);
+        // Half of the tables have only columns that an aggregate grant can use.
+        let role_count = self.pick(&[3, 5]);
         let has_unique_keys = !is_large && self.draw(0.7);
         let generate_column = |(index, kind): (usize, Kind)| {
             let is_first_of_kind = index < Kind::ALL.len();
             let role = match kind {
                 _ if is_first_of_kind && Some(kind) == time_kind => "time_column",
-                Kind::Integer | Kind::Decimal => self.pick(&[
-                    "measures",
-                    "measures",
-                    "measures",
-                    "dimensions",
-                    "",
-                    "identifiers",
-                ]),
-                _ => self.pick(&["dimensions", "dimensions", "dimensions", "", "identifiers"]),
+                Kind::Integer | Kind::Decimal => self.pick(
+                    &[
+                        "measures",
+                        "measures",
+                        "measures",
+                        "dimensions",
+                        "",
+                        "identifiers",
+                    ][..=role_count],
+                ),
+                _ => self.pick(
+                    &["dimensions", "dimensions", "dimensions", "", "identifiers"][..role_count],
+                ),
             };
             let sql_type = match kind {
                 Kind::Boolean => "BOOLEAN",

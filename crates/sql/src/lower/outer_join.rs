@@ -1,0 +1,92 @@
+//! Aggregation below a left join whose nullable side is the large table.
+
+use super::{
+    grouping::merge_call,
+    source::{find_main_input, is_source},
+};
+use crate::{
+    SqlType,
+    logical::{
+        AggregateCall, AggregateKind, ColumnId, ColumnSet, Function, Grouping, JoinKind, Node,
+        Operator, Relation, Scalar,
+    },
+};
+
+/// If `relation` aggregates `small LEFT JOIN large`, groups `large` first by the columns that are
+/// still needed, so that its rows are not read. This does not preserve suppression.
+pub fn aggregate_nullable_side(relation: &mut Relation, allocator: &mut ColumnId) {
+    let (Node::Aggregate(grouping), [input]) = (&mut relation.node, relation.inputs.as_mut_slice())
+    else {
+        return;
+    };
+    let (mut join, mut needed) = (input, ColumnSet::new());
+    loop {
+        join.node
+            .list_scalars()
+            .iter()
+            .for_each(|scalar| scalar.collect_columns(&mut needed));
+        match (&join.node, find_main_input(join)) {
+            (Node::Join(JoinKind::Left, _), Some(1)) if is_source(&join.inputs[1]) => break,
+            (Node::Filter(_) | Node::Join(JoinKind::Inner | JoinKind::Left, _), Some(index)) => {
+                join = &mut join.inputs[index]
+            }
+            _ => return,
+        }
+    }
+    let large = &mut join.inputs[1];
+    let Node::Project(outputs) = &large.node else {
+        return;
+    };
+    let columns = ColumnSet::from_iter(large.list_columns());
+    let mut calls = vec![(
+        allocator.allocate(),
+        AggregateCall::new(AggregateKind::Count, Scalar::from_boolean(true)),
+    )];
+    let row_count = Scalar::from_column(calls[0].0, SqlType::BigInt);
+    for (_, call) in &mut grouping.calls {
+        let column = allocator.allocate();
+        let is_pushed = is_null_without_match(&call.argument, &columns)
+            && call.filter.list_columns().is_subset(&columns);
+        match merge_call(call, Scalar::from_column(column, call.get_type())).filter(|_| is_pushed) {
+            Some(merged) => calls.push((column, std::mem::replace(call, merged))),
+            None => {
+                call.weight = Scalar::new(
+                    Operator::Coalesce,
+                    [row_count.clone(), Scalar::from_integer(1)],
+                    SqlType::BigInt,
+                )
+            }
+        }
+    }
+    relation
+        .node
+        .list_scalars()
+        .iter()
+        .for_each(|scalar| scalar.collect_columns(&mut needed));
+    let kept = outputs.iter().filter(|(column, _)| needed.contains(column));
+    let keys = kept
+        .map(|(column, value)| (*column, Scalar::from_column(*column, value.sql_type)))
+        .collect();
+    *large = large
+        .take()
+        .apply(Node::Aggregate(Grouping::from_keys(keys, calls, allocator)));
+}
+
+/// Returns whether `scalar` is arithmetic on `columns` alone, and so is NULL if they all are.
+fn is_null_without_match(scalar: &Scalar, columns: &ColumnSet) -> bool {
+    match &scalar.operator {
+        Operator::Column(column) => columns.contains(column),
+        Operator::Call(
+            Function::Cast | Function::Add | Function::Subtract | Function::Multiply,
+        ) => {
+            let mut variables = scalar
+                .operands
+                .iter()
+                .filter(|operand| operand.as_literal().is_none())
+                .peekable();
+            variables.peek().is_some()
+                && variables.all(|operand| is_null_without_match(operand, columns))
+        }
+        _ => false,
+    }
+}
