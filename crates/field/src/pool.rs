@@ -11,7 +11,7 @@
 use std::alloc::{Layout, handle_alloc_error};
 use std::collections::VecDeque;
 use std::io;
-use std::marker::PhantomData;
+
 use std::ops::{Deref, DerefMut};
 
 use memmap2::MmapMut;
@@ -22,6 +22,8 @@ use crate::packed::Packed;
 /// The default of [`set_idle_limit`].
 pub const DEFAULT_IDLE_LIMIT_BYTES: usize = 2 << 30;
 const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// Buffers up to this size come from the allocator, because each mapping takes a huge page.
+const MAX_HEAP_BYTES: usize = 128 << 10;
 /// A request takes only a mapping within this ratio of its size, and leaves the others to the
 /// requests that they suit.
 const MAX_SIZE_RATIO: usize = 8;
@@ -97,26 +99,27 @@ fn acquire_mapping(size_bytes: usize) -> io::Result<MmapMut> {
     }
 }
 
-/// A slice of packed elements whose memory returns to the pool when dropped.
-pub struct Buffer<P: Packed> {
-    /// `None` only if `length` is 0.
-    mapping: Option<MmapMut>,
-    length: usize,
-    element: PhantomData<P>,
+/// A slice of packed elements whose memory, unless small, returns to the pool when dropped.
+pub struct Buffer<P: Packed>(Memory<P>);
+
+enum Memory<P> {
+    Heap(Vec<P>),
+    /// A mapping and the number of elements in use.
+    Mapped(MmapMut, usize),
 }
 
 impl<P: Packed> Buffer<P> {
     /// Returns `length` elements with arbitrary contents: write each before reading it.
     pub fn new(length: usize) -> Self {
         let layout = Layout::array::<P>(length).expect("length fits in the address space");
-        let size_bytes = layout.size().next_multiple_of(HUGE_PAGE_BYTES);
-        let acquire = || acquire_mapping(size_bytes).unwrap_or_else(|_| handle_alloc_error(layout));
-        let mapping = (length > 0).then(acquire);
-        Self {
-            mapping,
-            length,
-            element: PhantomData,
+        if layout.size() <= MAX_HEAP_BYTES {
+            return Self(Memory::Heap(vec![P::zero(); length]));
         }
+        let mapping = acquire_mapping(layout.size().next_multiple_of(HUGE_PAGE_BYTES));
+        Self(Memory::Mapped(
+            mapping.unwrap_or_else(|_| handle_alloc_error(layout)),
+            length,
+        ))
     }
 }
 
@@ -124,26 +127,33 @@ impl<P: Packed> Deref for Buffer<P> {
     type Target = [P];
 
     fn deref(&self) -> &[P] {
-        self.mapping.as_ref().map_or(&[], |mapping| {
+        match &self.0 {
+            Memory::Heap(values) => values,
             // SAFETY: the mapping is page-aligned, initialized and holds `length` elements, and
             // `Packed` is sealed to types for which every bit pattern is valid.
-            unsafe { std::slice::from_raw_parts(mapping.as_ptr().cast(), self.length) }
-        })
+            Memory::Mapped(mapping, length) => unsafe {
+                std::slice::from_raw_parts(mapping.as_ptr().cast(), *length)
+            },
+        }
     }
 }
 
 impl<P: Packed> DerefMut for Buffer<P> {
     fn deref_mut(&mut self) -> &mut [P] {
-        self.mapping.as_mut().map_or(&mut [], |mapping| {
+        match &mut self.0 {
+            Memory::Heap(values) => values,
             // SAFETY: as in `deref`, and the mapping is borrowed exclusively.
-            unsafe { std::slice::from_raw_parts_mut(mapping.as_mut_ptr().cast(), self.length) }
-        })
+            Memory::Mapped(mapping, length) => unsafe {
+                std::slice::from_raw_parts_mut(mapping.as_mut_ptr().cast(), *length)
+            },
+        }
     }
 }
 
 impl<P: Packed> Drop for Buffer<P> {
     fn drop(&mut self) {
-        let Some(mapping) = self.mapping.take() else {
+        let Memory::Mapped(mapping, _) = std::mem::replace(&mut self.0, Memory::Heap(Vec::new()))
+        else {
             return;
         };
         let mut pool = POOL.lock();
