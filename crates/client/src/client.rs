@@ -14,6 +14,7 @@ use crate::{
     query::{Attempt, RemoteCatalog},
     remote::QueryCaches,
     wallet::Wallet,
+    write::WriterCache,
 };
 
 pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(30);
@@ -35,6 +36,7 @@ pub struct Client {
     pub(crate) caches: Arc<QueryCaches>,
     pub(crate) wallet: Arc<Wallet>,
     pub(crate) delivery_gate: DeliveryGate,
+    pub(crate) writers: WriterCache,
 }
 
 impl Default for StatementOptions {
@@ -57,6 +59,7 @@ impl Client {
             namespace,
             caches: Arc::new(QueryCaches::new(verifier_key)),
             delivery_gate: DeliveryGate::default(),
+            writers: WriterCache::default(),
         })
     }
 

@@ -10,7 +10,7 @@ use tallyhouse_sql::{Bindings, GrantStatement, Insert, Query, TableName};
 use tokio::time::Instant;
 
 use crate::{
-    Client, ClientError, Response, TableWriter,
+    Client, ClientError, Response,
     catalog::resolve_name,
     error::DUPLICATE_TABLE_SQLSTATE,
     query::{Attempt, RemoteCatalog},
@@ -134,7 +134,10 @@ impl Client {
     ) -> Result<Response, ClientError> {
         let name = resolve_name(&insert.table, self.namespace());
         let timeout = deadline.saturating_duration_since(Instant::now());
-        let writer = TableWriter::open(self.session(), &name, timeout).await?;
+        let writer = self
+            .writers
+            .open_writer(self.session(), &name, timeout)
+            .await?;
         let batch = insert.to_batch(&writer.table().definition.schema, bindings)?;
         let row_count = batch.row_count();
         writer.write_atomically(batch).await?;

@@ -3,7 +3,9 @@
 use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use tallyhouse_client::{ClientError, ErrorKind, Load, LoadOptions, LoadReport, Session, TableWriter, WriteError};
+use tallyhouse_client::{
+    ClientError, ErrorKind, Load, LoadOptions, LoadReport, Session, TableWriter, WriteError,
+};
 use tallyhouse_ingest::testing::TestNetwork;
 use tallyhouse_ledger::{
     Grant, Grantee, LaneId, Operation, Privilege, TableId, TableName,
@@ -36,8 +38,17 @@ fn build_rows(ids: Range<i128>) -> RowBatch {
     RowBatch { columns }
 }
 
-async fn load_rows(session: &Arc<Session>, name: &TableName, id: u8, parts: Vec<RowBatch>) -> Result<LoadReport, WriteError> {
-    let options = LoadOptions { id: Some(Digest([id; 32])), timeout: TIMEOUT, ..LoadOptions::default() };
+async fn load_rows(
+    session: &Arc<Session>,
+    name: &TableName,
+    id: u8,
+    parts: Vec<RowBatch>,
+) -> Result<LoadReport, WriteError> {
+    let options = LoadOptions {
+        id: Some(Digest([id; 32])),
+        timeout: TIMEOUT,
+        ..LoadOptions::default()
+    };
     let mut load = Load::start(session, name, options).await?;
     for rows in parts {
         load.write_rows(rows).await?;
@@ -46,33 +57,57 @@ async fn load_rows(session: &Arc<Session>, name: &TableName, id: u8, parts: Vec<
 }
 
 impl Fixture {
-    fn start() -> Self {
+    async fn start() -> Self {
         let mut network = TestNetwork::start(build_genesis_config(4, 1), 0);
         let columns = vec![
             Column::new("id", DataType::Integer, Role::Identifier),
             Column::new("day", DataType::Date, Role::Time),
-            Column::new("kind", DataType::Varchar { max_length: None }, Role::Dimension),
+            Column::new(
+                "kind",
+                DataType::Varchar { max_length: None },
+                Role::Dimension,
+            ),
         ];
         let owner = derive_user_key(0);
-        let table = network.ledger.create_table(&owner, "rows", TableSchema::new(columns).unwrap());
-        let name = TableName { namespace: owner.identity(), name: "rows".into() };
-        Self { network, table, name, directory: TempDir::new().unwrap() }
+        let table = network
+            .ledger
+            .create_table(&owner, "rows", TableSchema::new(columns).unwrap());
+        network.advance_block().await;
+        let name = TableName {
+            namespace: owner.identity(),
+            name: "rows".into(),
+        };
+        Self {
+            network,
+            table,
+            name,
+            directory: TempDir::new().unwrap(),
+        }
     }
 
     fn open_session(&self, user: u32) -> Arc<Session> {
         let pool = self.network.create_pool(None);
-        let session = Session::new(self.network.genesis(), pool, derive_user_key(user), self.directory.path());
+        let session = Session::new(
+            self.network.genesis(),
+            pool,
+            derive_user_key(user),
+            self.directory.path(),
+        );
         Arc::new(session.with_clock(self.network.clock.clone()))
     }
 
     async fn open_writer(&mut self, user: u32) -> Result<TableWriter, ClientError> {
         let session = self.open_session(user);
-        self.network.run_until(TableWriter::open(&session, &self.name, TIMEOUT)).await
+        self.network
+            .run_until(TableWriter::open(&session, &self.name, TIMEOUT))
+            .await
     }
 
     async fn load_rows(&mut self, id: u8, parts: Vec<RowBatch>) -> Result<LoadReport, WriteError> {
         let session = self.open_session(0);
-        self.network.run_until(load_rows(&session, &self.name, id, parts)).await
+        self.network
+            .run_until(load_rows(&session, &self.name, id, parts))
+            .await
     }
 
     /// Returns the saved ids of each lane, in row order.
@@ -80,11 +115,19 @@ impl Fixture {
         let state = &self.network.ledger.state;
         let segments = BTreeMap::from_iter(state.list_segments(self.table));
         let mut lanes = BTreeMap::<_, Vec<_>>::new();
-        for unit in segments.into_keys().flat_map(|segment| state.list_segment_units(segment)) {
+        for unit in segments
+            .into_keys()
+            .flat_map(|segment| state.list_segment_units(segment))
+        {
             let mut stores = self.network.nodes.values().map(|node| &node.store);
-            let reader = stores.find_map(|store| store.open_unit(unit.content).ok()).unwrap();
+            let reader = stores
+                .find_map(|store| store.open_unit(unit.content).ok())
+                .unwrap();
             for (_, run) in reader.read_vector(0).unwrap().iter_runs() {
-                lanes.entry(unit.id.lane).or_default().extend(run.iter().map(|id| id.as_i128()));
+                lanes
+                    .entry(unit.id.lane)
+                    .or_default()
+                    .extend(run.iter().map(|id| id.as_i128()));
             }
         }
         lanes
@@ -100,119 +143,258 @@ impl Fixture {
 #[tokio::test(start_paused = true)]
 async fn receipts_name_the_first_version_with_the_rows_under_every_fault() {
     use Misbehavior::*;
-    for mode in [EarlyAck, DropData, Slow, FalseCommitment, WithholdCertificate, Censor] {
-        let mut fixture = Fixture::start();
-        let sequencer = fixture.network.ledger.state.get_lane(fixture.table, LaneId::Late).unwrap().get_sequencer();
-        fixture.network.nodes[&sequencer].misbehavior.set_mode(Some(mode));
+    for mode in [
+        EarlyAck,
+        DropData,
+        Slow,
+        FalseCommitment,
+        WithholdCertificate,
+        Censor,
+    ] {
+        let mut fixture = Fixture::start().await;
+        let sequencer = fixture
+            .network
+            .ledger
+            .state
+            .get_lane(fixture.table, LaneId::Late)
+            .unwrap()
+            .get_sequencer();
+        fixture.network.nodes[&sequencer]
+            .misbehavior
+            .set_mode(Some(mode));
         let writer = fixture.open_writer(0).await.unwrap();
         fixture.network.lock_faults().jitter_ms = 50;
         fixture.network.lock_faults().loss_percent = 3;
         let writer = &writer;
         let writes = (0..20).map(|index| async move {
             tokio::time::sleep(Duration::from_millis(150 * index as u64)).await;
-            writer.write_rows(build_rows(1 + 100 * index..101 + 100 * index)).await.unwrap()
+            writer
+                .write_rows(build_rows(1 + 100 * index..101 + 100 * index))
+                .await
+                .unwrap()
         });
         let receipts = fixture.network.run_until(join_all(writes)).await.concat();
         assert_eq!(fixture.read_ids(), Vec::from_iter(1..2_001), "{mode:?}");
         assert_eq!(fixture.read_lanes()[&LaneId::Late].len(), 200);
         for receipt in &receipts {
-            let earlier = receipts.iter().filter(|other| other.head.version <= receipt.head.version);
+            let earlier = receipts
+                .iter()
+                .filter(|other| other.head.version <= receipt.head.version);
             let row_count: u64 = earlier.map(|other| u64::from(other.row_count)).sum();
             let are_exact = receipts.iter().all(|receipt| receipt.is_first_version);
-            assert!(row_count == receipt.head.row_count || !are_exact && row_count < receipt.head.row_count);
+            assert!(
+                row_count == receipt.head.row_count
+                    || !are_exact && row_count < receipt.head.row_count
+            );
         }
     }
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_invalid_row_saves_nothing_and_is_named() {
-    let mut fixture = Fixture::start();
+    let mut fixture = Fixture::start().await;
     let writer = fixture.open_writer(0).await.unwrap();
     let mut rows = build_rows(1..901);
     rows.columns[0][800] = Value::Integer(1 << 40);
-    let stream_error = fixture.network.run_until(writer.write_rows(rows.clone())).await.unwrap_err();
+    let stream_error = fixture
+        .network
+        .run_until(writer.write_rows(rows.clone()))
+        .await
+        .unwrap_err();
     let load_error = fixture.load_rows(0, vec![rows]).await.unwrap_err();
     for error in [stream_error, load_error] {
-        let expected = "row 801, column \"id\": the value is out of range for INTEGER; no rows were saved";
+        let expected =
+            "row 801, column \"id\": the value is out of range for INTEGER; no rows were saved";
         assert_eq!(error.to_string(), expected);
     }
-    let error = fixture.network.run_until(writer.write_atomically(build_rows(1..2_000))).await.unwrap_err();
-    assert_eq!((error.cause.kind, fixture.read_ids()), (ErrorKind::Invalid, Vec::new()));
+    let error = fixture
+        .network
+        .run_until(writer.write_atomically(build_rows(1..2_000)))
+        .await
+        .unwrap_err();
+    assert_eq!(
+        (error.cause.kind, fixture.read_ids()),
+        (ErrorKind::Invalid, Vec::new())
+    );
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_missing_or_revoked_grant_is_a_denial() {
-    let mut fixture = Fixture::start();
-    assert_eq!(fixture.open_writer(1).await.err().unwrap().kind, ErrorKind::Denied);
-    let (owner, table, grantee) = (derive_user_key(0), fixture.table, Grantee::Key(derive_user_key(1).identity()));
-    fixture.network.ledger.execute_operation(&owner, Operation::Grant { table, grantee, grant: Grant::Insert }).unwrap();
-    let writer = fixture.open_writer(1).await.unwrap();
-    fixture.network.run_until(writer.write_atomically(build_rows(1..5))).await.unwrap();
-    let revocation = Operation::Revoke { table, grantee, privilege: Privilege::Insert };
-    fixture.network.ledger.execute_operation(&owner, revocation).unwrap();
+    let mut fixture = Fixture::start().await;
+    assert_eq!(
+        fixture.open_writer(1).await.err().unwrap().kind,
+        ErrorKind::Denied
+    );
+    let (owner, table, grantee) = (
+        derive_user_key(0),
+        fixture.table,
+        Grantee::Key(derive_user_key(1).identity()),
+    );
+    fixture
+        .network
+        .ledger
+        .execute_operation(
+            &owner,
+            Operation::Grant {
+                table,
+                grantee,
+                grant: Grant::Insert,
+            },
+        )
+        .unwrap();
     fixture.network.advance_block().await;
-    let error = fixture.network.run_until(writer.write_atomically(build_rows(5..9))).await.unwrap_err();
-    assert_eq!((error.cause.kind, error.unconfirmed_rows.len()), (ErrorKind::Denied, 0));
+    let writer = fixture.open_writer(1).await.unwrap();
+    fixture
+        .network
+        .run_until(writer.write_atomically(build_rows(1..5)))
+        .await
+        .unwrap();
+    let revocation = Operation::Revoke {
+        table,
+        grantee,
+        privilege: Privilege::Insert,
+    };
+    fixture
+        .network
+        .ledger
+        .execute_operation(&owner, revocation)
+        .unwrap();
+    fixture.network.advance_block().await;
+    let error = fixture
+        .network
+        .run_until(writer.write_atomically(build_rows(5..9)))
+        .await
+        .unwrap_err();
+    assert_eq!(
+        (error.cause.kind, error.unconfirmed_rows.len()),
+        (ErrorKind::Denied, 0)
+    );
     assert_eq!(fixture.read_ids(), [1, 2, 3, 4]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn nothing_is_confirmed_without_a_quorum_or_disk_space_and_writes_resume() {
-    let mut fixture = Fixture::start();
+    let mut fixture = Fixture::start().await;
     let writer = fixture.open_writer(0).await.unwrap();
-    fixture.network.run_until(writer.write_rows(build_rows(1..3))).await.unwrap();
-    fixture.network.nodes.values().for_each(|node| node.disk.set_full(true));
-    let error = fixture.network.run_until(writer.write_rows(build_rows(3..5))).await.unwrap_err();
+    fixture
+        .network
+        .run_until(writer.write_rows(build_rows(1..3)))
+        .await
+        .unwrap();
+    fixture
+        .network
+        .nodes
+        .values()
+        .for_each(|node| node.disk.set_full(true));
+    let error = fixture
+        .network
+        .run_until(writer.write_rows(build_rows(3..5)))
+        .await
+        .unwrap_err();
     assert!(error.to_string().contains("the disk is full"), "{error}");
     assert_eq!(fixture.read_ids(), [1, 2]);
 
-    fixture.network.nodes.values().for_each(|node| node.disk.set_full(false));
+    fixture
+        .network
+        .nodes
+        .values()
+        .for_each(|node| node.disk.set_full(false));
     fixture.network.lock_faults().is_chain_stopped = true;
-    let error = fixture.network.run_until(writer.write_rows(build_rows(5..7))).await.unwrap_err();
-    assert!(error.to_string().ends_with("2 rows (1-2) may or may not be saved"), "{error}");
+    let error = fixture
+        .network
+        .run_until(writer.write_rows(build_rows(5..7)))
+        .await
+        .unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .ends_with("2 rows (1-2) may or may not be saved"),
+        "{error}"
+    );
 
     fixture.network.lock_faults().is_chain_stopped = false;
-    fixture.network.run_until(writer.write_rows(build_rows(7..9))).await.unwrap();
+    fixture
+        .network
+        .run_until(writer.write_rows(build_rows(7..9)))
+        .await
+        .unwrap();
     let ids = fixture.read_ids();
-    assert!(ids.is_sorted_by(|left, right| left < right) && ids.starts_with(&[1, 2]) && ids.ends_with(&[7, 8]));
+    assert!(
+        ids.is_sorted_by(|left, right| left < right)
+            && ids.starts_with(&[1, 2])
+            && ids.ends_with(&[7, 8])
+    );
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_load_fills_whole_segments_in_input_order() {
-    let mut fixture = Fixture::start();
-    let report = fixture.load_rows(0, vec![build_rows(1..700), build_rows(700..3_501)]).await.unwrap();
-    assert_eq!((report.row_count, report.state.unwrap().1.row_count), (3_500, 3_500));
+    let mut fixture = Fixture::start().await;
+    let report = fixture
+        .load_rows(0, vec![build_rows(1..700), build_rows(700..3_501)])
+        .await
+        .unwrap();
+    assert_eq!(
+        (report.row_count, report.state.unwrap().1.row_count),
+        (3_500, 3_500)
+    );
     let mut lanes = Vec::from_iter(fixture.read_lanes().into_values());
     lanes.sort();
-    assert_eq!(lanes, Vec::from_iter(Vec::from_iter(1..3_501).chunks(1_024)));
+    assert_eq!(
+        lanes,
+        Vec::from_iter(Vec::from_iter(1..3_501).chunks(1_024))
+    );
     for id in [1, 2] {
-        fixture.load_rows(id, vec![build_rows(1..11)]).await.unwrap();
+        fixture
+            .load_rows(id, vec![build_rows(1..11)])
+            .await
+            .unwrap();
     }
     assert_eq!(fixture.read_lanes()[&LaneId::Bulk(0)].len(), 20);
 }
 
 #[tokio::test(start_paused = true)]
 async fn an_interrupted_load_resumes_without_duplicates() {
-    let mut fixture = Fixture::start();
+    let mut fixture = Fixture::start().await;
     let mut rows = build_rows(1..5_001);
     rows.columns[0][2_500] = Value::Text("not a number".into());
     let error = fixture.load_rows(0, vec![rows]).await.unwrap_err();
-    assert!(error.to_string().ends_with("2048 rows (1-2048) were saved"), "{error}");
+    assert!(
+        error.to_string().ends_with("2048 rows (1-2048) were saved"),
+        "{error}"
+    );
     assert_eq!(fixture.read_ids(), Vec::from_iter(1..2_049));
 
-    let report = fixture.load_rows(0, vec![build_rows(1..34), build_rows(34..5_001)]).await.unwrap();
+    let report = fixture
+        .load_rows(0, vec![build_rows(1..34), build_rows(34..5_001)])
+        .await
+        .unwrap();
     assert_eq!((report.row_count, report.skipped_row_count), (5_000, 2_048));
-    assert_eq!(fixture.load_rows(0, vec![build_rows(1..5_001)]).await.unwrap().skipped_row_count, 5_000);
-    let error = fixture.load_rows(0, vec![build_rows(2..5_002)]).await.unwrap_err();
+    assert_eq!(
+        fixture
+            .load_rows(0, vec![build_rows(1..5_001)])
+            .await
+            .unwrap()
+            .skipped_row_count,
+        5_000
+    );
+    let error = fixture
+        .load_rows(0, vec![build_rows(2..5_002)])
+        .await
+        .unwrap_err();
     assert!(error.to_string().starts_with("the rows differ"), "{error}");
     assert_eq!(fixture.read_ids(), Vec::from_iter(1..5_001));
 }
 
 #[tokio::test(start_paused = true)]
 async fn concurrent_loads_with_one_id_save_each_row_once() {
-    let mut fixture = Fixture::start();
-    let (sessions, name) = ([0, 0].map(|user| fixture.open_session(user)), fixture.name.clone());
-    let loads = sessions.iter().map(|session| load_rows(session, &name, 0, vec![build_rows(1..3_001)]));
+    let mut fixture = Fixture::start().await;
+    let (sessions, name) = (
+        [0, 0].map(|user| fixture.open_session(user)),
+        fixture.name.clone(),
+    );
+    let loads = sessions
+        .iter()
+        .map(|session| load_rows(session, &name, 0, vec![build_rows(1..3_001)]));
     for report in fixture.network.run_until(join_all(loads)).await {
         assert_eq!(report.unwrap().row_count, 3_000);
     }

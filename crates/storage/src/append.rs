@@ -22,7 +22,7 @@ use crate::{
 /// Long texts beyond this size move to a child object, which later versions of the unit share.
 const MAX_INLINE_TEXT_BYTES: usize = 256 << 10;
 /// The smallest number of values that is worth a task on another thread.
-const MIN_TASK_VALUES: usize = 1 << 16;
+const MIN_TASK_VALUES: usize = 1 << 14;
 
 /// The rows of one chunk.
 pub struct Append<'a> {

@@ -11,4 +11,5 @@ mod stream;
 
 pub use load::{Load, LoadOptions, LoadReport};
 pub use outcome::{BatchReceipt, WriteError};
+pub(crate) use stream::WriterCache;
 pub use stream::{PendingWrite, TableWriter, WritePart};

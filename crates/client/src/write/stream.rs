@@ -12,7 +12,7 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use tallyhouse_ledger::{LaneId, SessionId, Table, TableName};
+use tallyhouse_ledger::{LaneId, SessionId, Table, TableId, TableName};
 use tallyhouse_rpc::messages::ingest::build_session_id;
 use tallyhouse_schema::{MICROSECONDS_PER_DAY, RowBatch, Value};
 use tokio::sync::Semaphore;
@@ -30,6 +30,7 @@ const MAX_BUFFERED_BYTES: usize = 64 << 20;
 const SESSION_USE_MS: u64 = 600_000;
 /// Rows within this many days of the table's newest day are not late.
 const CURRENT_DAY_SPAN: i64 = 1;
+const MAX_CACHED_WRITERS: usize = 64;
 
 /// The rows of a write that became one batch. A signed state contains them exactly if its
 /// `get_session(table, writer, session)` has a `next_sequence` above `sequence`.
@@ -65,6 +66,31 @@ pub struct TableWriter {
     newest_day: Arc<AtomicI64>,
 }
 
+/// Lets consecutive statements share a writer, because each new one adds sessions to the state.
+#[derive(Default)]
+pub(crate) struct WriterCache(Mutex<BTreeMap<(TableId, u64), Arc<TableWriter>>>);
+
+impl WriterCache {
+    /// Returns a writer of the table that has `name` now, with `timeout` rounded up to seconds.
+    pub async fn open_writer(
+        &self,
+        session: &Arc<Session>,
+        name: &TableName,
+        timeout: Duration,
+    ) -> Result<Arc<TableWriter>, ClientError> {
+        let seconds = timeout.as_secs() + 1;
+        let writer = TableWriter::open(session, name, Duration::from_secs(seconds)).await?;
+        let mut writers = self.0.lock();
+        if writers.len() >= MAX_CACHED_WRITERS {
+            writers.pop_first();
+        }
+        Ok(writers
+            .entry((writer.table().id, seconds))
+            .or_insert(Arc::new(writer))
+            .clone())
+    }
+}
+
 /// Rows for one lane, with their indexes in the input.
 struct LaneRows {
     lane: LaneId,
@@ -82,7 +108,7 @@ impl TableWriter {
         let encoder = TableEncoder::open(session, name, timeout).await?;
         let lane_count = session.genesis().parameters().stream_lane_count;
         Ok(Self {
-            stream_lane: LaneId::Stream(session.identity().0[0] % lane_count),
+            stream_lane: LaneId::Stream(rand::random_range(0..lane_count)),
             sessions: Mutex::default(),
             buffer: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
             newest_day: Arc::new(AtomicI64::new(encoder.table.head.days.last.into())),

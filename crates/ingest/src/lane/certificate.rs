@@ -7,7 +7,7 @@ use tallyhouse_primitives::{NodeId, Signature};
 use tallyhouse_rpc::{Misbehavior, RpcError, messages::ingest::ProposeChunk};
 use tokio::sync::mpsc;
 
-use super::{ActiveLane, get_timeout, replica::SignedChunk};
+use super::{ActiveLane, PROPOSAL_TIMEOUT, replica::SignedChunk};
 use crate::node::{Node, wait_until};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -52,12 +52,9 @@ pub(super) fn request_signatures(
     let state = node.get_state();
     let holders = state.get_holders(lane.get_open_segment(state.genesis().geometry()));
     replicas.sort_by_key(|replica| !holders.is_some_and(|holders| holders.nodes.contains(replica)));
-    let (target_count, timeout) = match lane.id {
-        LaneId::Bulk(_) => (
-            node.context.genesis.append_quorum() - 1,
-            get_timeout(lane.id) / 2,
-        ),
-        _ => (replicas.len(), get_timeout(lane.id)),
+    let target_count = match lane.id {
+        LaneId::Bulk(_) => node.context.genesis.append_quorum() - 1,
+        _ => replicas.len(),
     };
     let (sender, receiver) = mpsc::channel(replicas.len());
     let replicas = Arc::new(replicas);
@@ -81,7 +78,12 @@ pub(super) fn request_signatures(
                 {
                     continue;
                 }
-                match owner.context.pool.call(replica, &*proposal, timeout).await {
+                match owner
+                    .context
+                    .pool
+                    .call(replica, &*proposal, PROPOSAL_TIMEOUT)
+                    .await
+                {
                     Err(error) if error.is_retryable() => {
                         tracing::debug!(%replica, %error, "a replica did not sign a chunk");
                         active.record_failure(replica);

@@ -30,6 +30,9 @@ const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
 /// that an overloaded lane stops rotating.
 const BACKOFF_DIVISOR: u32 = 4;
 const MAX_BACKOFF_STEPS: u32 = 12;
+/// The lane's clock slows by this factor while this node builds a chunk. If the machines are
+/// overloaded, a rotation would only discard work.
+const BUSY_CLOCK_DIVISOR: u64 = 8;
 /// The longest sleep of a lane's task.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 
@@ -40,6 +43,9 @@ fn get_timeout(lane: LaneId) -> Duration {
         _ => Duration::from_secs(2),
     }
 }
+
+/// The time for which a sequencer waits for one replica before it tries again, or another one.
+const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A lane with queued batches or undecided chunks. Nothing here outlives the process: after a
 /// restart the lane continues from the finalized state, and writers resend what is not saved.
@@ -55,6 +61,8 @@ pub(crate) struct ActiveLane {
 
 #[derive(Default)]
 struct LaneState {
+    /// The clock of the lane's timeouts: the node's progress time, slowed while it builds chunks.
+    clock_ms: u64,
     queue: BatchQueue,
     /// The chunks that this node has signed and that may still be saved, by digest.
     chunks: BTreeMap<Digest, Arc<SignedChunk>>,
@@ -90,11 +98,7 @@ fn activate_lane(node: &Arc<Node>, lane: &Lane) -> Arc<ActiveLane> {
             build_lock: tokio::sync::Mutex::new(()),
             shared: Mutex::default(),
         });
-        node.spawn_task(run_lane(
-            node.clone(),
-            active.clone(),
-            Watchdog::new(node, lane),
-        ));
+        node.spawn_task(run_lane(node.clone(), active.clone(), Watchdog::new(lane)));
         active
     };
     node.lanes
@@ -142,16 +146,16 @@ pub(crate) async fn handle_submission(
         }))
     };
     let verified = node.executor.run_compute(id, verify_batches).await;
-    let (state, now_ms) = (node.get_state(), node.get_progress_ms());
+    let state = node.get_state();
     // A forwarded request mixes writers, so one bad batch must not keep the others out.
     let mut result = Ok(());
     for entry in verified {
         result = result.and(entry.and_then(|(permit, batch)| {
             let saved_count = count_saved_batches(&state, table, get_session_key(&batch));
-            lane.shared
-                .lock()
-                .queue
-                .insert_batch(batch, permit, saved_count, now_ms)
+            let LaneState {
+                queue, clock_ms, ..
+            } = &mut *lane.shared.lock();
+            queue.insert_batch(batch, permit, saved_count, *clock_ms)
         }));
     }
     lane.change.notify_waiters();
@@ -232,12 +236,12 @@ struct Watchdog {
 }
 
 impl Watchdog {
-    fn new(node: &Node, lane: &Lane) -> Self {
+    fn new(lane: &Lane) -> Self {
         Self {
             epoch: lane.epoch,
             row_count: lane.row_count,
-            epoch_start_ms: node.get_progress_ms(),
-            last_change_ms: node.get_progress_ms(),
+            epoch_start_ms: 0,
+            last_change_ms: 0,
             backoff_steps: 0,
         }
     }
@@ -272,10 +276,24 @@ impl Watchdog {
 /// Runs until the lane has no work and no other user.
 async fn run_lane(node: Arc<Node>, active: Arc<ActiveLane>, mut watchdog: Watchdog) {
     let mut sequencer = Sequencer::default();
-    let mut pruned_height = 0;
+    let (mut pruned_height, mut progress_ms) = (0, node.get_progress_ms());
+    let mut advance_clock = |is_busy: bool| {
+        let step_ms = node.get_progress_ms() - progress_ms;
+        progress_ms += step_ms;
+        let mut shared = active.shared.lock();
+        shared.clock_ms += if is_busy {
+            step_ms / BUSY_CLOCK_DIVISOR
+        } else {
+            step_ms
+        };
+        shared.clock_ms
+    };
     loop {
         let change = active.change.notified();
-        let (state, now_ms) = (node.get_state(), node.get_progress_ms());
+        let (state, now_ms) = (
+            node.get_state(),
+            advance_clock(active.build_lock.try_lock().is_err()),
+        );
         let mut wake_time = Instant::now() + IDLE_INTERVAL;
         match get_assigned_lane(&node, &state, active.table, active.id) {
             Ok(lane) => {
@@ -290,6 +308,7 @@ async fn run_lane(node: Arc<Node>, active: Arc<ActiveLane>, mut watchdog: Watchd
                     watchdog.check_progress(&lane, &mut shared, now_ms)
                 };
                 let is_sequencer = lane.get_sequencer() == node.context.node;
+                // A Byzantine sequencer would not resign.
                 let is_silent = is_sequencer && node.context.misbehavior.get_mode().is_some();
                 if let (Some(reason), false) = (complaint, is_silent) {
                     active.complain(&node, lane.epoch, reason);
@@ -299,10 +318,16 @@ async fn run_lane(node: Arc<Node>, active: Arc<ActiveLane>, mut watchdog: Watchd
                 } else if let Some(time) =
                     sequencer.propose_chunk(&node, &active, &state, &lane).await
                 {
+                    advance_clock(true);
                     wake_time = time;
                 }
             }
-            Err(_) => *active.shared.lock() = LaneState::default(),
+            Err(_) => {
+                *active.shared.lock() = LaneState {
+                    clock_ms: now_ms,
+                    ..LaneState::default()
+                }
+            }
         }
         {
             let (mut lanes, shared) = (node.lanes.lock(), active.shared.lock());

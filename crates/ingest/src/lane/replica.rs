@@ -10,7 +10,7 @@ use tallyhouse_storage::{Append, BuiltUnits, build_units};
 use tokio::sync::oneshot;
 
 use super::{
-    ActiveLane, activate_lane, get_assigned_lane, get_timeout,
+    ActiveLane, PROPOSAL_TIMEOUT, activate_lane, get_assigned_lane,
     queue::{PendingSequences, count_saved_batches, get_session_key},
 };
 use crate::{
@@ -130,7 +130,7 @@ pub(super) async fn sign_chunk(
     proposal: Arc<ProposeChunk>,
 ) -> Result<Arc<SignedChunk>, RpcError> {
     let check_parent = || find_parent(node, active, &proposal).transpose();
-    let parent = wait_until(&active.change, get_timeout(active.id), check_parent).await;
+    let parent = wait_until(&active.change, PROPOSAL_TIMEOUT, check_parent).await;
     let parent = parent.ok_or_else(|| {
         RpcError::unavailable(format!(
             "the replica lacks the chunk's parent {:?}",
@@ -211,7 +211,7 @@ pub(super) async fn sign_chunk(
             .context
             .key
             .sign_detached(node.context.genesis.network_id(), &header),
-        signed_at_ms: node.get_progress_ms(),
+        signed_at_ms: active.shared.lock().clock_ms,
         end: LanePrefix {
             row_count: first_row + row_count,
             open_units,
