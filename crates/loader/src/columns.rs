@@ -1,0 +1,59 @@
+//! Matching of the input's column names to a table's.
+
+use tallyhouse_schema::TableSchema;
+
+use crate::{InputError, ReadOptions, error::quote_text};
+
+/// Returns `name` in lower case, with underscores between its words.
+pub(crate) fn normalize_name(name: &str) -> String {
+    let words = name.split(|character: char| !character.is_alphanumeric());
+    Vec::from_iter(words.filter(|word| !word.is_empty())).join("_").to_lowercase()
+}
+
+/// Finds the column that is called `name`, or else the only one that differs from it in case,
+/// spacing and punctuation alone.
+pub(crate) fn find_column(schema: &TableSchema, name: &str) -> Option<usize> {
+    schema.find_column(name).map(usize::from).or_else(|| {
+        let to_key = |name: &str| normalize_name(name).replace('_', "");
+        let key = to_key(name);
+        let columns = schema.columns().iter().enumerate();
+        let mut matches = columns.filter(|(_, column)| !key.is_empty() && to_key(&column.name) == key);
+        matches.next().filter(|_| matches.next().is_none()).map(|(index, _)| index)
+    })
+}
+
+pub(crate) fn list_column_names(schema: &TableSchema) -> String {
+    Vec::from_iter(schema.columns().iter().map(|column| column.name.as_str())).join(", ")
+}
+
+pub(crate) fn report_extra_column(schema: &TableSchema, name: &str) -> InputError {
+    let expected = list_column_names(schema);
+    let cause = format!("the table has no such column, expected one of {expected}; use --ignore-extra-columns to skip it");
+    InputError::new(cause).in_column(name)
+}
+
+/// Returns the table's column for each of `names`. Empty names have none.
+pub(crate) fn map_columns<'a>(
+    names: impl IntoIterator<Item = &'a str>,
+    schema: &TableSchema,
+    options: &ReadOptions,
+) -> Result<Vec<Option<usize>>, InputError> {
+    let mut targets = Vec::new();
+    for name in names {
+        let target = find_column(schema, name);
+        if target.is_none() && !name.trim().is_empty() && !options.ignores_extra_columns {
+            return Err(report_extra_column(schema, name));
+        }
+        if target.is_some() && targets.contains(&target) {
+            return Err(InputError::new("the input has this column twice").in_column(name));
+        }
+        targets.push(target);
+    }
+    for (index, column) in schema.columns().iter().enumerate() {
+        if !targets.contains(&Some(index)) && !(column.is_nullable && options.allows_missing_columns) {
+            let fix = if column.is_nullable { "; use --allow-missing-columns to fill it with NULL" } else { ", which is NOT NULL" };
+            return Err(InputError::new(format!("the input lacks the column {}{fix}", quote_text(&column.name))));
+        }
+    }
+    Ok(targets)
+}

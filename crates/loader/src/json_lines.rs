@@ -1,0 +1,119 @@
+//! JSON Lines: one flat object per line.
+
+use std::{borrow::Cow, collections::HashMap, fmt};
+
+use serde::{
+    Deserialize, Deserializer,
+    de::{MapAccess, Visitor},
+};
+use serde_json::value::RawValue;
+use tallyhouse_schema::{TableSchema, Value};
+
+use crate::{
+    InputError, ReadOptions,
+    blocks::Block,
+    columns::{find_column, report_extra_column},
+    number::convert_float,
+    pipeline::ParsedRows,
+    text::ValueParser,
+};
+
+#[derive(Deserialize)]
+pub(crate) struct Text<'a>(#[serde(borrow)] pub Cow<'a, str>);
+
+/// An object's members in order, with repeated keys and with numbers as they are written.
+struct Members<'a>(Vec<(Text<'a>, &'a RawValue)>);
+
+impl<'a> Deserialize<'a> for Members<'a> {
+    fn deserialize<D: Deserializer<'a>>(deserializer: D) -> Result<Self, D::Error> {
+        deserializer.deserialize_map(Self(Vec::new()))
+    }
+}
+
+impl<'a> Visitor<'a> for Members<'a> {
+    type Value = Self;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("one object per line")
+    }
+
+    fn visit_map<M: MapAccess<'a>>(mut self, mut map: M) -> Result<Self, M::Error> {
+        while let Some(member) = map.next_entry()? {
+            self.0.push(member);
+        }
+        Ok(self)
+    }
+}
+
+/// Returns the members of the object on `line`, and none for a blank line.
+pub(crate) fn parse_members(line: &str) -> Result<Option<Vec<(Text<'_>, &RawValue)>>, InputError> {
+    if line.trim().is_empty() {
+        return Ok(None);
+    }
+    let Members(members) = serde_json::from_str(line).map_err(|error| {
+        let cause = error.to_string().replace("at line 1 column", "at byte");
+        InputError::new(format!("the line is not one JSON object: {cause}"))
+    })?;
+    Ok(Some(members))
+}
+
+/// Returns each line of `text` with its offset.
+pub(crate) fn split_lines(text: &str) -> impl Iterator<Item = (usize, &str)> {
+    text.split(['\n', '\r']).scan(0, |offset, line| Some((std::mem::replace(offset, *offset + line.len() + 1), line)))
+}
+
+pub(crate) struct JsonParser {
+    schema: TableSchema,
+    parsers: Vec<ValueParser>,
+    options: ReadOptions,
+}
+
+impl JsonParser {
+    pub fn new(schema: &TableSchema, options: &ReadOptions) -> Self {
+        Self { schema: schema.clone(), parsers: ValueParser::build_for_schema(schema), options: options.clone() }
+    }
+
+    pub fn parse_block(&self, block: &Block) -> ParsedRows {
+        let (text, encoding_error) = block.decode_text();
+        let (mut rows, mut targets) = (ParsedRows::new(self.parsers.len()), HashMap::new());
+        for (offset, line) in split_lines(text) {
+            if let Err(error) = self.parse_line(line, &mut targets, &mut rows) {
+                return rows.finish(Some(error.at_line(block.find_line(offset))));
+            }
+        }
+        rows.finish(encoding_error)
+    }
+
+    /// `targets` caches the table's column for each key.
+    fn parse_line<'a>(&self, line: &'a str, targets: &mut HashMap<Cow<'a, str>, Option<usize>>, rows: &mut ParsedRows) -> Result<(), InputError> {
+        let Some(members) = parse_members(line)? else { return Ok(()) };
+        for (Text(key), json) in members {
+            match *targets.entry(key.clone()).or_insert_with(|| find_column(&self.schema, &key)) {
+                Some(target) if rows.has_value(target) => {
+                    return Err(InputError::new("the object has this key twice").in_column(&key));
+                }
+                Some(target) => rows.push_value(target, self.parse_value(json.get(), &self.parsers[target])?),
+                None if self.options.ignores_extra_columns => {}
+                None => return Err(report_extra_column(&self.schema, &key)),
+            }
+        }
+        rows.end_row(&self.parsers)
+    }
+
+    fn parse_value(&self, json: &str, parser: &ValueParser) -> Result<Value, InputError> {
+        match json.as_bytes() {
+            b"null" => parser.validate_value(Value::Null),
+            [b'"', ..] => {
+                let Text(text) = serde_json::from_str(json).map_err(|error| parser.build_error(error))?;
+                parser.parse_text(&text, &self.options)
+            }
+            [b'{' | b'[', ..] if !parser.is_text() => Err(parser.build_error("the value is an object or an array")),
+            [b'-' | b'0'..=b'9', ..] if parser.column.data_type.is_numeric() => {
+                let integer = convert_float(json, parser.scale, self.options.rounds_numbers);
+                let report = |error| parser.build_error(format!("{json:.60} {error}"));
+                parser.validate_value(Value::Integer(integer.map_err(report)?))
+            }
+            _ => parser.parse_text(json, &self.options),
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Exact conversion of numbers to scaled integers.
+
+use crate::ReadOptions;
+
+/// Floating-point values count as exact within this relative error.
+const DOUBLE_TOLERANCE: f64 = 1e-14;
+const GROUP_SEPARATORS: [char; 5] = [' ', '\'', '\u{2019}', '\u{a0}', '\u{202f}'];
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum NumberError {
+    #[error("is not a number")]
+    Syntax,
+    #[error("is out of range")]
+    Overflow,
+    #[error("has more than {0} fractional digits; use --round to round it")]
+    Inexact(u8),
+    #[error("has a decimal or a thousands separator; use --decimal-separator . or --decimal-separator ,")]
+    Ambiguous,
+}
+
+/// The value `digits / 10^scale`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) struct Decimal {
+    pub digits: i128,
+    pub scale: i32,
+}
+
+impl Decimal {
+    /// Parses `[+-]digits[.digits][e[+-]digits]`.
+    pub fn parse(text: &str) -> Result<Self, NumberError> {
+        let unsigned = text.strip_prefix(['-', '+']).unwrap_or(text);
+        let (mut digits, mut digit_count, mut point, mut exponent) = (0i128, 0, None, 0);
+        for (index, byte) in unsigned.bytes().enumerate() {
+            match byte {
+                b'0'..=b'9' if digits < 10i128.pow(37) => {
+                    digits = digits * 10 + i128::from(byte - b'0');
+                    digit_count += 1;
+                }
+                b'0' if point.is_some() => {}
+                b'0'..=b'9' => return Err(NumberError::Overflow),
+                b'.' if point.is_none() => point = Some(digit_count),
+                b'e' | b'E' => {
+                    exponent = unsigned[index + 1..].parse::<i16>().map_err(|_| NumberError::Syntax)?;
+                    break;
+                }
+                _ => return Err(NumberError::Syntax),
+            }
+        }
+        if digit_count == 0 {
+            return Err(NumberError::Syntax);
+        }
+        Ok(Self {
+            digits: if text.starts_with('-') { -digits } else { digits },
+            scale: digit_count - point.unwrap_or(digit_count) - i32::from(exponent),
+        })
+    }
+
+    /// Returns the value times `10^scale`. Ties round away from zero, as in PostgreSQL.
+    pub fn rescale(self, scale: u8, rounds: bool) -> Result<i128, NumberError> {
+        let shift = i32::from(scale) - self.scale;
+        if shift == 0 || self.digits == 0 {
+            return Ok(self.digits);
+        }
+        let factor = 10i128.checked_pow(shift.unsigned_abs());
+        if shift > 0 {
+            return factor.and_then(|factor| self.digits.checked_mul(factor)).ok_or(NumberError::Overflow);
+        }
+        let factor = factor.unwrap_or(i128::MAX);
+        let (quotient, remainder) = (self.digits / factor, self.digits % factor);
+        match remainder == 0 || rounds {
+            true => Ok(quotient + remainder / (factor / 2)),
+            false => Err(NumberError::Inexact(scale)),
+        }
+    }
+}
+
+/// Parses a number as people write it, for a column with `scale` fractional digits.
+pub(crate) fn parse_number(text: &str, scale: u8, options: &ReadOptions) -> Result<i128, NumberError> {
+    let plain = match Decimal::parse(text) {
+        Ok(number) if number.scale == 0 && !text.ends_with('.') && options.decimal_separator.is_none() => Some(number),
+        Ok(_) if options.decimal_separator == Some(b',') => None,
+        Ok(number) if number.scale == 3 && scale < 3 => None,
+        Ok(number) => Some(number),
+        Err(NumberError::Syntax) => None,
+        Err(error) => return Err(error),
+    };
+    let number = plain.map_or_else(|| parse_grouped_number(text, scale, options), Ok)?;
+    number.rescale(scale, options.rounds_numbers)
+}
+
+fn parse_grouped_number(text: &str, scale: u8, options: &ReadOptions) -> Result<Decimal, NumberError> {
+    let text = text.replace('\u{2212}', "-");
+    let unsigned = text.strip_prefix(['-', '+']).unwrap_or(&text);
+    let read_with = |point: char, other: char| {
+        let (whole, fraction) = unsigned.split_once(point).unwrap_or((unsigned, ""));
+        let groups = Vec::from_iter(whole.split(|character| character == other || GROUP_SEPARATORS.contains(&character)));
+        let is_leading_group = |group: &str| (1..=3).contains(&group.len()) && !group.starts_with('0');
+        if groups.len() > 1 && !(is_leading_group(groups[0]) && groups[1..].iter().all(|group| group.len() == 3)) {
+            return Err(NumberError::Syntax);
+        }
+        let sign = &text[..text.len() - unsigned.len()];
+        let point = if unsigned.contains(point) { "." } else { "" };
+        Decimal::parse(&format!("{sign}{}{point}{fraction}", groups.concat()))
+    };
+    match (options.decimal_separator, read_with('.', ','), read_with(',', '.')) {
+        (Some(b','), _, with_comma) => with_comma,
+        (Some(_), with_point, _) | (None, with_point, Err(_)) => with_point,
+        (None, Ok(with_point), Ok(with_comma)) if with_point == with_comma => Ok(with_point),
+        // With three fractional digits, the same file's "1.234" would be read as a fraction.
+        (None, Err(_), Ok(with_comma)) if scale < 3 => Ok(with_comma),
+        (None, ..) => Err(NumberError::Ambiguous),
+    }
+}
+
+/// Converts a finite floating-point value by its shortest decimal representation, `text`.
+pub(crate) fn convert_float(text: &str, scale: u8, rounds: bool) -> Result<i128, NumberError> {
+    let number = Decimal::parse(text)?;
+    number.rescale(scale, rounds).or_else(|error| {
+        let rounded = number.rescale(scale, true)?;
+        let exact = number.digits as f64 * 10f64.powi(i32::from(scale) - number.scale);
+        let is_close = (rounded as f64 - exact).abs() <= (exact.abs() * DOUBLE_TOLERANCE).min(0.01);
+        if is_close { Ok(rounded) } else { Err(error) }
+    })
+}

@@ -1,0 +1,42 @@
+//! How an input is read.
+
+use encoding_rs::Encoding;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Format {
+    Csv,
+    JsonLines,
+    Parquet,
+}
+
+/// The order of the fields in a date such as `01/02/2024`.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum DateOrder {
+    DayFirst,
+    MonthFirst,
+}
+
+/// The default reads every unambiguous input, and rejects the rest.
+#[derive(Debug, Clone, Default)]
+pub struct ReadOptions {
+    /// `None` decides by the first bytes.
+    pub format: Option<Format>,
+    /// `None` is UTF-8, or UTF-16 after a byte order mark.
+    pub encoding: Option<&'static Encoding>,
+    /// `None` takes the comma, semicolon, tab or vertical bar that splits the header.
+    pub delimiter: Option<u8>,
+    /// The CSV input has no header, and has the table's columns in order.
+    pub is_headerless: bool,
+    /// Further spellings of NULL, in columns of any type.
+    pub null_texts: Vec<String>,
+    /// An empty CSV field in a `VARCHAR` column is the empty string instead of NULL.
+    pub keeps_empty_text: bool,
+    pub date_order: Option<DateOrder>,
+    /// `b'.'` or `b','`. The other one then separates thousands.
+    pub decimal_separator: Option<u8>,
+    /// Rounds numbers that have more fractional digits than their column, instead of failing.
+    pub rounds_numbers: bool,
+    pub ignores_extra_columns: bool,
+    /// Fills nullable columns that the input lacks with NULL.
+    pub allows_missing_columns: bool,
+}

@@ -1,0 +1,159 @@
+//! Runs parsing tasks on all cores, and returns their rows in input order.
+
+use std::{
+    panic::{AssertUnwindSafe, catch_unwind},
+    sync::Arc,
+    thread,
+};
+
+use futures::{channel::oneshot, executor::block_on};
+use tallyhouse_schema::{RowBatch, Value};
+use tokio::sync::mpsc;
+
+use crate::{InputError, text::ValueParser};
+
+const MAX_QUEUED_TASKS: usize = 24;
+
+/// The rows of a part of the input, up to its first error.
+pub(crate) struct ParsedRows {
+    rows: RowBatch,
+    row_count: usize,
+    error: Option<InputError>,
+}
+
+impl ParsedRows {
+    pub fn new(column_count: usize) -> Self {
+        Self { rows: RowBatch { columns: vec![Vec::new(); column_count] }, row_count: 0, error: None }
+    }
+
+    pub fn from_result(result: Result<RowBatch, InputError>) -> Self {
+        match result {
+            Ok(rows) => Self { row_count: rows.row_count(), rows, error: None },
+            Err(error) => Self::new(0).finish(Some(error)),
+        }
+    }
+
+    /// Returns whether the current row has a value in `column`.
+    pub fn has_value(&self, column: usize) -> bool {
+        self.rows.columns[column].len() > self.row_count
+    }
+
+    #[inline]
+    pub fn push_value(&mut self, column: usize, value: Value) {
+        self.rows.columns[column].push(value);
+    }
+
+    /// Completes the current row with NULLs.
+    pub fn end_row(&mut self, parsers: &[ValueParser]) -> Result<(), InputError> {
+        for (column, parser) in parsers.iter().enumerate() {
+            if !self.has_value(column) {
+                self.push_value(column, parser.validate_value(Value::Null)?);
+            }
+        }
+        self.row_count += 1;
+        Ok(())
+    }
+
+    /// Drops an incomplete row.
+    pub fn finish(mut self, error: Option<InputError>) -> Self {
+        self.rows.columns.iter_mut().for_each(|values| values.truncate(self.row_count));
+        Self { error, ..self }
+    }
+}
+
+/// Parses one part of the input.
+pub(crate) struct Task {
+    pub parse: Box<dyn FnOnce() -> ParsedRows + Send>,
+    pub progress: f64,
+}
+
+/// Returns the next task, or `None` at the end of the input.
+pub(crate) type TaskReader = Box<dyn FnMut() -> Result<Option<Task>, InputError>>;
+
+/// Consecutive rows of the input, or what was computed from them.
+#[derive(Debug)]
+pub struct Batch<T = RowBatch> {
+    pub content: T,
+    pub row_count: usize,
+    /// The fraction of a file that has been read, and 0 for a stream.
+    pub progress: f64,
+}
+
+type TaskOutput<T> = (Option<Batch<T>>, Option<InputError>);
+
+/// The non-empty batches of an input. All rows before an error in text come before that error.
+///
+/// Asynchronous code calls [`Batches::read_batch`] instead of iterating.
+pub struct Batches<T = RowBatch> {
+    outputs: mpsc::Receiver<oneshot::Receiver<TaskOutput<T>>>,
+    current: Option<oneshot::Receiver<TaskOutput<T>>>,
+    error: Option<InputError>,
+    has_failed: bool,
+}
+
+/// Decoders of binary formats can panic on a damaged file.
+fn catch_panic<T>(operation: impl FnOnce() -> Result<T, InputError>) -> Result<T, InputError> {
+    catch_unwind(AssertUnwindSafe(operation)).unwrap_or_else(|_| Err(InputError::new("the decoder failed; the input may be damaged")))
+}
+
+impl<T: Send + 'static> Batches<T> {
+    /// Reads on a new thread, which ends soon after `self` is dropped. `map` runs on all cores.
+    pub(crate) fn start(
+        open: impl FnOnce() -> Result<TaskReader, InputError> + Send + 'static,
+        map: impl Fn(RowBatch) -> T + Send + Sync + 'static,
+    ) -> Self {
+        let (sender, outputs) = mpsc::channel(MAX_QUEUED_TASKS.min(2 * rayon::current_num_threads()));
+        let map = Arc::new(map);
+        let submit_task = move |Task { parse, progress }| {
+            let ((output_sender, output), map) = (oneshot::channel(), map.clone());
+            rayon::spawn(move || {
+                let parsed = catch_panic(|| Ok(parse()));
+                let ParsedRows { rows, row_count, error } = parsed.unwrap_or_else(|error| ParsedRows::from_result(Err(error)));
+                let batch = (row_count > 0).then(|| Batch { content: map(rows), row_count, progress });
+                let _ = output_sender.send((batch, error));
+            });
+            sender.blocking_send(output).is_ok()
+        };
+        thread::spawn(move || {
+            let result = catch_panic(|| {
+                let mut read_task = open()?;
+                while read_task()?.is_some_and(&submit_task) {}
+                Ok(())
+            });
+            if let Err(error) = result {
+                submit_task(Task { parse: Box::new(|| ParsedRows::from_result(Err(error))), progress: 0.0 });
+            }
+        });
+        Self { outputs, current: None, error: None, has_failed: false }
+    }
+
+    /// Returns the next batch. Cancelling the call loses nothing.
+    pub async fn read_batch(&mut self) -> Result<Option<Batch<T>>, InputError> {
+        while !self.has_failed {
+            if let Some(error) = self.error.take() {
+                self.has_failed = true;
+                return Err(error);
+            }
+            let Some(current) = &mut self.current else {
+                let Some(output) = self.outputs.recv().await else { break };
+                self.current = Some(output);
+                continue;
+            };
+            let (batch, error) = current.await.map_err(InputError::new)?;
+            (self.current, self.error) = (None, error);
+            if batch.is_some() {
+                return Ok(batch);
+            }
+        }
+        Ok(None)
+    }
+}
+
+impl<T: Send + 'static> Iterator for Batches<T> {
+    type Item = Result<T, InputError>;
+
+    fn next(&mut self) -> Option<Self::Item> {
+        let batch = block_on(tokio::task::unconstrained(self.read_batch())).transpose()?;
+        Some(batch.map(|batch| batch.content))
+    }
+}
