@@ -1,6 +1,7 @@
 //! The `tallyhouse` command.
 
 mod commands;
+mod output;
 
 use std::process::ExitCode;
 
@@ -34,8 +35,9 @@ fn find_exit_code(error: &anyhow::Error) -> u8 {
 fn main() -> ExitCode {
     match Arguments::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
+        Err(error) if output::is_closed_pipe(&error) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            output::print_error(&error);
             ExitCode::from(find_exit_code(&error))
         }
     }

@@ -81,6 +81,16 @@ impl Client {
         self.wallet.flush_tasks().await;
     }
 
+    /// Resolves a table name that is written as in SQL.
+    pub fn parse_table_name(&self, text: &str) -> Result<tallyhouse_ledger::TableName, ClientError> {
+        match parse_statement(&format!("DESCRIBE {text}")) {
+            Ok(Statement::Describe(name)) if !text.contains(';') => Ok(crate::catalog::resolve_name(&name, self.namespace)),
+            _ => Err(ClientError::invalid(format!(
+                "{text:?} is not a table name; expected name, \"Quoted Name\" or \"<identity>\".name"
+            ))),
+        }
+    }
+
     /// Executes one statement.
     pub async fn execute(
         &self,

@@ -24,7 +24,7 @@ pub use high_water::Advance;
 pub use response::{QueryResponse, Response, TableCommitment};
 pub use saved::SavedAnswer;
 pub use session::{Session, StateRead, retry_until};
-pub use tables::TableSnapshot;
+pub use tables::{TableSnapshot, UNKNOWN_TABLE_SQLSTATE};
 pub use tallyhouse_rpc::messages::state::HeaderChoice;
 pub use tallyhouse_sql as sql;
 pub use write::{

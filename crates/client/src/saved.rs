@@ -1,6 +1,6 @@
 //! Answers saved to a file, and their offline verification.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, fs::File, io::Read, path::Path};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ use crate::{
     tables::{read_table_access, report_unknown_table},
 };
 
+/// A longer file is read as a truncated one.
+const MAX_FILE_BYTES: u64 = 1 << 30;
 /// Ends in the format version.
 const FILE_SIGNATURE: &[u8] = b"tallyhouse answer 1\n";
 
@@ -101,6 +103,15 @@ impl SavedAnswer {
     pub fn to_bytes(&self) -> Vec<u8> {
         let body = codec::encode(self);
         [FILE_SIGNATURE, &compute_checksum(&body).0, &body].concat()
+    }
+
+    /// Reads the file at `path`, without verifying it.
+    pub fn load(path: &Path) -> Result<Self, ClientError> {
+        let mut bytes = Vec::new();
+        File::open(path)
+            .and_then(|file| file.take(MAX_FILE_BYTES).read_to_end(&mut bytes))
+            .map_err(|error| ClientError::invalid(format!("{}: {error}", path.display())))?;
+        Self::from_bytes(&bytes)
     }
 
     pub fn from_bytes(bytes: &[u8]) -> Result<Self, ClientError> {

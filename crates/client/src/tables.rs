@@ -17,7 +17,7 @@ use crate::{
     session::{CALL_TIMEOUT, READ_HEDGE_DELAY},
 };
 
-pub(crate) const UNKNOWN_TABLE_SQLSTATE: &str = "42P01";
+pub const UNKNOWN_TABLE_SQLSTATE: &str = "42P01";
 
 /// The longest verified prefix of each dictionary.
 #[derive(Default)]

@@ -7,7 +7,7 @@ use tallyhouse_sql::Datum;
 use crate::DateOrder;
 
 const SYNTAX_ERROR: &str = "is not a valid date or timestamp; expected yyyy-mm-dd[ hh:mm:ss]";
-const ORDER_ERROR: &str = "may start with the day or the month; use --date-order dmy or --date-order mdy";
+pub(crate) const ORDER_ERROR: &str = "may start with the day or the month; use --date-order dmy or --date-order mdy";
 
 /// Returns the integer encoding of `text` in the date or timestamp type `data_type`.
 pub(crate) fn parse_datetime(text: &str, data_type: DataType, order: Option<DateOrder>) -> Result<i128, &'static str> {

@@ -76,16 +76,17 @@ impl Decimal {
 
 /// Parses a number as people write it, for a column with `scale` fractional digits.
 pub(crate) fn parse_number(text: &str, scale: u8, options: &ReadOptions) -> Result<i128, NumberError> {
-    let plain = match Decimal::parse(text) {
-        Ok(number) if number.scale == 0 && !text.ends_with('.') && options.decimal_separator.is_none() => Some(number),
-        Ok(_) if options.decimal_separator == Some(b',') => None,
-        Ok(number) if number.scale == 3 && scale < 3 => None,
-        Ok(number) => Some(number),
-        Err(NumberError::Syntax) => None,
-        Err(error) => return Err(error),
-    };
-    let number = plain.map_or_else(|| parse_grouped_number(text, scale, options), Ok)?;
-    number.rescale(scale, options.rounds_numbers)
+    parse_written_number(text, scale, options)?.rescale(scale, options.rounds_numbers)
+}
+
+/// Resolves the separators of `text`. A column's `scale` below 3 makes `1.234` ambiguous.
+pub(crate) fn parse_written_number(text: &str, scale: u8, options: &ReadOptions) -> Result<Decimal, NumberError> {
+    let has_decimal_comma = options.decimal_separator == Some(b',');
+    match Decimal::parse(text) {
+        Ok(number) if !(has_decimal_comma && text.contains('.') || number.scale == 3 && scale < 3) => Ok(number),
+        Ok(_) | Err(NumberError::Syntax) => parse_grouped_number(text, scale, options),
+        Err(error) => Err(error),
+    }
 }
 
 fn parse_grouped_number(text: &str, scale: u8, options: &ReadOptions) -> Result<Decimal, NumberError> {

@@ -1,16 +1,35 @@
 //! One module per command.
 
 mod ceremony;
+mod client_arguments;
+mod completions;
 mod deploy;
 mod genesis;
 mod keygen;
+mod load;
 mod localnet;
 mod network_arguments;
 mod node;
+mod read_arguments;
+mod shell;
+mod sql;
 mod status;
+mod table_proposal;
+mod verify;
+mod whoami;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run SQL and print the verified results. Without SQL, start an interactive shell
+    Sql(sql::Arguments),
+    /// Add the rows of CSV, Parquet or JSON Lines files, or of standard input, to a table
+    Load(load::Arguments),
+    /// Check a saved answer offline, and print its SQL, rows and state
+    Verify(verify::Arguments),
+    /// Print the profile's identity, as GRANT takes it
+    Whoami(whoami::Arguments),
+    /// Print the completion script for a shell
+    Completions(completions::Arguments),
     /// Start or stop a network of node processes on this machine
     #[command(subcommand)]
     Localnet(localnet::Arguments),
@@ -32,6 +51,11 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Sql(arguments) => block_on(arguments.run()),
+            Self::Load(arguments) => block_on(arguments.run()),
+            Self::Verify(arguments) => block_on(arguments.run()),
+            Self::Whoami(arguments) => arguments.run(),
+            Self::Completions(arguments) => arguments.run(),
             Self::Localnet(arguments) => block_on(arguments.run()),
             Self::Status(arguments) => block_on(arguments.run()),
             Self::Node(arguments) => arguments.run(),
@@ -44,5 +68,9 @@ impl Command {
 }
 
 fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
-    tokio::runtime::Runtime::new()?.block_on(command)
+    let runtime = tokio::runtime::Runtime::new()?;
+    let result = runtime.block_on(command);
+    // An interrupted command does not wait for its blocking tasks.
+    runtime.shutdown_background();
+    result
 }

@@ -1,0 +1,43 @@
+//! The flags and helpers that commands with a profile share.
+
+use std::{io, path::PathBuf, time::Duration};
+
+use anyhow::Context;
+use tallyhouse_client::{Client, Profile};
+use tokio::signal::unix::{SignalKind, signal};
+
+const MAX_TIMEOUT_SECONDS: f64 = 604_800.0;
+
+#[derive(clap::Args)]
+pub struct ProfileArguments {
+    /// The TOML file that names the network, your key and the default namespace
+    #[arg(long, value_name = "FILE", env = "TALLYHOUSE_PROFILE")]
+    profile: PathBuf,
+}
+
+impl ProfileArguments {
+    pub fn load_profile(&self) -> anyhow::Result<Profile> {
+        Ok(Profile::load(&self.profile)?)
+    }
+
+    pub fn open_client(&self) -> anyhow::Result<Client> {
+        Ok(Client::from_profile(&self.load_profile()?)?)
+    }
+}
+
+pub fn parse_timeout(text: &str) -> anyhow::Result<Duration> {
+    let seconds = text.parse().ok().filter(|seconds| *seconds > 0.0 && *seconds <= MAX_TIMEOUT_SECONDS);
+    seconds.map(Duration::from_secs_f64).with_context(|| format!("expected seconds above 0 and at most {MAX_TIMEOUT_SECONDS}"))
+}
+
+/// Handles SIGINT and SIGTERM from now on, and returns a future that ends at the next one.
+pub fn listen_for_termination() -> io::Result<impl Future<Output = ()> + Send> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}

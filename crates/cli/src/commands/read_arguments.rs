@@ -1,0 +1,77 @@
+//! The flags that say how an input is written.
+
+use anyhow::{Context, bail};
+use encoding_rs::Encoding;
+use tallyhouse_loader::{DateOrder, Format, ReadOptions};
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Input")]
+pub struct ReadArguments {
+    /// [default: decided by the first bytes]
+    #[arg(long, value_parser = ["csv", "jsonl", "parquet"])]
+    format: Option<String>,
+    /// The text's encoding, such as windows-1252 [default: UTF-8, or UTF-16 after a byte order mark]
+    #[arg(long, value_parser = parse_encoding)]
+    encoding: Option<&'static Encoding>,
+    /// The CSV delimiter [default: the comma, semicolon, tab or vertical bar that splits the header]
+    #[arg(long, value_name = "CHARACTER", value_parser = parse_delimiter)]
+    delimiter: Option<u8>,
+    /// The CSV input has no header, and has the table's columns in order
+    #[arg(long)]
+    no_header: bool,
+    /// Read TEXT as NULL in every column. Outside VARCHAR columns, NA, N/A, NULL, \N, NaN and None already are
+    #[arg(long = "null", value_name = "TEXT", allow_hyphen_values = true)]
+    null_texts: Vec<String>,
+    /// Read an empty CSV field in a VARCHAR column as the empty string instead of NULL
+    #[arg(long)]
+    keep_empty_text: bool,
+    /// The order in dates such as 01/02/2024, which are otherwise rejected
+    #[arg(long, value_parser = ["dmy", "mdy"])]
+    date_order: Option<String>,
+    /// The decimal separator in numbers such as 1,234, which are otherwise rejected
+    #[arg(long, value_parser = [".", ","])]
+    decimal_separator: Option<String>,
+    /// Round numbers that have more fractional digits than their column, instead of failing
+    #[arg(long)]
+    round: bool,
+    /// Skip columns that the table lacks
+    #[arg(long)]
+    ignore_extra_columns: bool,
+    /// Fill nullable columns that the input lacks with NULL
+    #[arg(long)]
+    allow_missing_columns: bool,
+}
+
+fn parse_encoding(label: &str) -> anyhow::Result<&'static Encoding> {
+    Encoding::for_label_no_replacement(label.as_bytes()).context("expected a name such as utf-8, utf-16le or windows-1252")
+}
+
+fn parse_delimiter(text: &str) -> anyhow::Result<u8> {
+    match text.as_bytes() {
+        b"tab" | br"\t" => Ok(b'\t'),
+        [byte] if !b"\"\r\n".contains(byte) => Ok(*byte),
+        _ => bail!("expected \"tab\" or one ASCII character other than a quote or a line break"),
+    }
+}
+
+impl ReadArguments {
+    pub fn to_options(&self) -> ReadOptions {
+        ReadOptions {
+            format: self.format.as_deref().map(|name| match name {
+                "csv" => Format::Csv,
+                "jsonl" => Format::JsonLines,
+                _ => Format::Parquet,
+            }),
+            encoding: self.encoding,
+            delimiter: self.delimiter,
+            is_headerless: self.no_header,
+            null_texts: self.null_texts.clone(),
+            keeps_empty_text: self.keep_empty_text,
+            date_order: self.date_order.as_deref().map(|name| if name == "dmy" { DateOrder::DayFirst } else { DateOrder::MonthFirst }),
+            decimal_separator: self.decimal_separator.as_ref().and_then(|text| text.bytes().next()),
+            rounds_numbers: self.round,
+            ignores_extra_columns: self.ignore_extra_columns,
+            allows_missing_columns: self.allow_missing_columns,
+        }
+    }
+}

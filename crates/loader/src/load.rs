@@ -1,0 +1,119 @@
+//! Loads of files: one pass that checks every row, and one that saves them.
+//!
+//! An error in a file therefore saves nothing. The digest of the rows is the load's id, so that
+//! running a load again adds only the rows that are still missing.
+
+use std::{sync::Arc, time::Duration};
+
+use tallyhouse_client::{ClientError, Load, LoadOptions, LoadReport, Session, WriteError};
+use tallyhouse_ledger::TableName;
+use tallyhouse_primitives::Digest;
+use tallyhouse_schema::{RowBatch, TableSchema, Value};
+use tokio_util::sync::CancellationToken;
+
+use crate::{InputError, ReadOptions, Source};
+
+/// Loads inputs into one table.
+pub struct Loader {
+    pub session: Arc<Session>,
+    pub table: TableName,
+    /// A load fails if the network saves nothing for this long.
+    pub timeout: Duration,
+    /// Saves a file's rows even if an earlier load saved the same rows.
+    pub allows_duplicates: bool,
+    /// Ends a load early, once the rows that were already sent have an outcome.
+    pub interrupt: CancellationToken,
+}
+
+/// A file whose rows are all valid for a schema.
+pub struct CheckedFile {
+    source: Source,
+    schema: TableSchema,
+    options: ReadOptions,
+    /// Covers the values in order, and not their spelling or format.
+    rows_digest: Digest,
+    batch_hashes: Vec<blake3::Hash>,
+    pub row_count: u64,
+}
+
+/// Returns an injective encoding of `rows`, row by row.
+fn serialize_rows(rows: &RowBatch) -> Vec<u8> {
+    let mut bytes = Vec::with_capacity(rows.row_count() * rows.columns.len() * 6);
+    for row in 0..rows.row_count() {
+        for values in &rows.columns {
+            match &values[row] {
+                Value::Null => bytes.push(u8::MAX),
+                Value::Integer(integer) => {
+                    let zigzag = ((integer << 1) ^ (integer >> 127)) as u128;
+                    let length = 16 - zigzag.leading_zeros() as usize / 8;
+                    bytes.push(length as u8);
+                    bytes.extend_from_slice(&zigzag.to_le_bytes());
+                    bytes.truncate(bytes.len() - 16 + length);
+                }
+                // UTF-8 contains neither delimiter.
+                Value::Text(text) => {
+                    bytes.push(u8::MAX - 1);
+                    bytes.extend_from_slice(text.as_bytes());
+                    bytes.push(u8::MAX - 1);
+                }
+            }
+        }
+    }
+    bytes
+}
+
+impl CheckedFile {
+    /// Reads all of `source`, and reports the fraction that is read to `report_progress`.
+    pub async fn check(source: Source, schema: &TableSchema, options: &ReadOptions, report_progress: impl Fn(f64)) -> Result<Self, InputError> {
+        let mut batches = source.read_batches(schema, options, |rows| {
+            let bytes = serialize_rows(&rows);
+            (blake3::hash(&bytes), bytes)
+        });
+        let mut hasher = blake3::Hasher::new_derive_key("tallyhouse/loaded-rows/v1");
+        let (mut batch_hashes, mut row_count) = (Vec::new(), 0);
+        while let Some(batch) = batches.read_batch().await? {
+            let (hash, bytes) = batch.content;
+            hasher.update(&bytes);
+            batch_hashes.push(hash);
+            row_count += batch.row_count as u64;
+            report_progress(batch.progress);
+        }
+        let rows_digest = Digest(hasher.finalize().into());
+        Ok(Self { source, schema: schema.clone(), options: options.clone(), rows_digest, batch_hashes, row_count })
+    }
+}
+
+pub(crate) fn report_interrupt() -> ClientError {
+    ClientError::unavailable("the load was interrupted")
+}
+
+impl Loader {
+    /// Saves the rows of `file`, and reports the number of saved rows to `report_progress`.
+    pub async fn load_file(&self, file: &CheckedFile, report_progress: impl Fn(u64)) -> Result<LoadReport, WriteError> {
+        let id = (!self.allows_duplicates).then_some(file.rows_digest);
+        let options = LoadOptions { id, timeout: self.timeout, ..LoadOptions::default() };
+        let start = self.interrupt.run_until_cancelled(Load::start(&self.session, &self.table, options));
+        let mut load = start.await.ok_or_else(report_interrupt)??;
+        let send = self.interrupt.run_until_cancelled(send_rows(file, &mut load, report_progress));
+        match send.await.unwrap_or_else(|| Err(report_interrupt())) {
+            Ok(()) => load.finish().await,
+            Err(cause) => Err(load.abort(cause).await),
+        }
+    }
+}
+
+async fn send_rows(file: &CheckedFile, load: &mut Load, report_progress: impl Fn(u64)) -> Result<(), ClientError> {
+    if load.table().definition.schema != file.schema {
+        return Err(ClientError::invalid("the table was replaced during the load"));
+    }
+    let mut batches = file.source.read_batches(&file.schema, &file.options, |rows| (blake3::hash(&serialize_rows(&rows)), rows));
+    let mut expected_hashes = file.batch_hashes.iter();
+    loop {
+        match (batches.read_batch().await?.map(|batch| batch.content), expected_hashes.next()) {
+            (None, None) => return Ok(()),
+            (Some((hash, rows)), Some(expected)) if hash == *expected => load.write_rows(rows).await.map_err(|error| error.cause)?,
+            _ => return Err(ClientError::invalid("the file changed during the load")),
+        }
+        report_progress(load.get_progress().row_count);
+    }
+}
