@@ -82,9 +82,14 @@ impl Client {
     }
 
     /// Resolves a table name that is written as in SQL.
-    pub fn parse_table_name(&self, text: &str) -> Result<tallyhouse_ledger::TableName, ClientError> {
+    pub fn parse_table_name(
+        &self,
+        text: &str,
+    ) -> Result<tallyhouse_ledger::TableName, ClientError> {
         match parse_statement(&format!("DESCRIBE {text}")) {
-            Ok(Statement::Describe(name)) if !text.contains(';') => Ok(crate::catalog::resolve_name(&name, self.namespace)),
+            Ok(Statement::Describe(name)) if !text.contains(';') => {
+                Ok(crate::catalog::resolve_name(&name, self.namespace))
+            }
             _ => Err(ClientError::invalid(format!(
                 "{text:?} is not a table name; expected name, \"Quoted Name\" or \"<identity>\".name"
             ))),

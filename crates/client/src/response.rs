@@ -62,7 +62,8 @@ impl TableCommitment {
     /// Returns `signed_at_ms` in the form `2027-01-07T10:00:00.250Z`.
     pub fn format_signed_at(&self) -> String {
         let time = chrono::DateTime::from_timestamp_millis(self.signed_at_ms as i64);
-        time.unwrap_or_default().to_rfc3339_opts(chrono::SecondsFormat::Millis, true)
+        time.unwrap_or_default()
+            .to_rfc3339_opts(chrono::SecondsFormat::Millis, true)
     }
 
     fn new(table: &Table, header: &Header) -> Self {
@@ -80,7 +81,10 @@ impl TableCommitment {
 impl QueryResponse {
     /// Returns the warning to show if a grant made the result incomplete.
     pub fn describe_withheld_data(&self) -> Option<&'static str> {
-        match (self.output.has_suppressed_groups, self.output.has_withheld_values) {
+        match (
+            self.output.has_suppressed_groups,
+            self.output.has_withheld_values,
+        ) {
             (true, true) => Some("the grant withheld groups and values that cover too few rows"),
             (true, false) => Some("the grant withheld groups that cover too few rows"),
             (false, true) => Some("the grant withheld values that cover too few rows"),

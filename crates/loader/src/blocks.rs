@@ -25,14 +25,18 @@ pub(crate) struct BlockReader {
 }
 
 fn count_lines(bytes: &[u8]) -> u64 {
-    let lone_returns = memchr_iter(b'\r', bytes).filter(|index| bytes.get(index + 1) != Some(&b'\n'));
+    let lone_returns =
+        memchr_iter(b'\r', bytes).filter(|index| bytes.get(index + 1) != Some(&b'\n'));
     (memchr_iter(b'\n', bytes).count() + lone_returns.count()) as u64
 }
 
 impl Block {
     /// Returns the line of the first byte from `offset` on that is not a line break.
     pub fn find_line(&self, offset: usize) -> u64 {
-        let break_length = self.bytes[offset..].iter().take_while(|byte| b"\r\n".contains(byte)).count();
+        let break_length = self.bytes[offset..]
+            .iter()
+            .take_while(|byte| b"\r\n".contains(byte))
+            .count();
         self.first_line + count_lines(&self.bytes[..offset + break_length])
     }
 
@@ -41,10 +45,14 @@ impl Block {
         match str::from_utf8(&self.bytes) {
             Ok(text) => (text, None),
             Err(error) => {
-                let cause = "the text is not UTF-8; name its encoding, as in --encoding windows-1252";
+                let cause =
+                    "the text is not UTF-8; name its encoding, as in --encoding windows-1252";
                 let end = find_last_line_end(&self.bytes[..=error.valid_up_to()]).unwrap_or(0);
                 let text = str::from_utf8(&self.bytes[..end]).unwrap_or_default();
-                (text, Some(InputError::new(cause).at_line(self.find_line(error.valid_up_to()))))
+                (
+                    text,
+                    Some(InputError::new(cause).at_line(self.find_line(error.valid_up_to()))),
+                )
             }
         }
     }
@@ -80,10 +88,16 @@ fn find_boundary(bytes: &[u8], delimiter: Option<u8>) -> Boundary {
         while is_quoted {
             match find_quote(start).map(|index| (index, bytes.get(index + 1).copied())) {
                 Some((index, Some(b'"'))) => start = index + 2,
-                Some((index, Some(next))) if is_separator(next) => (start, is_quoted) = (index + 1, false),
+                Some((index, Some(next))) if is_separator(next) => {
+                    (start, is_quoted) = (index + 1, false)
+                }
                 found => {
                     let is_malformed = found.is_some_and(|(_, next)| next.is_some());
-                    return Boundary { open_quote: Some(quote), is_malformed, ..boundary };
+                    return Boundary {
+                        open_quote: Some(quote),
+                        is_malformed,
+                        ..boundary
+                    };
                 }
             }
         }
@@ -92,14 +106,24 @@ fn find_boundary(bytes: &[u8], delimiter: Option<u8>) -> Boundary {
 
 impl BlockReader {
     pub fn new(input: Box<dyn Read + Send>, is_stream: bool) -> Self {
-        Self { input, is_stream, pending: Block { bytes: Vec::new(), first_line: 1 }, is_at_end: false }
+        Self {
+            input,
+            is_stream,
+            pending: Block {
+                bytes: Vec::new(),
+                first_line: 1,
+            },
+            is_at_end: false,
+        }
     }
 
     /// Reads more input. The input always ends in a line break.
     fn fill_buffer(&mut self) -> Result<(), InputError> {
         let bytes = &mut self.pending.bytes;
         if bytes.len() > MAX_RECORD_BYTES {
-            let cause = format!("the record is longer than {MAX_RECORD_BYTES} bytes; is a closing quote missing?");
+            let cause = format!(
+                "the record is longer than {MAX_RECORD_BYTES} bytes; is a closing quote missing?"
+            );
             return Err(InputError::new(cause).at_line(self.pending.first_line));
         }
         let start = bytes.len();
@@ -110,7 +134,10 @@ impl BlockReader {
             result
         } else {
             bytes.reserve(BLOCK_BYTES);
-            self.input.by_ref().take(BLOCK_BYTES as u64).read_to_end(bytes)
+            self.input
+                .by_ref()
+                .take(BLOCK_BYTES as u64)
+                .read_to_end(bytes)
         };
         match result {
             Ok(0) => {
@@ -118,7 +145,9 @@ impl BlockReader {
                 bytes.push(b'\n');
             }
             Err(error) if error.kind() != ErrorKind::Interrupted => {
-                return Err(InputError::new(error).at_line(self.pending.first_line + count_lines(bytes)));
+                return Err(
+                    InputError::new(error).at_line(self.pending.first_line + count_lines(bytes))
+                );
             }
             _ => {}
         }
@@ -136,11 +165,12 @@ impl BlockReader {
     pub fn peek_line(&mut self, offset: usize) -> Result<Option<&[u8]>, InputError> {
         loop {
             let rest = &self.pending.bytes[offset..];
-            let length = memchr::memchr2(b'\n', b'\r', rest).and_then(|index| match rest[index..] {
-                [b'\r'] => None,
-                [b'\r', b'\n', ..] => Some(index + 2),
-                _ => Some(index + 1),
-            });
+            let length =
+                memchr::memchr2(b'\n', b'\r', rest).and_then(|index| match rest[index..] {
+                    [b'\r'] => None,
+                    [b'\r', b'\n', ..] => Some(index + 2),
+                    _ => Some(index + 1),
+                });
             match length {
                 Some(length) => return Ok(Some(&self.pending.bytes[offset..offset + length])),
                 None if self.is_at_end => return Ok(None),
@@ -156,9 +186,14 @@ impl BlockReader {
             if boundary.end > 0 {
                 return Ok(Some(self.take_block(boundary.end)));
             }
-            if let Some(quote) = boundary.open_quote.filter(|_| boundary.is_malformed || self.is_at_end) {
+            if let Some(quote) = boundary
+                .open_quote
+                .filter(|_| boundary.is_malformed || self.is_at_end)
+            {
                 let cause = match boundary.is_malformed {
-                    true => "text follows the closing quote of a field; a quote inside a quoted field is written twice",
+                    true => {
+                        "text follows the closing quote of a field; a quote inside a quoted field is written twice"
+                    }
                     false => "a quoted field has no closing quote",
                 };
                 return Err(InputError::new(cause).at_line(self.pending.find_line(quote)));

@@ -3,7 +3,10 @@
 use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch},
     compute::{CastOptions, cast_with_options},
-    datatypes::{DataType as ArrowType, Decimal128Type, Float32Type, Float64Type, Int64Type, Schema, TimeUnit},
+    datatypes::{
+        DataType as ArrowType, Decimal128Type, Float32Type, Float64Type, Int64Type, Schema,
+        TimeUnit,
+    },
 };
 use tallyhouse_schema::{DataType, MICROSECONDS_PER_DAY, RowBatch, TableSchema, Value};
 
@@ -26,23 +29,62 @@ pub(crate) struct ArrowConverter {
 }
 
 /// Converts `batch`, whose first row has the index `first_row` in its input. Columns match by name.
-pub fn convert_record_batch(batch: &RecordBatch, first_row: u64, schema: &TableSchema, options: &ReadOptions) -> Result<RowBatch, InputError> {
+pub fn convert_record_batch(
+    batch: &RecordBatch,
+    first_row: u64,
+    schema: &TableSchema,
+    options: &ReadOptions,
+) -> Result<RowBatch, InputError> {
     ArrowConverter::new(batch.schema_ref(), schema, options)?.convert_batch(batch, first_row)
 }
 
 impl ArrowConverter {
-    pub fn new(input: &Schema, schema: &TableSchema, options: &ReadOptions) -> Result<Self, InputError> {
+    pub fn new(
+        input: &Schema,
+        schema: &TableSchema,
+        options: &ReadOptions,
+    ) -> Result<Self, InputError> {
         let names = input.fields().iter().map(|field| field.name().as_str());
-        let names = names.map(|name| if name == PANDAS_INDEX_COLUMN { "" } else { name });
-        Ok(Self { targets: map_columns(names, schema, options)?, parsers: ValueParser::build_for_schema(schema), options: options.clone() })
+        let names = names.map(|name| {
+            if name == PANDAS_INDEX_COLUMN {
+                ""
+            } else {
+                name
+            }
+        });
+        Ok(Self {
+            targets: map_columns(names, schema, options)?,
+            parsers: ValueParser::build_for_schema(schema),
+            options: options.clone(),
+        })
     }
 
-    pub fn convert_batch(&self, batch: &RecordBatch, first_row: u64) -> Result<RowBatch, InputError> {
-        let convert_column = |(index, parser)| match self.targets.iter().position(|target| *target == Some(index)) {
-            Some(field) => ColumnConverter { parser, options: &self.options, first_row }.convert_array(batch.column(field)),
+    pub fn convert_batch(
+        &self,
+        batch: &RecordBatch,
+        first_row: u64,
+    ) -> Result<RowBatch, InputError> {
+        let convert_column = |(index, parser)| match self
+            .targets
+            .iter()
+            .position(|target| *target == Some(index))
+        {
+            Some(field) => ColumnConverter {
+                parser,
+                options: &self.options,
+                first_row,
+            }
+            .convert_array(batch.column(field)),
             None => Ok(vec![Value::Null; batch.num_rows()]),
         };
-        Ok(RowBatch { columns: self.parsers.iter().enumerate().map(convert_column).collect::<Result<_, _>>()? })
+        Ok(RowBatch {
+            columns: self
+                .parsers
+                .iter()
+                .enumerate()
+                .map(convert_column)
+                .collect::<Result<_, _>>()?,
+        })
     }
 }
 
@@ -56,33 +98,71 @@ impl ColumnConverter<'_> {
     fn convert_array(&self, array: &ArrayRef) -> Result<Vec<Value>, InputError> {
         let (source, target) = (array.data_type(), self.parser.column.data_type);
         let cast_to = |arrow_type: &ArrowType| {
-            let options = CastOptions { safe: false, ..CastOptions::default() };
-            cast_with_options(array, arrow_type, &options).map_err(|error| self.parser.build_error(error))
+            let options = CastOptions {
+                safe: false,
+                ..CastOptions::default()
+            };
+            cast_with_options(array, arrow_type, &options)
+                .map_err(|error| self.parser.build_error(error))
         };
         let (scale, rounds) = (self.parser.scale, self.options.rounds_numbers);
         let is_number = target.is_numeric() || target == DataType::Boolean;
         let is_datetime = target.ticks_per_day().is_some();
         match source {
-            _ if array.logical_null_count() == array.len() => self.collect_values((0..array.len()).map(|_| None), Ok),
+            _ if array.logical_null_count() == array.len() => {
+                self.collect_values((0..array.len()).map(|_| None), Ok)
+            }
             ArrowType::Dictionary(_, values) => self.convert_array(&cast_to(values)?),
-            ArrowType::Utf8 => self.collect_values(array.as_string::<i32>().iter(), |text| self.parser.parse_text(text, self.options)),
-            ArrowType::LargeUtf8 | ArrowType::Utf8View | ArrowType::Binary | ArrowType::LargeBinary | ArrowType::BinaryView => {
+            ArrowType::Utf8 => self.collect_values(array.as_string::<i32>().iter(), |text| {
+                self.parser.parse_text(text, self.options)
+            }),
+            ArrowType::LargeUtf8
+            | ArrowType::Utf8View
+            | ArrowType::Binary
+            | ArrowType::LargeBinary
+            | ArrowType::BinaryView => self.convert_array(&cast_to(&ArrowType::Utf8)?),
+            _ if self.parser.is_text()
+                && (source.is_primitive() || *source == ArrowType::Boolean) =>
+            {
                 self.convert_array(&cast_to(&ArrowType::Utf8)?)
             }
-            _ if self.parser.is_text() && (source.is_primitive() || *source == ArrowType::Boolean) => self.convert_array(&cast_to(&ArrowType::Utf8)?),
             ArrowType::Int64 if is_number => {
-                self.collect_integers(array.as_primitive::<Int64Type>().iter(), |integer| Decimal { digits: integer.into(), scale: 0 }.rescale(scale, rounds))
+                self.collect_integers(array.as_primitive::<Int64Type>().iter(), |integer| {
+                    Decimal {
+                        digits: integer.into(),
+                        scale: 0,
+                    }
+                    .rescale(scale, rounds)
+                })
             }
-            ArrowType::Decimal128(_, source_scale) if is_number => self.collect_integers(array.as_primitive::<Decimal128Type>().iter(), |digits| {
-                Decimal { digits, scale: (*source_scale).into() }.rescale(scale, rounds)
-            }),
-            ArrowType::UInt64 if is_number => self.convert_array(&cast_to(&ArrowType::Decimal128(38, 0))?),
-            ArrowType::Decimal32(_, scale) | ArrowType::Decimal64(_, scale) | ArrowType::Decimal256(_, scale) if is_number => {
+            ArrowType::Decimal128(_, source_scale) if is_number => {
+                self.collect_integers(array.as_primitive::<Decimal128Type>().iter(), |digits| {
+                    Decimal {
+                        digits,
+                        scale: (*source_scale).into(),
+                    }
+                    .rescale(scale, rounds)
+                })
+            }
+            ArrowType::UInt64 if is_number => {
+                self.convert_array(&cast_to(&ArrowType::Decimal128(38, 0))?)
+            }
+            ArrowType::Decimal32(_, scale)
+            | ArrowType::Decimal64(_, scale)
+            | ArrowType::Decimal256(_, scale)
+                if is_number =>
+            {
                 self.convert_array(&cast_to(&ArrowType::Decimal128(38, *scale))?)
             }
-            _ if is_number && (source.is_integer() || *source == ArrowType::Boolean) => self.convert_array(&cast_to(&ArrowType::Int64)?),
-            ArrowType::Float32 if is_number => self.convert_floats(array.as_primitive::<Float32Type>().iter()),
-            ArrowType::Float64 if is_number => self.convert_floats(array.as_primitive::<Float64Type>().iter()),
+            _ if is_number && (source.is_integer() || *source == ArrowType::Boolean) => {
+                self.convert_array(&cast_to(&ArrowType::Int64)?)
+            }
+            ArrowType::Float32 if is_number => {
+                self.convert_floats(array.as_primitive::<Float32Type>().iter())
+            }
+            ArrowType::Float64 if is_number => {
+                self.convert_floats(array.as_primitive::<Float64Type>().iter())
+            }
             ArrowType::Date32 | ArrowType::Date64 | ArrowType::Timestamp(..) if is_datetime => {
                 let nanoseconds_per_tick: i128 = match source {
                     ArrowType::Date32 => i128::from(MICROSECONDS_PER_DAY) * 1_000,
@@ -91,30 +171,47 @@ impl ColumnConverter<'_> {
                     ArrowType::Timestamp(TimeUnit::Nanosecond, _) => 1,
                     _ => 1_000_000,
                 };
-                self.collect_integers(cast_to(&ArrowType::Int64)?.as_primitive::<Int64Type>().iter(), |ticks| {
-                    let microseconds = match nanoseconds_per_tick {
-                        1 => (i128::from(ticks) + 500).div_euclid(1_000),
-                        _ => i128::from(ticks) * (nanoseconds_per_tick / 1_000),
-                    };
-                    convert_microseconds(microseconds, target)
-                })
+                self.collect_integers(
+                    cast_to(&ArrowType::Int64)?
+                        .as_primitive::<Int64Type>()
+                        .iter(),
+                    |ticks| {
+                        let microseconds = match nanoseconds_per_tick {
+                            1 => (i128::from(ticks) + 500).div_euclid(1_000),
+                            _ => i128::from(ticks) * (nanoseconds_per_tick / 1_000),
+                        };
+                        convert_microseconds(microseconds, target)
+                    },
+                )
             }
-            _ => Err(self.parser.build_error(format!("the input has the type {source}, expected one that converts to {target}"))),
+            _ => Err(self.parser.build_error(format!(
+                "the input has the type {source}, expected one that converts to {target}"
+            ))),
         }
     }
 
     /// NaN is NULL, as in pandas.
-    fn convert_floats<T: Copy + Into<f64> + std::fmt::LowerExp>(&self, floats: impl Iterator<Item = Option<T>>) -> Result<Vec<Value>, InputError> {
+    fn convert_floats<T: Copy + Into<f64> + std::fmt::LowerExp>(
+        &self,
+        floats: impl Iterator<Item = Option<T>>,
+    ) -> Result<Vec<Value>, InputError> {
         let (scale, rounds) = (self.parser.scale, self.options.rounds_numbers);
         let factor = 10f64.powi(scale.into());
-        self.collect_integers(floats.map(|float| float.filter(|float| !(*float).into().is_nan())), |float| {
-            // A decimal of at most 15 digits that rounds to the value is its shortest representation.
-            let scaled = (float.into() * factor).round();
-            match size_of::<T>() == 8 && scale <= 22 && scaled.abs() < 1e15 && scaled / factor == float.into() {
-                true => Ok((scaled as i64).into()),
-                false => convert_float(&format!("{float:e}"), scale, rounds),
-            }
-        })
+        self.collect_integers(
+            floats.map(|float| float.filter(|float| !(*float).into().is_nan())),
+            |float| {
+                // A decimal of at most 15 digits that rounds to the value is its shortest representation.
+                let scaled = (float.into() * factor).round();
+                match size_of::<T>() == 8
+                    && scale <= 22
+                    && scaled.abs() < 1e15
+                    && scaled / factor == float.into()
+                {
+                    true => Ok((scaled as i64).into()),
+                    false => convert_float(&format!("{float:e}"), scale, rounds),
+                }
+            },
+        )
     }
 
     fn collect_integers<T, E: std::fmt::Display>(
@@ -128,7 +225,11 @@ impl ColumnConverter<'_> {
         })
     }
 
-    fn collect_values<T>(&self, elements: impl Iterator<Item = Option<T>>, convert: impl Fn(T) -> Result<Value, InputError>) -> Result<Vec<Value>, InputError> {
+    fn collect_values<T>(
+        &self,
+        elements: impl Iterator<Item = Option<T>>,
+        convert: impl Fn(T) -> Result<Value, InputError>,
+    ) -> Result<Vec<Value>, InputError> {
         let mut values = Vec::with_capacity(elements.size_hint().0);
         for (row, element) in (self.first_row + 1..).zip(elements) {
             let value = element.map_or_else(|| self.parser.validate_value(Value::Null), &convert);

@@ -7,7 +7,9 @@ use crate::{InputError, ReadOptions, error::quote_text};
 /// Returns `name` in lower case, with underscores between its words.
 pub(crate) fn normalize_name(name: &str) -> String {
     let words = name.split(|character: char| !character.is_alphanumeric());
-    Vec::from_iter(words.filter(|word| !word.is_empty())).join("_").to_lowercase()
+    Vec::from_iter(words.filter(|word| !word.is_empty()))
+        .join("_")
+        .to_lowercase()
 }
 
 /// Finds the column that is called `name`, or else the only one that differs from it in case,
@@ -17,8 +19,12 @@ pub(crate) fn find_column(schema: &TableSchema, name: &str) -> Option<usize> {
         let to_key = |name: &str| normalize_name(name).replace('_', "");
         let key = to_key(name);
         let columns = schema.columns().iter().enumerate();
-        let mut matches = columns.filter(|(_, column)| !key.is_empty() && to_key(&column.name) == key);
-        matches.next().filter(|_| matches.next().is_none()).map(|(index, _)| index)
+        let mut matches =
+            columns.filter(|(_, column)| !key.is_empty() && to_key(&column.name) == key);
+        matches
+            .next()
+            .filter(|_| matches.next().is_none())
+            .map(|(index, _)| index)
     })
 }
 
@@ -28,7 +34,9 @@ pub(crate) fn list_column_names(schema: &TableSchema) -> String {
 
 pub(crate) fn report_extra_column(schema: &TableSchema, name: &str) -> InputError {
     let expected = list_column_names(schema);
-    let cause = format!("the table has no such column, expected one of {expected}; use --ignore-extra-columns to skip it");
+    let cause = format!(
+        "the table has no such column, expected one of {expected}; use --ignore-extra-columns to skip it"
+    );
     InputError::new(cause).in_column(name)
 }
 
@@ -50,9 +58,18 @@ pub(crate) fn map_columns<'a>(
         targets.push(target);
     }
     for (index, column) in schema.columns().iter().enumerate() {
-        if !targets.contains(&Some(index)) && !(column.is_nullable && options.allows_missing_columns) {
-            let fix = if column.is_nullable { "; use --allow-missing-columns to fill it with NULL" } else { ", which is NOT NULL" };
-            return Err(InputError::new(format!("the input lacks the column {}{fix}", quote_text(&column.name))));
+        if !targets.contains(&Some(index))
+            && !(column.is_nullable && options.allows_missing_columns)
+        {
+            let fix = if column.is_nullable {
+                "; use --allow-missing-columns to fill it with NULL"
+            } else {
+                ", which is NOT NULL"
+            };
+            return Err(InputError::new(format!(
+                "the input lacks the column {}{fix}",
+                quote_text(&column.name)
+            )));
         }
     }
     Ok(targets)

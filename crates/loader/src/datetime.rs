@@ -7,18 +7,29 @@ use tallyhouse_sql::Datum;
 use crate::DateOrder;
 
 const SYNTAX_ERROR: &str = "is not a valid date or timestamp; expected yyyy-mm-dd[ hh:mm:ss]";
-pub(crate) const ORDER_ERROR: &str = "may start with the day or the month; use --date-order dmy or --date-order mdy";
+pub(crate) const ORDER_ERROR: &str =
+    "may start with the day or the month; use --date-order dmy or --date-order mdy";
 
 /// Returns the integer encoding of `text` in the date or timestamp type `data_type`.
-pub(crate) fn parse_datetime(text: &str, data_type: DataType, order: Option<DateOrder>) -> Result<i128, &'static str> {
+pub(crate) fn parse_datetime(
+    text: &str,
+    data_type: DataType,
+    order: Option<DateOrder>,
+) -> Result<i128, &'static str> {
     let microseconds = match parse_iso_timestamp(text.as_bytes()) {
         Some(microseconds) => microseconds.into(),
         None => {
             let (date, rest) = split_date(text, order)?;
             let rest = rest.trim_start_matches([',', ' ']);
-            let twelve_hour_time = ["%I:%M:%S%.f %p", "%I:%M %p"].iter().find_map(|format| NaiveTime::parse_from_str(rest, format).ok());
+            let twelve_hour_time = ["%I:%M:%S%.f %p", "%I:%M %p"]
+                .iter()
+                .find_map(|format| NaiveTime::parse_from_str(rest, format).ok());
             let time = twelve_hour_time.map_or(rest.to_owned(), |time| time.to_string());
-            let parsed_type = if data_type == DataType::Date { DataType::Timestamp } else { data_type };
+            let parsed_type = if data_type == DataType::Date {
+                DataType::Timestamp
+            } else {
+                data_type
+            };
             match Datum::from(format!("{date} {time}")).to_value(parsed_type) {
                 Ok(Value::Integer(microseconds)) => microseconds,
                 _ => return Err(SYNTAX_ERROR),
@@ -29,10 +40,15 @@ pub(crate) fn parse_datetime(text: &str, data_type: DataType, order: Option<Date
 }
 
 /// Converts microseconds since 1970-01-01 to the integer encoding of `data_type`.
-pub(crate) fn convert_microseconds(microseconds: i128, data_type: DataType) -> Result<i128, &'static str> {
+pub(crate) fn convert_microseconds(
+    microseconds: i128,
+    data_type: DataType,
+) -> Result<i128, &'static str> {
     let day = i128::from(MICROSECONDS_PER_DAY);
     match data_type {
-        DataType::Date if microseconds % day != 0 => Err("has a time of day, but the column is a DATE"),
+        DataType::Date if microseconds % day != 0 => {
+            Err("has a time of day, but the column is a DATE")
+        }
         DataType::Date => Ok(microseconds / day),
         _ => Ok(microseconds),
     }
@@ -41,21 +57,37 @@ pub(crate) fn convert_microseconds(microseconds: i128, data_type: DataType) -> R
 /// The fast path: `yyyy-mm-dd[ hh:mm:ss[.ffffff][Z]]`.
 fn parse_iso_timestamp(text: &[u8]) -> Option<i64> {
     let read_digits = |digits: &[u8]| {
-        digits.iter().try_fold(0, |number, digit| digit.is_ascii_digit().then(|| number * 10 + u32::from(digit - b'0')))
+        digits.iter().try_fold(0, |number, digit| {
+            digit
+                .is_ascii_digit()
+                .then(|| number * 10 + u32::from(digit - b'0'))
+        })
     };
-    let (date @ [_, _, _, _, b'-', _, _, b'-', _, _], rest) = text.split_first_chunk::<10>()? else {
+    let (date @ [_, _, _, _, b'-', _, _, b'-', _, _], rest) = text.split_first_chunk::<10>()?
+    else {
         return None;
     };
-    let date = NaiveDate::from_ymd_opt(read_digits(&date[..4])? as i32, read_digits(&date[5..7])?, read_digits(&date[8..])?)?;
+    let date = NaiveDate::from_ymd_opt(
+        read_digits(&date[..4])? as i32,
+        read_digits(&date[5..7])?,
+        read_digits(&date[8..])?,
+    )?;
     let time = match rest.strip_suffix(b"Z").unwrap_or(rest) {
         [] => NaiveTime::MIN,
         time @ [b' ' | b'T', _, _, b':', _, _, b':', _, _, fraction @ ..] => {
             let microseconds = match fraction {
                 [] => 0,
-                [b'.', digits @ ..] if digits.len() <= 6 => read_digits(digits)? * 10u32.pow(6 - digits.len() as u32),
+                [b'.', digits @ ..] if digits.len() <= 6 => {
+                    read_digits(digits)? * 10u32.pow(6 - digits.len() as u32)
+                }
                 _ => return None,
             };
-            NaiveTime::from_hms_micro_opt(read_digits(&time[1..3])?, read_digits(&time[4..6])?, read_digits(&time[7..9])?, microseconds)?
+            NaiveTime::from_hms_micro_opt(
+                read_digits(&time[1..3])?,
+                read_digits(&time[4..6])?,
+                read_digits(&time[7..9])?,
+                microseconds,
+            )?
         }
         _ => return None,
     };
@@ -66,7 +98,13 @@ fn parse_iso_timestamp(text: &[u8]) -> Option<i64> {
 fn split_field(text: &str) -> (&str, &str) {
     let text = text.trim_start_matches(['-', '/', '.', ',', ' ']);
     let is_numeric = text.starts_with(|character: char| character.is_ascii_digit());
-    let is_end = |character: char| if is_numeric { !character.is_ascii_digit() } else { !character.is_ascii_alphabetic() };
+    let is_end = |character: char| {
+        if is_numeric {
+            !character.is_ascii_digit()
+        } else {
+            !character.is_ascii_alphabetic()
+        }
+    };
     text.split_at(text.find(is_end).unwrap_or(text.len()))
 }
 
@@ -90,7 +128,10 @@ fn split_date(text: &str, order: Option<DateOrder>) -> Result<(NaiveDate, &str),
         (1 | 2, 2, _) => return Err("has no four-digit year; expected yyyy-mm-dd"),
         _ => return Err(SYNTAX_ERROR),
     };
-    let month = month.parse().ok().or_else(|| Some(month.parse::<Month>().ok()?.number_from_month()));
+    let month = month
+        .parse()
+        .ok()
+        .or_else(|| Some(month.parse::<Month>().ok()?.number_from_month()));
     let build_date = || NaiveDate::from_ymd_opt(year.parse().ok()?, month?, day.parse().ok()?);
     Ok((build_date().ok_or(SYNTAX_ERROR)?, rest))
 }

@@ -23,19 +23,32 @@ pub struct InputError {
 
 impl InputError {
     pub(crate) fn new(cause: impl fmt::Display) -> Self {
-        Self { location: None, column: None, cause: cause.to_string() }
+        Self {
+            location: None,
+            column: None,
+            cause: cause.to_string(),
+        }
     }
 
     pub(crate) fn at_line(self, line: u64) -> Self {
-        Self { location: Some(Location::Line(line)), ..self }
+        Self {
+            location: Some(Location::Line(line)),
+            ..self
+        }
     }
 
     pub(crate) fn at_row(self, row: u64) -> Self {
-        Self { location: Some(Location::Row(row)), ..self }
+        Self {
+            location: Some(Location::Row(row)),
+            ..self
+        }
     }
 
     pub(crate) fn in_column(self, name: &str) -> Self {
-        Self { column: Some(name.to_owned()), ..self }
+        Self {
+            column: Some(name.to_owned()),
+            ..self
+        }
     }
 }
 
@@ -53,8 +66,14 @@ impl fmt::Display for InputError {
             Location::Line(line) => format!("line {line}"),
             Location::Row(row) => format!("row {row}"),
         });
-        let column = self.column.as_ref().map(|name| format!("column {}", quote_text(name)));
-        match Vec::from_iter(location.into_iter().chain(column)).join(", ").as_str() {
+        let column = self
+            .column
+            .as_ref()
+            .map(|name| format!("column {}", quote_text(name)));
+        match Vec::from_iter(location.into_iter().chain(column))
+            .join(", ")
+            .as_str()
+        {
             "" => formatter.write_str(&self.cause),
             position => write!(formatter, "{position}: {}", self.cause),
         }

@@ -3,7 +3,10 @@
 use std::{collections::HashSet, sync::Arc};
 
 use arrow::datatypes::DataType as ArrowType;
-use tallyhouse_schema::{Column, DataType, MAX_COLUMNS, MAX_DICTIONARY_TEXT_BYTES, MICROSECONDS_PER_DAY, Role, RowBatch, TableSchema, Value};
+use tallyhouse_schema::{
+    Column, DataType, MAX_COLUMNS, MAX_DICTIONARY_TEXT_BYTES, MICROSECONDS_PER_DAY, Role, RowBatch,
+    TableSchema, Value,
+};
 
 use crate::{
     InputError, ReadOptions, Source,
@@ -39,8 +42,14 @@ enum Kind {
     #[default]
     Null,
     Boolean,
-    Number { whole_digits: i32, scale: i32 },
-    Datetime { has_time: bool, has_zone: bool },
+    Number {
+        whole_digits: i32,
+        scale: i32,
+    },
+    Datetime {
+        has_time: bool,
+        has_zone: bool,
+    },
     Text,
 }
 
@@ -58,12 +67,29 @@ impl Kind {
     fn merge(self, other: Self) -> Self {
         match (self, other) {
             (Self::Null, kind) | (kind, Self::Null) => kind,
-            (Self::Number { whole_digits, scale }, Self::Number { whole_digits: other_digits, scale: other_scale }) => {
-                Self::Number { whole_digits: whole_digits.max(other_digits), scale: scale.max(other_scale) }
-            }
-            (Self::Datetime { has_time, has_zone }, Self::Datetime { has_time: other_time, has_zone: other_zone }) => {
-                Self::Datetime { has_time: has_time || other_time, has_zone: has_zone || other_zone }
-            }
+            (
+                Self::Number {
+                    whole_digits,
+                    scale,
+                },
+                Self::Number {
+                    whole_digits: other_digits,
+                    scale: other_scale,
+                },
+            ) => Self::Number {
+                whole_digits: whole_digits.max(other_digits),
+                scale: scale.max(other_scale),
+            },
+            (
+                Self::Datetime { has_time, has_zone },
+                Self::Datetime {
+                    has_time: other_time,
+                    has_zone: other_zone,
+                },
+            ) => Self::Datetime {
+                has_time: has_time || other_time,
+                has_zone: has_zone || other_zone,
+            },
             _ if self == other => self,
             _ => Self::Text,
         }
@@ -73,11 +99,23 @@ impl Kind {
     fn to_data_type(self) -> DataType {
         match self {
             Self::Boolean => DataType::Boolean,
-            Self::Number { whole_digits: ..=7, scale: 0 } => DataType::Integer,
-            Self::Number { whole_digits: ..=18, scale: 0 } => DataType::BigInt,
-            Self::Number { whole_digits: whole_digits @ ..=38, scale } => {
+            Self::Number {
+                whole_digits: ..=7,
+                scale: 0,
+            } => DataType::Integer,
+            Self::Number {
+                whole_digits: ..=18,
+                scale: 0,
+            } => DataType::BigInt,
+            Self::Number {
+                whole_digits: whole_digits @ ..=38,
+                scale,
+            } => {
                 let scale = scale.min(MAX_PROPOSED_SCALE).min(38 - whole_digits);
-                DataType::Decimal { precision: (whole_digits + scale + 3).clamp(12, 38) as u8, scale: scale as u8 }
+                DataType::Decimal {
+                    precision: (whole_digits + scale + 3).clamp(12, 38) as u8,
+                    scale: scale as u8,
+                }
             }
             Self::Datetime { has_zone: true, .. } => DataType::TimestampTz,
             Self::Datetime { has_time: true, .. } => DataType::Timestamp,
@@ -95,31 +133,53 @@ impl Profile {
         if text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false") {
             return Kind::Boolean;
         }
-        let mut record_ambiguity = |cause: &str| drop(self.ambiguity.get_or_insert_with(|| format!("{} {cause}", quote_text(text))));
+        let mut record_ambiguity = |cause: &str| {
+            self.ambiguity
+                .get_or_insert_with(|| format!("{} {cause}", quote_text(text)));
+        };
         match parse_written_number(text, 3, options) {
             // Postal codes and telephone numbers would lose their leading character.
-            Ok(_) if matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..] | [b'+', ..]) => return Kind::Text,
+            Ok(_) if matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..] | [b'+', ..]) => {
+                return Kind::Text;
+            }
             Ok(Decimal { digits, scale }) => {
                 let digit_count = digits.unsigned_abs().checked_ilog10().unwrap_or(0) as i32 + 1;
                 let is_whole = scale <= 0 || scale == 1 && digits % 10 == 0;
-                return Kind::Number { whole_digits: (digit_count - scale).max(1), scale: if is_whole { 0 } else { scale } };
+                return Kind::Number {
+                    whole_digits: (digit_count - scale).max(1),
+                    scale: if is_whole { 0 } else { scale },
+                };
             }
             Err(error @ NumberError::Ambiguous) => {
                 record_ambiguity(&error.to_string());
-                return Kind::Number { whole_digits: 1, scale: 0 };
+                return Kind::Number {
+                    whole_digits: 1,
+                    scale: 0,
+                };
             }
             Err(_) => {}
         }
         match parse_datetime(text, DataType::TimestampTz, options.date_order) {
             Ok(time) => {
-                let time_of_day = text.split_once(':').map(|(_, rest)| rest.trim_end_matches(['A', 'P', 'M', 'a', 'p', 'm']));
-                let is_zone_character = |character: char| character.is_alphabetic() || character == '+' || character == '-';
-                let has_time = time_of_day.is_some() || time % i128::from(MICROSECONDS_PER_DAY) != 0;
-                Kind::Datetime { has_time, has_zone: time_of_day.is_some_and(|rest| rest.contains(is_zone_character)) }
+                let time_of_day = text
+                    .split_once(':')
+                    .map(|(_, rest)| rest.trim_end_matches(['A', 'P', 'M', 'a', 'p', 'm']));
+                let is_zone_character = |character: char| {
+                    character.is_alphabetic() || character == '+' || character == '-'
+                };
+                let has_time =
+                    time_of_day.is_some() || time % i128::from(MICROSECONDS_PER_DAY) != 0;
+                Kind::Datetime {
+                    has_time,
+                    has_zone: time_of_day.is_some_and(|rest| rest.contains(is_zone_character)),
+                }
             }
             Err(cause) if cause == ORDER_ERROR => {
                 record_ambiguity(cause);
-                Kind::Datetime { has_time: false, has_zone: false }
+                Kind::Datetime {
+                    has_time: false,
+                    has_zone: false,
+                }
             }
             Err(_) => Kind::Text,
         }
@@ -130,7 +190,9 @@ impl Profile {
         for value in values {
             let Value::Text(text) = value else { continue };
             if profile.kind != Kind::Text && !profile.distinct_texts.contains(&text) {
-                profile.kind = profile.classify_text(text.trim(), options).merge(profile.kind);
+                profile.kind = profile
+                    .classify_text(text.trim(), options)
+                    .merge(profile.kind);
             }
             profile.has_long_text |= text.len() > MAX_DICTIONARY_TEXT_BYTES;
             if profile.distinct_texts.len() <= MAX_DIMENSION_VALUES {
@@ -159,10 +221,17 @@ fn convert_arrow_type(arrow_type: &ArrowType) -> Option<DataType> {
         ArrowType::Int8 | ArrowType::UInt8 | ArrowType::Int16 => DataType::SmallInt,
         ArrowType::UInt16 | ArrowType::Int32 => DataType::Integer,
         ArrowType::UInt32 | ArrowType::Int64 => DataType::BigInt,
-        ArrowType::UInt64 => DataType::Decimal { precision: 20, scale: 0 },
-        ArrowType::Decimal32(precision, scale) | ArrowType::Decimal64(precision, scale) | ArrowType::Decimal128(precision, scale) | ArrowType::Decimal256(precision, scale) => {
-            DataType::Decimal { precision: *precision.min(&38), scale: (*scale).clamp(0, 38) as u8 }
-        }
+        ArrowType::UInt64 => DataType::Decimal {
+            precision: 20,
+            scale: 0,
+        },
+        ArrowType::Decimal32(precision, scale)
+        | ArrowType::Decimal64(precision, scale)
+        | ArrowType::Decimal128(precision, scale)
+        | ArrowType::Decimal256(precision, scale) => DataType::Decimal {
+            precision: *precision.min(&38),
+            scale: (*scale).clamp(0, 38) as u8,
+        },
         ArrowType::Date32 | ArrowType::Date64 => DataType::Date,
         ArrowType::Timestamp(_, None) => DataType::Timestamp,
         ArrowType::Timestamp(..) => DataType::TimestampTz,
@@ -175,7 +244,10 @@ fn list_json_keys(mut reader: BlockReader) -> Result<Vec<String>, InputError> {
     let mut keys = Vec::<String>::new();
     while let Some(block) = reader.read_block(None)? {
         for (offset, line) in split_lines(block.decode_text().0) {
-            for (key, _) in parse_members(line).map_err(|error| error.at_line(block.find_line(offset)))?.unwrap_or_default() {
+            for (key, _) in parse_members(line)
+                .map_err(|error| error.at_line(block.find_line(offset)))?
+                .unwrap_or_default()
+            {
                 if keys.len() <= MAX_COLUMNS && !keys.iter().any(|known| *known == key.0) {
                     keys.push(key.0.into_owned());
                 }
@@ -186,44 +258,96 @@ fn list_json_keys(mut reader: BlockReader) -> Result<Vec<String>, InputError> {
 }
 
 /// Returns each column's name, and its type if the format declares one.
-fn list_input_columns(source: &Source, options: &ReadOptions) -> Result<Vec<(String, Option<DataType>)>, InputError> {
+fn list_input_columns(
+    source: &Source,
+    options: &ReadOptions,
+) -> Result<Vec<(String, Option<DataType>)>, InputError> {
     let names = match source.open_content(options, Arc::default())? {
         Content::Csv(mut reader) => read_header_names(&mut reader, options)?,
         Content::JsonLines(reader) => list_json_keys(reader)?,
         Content::Parquet(builder) => {
-            let fields = builder.schema().fields().iter().filter(|field| field.name() != PANDAS_INDEX_COLUMN);
-            return Ok(fields.map(|field| (field.name().clone(), convert_arrow_type(field.data_type()))).collect());
+            let fields = builder
+                .schema()
+                .fields()
+                .iter()
+                .filter(|field| field.name() != PANDAS_INDEX_COLUMN);
+            return Ok(fields
+                .map(|field| (field.name().clone(), convert_arrow_type(field.data_type())))
+                .collect());
         }
     };
-    let choose_name = |(number, name)| (if options.is_headerless { format!("column_{number}") } else { name }, None);
+    let choose_name = |(number, name)| {
+        (
+            if options.is_headerless {
+                format!("column_{number}")
+            } else {
+                name
+            },
+            None,
+        )
+    };
     Ok((1..).zip(names).map(choose_name).collect())
 }
 
 /// Reads all of `sources`, which are files, and takes the columns from the first. It blocks.
-pub fn propose_schema(sources: &[Source], options: &ReadOptions) -> Result<SchemaProposal, InputError> {
-    let first = sources.first().ok_or_else(|| InputError::new("there is no input"))?;
+pub fn propose_schema(
+    sources: &[Source],
+    options: &ReadOptions,
+) -> Result<SchemaProposal, InputError> {
+    let first = sources
+        .first()
+        .ok_or_else(|| InputError::new("there is no input"))?;
     let declared = list_input_columns(first, options)?;
-    let build_column = |(name, data_type): &(String, Option<DataType>)| Column::new(normalize_name(name), data_type.unwrap_or(TEXT_TYPE), Role::Plain);
-    let text_schema = TableSchema::new(declared.iter().map(build_column).collect()).map_err(InputError::new)?;
+    let build_column = |(name, data_type): &(String, Option<DataType>)| {
+        Column::new(
+            normalize_name(name),
+            data_type.unwrap_or(TEXT_TYPE),
+            Role::Plain,
+        )
+    };
+    let text_schema =
+        TableSchema::new(declared.iter().map(build_column).collect()).map_err(InputError::new)?;
     let mut profiles = Vec::from_iter(declared.iter().map(|_| Profile::default()));
     for source in sources {
         let task_options = options.clone();
-        let profile_rows = move |rows: RowBatch| Vec::from_iter(rows.columns.into_iter().map(|values| Profile::from_values(values, &task_options)));
+        let profile_rows = move |rows: RowBatch| {
+            Vec::from_iter(
+                rows.columns
+                    .into_iter()
+                    .map(|values| Profile::from_values(values, &task_options)),
+            )
+        };
         for batch_profiles in source.read_batches(&text_schema, options, profile_rows) {
-            profiles.iter_mut().zip(batch_profiles?).for_each(|(profile, other)| profile.merge(other));
+            profiles
+                .iter_mut()
+                .zip(batch_profiles?)
+                .for_each(|(profile, other)| profile.merge(other));
         }
     }
-    let mut proposal = SchemaProposal { columns: text_schema.into(), dimension_candidates: Vec::new() };
+    let mut proposal = SchemaProposal {
+        columns: text_schema.into(),
+        dimension_candidates: Vec::new(),
+    };
     let mut has_time_column = false;
-    for ((column, (_, declared_type)), profile) in proposal.columns.iter_mut().zip(declared).zip(profiles) {
+    for ((column, (_, declared_type)), profile) in
+        proposal.columns.iter_mut().zip(declared).zip(profiles)
+    {
         column.data_type = declared_type.unwrap_or(profile.kind.to_data_type());
         if let Some(cause) = profile.ambiguity.filter(|_| column.data_type != TEXT_TYPE) {
             return Err(InputError::new(cause).in_column(&column.name));
         }
         if column.data_type.is_numeric() {
-            column.role = if column.name == "id" || column.name.ends_with("_id") { Role::Plain } else { Role::Measure };
+            column.role = if column.name == "id" || column.name.ends_with("_id") {
+                Role::Plain
+            } else {
+                Role::Measure
+            };
         } else if column.data_type.ticks_per_day().is_some() {
-            column.role = if std::mem::replace(&mut has_time_column, true) { Role::Plain } else { Role::Time };
+            column.role = if std::mem::replace(&mut has_time_column, true) {
+                Role::Plain
+            } else {
+                Role::Time
+            };
         } else if !profile.has_long_text && profile.distinct_texts.len() <= MAX_DIMENSION_VALUES {
             proposal.dimension_candidates.push(column.name.clone());
         }

@@ -59,7 +59,9 @@ pub(crate) fn parse_members(line: &str) -> Result<Option<Vec<(Text<'_>, &RawValu
 
 /// Returns each line of `text` with its offset.
 pub(crate) fn split_lines(text: &str) -> impl Iterator<Item = (usize, &str)> {
-    text.split(['\n', '\r']).scan(0, |offset, line| Some((std::mem::replace(offset, *offset + line.len() + 1), line)))
+    text.split(['\n', '\r']).scan(0, |offset, line| {
+        Some((std::mem::replace(offset, *offset + line.len() + 1), line))
+    })
 }
 
 pub(crate) struct JsonParser {
@@ -70,7 +72,11 @@ pub(crate) struct JsonParser {
 
 impl JsonParser {
     pub fn new(schema: &TableSchema, options: &ReadOptions) -> Self {
-        Self { schema: schema.clone(), parsers: ValueParser::build_for_schema(schema), options: options.clone() }
+        Self {
+            schema: schema.clone(),
+            parsers: ValueParser::build_for_schema(schema),
+            options: options.clone(),
+        }
     }
 
     pub fn parse_block(&self, block: &Block) -> ParsedRows {
@@ -85,14 +91,26 @@ impl JsonParser {
     }
 
     /// `targets` caches the table's column for each key.
-    fn parse_line<'a>(&self, line: &'a str, targets: &mut HashMap<Cow<'a, str>, Option<usize>>, rows: &mut ParsedRows) -> Result<(), InputError> {
-        let Some(members) = parse_members(line)? else { return Ok(()) };
+    fn parse_line<'a>(
+        &self,
+        line: &'a str,
+        targets: &mut HashMap<Cow<'a, str>, Option<usize>>,
+        rows: &mut ParsedRows,
+    ) -> Result<(), InputError> {
+        let Some(members) = parse_members(line)? else {
+            return Ok(());
+        };
         for (Text(key), json) in members {
-            match *targets.entry(key.clone()).or_insert_with(|| find_column(&self.schema, &key)) {
+            match *targets
+                .entry(key.clone())
+                .or_insert_with(|| find_column(&self.schema, &key))
+            {
                 Some(target) if rows.has_value(target) => {
                     return Err(InputError::new("the object has this key twice").in_column(&key));
                 }
-                Some(target) => rows.push_value(target, self.parse_value(json.get(), &self.parsers[target])?),
+                Some(target) => {
+                    rows.push_value(target, self.parse_value(json.get(), &self.parsers[target])?)
+                }
                 None if self.options.ignores_extra_columns => {}
                 None => return Err(report_extra_column(&self.schema, &key)),
             }
@@ -104,10 +122,13 @@ impl JsonParser {
         match json.as_bytes() {
             b"null" => parser.validate_value(Value::Null),
             [b'"', ..] => {
-                let Text(text) = serde_json::from_str(json).map_err(|error| parser.build_error(error))?;
+                let Text(text) =
+                    serde_json::from_str(json).map_err(|error| parser.build_error(error))?;
                 parser.parse_text(&text, &self.options)
             }
-            [b'{' | b'[', ..] if !parser.is_text() => Err(parser.build_error("the value is an object or an array")),
+            [b'{' | b'[', ..] if !parser.is_text() => {
+                Err(parser.build_error("the value is an object or an array"))
+            }
             [b'-' | b'0'..=b'9', ..] if parser.column.data_type.is_numeric() => {
                 let integer = convert_float(json, parser.scale, self.options.rounds_numbers);
                 let report = |error| parser.build_error(format!("{json:.60} {error}"));

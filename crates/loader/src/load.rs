@@ -64,7 +64,12 @@ fn serialize_rows(rows: &RowBatch) -> Vec<u8> {
 
 impl CheckedFile {
     /// Reads all of `source`, and reports the fraction that is read to `report_progress`.
-    pub async fn check(source: Source, schema: &TableSchema, options: &ReadOptions, report_progress: impl Fn(f64)) -> Result<Self, InputError> {
+    pub async fn check(
+        source: Source,
+        schema: &TableSchema,
+        options: &ReadOptions,
+        report_progress: impl Fn(f64),
+    ) -> Result<Self, InputError> {
         let mut batches = source.read_batches(schema, options, |rows| {
             let bytes = serialize_rows(&rows);
             (blake3::hash(&bytes), bytes)
@@ -79,7 +84,14 @@ impl CheckedFile {
             report_progress(batch.progress);
         }
         let rows_digest = Digest(hasher.finalize().into());
-        Ok(Self { source, schema: schema.clone(), options: options.clone(), rows_digest, batch_hashes, row_count })
+        Ok(Self {
+            source,
+            schema: schema.clone(),
+            options: options.clone(),
+            rows_digest,
+            batch_hashes,
+            row_count,
+        })
     }
 }
 
@@ -89,12 +101,24 @@ pub(crate) fn report_interrupt() -> ClientError {
 
 impl Loader {
     /// Saves the rows of `file`, and reports the number of saved rows to `report_progress`.
-    pub async fn load_file(&self, file: &CheckedFile, report_progress: impl Fn(u64)) -> Result<LoadReport, WriteError> {
+    pub async fn load_file(
+        &self,
+        file: &CheckedFile,
+        report_progress: impl Fn(u64),
+    ) -> Result<LoadReport, WriteError> {
         let id = (!self.allows_duplicates).then_some(file.rows_digest);
-        let options = LoadOptions { id, timeout: self.timeout, ..LoadOptions::default() };
-        let start = self.interrupt.run_until_cancelled(Load::start(&self.session, &self.table, options));
+        let options = LoadOptions {
+            id,
+            timeout: self.timeout,
+            ..LoadOptions::default()
+        };
+        let start =
+            self.interrupt
+                .run_until_cancelled(Load::start(&self.session, &self.table, options));
         let mut load = start.await.ok_or_else(report_interrupt)??;
-        let send = self.interrupt.run_until_cancelled(send_rows(file, &mut load, report_progress));
+        let send = self
+            .interrupt
+            .run_until_cancelled(send_rows(file, &mut load, report_progress));
         match send.await.unwrap_or_else(|| Err(report_interrupt())) {
             Ok(()) => load.finish().await,
             Err(cause) => Err(load.abort(cause).await),
@@ -102,16 +126,31 @@ impl Loader {
     }
 }
 
-async fn send_rows(file: &CheckedFile, load: &mut Load, report_progress: impl Fn(u64)) -> Result<(), ClientError> {
+async fn send_rows(
+    file: &CheckedFile,
+    load: &mut Load,
+    report_progress: impl Fn(u64),
+) -> Result<(), ClientError> {
     if load.table().definition.schema != file.schema {
-        return Err(ClientError::invalid("the table was replaced during the load"));
+        return Err(ClientError::invalid(
+            "the table was replaced during the load",
+        ));
     }
-    let mut batches = file.source.read_batches(&file.schema, &file.options, |rows| (blake3::hash(&serialize_rows(&rows)), rows));
+    let mut batches = file
+        .source
+        .read_batches(&file.schema, &file.options, |rows| {
+            (blake3::hash(&serialize_rows(&rows)), rows)
+        });
     let mut expected_hashes = file.batch_hashes.iter();
     loop {
-        match (batches.read_batch().await?.map(|batch| batch.content), expected_hashes.next()) {
+        match (
+            batches.read_batch().await?.map(|batch| batch.content),
+            expected_hashes.next(),
+        ) {
             (None, None) => return Ok(()),
-            (Some((hash, rows)), Some(expected)) if hash == *expected => load.write_rows(rows).await.map_err(|error| error.cause)?,
+            (Some((hash, rows)), Some(expected)) if hash == *expected => {
+                load.write_rows(rows).await.map_err(|error| error.cause)?
+            }
             _ => return Err(ClientError::invalid("the file changed during the load")),
         }
         report_progress(load.get_progress().row_count);

@@ -14,7 +14,9 @@ pub(crate) enum NumberError {
     Overflow,
     #[error("has more than {0} fractional digits; use --round to round it")]
     Inexact(u8),
-    #[error("has a decimal or a thousands separator; use --decimal-separator . or --decimal-separator ,")]
+    #[error(
+        "has a decimal or a thousands separator; use --decimal-separator . or --decimal-separator ,"
+    )]
     Ambiguous,
 }
 
@@ -40,7 +42,9 @@ impl Decimal {
                 b'0'..=b'9' => return Err(NumberError::Overflow),
                 b'.' if point.is_none() => point = Some(digit_count),
                 b'e' | b'E' => {
-                    exponent = unsigned[index + 1..].parse::<i16>().map_err(|_| NumberError::Syntax)?;
+                    exponent = unsigned[index + 1..]
+                        .parse::<i16>()
+                        .map_err(|_| NumberError::Syntax)?;
                     break;
                 }
                 _ => return Err(NumberError::Syntax),
@@ -50,7 +54,11 @@ impl Decimal {
             return Err(NumberError::Syntax);
         }
         Ok(Self {
-            digits: if text.starts_with('-') { -digits } else { digits },
+            digits: if text.starts_with('-') {
+                -digits
+            } else {
+                digits
+            },
             scale: digit_count - point.unwrap_or(digit_count) - i32::from(exponent),
         })
     }
@@ -63,7 +71,9 @@ impl Decimal {
         }
         let factor = 10i128.checked_pow(shift.unsigned_abs());
         if shift > 0 {
-            return factor.and_then(|factor| self.digits.checked_mul(factor)).ok_or(NumberError::Overflow);
+            return factor
+                .and_then(|factor| self.digits.checked_mul(factor))
+                .ok_or(NumberError::Overflow);
         }
         let factor = factor.unwrap_or(i128::MAX);
         let (quotient, remainder) = (self.digits / factor, self.digits % factor);
@@ -75,35 +85,60 @@ impl Decimal {
 }
 
 /// Parses a number as people write it, for a column with `scale` fractional digits.
-pub(crate) fn parse_number(text: &str, scale: u8, options: &ReadOptions) -> Result<i128, NumberError> {
+pub(crate) fn parse_number(
+    text: &str,
+    scale: u8,
+    options: &ReadOptions,
+) -> Result<i128, NumberError> {
     parse_written_number(text, scale, options)?.rescale(scale, options.rounds_numbers)
 }
 
 /// Resolves the separators of `text`. A column's `scale` below 3 makes `1.234` ambiguous.
-pub(crate) fn parse_written_number(text: &str, scale: u8, options: &ReadOptions) -> Result<Decimal, NumberError> {
+pub(crate) fn parse_written_number(
+    text: &str,
+    scale: u8,
+    options: &ReadOptions,
+) -> Result<Decimal, NumberError> {
     let has_decimal_comma = options.decimal_separator == Some(b',');
     match Decimal::parse(text) {
-        Ok(number) if !(has_decimal_comma && text.contains('.') || number.scale == 3 && scale < 3) => Ok(number),
+        Ok(number)
+            if !(has_decimal_comma && text.contains('.') || number.scale == 3 && scale < 3) =>
+        {
+            Ok(number)
+        }
         Ok(_) | Err(NumberError::Syntax) => parse_grouped_number(text, scale, options),
         Err(error) => Err(error),
     }
 }
 
-fn parse_grouped_number(text: &str, scale: u8, options: &ReadOptions) -> Result<Decimal, NumberError> {
+fn parse_grouped_number(
+    text: &str,
+    scale: u8,
+    options: &ReadOptions,
+) -> Result<Decimal, NumberError> {
     let text = text.replace('\u{2212}', "-");
     let unsigned = text.strip_prefix(['-', '+']).unwrap_or(&text);
     let read_with = |point: char, other: char| {
         let (whole, fraction) = unsigned.split_once(point).unwrap_or((unsigned, ""));
-        let groups = Vec::from_iter(whole.split(|character| character == other || GROUP_SEPARATORS.contains(&character)));
-        let is_leading_group = |group: &str| (1..=3).contains(&group.len()) && !group.starts_with('0');
-        if groups.len() > 1 && !(is_leading_group(groups[0]) && groups[1..].iter().all(|group| group.len() == 3)) {
+        let groups = Vec::from_iter(
+            whole.split(|character| character == other || GROUP_SEPARATORS.contains(&character)),
+        );
+        let is_leading_group =
+            |group: &str| (1..=3).contains(&group.len()) && !group.starts_with('0');
+        if groups.len() > 1
+            && !(is_leading_group(groups[0]) && groups[1..].iter().all(|group| group.len() == 3))
+        {
             return Err(NumberError::Syntax);
         }
         let sign = &text[..text.len() - unsigned.len()];
         let point = if unsigned.contains(point) { "." } else { "" };
         Decimal::parse(&format!("{sign}{}{point}{fraction}", groups.concat()))
     };
-    match (options.decimal_separator, read_with('.', ','), read_with(',', '.')) {
+    match (
+        options.decimal_separator,
+        read_with('.', ','),
+        read_with(',', '.'),
+    ) {
         (Some(b','), _, with_comma) => with_comma,
         (Some(_), with_point, _) | (None, with_point, Err(_)) => with_point,
         (None, Ok(with_point), Ok(with_comma)) if with_point == with_comma => Ok(with_point),

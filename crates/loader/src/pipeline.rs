@@ -23,12 +23,22 @@ pub(crate) struct ParsedRows {
 
 impl ParsedRows {
     pub fn new(column_count: usize) -> Self {
-        Self { rows: RowBatch { columns: vec![Vec::new(); column_count] }, row_count: 0, error: None }
+        Self {
+            rows: RowBatch {
+                columns: vec![Vec::new(); column_count],
+            },
+            row_count: 0,
+            error: None,
+        }
     }
 
     pub fn from_result(result: Result<RowBatch, InputError>) -> Self {
         match result {
-            Ok(rows) => Self { row_count: rows.row_count(), rows, error: None },
+            Ok(rows) => Self {
+                row_count: rows.row_count(),
+                rows,
+                error: None,
+            },
             Err(error) => Self::new(0).finish(Some(error)),
         }
     }
@@ -56,7 +66,10 @@ impl ParsedRows {
 
     /// Drops an incomplete row.
     pub fn finish(mut self, error: Option<InputError>) -> Self {
-        self.rows.columns.iter_mut().for_each(|values| values.truncate(self.row_count));
+        self.rows
+            .columns
+            .iter_mut()
+            .for_each(|values| values.truncate(self.row_count));
         Self { error, ..self }
     }
 }
@@ -93,7 +106,11 @@ pub struct Batches<T = RowBatch> {
 
 /// Decoders of binary formats can panic on a damaged file.
 fn catch_panic<T>(operation: impl FnOnce() -> Result<T, InputError>) -> Result<T, InputError> {
-    catch_unwind(AssertUnwindSafe(operation)).unwrap_or_else(|_| Err(InputError::new("the decoder failed; the input may be damaged")))
+    catch_unwind(AssertUnwindSafe(operation)).unwrap_or_else(|_| {
+        Err(InputError::new(
+            "the decoder failed; the input may be damaged",
+        ))
+    })
 }
 
 impl<T: Send + 'static> Batches<T> {
@@ -102,14 +119,23 @@ impl<T: Send + 'static> Batches<T> {
         open: impl FnOnce() -> Result<TaskReader, InputError> + Send + 'static,
         map: impl Fn(RowBatch) -> T + Send + Sync + 'static,
     ) -> Self {
-        let (sender, outputs) = mpsc::channel(MAX_QUEUED_TASKS.min(2 * rayon::current_num_threads()));
+        let (sender, outputs) =
+            mpsc::channel(MAX_QUEUED_TASKS.min(2 * rayon::current_num_threads()));
         let map = Arc::new(map);
         let submit_task = move |Task { parse, progress }| {
             let ((output_sender, output), map) = (oneshot::channel(), map.clone());
             rayon::spawn(move || {
                 let parsed = catch_panic(|| Ok(parse()));
-                let ParsedRows { rows, row_count, error } = parsed.unwrap_or_else(|error| ParsedRows::from_result(Err(error)));
-                let batch = (row_count > 0).then(|| Batch { content: map(rows), row_count, progress });
+                let ParsedRows {
+                    rows,
+                    row_count,
+                    error,
+                } = parsed.unwrap_or_else(|error| ParsedRows::from_result(Err(error)));
+                let batch = (row_count > 0).then(|| Batch {
+                    content: map(rows),
+                    row_count,
+                    progress,
+                });
                 let _ = output_sender.send((batch, error));
             });
             sender.blocking_send(output).is_ok()
@@ -121,10 +147,18 @@ impl<T: Send + 'static> Batches<T> {
                 Ok(())
             });
             if let Err(error) = result {
-                submit_task(Task { parse: Box::new(|| ParsedRows::from_result(Err(error))), progress: 0.0 });
+                submit_task(Task {
+                    parse: Box::new(|| ParsedRows::from_result(Err(error))),
+                    progress: 0.0,
+                });
             }
         });
-        Self { outputs, current: None, error: None, has_failed: false }
+        Self {
+            outputs,
+            current: None,
+            error: None,
+            has_failed: false,
+        }
     }
 
     /// Returns the next batch. Cancelling the call loses nothing.
@@ -135,7 +169,9 @@ impl<T: Send + 'static> Batches<T> {
                 return Err(error);
             }
             let Some(current) = &mut self.current else {
-                let Some(output) = self.outputs.recv().await else { break };
+                let Some(output) = self.outputs.recv().await else {
+                    break;
+                };
                 self.current = Some(output);
                 continue;
             };

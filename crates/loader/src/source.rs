@@ -56,14 +56,21 @@ impl Read for CountingReader {
 }
 
 /// Returns the rows of the file at `path`, in any supported format.
-pub fn read_file(path: &Path, schema: &TableSchema, options: &ReadOptions) -> Result<Batches, InputError> {
+pub fn read_file(
+    path: &Path,
+    schema: &TableSchema,
+    options: &ReadOptions,
+) -> Result<Batches, InputError> {
     Ok(Source::from_path(path)?.read_batches(schema, options, |rows| rows))
 }
 
 /// Returns the first bytes of `input`, which remain to be read.
 fn peek_signature(input: &mut Box<dyn Read + Send>) -> io::Result<Vec<u8>> {
     let mut signature = Vec::new();
-    input.by_ref().take(PARQUET_SIGNATURE.len() as u64).read_to_end(&mut signature)?;
+    input
+        .by_ref()
+        .take(PARQUET_SIGNATURE.len() as u64)
+        .read_to_end(&mut signature)?;
     let rest = std::mem::replace(input, Box::new(io::empty()));
     *input = Box::new(Cursor::new(signature.clone()).chain(rest));
     Ok(signature)
@@ -71,10 +78,16 @@ fn peek_signature(input: &mut Box<dyn Read + Send>) -> io::Result<Vec<u8>> {
 
 fn starts_with_object(reader: &mut BlockReader) -> Result<bool, InputError> {
     let mut offset = 0;
-    while offset < MAX_LEADING_BLANK_BYTES && let Some(line) = reader.peek_line(offset)? {
+    while offset < MAX_LEADING_BLANK_BYTES
+        && let Some(line) = reader.peek_line(offset)?
+    {
         match line.trim_ascii() {
             [] => offset += line.len(),
-            [b'['] | [b'[', b'{', ..] => return Err(InputError::new("the input is a JSON array, expected one object per line")),
+            [b'['] | [b'[', b'{', ..] => {
+                return Err(InputError::new(
+                    "the input is a JSON array, expected one object per line",
+                ));
+            }
             text => return Ok(text.starts_with(b"{")),
         }
     }
@@ -85,13 +98,19 @@ impl Source {
     /// The path `-` is standard input.
     pub fn from_path(path: &Path) -> Result<Self, InputError> {
         if path == Path::new("-") {
-            return Ok(Self { path: None, byte_count: None });
+            return Ok(Self {
+                path: None,
+                byte_count: None,
+            });
         }
         let metadata = path.metadata()?;
         if metadata.is_dir() {
             return Err(InputError::new("the path is a directory, expected a file"));
         }
-        Ok(Self { path: Some(path.to_owned()), byte_count: metadata.is_file().then_some(metadata.len()) })
+        Ok(Self {
+            path: Some(path.to_owned()),
+            byte_count: metadata.is_file().then_some(metadata.len()),
+        })
     }
 
     pub fn is_stream(&self) -> bool {
@@ -111,18 +130,34 @@ impl Source {
     }
 
     /// Opens the input, and counts the bytes that are read from it in `position`.
-    pub(crate) fn open_content(&self, options: &ReadOptions, position: Arc<AtomicU64>) -> Result<Content, InputError> {
-        let mut input: Box<dyn Read + Send> = Box::new(CountingReader(self.open_bytes()?, position));
+    pub(crate) fn open_content(
+        &self,
+        options: &ReadOptions,
+        position: Arc<AtomicU64>,
+    ) -> Result<Content, InputError> {
+        let mut input: Box<dyn Read + Send> =
+            Box::new(CountingReader(self.open_bytes()?, position));
         let is_compressed = peek_signature(&mut input)?.starts_with(GZIP_SIGNATURE);
         if is_compressed {
             input = Box::new(MultiGzDecoder::new(input));
         }
         let signature = peek_signature(&mut input)?;
         if signature == ZIP_SIGNATURE {
-            return Err(InputError::new("the input is a ZIP archive or a workbook; extract it, or save it as CSV"));
+            return Err(InputError::new(
+                "the input is a ZIP archive or a workbook; extract it, or save it as CSV",
+            ));
         }
-        if options.format.map_or(signature == PARQUET_SIGNATURE, |format| format == Format::Parquet) {
-            let file = match self.path.as_ref().filter(|_| !is_compressed && !self.is_stream()) {
+        if options
+            .format
+            .map_or(signature == PARQUET_SIGNATURE, |format| {
+                format == Format::Parquet
+            })
+        {
+            let file = match self
+                .path
+                .as_ref()
+                .filter(|_| !is_compressed && !self.is_stream())
+            {
                 Some(path) => File::open(path)?,
                 None => {
                     let mut file = tempfile::tempfile()?;
@@ -131,11 +166,19 @@ impl Source {
                     file
                 }
             };
-            return Ok(Content::Parquet(Box::new(ParquetRecordBatchReaderBuilder::try_new(file).map_err(InputError::new)?)));
+            return Ok(Content::Parquet(Box::new(
+                ParquetRecordBatchReaderBuilder::try_new(file).map_err(InputError::new)?,
+            )));
         }
         // Without a decoder for UTF-8, invalid bytes are reported instead of replaced.
-        let encoding = options.encoding.filter(|encoding| *encoding != encoding_rs::UTF_8);
-        let text = DecodeReaderBytesBuilder::new().encoding(encoding).utf8_passthru(true).strip_bom(true).build(input);
+        let encoding = options
+            .encoding
+            .filter(|encoding| *encoding != encoding_rs::UTF_8);
+        let text = DecodeReaderBytesBuilder::new()
+            .encoding(encoding)
+            .utf8_passthru(true)
+            .strip_bom(true)
+            .build(input);
         let mut reader = BlockReader::new(Box::new(text), self.is_stream());
         Ok(match options.format {
             Some(Format::JsonLines) => Content::JsonLines(reader),
@@ -155,18 +198,36 @@ impl Source {
         Batches::start(move || source.open_tasks(&schema, &options), map)
     }
 
-    fn open_tasks(&self, schema: &TableSchema, options: &ReadOptions) -> Result<TaskReader, InputError> {
+    fn open_tasks(
+        &self,
+        schema: &TableSchema,
+        options: &ReadOptions,
+    ) -> Result<TaskReader, InputError> {
         let (position, byte_count) = (Arc::new(AtomicU64::new(0)), self.byte_count);
         let content = self.open_content(options, position.clone())?;
-        let get_progress = move || byte_count.map_or(0.0, |count| position.load(Ordering::Relaxed) as f64 / count as f64);
+        let get_progress = move || {
+            byte_count.map_or(0.0, |count| {
+                position.load(Ordering::Relaxed) as f64 / count as f64
+            })
+        };
         Ok(match content {
             Content::Csv(mut reader) => match CsvParser::open(&mut reader, schema, options)? {
-                Some(parser) => read_text_tasks(reader, Some(parser.delimiter), move |block| parser.parse_block(block), get_progress),
+                Some(parser) => read_text_tasks(
+                    reader,
+                    Some(parser.delimiter),
+                    move |block| parser.parse_block(block),
+                    get_progress,
+                ),
                 None => Box::new(|| Ok(None)),
             },
             Content::JsonLines(reader) => {
                 let parser = JsonParser::new(schema, options);
-                read_text_tasks(reader, None, move |block| parser.parse_block(block), get_progress)
+                read_text_tasks(
+                    reader,
+                    None,
+                    move |block| parser.parse_block(block),
+                    get_progress,
+                )
             }
             Content::Parquet(builder) => read_parquet_tasks(*builder, schema, options)?,
         })
@@ -182,24 +243,40 @@ fn read_text_tasks(
     let parse_block = Arc::new(parse_block);
     Box::new(move || {
         let parse_block = parse_block.clone();
-        let build_task = |block| Task { parse: Box::new(move || parse_block(&block)), progress: get_progress() };
+        let build_task = |block| Task {
+            parse: Box::new(move || parse_block(&block)),
+            progress: get_progress(),
+        };
         Ok(reader.read_block(delimiter)?.map(build_task))
     })
 }
 
-fn read_parquet_tasks(builder: ParquetRecordBatchReaderBuilder<File>, schema: &TableSchema, options: &ReadOptions) -> Result<TaskReader, InputError> {
+fn read_parquet_tasks(
+    builder: ParquetRecordBatchReaderBuilder<File>,
+    schema: &TableSchema,
+    options: &ReadOptions,
+) -> Result<TaskReader, InputError> {
     let converter = Arc::new(ArrowConverter::new(builder.schema(), schema, options)?);
     let total_row_count = builder.metadata().file_metadata().num_rows();
-    let mut reader = builder.with_batch_size(PARQUET_BATCH_ROWS).build().map_err(InputError::new)?;
+    let mut reader = builder
+        .with_batch_size(PARQUET_BATCH_ROWS)
+        .build()
+        .map_err(InputError::new)?;
     let mut row_count = 0;
     Ok(Box::new(move || {
         let (converter, first_row) = (converter.clone(), row_count);
-        let Some(batch) = reader.next().transpose().map_err(|error| InputError::new(error).at_row(first_row + 1))? else {
+        let Some(batch) = reader
+            .next()
+            .transpose()
+            .map_err(|error| InputError::new(error).at_row(first_row + 1))?
+        else {
             return Ok(None);
         };
         row_count += batch.num_rows() as u64;
         Ok(Some(Task {
-            parse: Box::new(move || ParsedRows::from_result(converter.convert_batch(&batch, first_row))),
+            parse: Box::new(move || {
+                ParsedRows::from_result(converter.convert_batch(&batch, first_row))
+            }),
             progress: row_count as f64 / total_row_count as f64,
         }))
     }))

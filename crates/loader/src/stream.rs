@@ -14,7 +14,11 @@ const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_PENDING_WRITES: usize = 32;
 
 /// Collects rows until the flush interval ends. Returns them, and how the input ended if it did.
-async fn collect_rows(batches: &mut Batches, rows: &mut RowBatch, flush_time: &mut Option<Instant>) -> Option<Result<(), ClientError>> {
+async fn collect_rows(
+    batches: &mut Batches,
+    rows: &mut RowBatch,
+    flush_time: &mut Option<Instant>,
+) -> Option<Result<(), ClientError>> {
     while rows.row_count() < MAX_BATCH_ROWS && flush_time.is_none_or(|time| Instant::now() < time) {
         let batch = tokio::select! {
             batch = batches.read_batch() => batch,
@@ -26,14 +30,21 @@ async fn collect_rows(batches: &mut Batches, rows: &mut RowBatch, flush_time: &m
             Err(error) => return Some(Err(error.into())),
         };
         rows.columns.resize(columns.len(), Vec::new());
-        rows.columns.iter_mut().zip(columns).for_each(|(values, new_values)| values.extend(new_values));
+        rows.columns
+            .iter_mut()
+            .zip(columns)
+            .for_each(|(values, new_values)| values.extend(new_values));
         flush_time.get_or_insert_with(|| Instant::now() + FLUSH_INTERVAL);
     }
     None
 }
 
 /// Appends `ranges`, shifted by `offset`, and merges adjacent ones.
-fn append_ranges(target: &mut Vec<Range<u64>>, ranges: impl IntoIterator<Item = Range<u64>>, offset: u64) {
+fn append_ranges(
+    target: &mut Vec<Range<u64>>,
+    ranges: impl IntoIterator<Item = Range<u64>>,
+    offset: u64,
+) {
     for range in ranges {
         match target.last_mut() {
             Some(last) if last.end == offset + range.start => last.end = offset + range.end,
@@ -45,13 +56,25 @@ fn append_ranges(target: &mut Vec<Range<u64>>, ranges: impl IntoIterator<Item = 
 impl Loader {
     /// Saves the rows of `source` after its first `skipped_row_count`, until it ends. After an error
     /// in the input, all rows before that line are saved. Skipped rows count as saved.
-    pub async fn load_stream(&self, source: &Source, options: &ReadOptions, skipped_row_count: u64, report_progress: impl Fn(u64)) -> Result<LoadReport, WriteError> {
-        let open = self.interrupt.run_until_cancelled(TableWriter::open(&self.session, &self.table, self.timeout));
+    pub async fn load_stream(
+        &self,
+        source: &Source,
+        options: &ReadOptions,
+        skipped_row_count: u64,
+        report_progress: impl Fn(u64),
+    ) -> Result<LoadReport, WriteError> {
+        let open = self.interrupt.run_until_cancelled(TableWriter::open(
+            &self.session,
+            &self.table,
+            self.timeout,
+        ));
         let writer = open.await.ok_or_else(report_interrupt)??;
-        let mut batches = source.read_batches(&writer.table().definition.schema, options, |rows| rows);
+        let mut batches =
+            source.read_batches(&writer.table().definition.schema, options, |rows| rows);
         let (mut rows, mut flush_time, mut read_row_count) = (RowBatch::default(), None, 0);
         let (mut writes, mut end) = (FuturesOrdered::new(), None);
-        let (mut report, mut saved_rows, mut unconfirmed_rows) = (LoadReport::default(), Vec::new(), Vec::new());
+        let (mut report, mut saved_rows, mut unconfirmed_rows) =
+            (LoadReport::default(), Vec::new(), Vec::new());
         while end.is_none() || !writes.is_empty() {
             tokio::select! {
                 () = self.interrupt.cancelled(), if end.is_none() => end = Some(Err(report_interrupt())),
@@ -89,7 +112,11 @@ impl Loader {
         }
         report.row_count += report.skipped_row_count;
         match end {
-            Some(Err(cause)) => Err(WriteError { cause, saved_rows, unconfirmed_rows }),
+            Some(Err(cause)) => Err(WriteError {
+                cause,
+                saved_rows,
+                unconfirmed_rows,
+            }),
             _ => Ok(report),
         }
     }

@@ -5,14 +5,18 @@ use std::{fmt::Display, ops::RangeInclusive};
 use tallyhouse_schema::{Column, DataType, TableSchema, Value};
 use tallyhouse_sql::Datum;
 
-use crate::{InputError, ReadOptions, datetime::parse_datetime, error::quote_text, number::parse_number};
+use crate::{
+    InputError, ReadOptions, datetime::parse_datetime, error::quote_text, number::parse_number,
+};
 
 /// In a `VARCHAR` column these are text: `NA` is also Namibia's country code.
 const NULL_SPELLINGS: [&str; 8] = ["", "NA", "N/A", "#N/A", "NULL", "\\N", "NaN", "None"];
 
 /// Returns whether `text` is NULL in a column that is not a `VARCHAR`.
 pub(crate) fn is_null_spelling(text: &str) -> bool {
-    NULL_SPELLINGS.iter().any(|spelling| spelling.eq_ignore_ascii_case(text))
+    NULL_SPELLINGS
+        .iter()
+        .any(|spelling| spelling.eq_ignore_ascii_case(text))
 }
 
 /// Builds and validates the values of one column.
@@ -27,7 +31,11 @@ impl ValueParser {
     pub fn build_for_schema(schema: &TableSchema) -> Vec<Self> {
         let build = |column: &Column| Self {
             column: column.clone(),
-            scale: if let DataType::Decimal { scale, .. } = column.data_type { scale } else { 0 },
+            scale: if let DataType::Decimal { scale, .. } = column.data_type {
+                scale
+            } else {
+                0
+            },
             range: column.integer_range(),
         };
         schema.columns().iter().map(build).collect()
@@ -45,7 +53,10 @@ impl ValueParser {
     pub fn validate_value(&self, value: Value) -> Result<Value, InputError> {
         match (&value, &self.range) {
             (Value::Integer(integer), Some(range)) if range.contains(integer) => {}
-            _ => self.column.validate_value(&value).map_err(|reason| self.build_error(reason))?,
+            _ => self
+                .column
+                .validate_value(&value)
+                .map_err(|reason| self.build_error(reason))?,
         }
         Ok(value)
     }
@@ -59,9 +70,15 @@ impl ValueParser {
         let parsed = match data_type {
             DataType::Varchar { .. } => Ok(Value::Text(text.to_owned())),
             _ if trimmed.is_empty() => Ok(Value::Null),
-            DataType::Boolean => Datum::from(trimmed).to_value(data_type).map_err(|_| "is not a boolean".to_owned()),
-            _ if data_type.is_numeric() => parse_number(trimmed, self.scale, options).map(Value::Integer).map_err(|error| error.to_string()),
-            _ => parse_datetime(trimmed, data_type, options.date_order).map(Value::Integer).map_err(str::to_owned),
+            DataType::Boolean => Datum::from(trimmed)
+                .to_value(data_type)
+                .map_err(|_| "is not a boolean".to_owned()),
+            _ if data_type.is_numeric() => parse_number(trimmed, self.scale, options)
+                .map(Value::Integer)
+                .map_err(|error| error.to_string()),
+            _ => parse_datetime(trimmed, data_type, options.date_order)
+                .map(Value::Integer)
+                .map_err(str::to_owned),
         };
         match parsed {
             Ok(value) => self.validate_value(value),

@@ -26,8 +26,13 @@ impl ProfileArguments {
 }
 
 pub fn parse_timeout(text: &str) -> anyhow::Result<Duration> {
-    let seconds = text.parse().ok().filter(|seconds| *seconds > 0.0 && *seconds <= MAX_TIMEOUT_SECONDS);
-    seconds.map(Duration::from_secs_f64).with_context(|| format!("expected seconds above 0 and at most {MAX_TIMEOUT_SECONDS}"))
+    let seconds = text
+        .parse()
+        .ok()
+        .filter(|seconds| *seconds > 0.0 && *seconds <= MAX_TIMEOUT_SECONDS);
+    seconds
+        .map(Duration::from_secs_f64)
+        .with_context(|| format!("expected seconds above 0 and at most {MAX_TIMEOUT_SECONDS}"))
 }
 
 /// Handles SIGINT and SIGTERM from now on, and returns a future that ends at the next one.

@@ -12,7 +12,12 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         let mut script = Vec::new();
-        clap_complete::generate(self.shell, &mut crate::Arguments::command(), "tallyhouse", &mut script);
+        clap_complete::generate(
+            self.shell,
+            &mut crate::Arguments::command(),
+            "tallyhouse",
+            &mut script,
+        );
         Ok(io::stdout().write_all(&script)?)
     }
 }

@@ -9,7 +9,10 @@ use std::{
 
 use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
-use tallyhouse_client::{Client, ClientError, ErrorKind, LoadReport, StatementOptions, UNKNOWN_TABLE_SQLSTATE, WriteError, sql::TableName};
+use tallyhouse_client::{
+    Client, ClientError, ErrorKind, LoadReport, StatementOptions, UNKNOWN_TABLE_SQLSTATE,
+    WriteError, sql::TableName,
+};
 use tallyhouse_loader::{CheckedFile, Loader, ReadOptions, Source};
 use tallyhouse_schema::TableSchema;
 use tempfile::NamedTempFile;
@@ -38,7 +41,12 @@ pub struct Arguments {
     #[arg(long)]
     create: bool,
     /// The new table's dimensions: buyers can group by them, and their distinct values are public
-    #[arg(long, value_name = "COLUMNS", value_delimiter = ',', requires = "create")]
+    #[arg(
+        long,
+        value_name = "COLUMNS",
+        value_delimiter = ',',
+        requires = "create"
+    )]
     dimensions: Vec<String>,
     /// Check the input and print the proposed CREATE TABLE, but change nothing
     #[arg(long)]
@@ -64,9 +72,17 @@ struct Input {
 }
 
 /// Returns a bar that is drawn only if standard error is a terminal.
-fn start_progress_bar(message: String, length: Option<u64>, details: &str) -> anyhow::Result<ProgressBar> {
-    let bar = length.map_or_else(ProgressBar::no_length, ProgressBar::new).with_message(message);
-    let bar = bar.with_style(ProgressStyle::with_template(&format!("{{spinner}} {{msg}} {details}"))?);
+fn start_progress_bar(
+    message: String,
+    length: Option<u64>,
+    details: &str,
+) -> anyhow::Result<ProgressBar> {
+    let bar = length
+        .map_or_else(ProgressBar::no_length, ProgressBar::new)
+        .with_message(message);
+    let bar = bar.with_style(ProgressStyle::with_template(&format!(
+        "{{spinner}} {{msg}} {details}"
+    ))?);
     bar.enable_steady_tick(Duration::from_millis(200));
     Ok(bar.with_finish(ProgressFinish::AndClear))
 }
@@ -79,10 +95,14 @@ fn handle_interrupts() -> io::Result<CancellationToken> {
         first_signal.await;
         let second_signal = listen_for_termination();
         drop(guard);
-        print_note("interrupted; waiting for the outcome of the rows that were sent. Interrupt again to exit at once");
+        print_note(
+            "interrupted; waiting for the outcome of the rows that were sent. Interrupt again to exit at once",
+        );
         if let Ok(signal) = second_signal {
             signal.await;
-            print_note("error: rows that were sent may or may not be saved; loading a file again adds only its missing rows");
+            print_note(
+                "error: rows that were sent may or may not be saved; loading a file again adds only its missing rows",
+            );
             process::exit(ErrorKind::Unavailable.to_exit_code().into());
         }
     });
@@ -90,13 +110,24 @@ fn handle_interrupts() -> io::Result<CancellationToken> {
 }
 
 fn describe_report(report: &LoadReport, is_stream: bool) -> String {
-    let mut text = format!("{} saved", format_count(report.row_count - report.skipped_row_count, "row"));
+    let mut text = format!(
+        "{} saved",
+        format_count(report.row_count - report.skipped_row_count, "row")
+    );
     if report.skipped_row_count > 0 {
-        let reason = if is_stream { "" } else { " because an earlier load saved them (--allow-duplicates adds them again)" };
+        let reason = if is_stream {
+            ""
+        } else {
+            " because an earlier load saved them (--allow-duplicates adds them again)"
+        };
         text += &format!(", {} skipped{reason}", report.skipped_row_count);
     }
     if let Some((_, head)) = &report.state {
-        text += &format!("; signed version {} of the table has {}", head.version, format_count(head.row_count, "row"));
+        text += &format!(
+            "; signed version {} of the table has {}",
+            head.version,
+            format_count(head.row_count, "row")
+        );
     }
     text
 }
@@ -105,10 +136,18 @@ impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let (client, options) = (self.profile.open_client()?, self.read.to_options());
         let name = client.parse_table_name(&self.table)?;
-        let name = TableName { namespace: Some(name.namespace), name: name.name };
-        let existing_schema = match client.find_table(&name, Instant::now() + self.timeout).await {
+        let name = TableName {
+            namespace: Some(name.namespace),
+            name: name.name,
+        };
+        let existing_schema = match client
+            .find_table(&name, Instant::now() + self.timeout)
+            .await
+        {
             Err(error) if error.sqlstate == UNKNOWN_TABLE_SQLSTATE && self.create => None,
-            Err(error) if error.sqlstate == UNKNOWN_TABLE_SQLSTATE => anyhow::bail!("{error}; use --create to create it"),
+            Err(error) if error.sqlstate == UNKNOWN_TABLE_SQLSTATE => {
+                anyhow::bail!("{error}; use --create to create it")
+            }
             table => Some(table?.definition.schema.clone()),
         };
         let is_new_table = existing_schema.is_none();
@@ -117,7 +156,8 @@ impl Arguments {
             Some(schema) => schema,
             None => {
                 let sources = Vec::from_iter(inputs.iter().map(|input| input.source.clone()));
-                block_in_place(|| infer_table_schema(&sources, &options, &self.dimensions)).context("cannot propose a schema")?
+                block_in_place(|| infer_table_schema(&sources, &options, &self.dimensions))
+                    .context("cannot propose a schema")?
             }
         };
         let create_statement = format_create_statement(&self.table, &schema);
@@ -133,44 +173,90 @@ impl Arguments {
             return Ok(());
         }
         if is_new_table {
-            client.execute(&create_statement, &StatementOptions { timeout: self.timeout, ..StatementOptions::default() }).await?;
+            client
+                .execute(
+                    &create_statement,
+                    &StatementOptions {
+                        timeout: self.timeout,
+                        ..StatementOptions::default()
+                    },
+                )
+                .await?;
         }
-        self.save_inputs(&client, &inputs, checked_files, &options).await
+        self.save_inputs(&client, &inputs, checked_files, &options)
+            .await
     }
 
     fn open_inputs(&self, needs_files: bool) -> anyhow::Result<Vec<Input>> {
         let open_input = |path: &PathBuf| {
-            let name = if path.as_os_str() == "-" { "standard input".to_owned() } else { path.display().to_string() };
+            let name = if path.as_os_str() == "-" {
+                "standard input".to_owned()
+            } else {
+                path.display().to_string()
+            };
             let source = Source::from_path(path).context(name.clone())?;
             let is_resumable = self.files.len() == 1 && source.is_stream() && !needs_files;
-            ensure!(self.skip_rows == 0 || is_resumable, "--skip-rows needs one stream and an existing table; a file resumes by itself");
+            ensure!(
+                self.skip_rows == 0 || is_resumable,
+                "--skip-rows needs one stream and an existing table; a file resumes by itself"
+            );
             if !(needs_files && source.is_stream()) {
-                return Ok(Input { name, source, _copy: None });
+                return Ok(Input {
+                    name,
+                    source,
+                    _copy: None,
+                });
             }
             let mut copy = NamedTempFile::new()?;
             source.copy_to(copy.as_file_mut()).context(name.clone())?;
-            Ok(Input { name, source: Source::from_path(copy.path())?, _copy: Some(copy) })
+            Ok(Input {
+                name,
+                source: Source::from_path(copy.path())?,
+                _copy: Some(copy),
+            })
         };
         self.files.iter().map(open_input).collect()
     }
 
     /// Returns `None` for a stream, which is checked as it is saved.
-    async fn check_input(&self, input: &Input, schema: &TableSchema, options: &ReadOptions) -> anyhow::Result<Option<CheckedFile>> {
+    async fn check_input(
+        &self,
+        input: &Input,
+        schema: &TableSchema,
+        options: &ReadOptions,
+    ) -> anyhow::Result<Option<CheckedFile>> {
         if input.source.is_stream() {
             return Ok(None);
         }
-        let bar = start_progress_bar(format!("checking {:?}", input.name), Some(PROGRESS_STEPS), "{wide_bar} {percent}%")?;
-        let report_progress = |fraction| bar.set_position((fraction * PROGRESS_STEPS as f64) as u64);
+        let bar = start_progress_bar(
+            format!("checking {:?}", input.name),
+            Some(PROGRESS_STEPS),
+            "{wide_bar} {percent}%",
+        )?;
+        let report_progress =
+            |fraction| bar.set_position((fraction * PROGRESS_STEPS as f64) as u64);
         let file = CheckedFile::check(input.source.clone(), schema, options, report_progress).await;
-        let file = file.map_err(|error| WriteError::from(ClientError::from(error))).context(input.name.clone())?;
+        let file = file
+            .map_err(|error| WriteError::from(ClientError::from(error)))
+            .context(input.name.clone())?;
         drop(bar);
         if self.dry_run {
-            print_note(format!("{}: {} checked, none saved", input.name, format_count(file.row_count, "row")));
+            print_note(format!(
+                "{}: {} checked, none saved",
+                input.name,
+                format_count(file.row_count, "row")
+            ));
         }
         Ok(Some(file))
     }
 
-    async fn save_inputs(&self, client: &Client, inputs: &[Input], files: Vec<Option<CheckedFile>>, options: &ReadOptions) -> anyhow::Result<()> {
+    async fn save_inputs(
+        &self,
+        client: &Client,
+        inputs: &[Input],
+        files: Vec<Option<CheckedFile>>,
+        options: &ReadOptions,
+    ) -> anyhow::Result<()> {
         let loader = Loader {
             session: client.session().clone(),
             table: client.parse_table_name(&self.table)?,
@@ -179,32 +265,64 @@ impl Arguments {
             interrupt: handle_interrupts()?,
         };
         for (index, (input, file)) in inputs.iter().zip(files).enumerate() {
-            let details = if file.is_some() { "{wide_bar} {human_pos}/{human_len} rows" } else { "{human_pos} rows" };
-            let bar = start_progress_bar(format!("saving {:?}", input.name), file.as_ref().map(|file| file.row_count), details)?;
+            let details = if file.is_some() {
+                "{wide_bar} {human_pos}/{human_len} rows"
+            } else {
+                "{human_pos} rows"
+            };
+            let bar = start_progress_bar(
+                format!("saving {:?}", input.name),
+                file.as_ref().map(|file| file.row_count),
+                details,
+            )?;
             let report_progress = |row_count| bar.set_position(row_count);
             let result = match &file {
                 Some(file) => loader.load_file(file, report_progress).await,
-                None => loader.load_stream(&input.source, options, self.skip_rows, report_progress).await,
+                None => {
+                    loader
+                        .load_stream(&input.source, options, self.skip_rows, report_progress)
+                        .await
+                }
             };
             drop(bar);
-            let report = result.map_err(|error| self.explain_failure(error, file.is_none(), inputs.len() - index - 1));
-            print_note(format!("{}: {}", input.name, describe_report(&report.context(input.name.clone())?, file.is_none())));
+            let report = result.map_err(|error| {
+                self.explain_failure(error, file.is_none(), inputs.len() - index - 1)
+            });
+            print_note(format!(
+                "{}: {}",
+                input.name,
+                describe_report(&report.context(input.name.clone())?, file.is_none())
+            ));
         }
         Ok(())
     }
 
     /// Adds how to continue without duplicates.
-    fn explain_failure(&self, error: WriteError, is_stream: bool, later_input_count: usize) -> ClientError {
+    fn explain_failure(
+        &self,
+        error: WriteError,
+        is_stream: bool,
+        later_input_count: usize,
+    ) -> ClientError {
         let mut advice = match (&error.saved_rows[..], &error.unconfirmed_rows[..]) {
             ([], []) => String::new(),
-            ([saved], []) if is_stream && saved.start == 0 => format!(". To continue, send the same input with --skip-rows {}", saved.end),
+            ([saved], []) if is_stream && saved.start == 0 => format!(
+                ". To continue, send the same input with --skip-rows {}",
+                saved.end
+            ),
             _ if is_stream || self.allow_duplicates => String::new(),
             _ => ". Running the same command again adds only the missing rows".to_owned(),
         };
         if later_input_count > 0 {
-            advice += &format!(". Not started: {}", format_count(later_input_count as u64, "later input"));
+            advice += &format!(
+                ". Not started: {}",
+                format_count(later_input_count as u64, "later input")
+            );
         }
         let error = ClientError::from(error);
-        ClientError { message: error.message + &advice, ..error }
+        ClientError {
+            message: error.message + &advice,
+            ..error
+        }
     }
 }

@@ -43,7 +43,8 @@ pub struct ReadArguments {
 }
 
 fn parse_encoding(label: &str) -> anyhow::Result<&'static Encoding> {
-    Encoding::for_label_no_replacement(label.as_bytes()).context("expected a name such as utf-8, utf-16le or windows-1252")
+    Encoding::for_label_no_replacement(label.as_bytes())
+        .context("expected a name such as utf-8, utf-16le or windows-1252")
 }
 
 fn parse_delimiter(text: &str) -> anyhow::Result<u8> {
@@ -67,8 +68,17 @@ impl ReadArguments {
             is_headerless: self.no_header,
             null_texts: self.null_texts.clone(),
             keeps_empty_text: self.keep_empty_text,
-            date_order: self.date_order.as_deref().map(|name| if name == "dmy" { DateOrder::DayFirst } else { DateOrder::MonthFirst }),
-            decimal_separator: self.decimal_separator.as_ref().and_then(|text| text.bytes().next()),
+            date_order: self.date_order.as_deref().map(|name| {
+                if name == "dmy" {
+                    DateOrder::DayFirst
+                } else {
+                    DateOrder::MonthFirst
+                }
+            }),
+            decimal_separator: self
+                .decimal_separator
+                .as_ref()
+                .and_then(|text| text.bytes().next()),
             rounds_numbers: self.round,
             ignores_extra_columns: self.ignore_extra_columns,
             allows_missing_columns: self.allow_missing_columns,

@@ -33,7 +33,8 @@ async fn run_entry(runner: &mut StatementRunner, entry: &str) -> anyhow::Result<
         (r"\d", table) => format!("DESCRIBE {table}"),
         (r"\dp", "") => "SHOW GRANTS".to_owned(),
         (r"\format", name) => {
-            runner.output.format = Format::from_str(name, true).map_err(|_| anyhow!("expected table, csv or json"))?;
+            runner.output.format =
+                Format::from_str(name, true).map_err(|_| anyhow!("expected table, csv or json"))?;
             return Ok(());
         }
         (r"\?" | "help", "") => {
@@ -45,7 +46,7 @@ async fn run_entry(runner: &mut StatementRunner, entry: &str) -> anyhow::Result<
     };
     for statement in split_statements(&script)? {
         tokio::select! {
-            response = runner.client.execute(statement, &runner.options) => runner.print_response(&response?)?,
+            response = runner.execute_statement(statement) => runner.print_response(&response?)?,
             _ = tokio::signal::ctrl_c() => bail!("interrupted; a write that was already sent may still take effect"),
         }
     }
@@ -53,14 +54,22 @@ async fn run_entry(runner: &mut StatementRunner, entry: &str) -> anyhow::Result<
 }
 
 pub async fn run_shell(mut runner: StatementRunner, history_path: &Path) -> anyhow::Result<()> {
-    let mut editor = DefaultEditor::with_config(Config::builder().max_history_size(MAX_HISTORY_ENTRIES)?.build())?;
+    let mut editor = DefaultEditor::with_config(
+        Config::builder()
+            .max_history_size(MAX_HISTORY_ENTRIES)?
+            .build(),
+    )?;
     if history_path.exists() {
         editor.load_history(history_path)?;
     }
     print_note(HELP);
     let mut entry = String::new();
     loop {
-        let prompt = if entry.is_empty() { "tallyhouse=> " } else { "tallyhouse-> " };
+        let prompt = if entry.is_empty() {
+            "tallyhouse=> "
+        } else {
+            "tallyhouse-> "
+        };
         match block_in_place(|| editor.readline(prompt)) {
             Ok(line) => entry = format!("{entry}\n{line}").trim_start().to_owned(),
             Err(ReadlineError::Interrupted) => entry.clear(),
@@ -69,10 +78,15 @@ pub async fn run_shell(mut runner: StatementRunner, history_path: &Path) -> anyh
         }
         match entry.trim_end() {
             r"\q" | "quit" | "exit" => return Ok(()),
-            text if text.starts_with('\\') || text == "help" || !text.is_empty() && is_complete(text) => {
+            text if text.starts_with('\\')
+                || text == "help"
+                || !text.is_empty() && is_complete(text) =>
+            {
                 editor.add_history_entry(text)?;
                 editor.append_history(history_path)?;
-                run_entry(&mut runner, text).await.unwrap_or_else(|error| print_error(&error));
+                run_entry(&mut runner, text)
+                    .await
+                    .unwrap_or_else(|error| print_error(&error));
                 entry.clear();
             }
             _ => {}

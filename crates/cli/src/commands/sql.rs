@@ -50,19 +50,30 @@ pub struct StatementRunner {
 
 /// A script may start with a `--` comment, but a single word like that is a misspelled flag.
 fn parse_script(text: &str) -> anyhow::Result<String> {
-    ensure!(!text.starts_with('-') || text == "-" || text.contains('\n'), "there is no such flag");
+    ensure!(
+        !text.starts_with('-') || text == "-" || text.contains('\n'),
+        "there is no such flag"
+    );
     Ok(text.to_owned())
 }
 
 fn read_standard_input() -> anyhow::Result<String> {
     let script = io::read_to_string(io::stdin().take(MAX_STATEMENT_BYTES as u64 + 1));
-    Ok(script.context("cannot read SQL from standard input")?.trim_start_matches('\u{feff}').to_owned())
+    Ok(script
+        .context("cannot read SQL from standard input")?
+        .trim_start_matches('\u{feff}')
+        .to_owned())
 }
 
 /// Fails before anything is paid for if `path` cannot be written.
 fn create_answer_file(path: &Path) -> anyhow::Result<NamedTempFile> {
-    ensure!(!path.is_dir(), "--save-answer names the directory {}, expected a file", path.display());
-    NamedTempFile::new_in(path.with_file_name(".")).with_context(|| format!("cannot write {}", path.display()))
+    ensure!(
+        !path.is_dir(),
+        "--save-answer names the directory {}, expected a file",
+        path.display()
+    );
+    NamedTempFile::new_in(path.with_file_name("."))
+        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 impl Arguments {
@@ -71,7 +82,11 @@ impl Arguments {
         let profile = self.profile.load_profile()?;
         let runner = StatementRunner {
             client: Client::from_profile(&profile)?,
-            options: StatementOptions { timeout: self.timeout, parameters, ..StatementOptions::default() },
+            options: StatementOptions {
+                timeout: self.timeout,
+                parameters,
+                ..StatementOptions::default()
+            },
             output: self.output,
         };
         let script = match self.sql {
@@ -88,29 +103,55 @@ impl Arguments {
         let mut query_count = 0;
         for (index, statement) in statements.iter().enumerate() {
             let parsed = parse_statement(statement).map_err(ClientError::from);
-            query_count += usize::from(matches!(locate_error(parsed, index, &statements)?, Statement::Query(_)));
+            query_count += usize::from(matches!(
+                locate_error(parsed, index, &statements)?,
+                Statement::Query(_)
+            ));
         }
-        ensure!(self.save_answer.is_none() || query_count == 1, "--save-answer needs one query, but the SQL has {query_count}");
-        let mut answer_file = self.save_answer.as_deref().map(create_answer_file).transpose()?;
+        ensure!(
+            self.save_answer.is_none() || query_count == 1,
+            "--save-answer needs one query, but the SQL has {query_count}"
+        );
+        let mut answer_file = self
+            .save_answer
+            .as_deref()
+            .map(create_answer_file)
+            .transpose()?;
         // Later statements still run if standard output is closed.
         let mut print_result = Ok(());
         for (index, statement) in statements.iter().enumerate() {
-            let response = locate_error(runner.client.execute(statement, &runner.options).await, index, &statements)?;
+            let response = locate_error(
+                runner.execute_statement(statement).await,
+                index,
+                &statements,
+            )?;
             print_result = print_result.and(runner.print_response(&response));
             if let Response::Rows(rows) = &response
-                && let Some((answer, path)) = rows.saved_answer.as_ref().zip(self.save_answer.as_ref())
+                && let Some((answer, path)) =
+                    rows.saved_answer.as_ref().zip(self.save_answer.as_ref())
                 && let Some(mut file) = answer_file.take()
             {
-                let written = file.write_all(&answer.to_bytes()).and_then(|()| file.as_file().sync_all());
-                written.and_then(|()| Ok(file.persist(path)?)).with_context(|| format!("cannot write {}", path.display()))?;
+                let written = file
+                    .write_all(&answer.to_bytes())
+                    .and_then(|()| file.as_file().sync_all());
+                written
+                    .and_then(|()| Ok(file.persist(path)?))
+                    .with_context(|| format!("cannot write {}", path.display()))?;
             }
         }
-        ensure!(answer_file.is_none(), "--save-answer has nothing to save, because the query reads no table");
+        ensure!(
+            answer_file.is_none(),
+            "--save-answer has nothing to save, because the query reads no table"
+        );
         Ok(print_result?)
     }
 }
 
-fn locate_error<T>(result: Result<T, ClientError>, index: usize, statements: &[&str]) -> anyhow::Result<T> {
+fn locate_error<T>(
+    result: Result<T, ClientError>,
+    index: usize,
+    statements: &[&str],
+) -> anyhow::Result<T> {
     match statements.len() {
         1 => Ok(result?),
         count => result.with_context(|| format!("statement {} of {count}", index + 1)),
@@ -118,11 +159,21 @@ fn locate_error<T>(result: Result<T, ClientError>, index: usize, statements: &[&
 }
 
 impl StatementRunner {
+    /// Executes `sql`, and delivers its payment before the process can exit.
+    pub async fn execute_statement(&self, sql: &str) -> Result<Response, ClientError> {
+        let response = self.client.execute(sql, &self.options).await;
+        self.client.flush_payments().await;
+        response
+    }
+
     pub fn print_response(&self, response: &Response) -> io::Result<()> {
         match response {
             Response::Rows(rows) => {
                 self.output.print_response(rows)?;
-                print_note(summarize_response(rows, self.client.session().clock().now_ms()));
+                print_note(summarize_response(
+                    rows,
+                    self.client.session().clock().now_ms(),
+                ));
             }
             Response::Command { tag, row_count } => {
                 print_note(row_count.map_or(tag.to_string(), |count| format!("{tag} {count}")));

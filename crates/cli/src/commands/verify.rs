@@ -9,7 +9,9 @@ use serde_json::json;
 use tallyhouse_client::{QueryResponse, SavedAnswer, sql::Datum};
 
 use super::client_arguments::ProfileArguments;
-use crate::output::{Format, OutputArguments, build_json_object, escape_controls, format_count, print_note};
+use crate::output::{
+    Format, OutputArguments, build_json_object, escape_controls, format_count, print_note,
+};
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -23,20 +25,41 @@ pub struct Arguments {
 
 /// Returns everything that the file chose, so that the reader can check it is what they expect.
 fn describe_answer(answer: &SavedAnswer, response: &QueryResponse) -> Vec<String> {
-    let mut lines = Vec::from_iter(answer.sql.lines().map(|line| format!("SQL:       {}", line.replace('\t', "    "))));
+    let mut lines = Vec::from_iter(
+        answer
+            .sql
+            .lines()
+            .map(|line| format!("SQL:       {}", line.replace('\t', "    "))),
+    );
     for (number, parameter) in (1..).zip(&answer.parameters) {
-        let value = parameter.as_ref().map_or("NULL".to_owned(), |text| format!("{text:?}"));
+        let value = parameter
+            .as_ref()
+            .map_or("NULL".to_owned(), |text| format!("{text:?}"));
         lines.push(format!("Parameter: ${number} = {value}"));
     }
-    lines.push(format!("now():     {}", Datum::TimestampTz(answer.now_microseconds)));
+    lines.push(format!(
+        "now():     {}",
+        Datum::TimestampTz(answer.now_microseconds)
+    ));
     lines.push(format!("Requester: {}", answer.requester));
     for commitment in &response.commitments {
         let (table, row_count) = (&commitment.table, format_count(commitment.row_count, "row"));
-        lines.push(format!("Table:     \"{}\".{}, version {}, {row_count}", table.namespace, table.name, commitment.version));
+        lines.push(format!(
+            "Table:     \"{}\".{}, version {}, {row_count}",
+            table.namespace, table.name, commitment.version
+        ));
         lines.push(format!("Digest:    {}", commitment.digest));
-        lines.push(format!("Signed at: {}, height {}", commitment.format_signed_at(), commitment.height));
+        lines.push(format!(
+            "Signed at: {}, height {}",
+            commitment.format_signed_at(),
+            commitment.height
+        ));
     }
-    lines.extend(response.describe_withheld_data().map(|warning| format!("Note:      {warning}")));
+    lines.extend(
+        response
+            .describe_withheld_data()
+            .map(|warning| format!("Note:      {warning}")),
+    );
     lines
 }
 
@@ -65,7 +88,10 @@ impl Arguments {
                 self.output.print_response(&response)?;
             }
         }
-        print_note(format!("{} verified offline", format_count(response.output.rows.len() as u64, "row")));
+        print_note(format!(
+            "{} verified offline",
+            format_count(response.output.rows.len() as u64, "row")
+        ));
         Ok(())
     }
 }

@@ -62,8 +62,16 @@ impl OutputArguments {
     fn write_csv(&self, writer: &mut impl Write, output: &QueryOutput) -> io::Result<()> {
         let is_terminal = io::stdout().is_terminal();
         let format_text = |text: &str| {
-            let prefix = if !self.raw_text && is_formula(text) { "'" } else { "" };
-            let text = if is_terminal { escape_controls(text) } else { Cow::from(text) };
+            let prefix = if !self.raw_text && is_formula(text) {
+                "'"
+            } else {
+                ""
+            };
+            let text = if is_terminal {
+                escape_controls(text)
+            } else {
+                Cow::from(text)
+            };
             match text.is_empty() || text.contains([',', ';', '"', '\t', '\r', '\n']) {
                 true => format!("\"{prefix}{}\"", text.replace('"', "\"\"")),
                 false => format!("{prefix}{text}"),
@@ -74,14 +82,35 @@ impl OutputArguments {
             Datum::Text(text) => format_text(text),
             _ => datum.to_string(),
         };
-        writeln!(writer, "{}", Vec::from_iter(output.columns.iter().map(|column| format_text(&column.name))).join(","))?;
-        output.rows.iter().try_for_each(|row| writeln!(writer, "{}", Vec::from_iter(row.iter().map(format_field)).join(",")))
+        writeln!(
+            writer,
+            "{}",
+            Vec::from_iter(
+                output
+                    .columns
+                    .iter()
+                    .map(|column| format_text(&column.name))
+            )
+            .join(",")
+        )?;
+        output.rows.iter().try_for_each(|row| {
+            writeln!(
+                writer,
+                "{}",
+                Vec::from_iter(row.iter().map(format_field)).join(",")
+            )
+        })
     }
 }
 
 fn is_formula(text: &str) -> bool {
-    let is_number = |rest: &str| rest.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.');
-    text.trim_start().strip_prefix(['=', '+', '-', '@']).is_some_and(|rest| text.contains('=') || !is_number(rest))
+    let is_number = |rest: &str| {
+        rest.bytes()
+            .all(|byte| byte.is_ascii_digit() || byte == b'.')
+    };
+    text.trim_start()
+        .strip_prefix(['=', '+', '-', '@'])
+        .is_some_and(|rest| text.contains('=') || !is_number(rest))
 }
 
 fn write_table(writer: &mut impl Write, output: &QueryOutput) -> io::Result<()> {
@@ -89,9 +118,25 @@ fn write_table(writer: &mut impl Write, output: &QueryOutput) -> io::Result<()> 
         Datum::Withheld => "(withheld)".to_owned(),
         _ => escape_controls(&datum.to_string()).into_owned(),
     };
-    let header = Vec::from_iter(output.columns.iter().map(|column| escape_controls(&column.name).into_owned()));
-    let rows = Vec::from_iter(output.rows.iter().map(|row| Vec::from_iter(row.iter().map(format_cell))));
-    let measure_column = |index: usize| rows.iter().chain([&header]).map(|row| row[index].width()).fold(0, usize::max).min(MAX_PADDED_WIDTH);
+    let header = Vec::from_iter(
+        output
+            .columns
+            .iter()
+            .map(|column| escape_controls(&column.name).into_owned()),
+    );
+    let rows = Vec::from_iter(
+        output
+            .rows
+            .iter()
+            .map(|row| Vec::from_iter(row.iter().map(format_cell))),
+    );
+    let measure_column = |index: usize| {
+        rows.iter()
+            .chain([&header])
+            .map(|row| row[index].width())
+            .fold(0, usize::max)
+            .min(MAX_PADDED_WIDTH)
+    };
     let widths = Vec::from_iter((0..header.len()).map(measure_column));
     let format_row = |cells: &[String]| {
         let align_cell = |(index, cell): (usize, &String)| {
@@ -105,8 +150,13 @@ fn write_table(writer: &mut impl Write, output: &QueryOutput) -> io::Result<()> 
         Vec::from_iter(cells.iter().enumerate().map(align_cell)).join(" | ")
     };
     writeln!(writer, " {}", format_row(&header))?;
-    writeln!(writer, "{}", Vec::from_iter(widths.iter().map(|width| "-".repeat(width + 2))).join("+"))?;
-    rows.iter().try_for_each(|row| writeln!(writer, " {}", format_row(row)))
+    writeln!(
+        writer,
+        "{}",
+        Vec::from_iter(widths.iter().map(|width| "-".repeat(width + 2))).join("+")
+    )?;
+    rows.iter()
+        .try_for_each(|row| writeln!(writer, " {}", format_row(row)))
 }
 
 pub fn build_json_object(response: &QueryResponse) -> Value {
@@ -135,6 +185,7 @@ pub fn build_json_object(response: &QueryResponse) -> Value {
         "has_suppressed_groups": output.has_suppressed_groups,
         "has_withheld_values": output.has_withheld_values,
         "commitments": Vec::from_iter(commitments),
+        "price": response.price,
         "proof_bytes": response.proof_bytes,
         "verify_ms": response.verify_time.as_micros() as f64 / 1e3,
     })

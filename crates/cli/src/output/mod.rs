@@ -22,7 +22,9 @@ pub fn print_error(error: &anyhow::Error) {
 
 /// Returns whether the reader of standard output has exited, as `head` does.
 pub fn is_closed_pipe(error: &anyhow::Error) -> bool {
-    error.downcast_ref::<io::Error>().is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
+    error
+        .downcast_ref::<io::Error>()
+        .is_some_and(|error| error.kind() == io::ErrorKind::BrokenPipe)
 }
 
 /// Returns whether a terminal would act on `character`, or reorder text because of it.
@@ -36,7 +38,11 @@ pub fn escape_controls(text: &str) -> Cow<'_, str> {
         true => character.escape_default().to_string(),
         false => character.to_string(),
     };
-    if text.contains(is_control) { text.chars().map(escape).collect() } else { text.into() }
+    if text.contains(is_control) {
+        text.chars().map(escape).collect()
+    } else {
+        text.into()
+    }
 }
 
 /// Returns `count` with its noun, as in "1 row" and "2 rows".
@@ -50,7 +56,10 @@ pub fn summarize_response(response: &QueryResponse, now_ms: u64) -> String {
     if let Some(first) = response.commitments.first() {
         let versions = response.commitments.iter().map(|commitment| {
             let row_count = format_count(commitment.row_count, "row");
-            format!("{} version {} ({row_count})", commitment.table.name, commitment.version)
+            format!(
+                "{} version {} ({row_count})",
+                commitment.table.name, commitment.version
+            )
         });
         summary += &format!(
             " verified against {}, signed {:.1} s ago; proof of {:.1} kB checked in {:.0} ms",
@@ -59,6 +68,9 @@ pub fn summarize_response(response: &QueryResponse, now_ms: u64) -> String {
             response.proof_bytes as f64 / 1e3,
             response.verify_time.as_secs_f64() * 1e3,
         );
+    }
+    if response.price > 0 {
+        summary += &format!("; paid {}", format_count(response.price, "credit"));
     }
     if let Some(warning) = response.describe_withheld_data() {
         summary += &format!("; {warning}");
