@@ -1,4 +1,4 @@
-//! Times whole queries on one core: statement, witnesses, hiding proof and opening of one piece,
+//! Times whole queries on one core: statement, witnesses, hiding proof and opening of the pieces,
 //! then the final step. Every answer is verified and compared with the reference executor.
 //!
 //! `cargo run --release -p tallyhouse-circuit --example one_core -- --help`
@@ -11,8 +11,8 @@ use std::{error::Error, time::Instant};
 use clap::Parser;
 use table::Table;
 use tallyhouse_circuit::{
-    InputData, InputId, QueryCircuit, check_secret, prove_final, prove_piece, verify_final,
-    verify_piece,
+    InputData, InputId, PieceStatement, QueryCircuit, check_secret, prove_final, prove_piece,
+    verify_final, verify_piece,
 };
 use tallyhouse_commit::{BatchVerifier, ProverKey};
 use tallyhouse_plan::{QueryPlan, QueryResult, reference::execute_plan};
@@ -31,6 +31,9 @@ struct Options {
     row_bits: u32,
     #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u32).range(5..=1_000_000))]
     port_count: u32,
+    /// The most pieces into which the units are cut.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    piece_count: u32,
     /// Spreads every unit over all times, so that none can be pruned.
     #[arg(long)]
     shuffled: bool,
@@ -40,7 +43,7 @@ struct Options {
 }
 
 struct Run {
-    /// The piece and the final step, in seconds.
+    /// The pieces and the final step, in seconds.
     proving: [f64; 2],
     verification_seconds: f64,
     proof_bytes: [usize; 2],
@@ -61,7 +64,9 @@ fn main() -> Outcome<()> {
     let key = ProverKey::generate(Geometry::DEFAULT)?;
     let row_count = 1usize << options.row_bits;
     let level = ([Level::Segment, Level::Block].into_iter())
-        .find(|level| key.geometry().row_capacity(*level) <= row_count)
+        .find(|level| {
+            key.geometry().row_capacity(*level) <= row_count / options.piece_count as usize
+        })
         .unwrap_or(Level::Page);
     let table = Table::generate(
         &key,
@@ -70,6 +75,7 @@ fn main() -> Outcome<()> {
         options.port_count.into(),
         options.shuffled,
     );
+    let piece_size = table.units.len().div_ceil(options.piece_count as usize);
     let one_core = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
     let commitment_time = one_core.install(|| table.time_commitment(&key));
     let commitment_rate = f64::from(table.units[0].row_count) / commitment_time.as_secs_f64();
@@ -82,7 +88,8 @@ fn main() -> Outcome<()> {
     );
     for (name, plan) in queries {
         let expected = execute_plan(&plan, &Layout::new(&table.schema), &table.rows);
-        let run_query = |_| one_core.install(|| run_query(&key, &table, &plan, &expected));
+        let run_query =
+            |_| one_core.install(|| run_query(&key, &table, &plan, piece_size, &expected));
         let mut runs = (0..options.runs)
             .map(run_query)
             .collect::<Outcome<Vec<_>>>()?;
@@ -108,53 +115,75 @@ fn run_query(
     key: &ProverKey,
     table: &Table,
     plan: &QueryPlan,
+    piece_size: usize,
     expected: &QueryResult,
 ) -> Outcome<Run> {
+    let first_units = || (0..table.units.len()).step_by(piece_size);
     let get_commitment = |unit: usize, vector: u16| &table.commitments[unit][usize::from(vector)];
-    let build_statement = || -> Outcome<_> {
+    let build_statements = || -> Outcome<_> {
         let get_max_code = |column| table.dictionaries[&column].len();
         let query = QueryCircuit::new(key.geometry(), plan, &table.schema, get_max_code, None)?;
-        let statement = query.build_statement(&table.units, |x, y| Some(get_commitment(x, y).0))?;
-        Ok((query, statement))
+        let statements =
+            (first_units().zip(table.units.chunks(piece_size))).map(|(first, units)| {
+                query.build_statement(units, |x, y| Some(get_commitment(first + x, y).0))
+            });
+        Ok((statements.collect::<Result<Vec<_>, _>>()?, query))
     };
 
     let start = Instant::now();
-    let (query, statement) = build_statement()?;
-    let read_input = |&InputId { unit, vector }| InputData {
-        runs: vec![(0, table.rows[unit].get_vector(vector))],
-        hint: get_commitment(unit, vector).1.clone(),
-    };
-    let inputs = Vec::from_iter(statement.list_inputs().iter().map(read_input));
-    let (piece_proof, secret) = prove_piece(key, &statement, &inputs)?;
+    let (statements, query) = build_statements()?;
+    let (mut piece_proofs, mut secrets) = (Vec::new(), Vec::new());
+    for (first, statement) in first_units().zip(&statements) {
+        let read_input = |&InputId { unit, vector }| InputData {
+            runs: vec![(0, table.rows[first + unit].get_vector(vector))],
+            hint: get_commitment(first + unit, vector).1.clone(),
+        };
+        let inputs = Vec::from_iter(statement.list_inputs().iter().map(read_input));
+        let (proof, secret) = prove_piece(key, statement, &inputs)?;
+        piece_proofs.push(proof);
+        secrets.push(secret);
+    }
     let piece_seconds = start.elapsed().as_secs_f64();
 
-    let piece = verify_piece(
-        &statement,
-        &piece_proof,
-        &mut BatchVerifier::new(key.verifier_key()),
-    )?;
-    check_secret(key, &piece, &secret)?;
+    let verify_pieces = |statements: &[PieceStatement], batch: &mut BatchVerifier| {
+        let pieces = statements.iter().zip(&piece_proofs);
+        (pieces.map(|(statement, proof)| verify_piece(statement, proof, batch)))
+            .collect::<Result<Vec<_>, _>>()
+    };
+    let pieces = verify_pieces(&statements, &mut BatchVerifier::new(key.verifier_key()))?;
+    let outputs = Vec::from_iter(pieces.iter().zip(&secrets));
+    (outputs.iter()).try_for_each(|(piece, secret)| check_secret(key, piece, secret))?;
     let start = Instant::now();
-    let (result, final_proof) = prove_final(key, &query, &[], &[(&piece, &secret)])?;
+    let (result, final_proof) = prove_final(key, &query, &[], &outputs)?;
     let final_seconds = start.elapsed().as_secs_f64();
 
     let start = Instant::now();
-    let (query, statement) = build_statement()?;
+    let (statements, query) = build_statements()?;
     let mut batch = BatchVerifier::new(key.verifier_key());
-    let piece = verify_piece(&statement, &piece_proof, &mut batch)?;
-    verify_final(&query, &[], &[&piece], &result, &final_proof, &mut batch)?;
+    let pieces = verify_pieces(&statements, &mut batch)?;
+    verify_final(
+        &query,
+        &[],
+        &Vec::from_iter(&pieces),
+        &result,
+        &final_proof,
+        &mut batch,
+    )?;
     batch.verify()?;
     let verification_seconds = start.elapsed().as_secs_f64();
     if result != *expected {
         return Err("the proved result differs from the reference executor's".into());
     }
+    let estimates = statements
+        .iter()
+        .map(|x| x.estimate_cost().map(|cost| cost.cpu_nanoseconds));
     Ok(Run {
         proving: [piece_seconds, final_seconds],
         verification_seconds,
         proof_bytes: [
-            codec::encode(&piece_proof).len(),
+            codec::encode(&piece_proofs).len(),
             codec::encode(&final_proof).len(),
         ],
-        estimated_piece_seconds: statement.estimate_cost()?.cpu_nanoseconds as f64 / 1e9,
+        estimated_piece_seconds: estimates.sum::<Result<u64, _>>()? as f64 / 1e9,
     })
 }

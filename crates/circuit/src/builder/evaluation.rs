@@ -18,7 +18,7 @@ const BLOCK_ROWS: usize = 512;
 const TASK_ROWS: usize = 1 << 15;
 
 /// A wrapping integer type.
-pub(crate) trait Lane: Copy + Default + Eq + Send + Sync + From<i64> + Into<I256> {
+pub(crate) trait Lane: Copy + Default + Ord + Send + Sync + From<i64> + Into<I256> {
     fn from_wide(value: I256) -> Self;
     fn to_index(self) -> usize;
     fn add(self, other: Self) -> Self;

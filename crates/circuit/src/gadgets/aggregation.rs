@@ -70,7 +70,12 @@ enum SlotMap {
     Wide(HashMap<Vec<I256>, usize>),
 }
 
-pub(super) fn compute_groups(sources: &[Rows], shape: &GroupShape) -> Groups {
+/// Returns the groups of `sources`. It may return `None` early if there are more than `max_count`.
+pub(super) fn compute_groups(
+    sources: &[Rows],
+    shape: &GroupShape,
+    max_count: usize,
+) -> Option<Groups> {
     let key_bits = Packing::new(shape.key_bounds.iter().copied()).count_bits();
     let is_narrow = key_bits < 63 && shape.sum_bounds.iter().all(|sum| sum.fits_bits(63));
     let word_count = Packing::split_words(&shape.key_bounds).len();
@@ -84,6 +89,7 @@ pub(super) fn compute_groups(sources: &[Rows], shape: &GroupShape) -> Groups {
             key_bits,
             word_count,
             sum_count: source.sums.len(),
+            max_count,
         };
         let row_count = source.row_count;
         let task_rows = (row_count.div_ceil(rayon::current_num_threads())).max(MIN_TASK_ROWS);
@@ -96,7 +102,7 @@ pub(super) fn compute_groups(sources: &[Rows], shape: &GroupShape) -> Groups {
                 task.sum_rows::<I256>(rows)
             }
         });
-        for part in parts.collect::<Vec<_>>() {
+        for part in parts.collect::<Option<Vec<_>>>()? {
             if values.is_empty() {
                 values = part;
             } else {
@@ -109,7 +115,7 @@ pub(super) fn compute_groups(sources: &[Rows], shape: &GroupShape) -> Groups {
         stride: word_count + shape.sum_bounds.len(),
         values,
     };
-    groups.merge_duplicates()
+    Some(groups.merge_duplicates())
 }
 
 /// Evaluates `word_count` key words, followed by `sum_count` weights.
@@ -118,11 +124,12 @@ struct Task<'a> {
     key_bits: u32,
     word_count: usize,
     sum_count: usize,
+    max_count: usize,
 }
 
 impl Task<'_> {
     /// Returns the groups of `rows` in any order, laid out as in [`Groups`].
-    fn sum_rows<L: Lane>(&self, rows: Range<usize>) -> Vec<I256> {
+    fn sum_rows<L: Lane>(&self, rows: Range<usize>) -> Option<Vec<I256>> {
         let mut slot_map = match self.key_bits {
             bits @ ..=MAX_ARRAY_BITS => SlotMap::Array {
                 mask: (1 << bits) - 1,
@@ -133,6 +140,9 @@ impl Task<'_> {
         let mut totals = vec![Vec::<L>::new(); self.sum_count];
         let mut slots = Vec::new();
         self.evaluator.visit_blocks(rows, |values: &[&[L]]| {
+            if slot_map.count_hashed_keys() > self.max_count {
+                return;
+            }
             let (words, weights) = values.split_at(self.word_count);
             let slot_count = slot_map.assign_slots(words, weights, &mut slots);
             for (totals, weights) in totals.iter_mut().zip(weights) {
@@ -142,6 +152,9 @@ impl Task<'_> {
                 }
             }
         });
+        if slot_map.count_hashed_keys() > self.max_count {
+            return None;
+        }
         let mut values = Vec::new();
         let mut push_group = |words: &[I256], slot: usize| {
             if totals.iter().any(|totals| totals[slot] != L::default()) {
@@ -159,11 +172,19 @@ impl Task<'_> {
                 .iter()
                 .for_each(|(words, slot)| push_group(words, *slot)),
         }
-        values
+        Some(values)
     }
 }
 
 impl SlotMap {
+    fn count_hashed_keys(&self) -> usize {
+        match self {
+            Self::Array { .. } => 0,
+            Self::Narrow(map) => map.len(),
+            Self::Wide(map) => map.len(),
+        }
+    }
+
     /// Replaces `slots` with the slot of each row of a block, and returns the number of slots.
     fn assign_slots<L: Lane>(
         &mut self,

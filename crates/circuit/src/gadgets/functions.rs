@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tallyhouse_plan::{Interval, StepFunction};
-use tallyhouse_primitives::{I256, IntVector, Level};
+use tallyhouse_primitives::{I256, IntSlice, IntVector, Level, match_int_slice};
 use tallyhouse_proof::Column;
 
 use crate::{
@@ -29,14 +29,22 @@ pub(crate) fn pack_wires<'a>(
     word.with_bounds(Interval::new(0, packing.compute_max_word()))
 }
 
+#[allow(clippy::useless_conversion, reason = "one body for all widths")]
+fn find_bounds(values: IntSlice) -> Interval {
+    match_int_slice!(values, values => {
+        let [min, max] = [values.iter().min(), values.iter().max()];
+        let [min, max] = [min, max].map(|end| I256::from(end.copied().unwrap_or_default()));
+        Interval { min, max }
+    })
+}
+
 impl<'a> Wire<'a> {
     /// Returns `table[self]` for each of `tables`, which have one length, and proves that `self`
     /// is below that length.
     pub fn look_up<const N: usize>(self, tables: [IntVector; N]) -> [Self; N] {
         let length = tables.first().map_or(0, IntVector::len);
         let tables = tables.map(|values| {
-            let points = values.as_slice().iter().map(Interval::from_point);
-            let bounds = points.reduce(Interval::union).unwrap_or(Interval::BOOLEAN);
+            let bounds = find_bounds(values.as_slice());
             (Arc::new(values), bounds)
         });
         if self.prefers_virtual_lookup(length) {

@@ -121,12 +121,27 @@ impl<'a, 's> Grouping<'a, 's> {
     /// Returns the cheaper layout. A domain of at most one page is always dense, and so reveals
     /// nothing about the number of groups.
     pub fn choose_layout(&self) -> GroupLayout {
+        self.choose_layout_for(|| self.count_groups())
+    }
+
+    /// Returns the cheaper layout, unless it has more than `max_row_count` rows.
+    pub fn choose_small_layout(&self, max_row_count: usize) -> Option<GroupLayout> {
+        let layout = self.choose_layout_for(|| {
+            let groups = compute_groups(self.sources, self.shape, max_row_count);
+            let groups = groups.map(|groups| self.groups.get_or_init(|| groups));
+            groups
+                .map_or(usize::MAX, |x| x.iter_groups().len())
+                .min(max_row_count + 1)
+        });
+        (self.shape.count_rows(layout) <= max_row_count).then_some(layout)
+    }
+
+    fn choose_layout_for(&self, count_groups: impl FnOnce() -> usize) -> GroupLayout {
         let key_bits = self.shape.pack_keys().count_bits();
         if key_bits <= self.builder.geometry.page_bits.into() {
             return GroupLayout::Dense;
         }
-        let max_count = self.shape.max_group_count;
-        let capacity = (self.builder).choose_capacity(max_count, || self.count_groups());
+        let capacity = (self.builder).choose_capacity(self.shape.max_group_count, count_groups);
         if key_bits <= capacity.ilog2() + 1 {
             GroupLayout::Dense
         } else {
@@ -183,7 +198,10 @@ impl<'a, 's> Grouping<'a, 's> {
 
     fn iter_groups(&self) -> impl ExactSizeIterator<Item = (&[I256], &[I256])> {
         (self.groups)
-            .get_or_init(|| compute_groups(self.sources, self.shape))
+            .get_or_init(|| {
+                compute_groups(self.sources, self.shape, usize::MAX)
+                    .expect("no count exceeds usize::MAX")
+            })
             .iter_groups()
     }
 

@@ -12,7 +12,7 @@ use crate::{
 
 /// The least ratio of rows to distinct tuples at which a compaction pays off with extremes, whose
 /// cost per row is high, and without them.
-const COMPACTION_RATIO_WITH_EXTREMES: usize = 2;
+const COMPACTION_RATIO_WITH_EXTREMES: usize = 4;
 const COMPACTION_RATIO: usize = 16;
 
 /// The public description of one output table. Its committed columns are the keys (unless it is
@@ -73,8 +73,12 @@ pub(crate) fn build_outputs<'a>(
         committed_keys
             .chain(&rows.sums)
             .for_each(|x| x.mark_output());
+        let max_group_count = shape.max_group_count.min(rows.row_count);
         let table = OutputTable {
-            shape,
+            shape: GroupShape {
+                max_group_count,
+                ..shape
+            },
             layout,
             extreme_bounds: Vec::new(),
         };
@@ -117,6 +121,9 @@ fn compact_rows<'a>(
         return None;
     }
     let grouping = Grouping::new(builder, sources, shape);
-    let layout = grouping.choose_layout();
-    (shape.count_rows(layout) <= max_row_count).then(|| grouping.commit_groups(layout).rows)
+    Some(
+        grouping
+            .commit_groups(grouping.choose_small_layout(max_row_count)?)
+            .rows,
+    )
 }

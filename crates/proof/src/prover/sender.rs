@@ -3,12 +3,16 @@
 use std::ops::Range;
 
 use rand_chacha::ChaCha20Rng;
+use rayon::prelude::*;
 use tallyhouse_commit::{ProverKey, Scalars};
 use tallyhouse_field::{Backend, Field, Scalar};
 use tallyhouse_primitives::Level;
 
 use super::CommittedPage;
 use crate::{Values, proof::Messages, transcript::Transcript};
+
+/// Smaller batches would not fill the lanes of the multi-scalar multiplication.
+const MIN_TASK_PAGES: usize = 8;
 
 /// The messages that an [`Interceptor`] sees.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -81,21 +85,20 @@ impl<'a> Sender<'a> {
             Values::Field(values) => Scalars::Field(values),
         });
         let blinded_pages: Vec<_> = scalars.zip(blinders.iter().copied()).collect();
-        (self
-            .key
-            .commit_pages(&blinded_pages)
-            .into_iter()
-            .zip(blinders))
-        .map(|(commitment, blinder)| {
-            self.transcript.absorb_value(&commitment);
-            self.messages.commitments.push(commitment);
-            self.blinders.push(blinder);
-            CommittedPage {
-                commitment,
-                blinder,
-            }
-        })
-        .collect()
+        let task_size = (pages.len().div_ceil(rayon::current_num_threads())).max(MIN_TASK_PAGES);
+        let tasks = blinded_pages.par_chunks(task_size);
+        let commitments: Vec<_> = tasks.flat_map_iter(|x| self.key.commit_pages(x)).collect();
+        (commitments.into_iter().zip(blinders))
+            .map(|(commitment, blinder)| {
+                self.transcript.absorb_value(&commitment);
+                self.messages.commitments.push(commitment);
+                self.blinders.push(blinder);
+                CommittedPage {
+                    commitment,
+                    blinder,
+                }
+            })
+            .collect()
     }
 
     /// Appends `values` to the auxiliary vector and commits to them.
