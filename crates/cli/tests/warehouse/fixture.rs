@@ -1,0 +1,218 @@
+//! A local network with one table, and a client that skips the client-side checks.
+
+use std::{ops::Range, path::Path, sync::Arc, time::Duration};
+
+use tallyhouse_client::{
+    Client, ClientError, Profile, QueryResponse, StatementOptions, TableSnapshot, TableWriter,
+    retry_until,
+};
+use tallyhouse_deploy::{LocalNetwork, NetworkOptions};
+use tallyhouse_ledger::{Lane, LaneId, TableName};
+use tallyhouse_plan::QueryPlan;
+use tallyhouse_primitives::{Geometry, NodeId};
+use tallyhouse_rpc::{
+    RpcError,
+    messages::query::{AnswerQuery, QueryReply, QueryRequest},
+};
+use tallyhouse_schema::{MICROSECONDS_PER_DAY, RowBatch, Value};
+use tempfile::TempDir;
+use tokio::time::Instant;
+
+/// Bounds a hang. No test depends on it being short.
+pub const TIMEOUT: Duration = Duration::from_secs(120);
+/// Enough for segments, blocks and a partial page at the smallest geometry.
+pub const ROW_COUNT: i64 = 4_900;
+pub const PORTS: [&str; 3] = ["AAA", "BBB", "CCC"];
+
+pub struct Fixture {
+    pub network: LocalNetwork,
+    pub owner: Client,
+    pub buyer: Client,
+    _directory: TempDir,
+}
+
+/// Row `id` of the table `calls`. The port `ZZZ` has a single row.
+pub fn get_port(id: i64) -> &'static str {
+    if id == 17 {
+        "ZZZ"
+    } else {
+        PORTS[id as usize % 3]
+    }
+}
+
+pub fn get_dwell(id: i64) -> Option<i64> {
+    (id % 11 != 0).then_some(id * 37 % 1_000 - 100)
+}
+
+pub fn get_note(id: i64) -> String {
+    format!("a note that is longer than thirty bytes, number {}", id % 5)
+}
+
+pub async fn run_sql(client: &Client, sql: &str) -> Result<QueryResponse, ClientError> {
+    client
+        .query(
+            sql,
+            &StatementOptions {
+                timeout: TIMEOUT,
+                ..StatementOptions::default()
+            },
+        )
+        .await
+}
+
+/// Returns the rows of a query, with each row's values joined by commas.
+pub async fn query_lines(client: &Client, sql: &str) -> Vec<String> {
+    format_rows(&run_sql(client, sql).await.unwrap())
+}
+
+pub fn format_rows(response: &QueryResponse) -> Vec<String> {
+    let format_value = |value: &tallyhouse_client::sql::Datum| {
+        if value.is_null() {
+            "NULL".into()
+        } else {
+            value.to_string()
+        }
+    };
+    response
+        .output
+        .rows
+        .iter()
+        .map(|row| Vec::from_iter(row.iter().map(format_value)).join(","))
+        .collect()
+}
+
+impl Fixture {
+    pub async fn start() -> Self {
+        let directory = TempDir::new().unwrap();
+        let options = NetworkOptions {
+            geometry: Geometry::SMALLEST,
+            threads_per_node: 2.try_into().ok(),
+            ..NetworkOptions::default()
+        };
+        let executable = Path::new(env!("CARGO_BIN_EXE_tallyhouse"));
+        let mut network = LocalNetwork::create(directory.path(), executable, &options).unwrap();
+        network.start_and_wait(TIMEOUT).await.unwrap();
+        let open_client = |name| {
+            Client::from_profile(&Profile::load(&network.get_profile_path(name)).unwrap()).unwrap()
+        };
+        let fixture = Self {
+            owner: open_client("owner"),
+            buyer: open_client("buyer"),
+            network,
+            _directory: directory,
+        };
+        let statement = "CREATE TABLE calls (id BIGINT NOT NULL, port VARCHAR, arrived_at TIMESTAMP, dwell INTEGER, note VARCHAR) \
+                         WITH (identifiers = 'id', dimensions = 'port', measures = 'dwell', time_column = 'arrived_at')";
+        run_sql(&fixture.owner, statement).await.unwrap();
+        fixture
+    }
+
+    pub async fn start_with_rows() -> Self {
+        let fixture = Self::start().await;
+        fixture.append_rows(0..ROW_COUNT).await;
+        fixture
+    }
+
+    fn get_table_name(&self) -> TableName {
+        TableName {
+            namespace: self.owner.namespace(),
+            name: "calls".into(),
+        }
+    }
+
+    /// Appends rows at 100 per day from 2024-01-01.
+    pub async fn append_rows(&self, ids: Range<i64>) {
+        let build_column = |get_value: fn(i64) -> Value| ids.clone().map(get_value).collect();
+        let columns = vec![
+            build_column(|id| Value::Integer(id.into())),
+            build_column(|id| Value::Text(get_port(id).into())),
+            build_column(|id| {
+                Value::Integer(
+                    (19_723 * MICROSECONDS_PER_DAY + id * (MICROSECONDS_PER_DAY / 100)).into(),
+                )
+            }),
+            build_column(|id| {
+                get_dwell(id).map_or(Value::Null, |dwell| Value::Integer(dwell.into()))
+            }),
+            build_column(|id| Value::Text(get_note(id))),
+        ];
+        let writer = TableWriter::open(self.owner.session(), &self.get_table_name(), TIMEOUT)
+            .await
+            .unwrap();
+        writer.write_rows(RowBatch { columns }).await.unwrap();
+    }
+
+    pub async fn grant_aggregate(&self, options: &str) {
+        let buyer = self.buyer.session().identity();
+        run_sql(
+            &self.owner,
+            &format!("GRANT AGGREGATE ON calls TO '{buyer}' WITH ({options})"),
+        )
+        .await
+        .unwrap();
+    }
+
+    /// Reads the table at a release point that is newer than this call.
+    pub async fn read_table(&self, client: &Client) -> Arc<TableSnapshot> {
+        let (session, name) = (client.session(), self.get_table_name());
+        let header = tallyhouse_client::HeaderChoice::Latest {
+            is_release_point: true,
+            min_height: 1,
+            min_timestamp_ms: session.clock().now_ms(),
+        };
+        Arc::new(
+            retry_until(Instant::now() + TIMEOUT, || {
+                session.read_table(&name, header)
+            })
+            .await
+            .unwrap(),
+        )
+    }
+
+    pub fn list_coordinators(&self, table: &TableSnapshot) -> Vec<NodeId> {
+        Lane::new(self.network.genesis(), table.table.id, LaneId::Stream(0)).candidates
+    }
+
+    pub fn sign_request(
+        &self,
+        client: &Client,
+        table: &TableSnapshot,
+        plan: &QueryPlan,
+    ) -> AnswerQuery {
+        let request = QueryRequest {
+            coordinator: self.list_coordinators(table)[0],
+            nonce: rand::random(),
+            statement_id: rand::random(),
+            height: table.header().height,
+            table: table.table.id,
+            plan: plan.clone(),
+        };
+        AnswerQuery {
+            request: client.session().sign(request),
+            voucher: None,
+        }
+    }
+
+    pub async fn send_request(&self, call: &AnswerQuery) -> Result<QueryReply, RpcError> {
+        self.buyer
+            .session()
+            .pool()
+            .call(call.request.message.coordinator, call, TIMEOUT)
+            .await
+    }
+
+    /// Sends `plan` unchecked, and repeats it at a new header while the node is unavailable.
+    pub async fn send_plan(
+        &self,
+        client: &Client,
+        plan: &QueryPlan,
+    ) -> Result<(Arc<TableSnapshot>, AnswerQuery, QueryReply), ClientError> {
+        let attempt = || async {
+            let table = self.read_table(client).await;
+            let call = self.sign_request(client, &table, plan);
+            let reply = self.send_request(&call).await?;
+            Ok((table, call, reply))
+        };
+        retry_until(Instant::now() + TIMEOUT, attempt).await
+    }
+}

@@ -1,0 +1,133 @@
+//! Real answers, changed in each way that a coordinator could, against the verifier.
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tallyhouse_ledger::{CertificateError, Finalization};
+use tallyhouse_plan::{Aggregate, AggregateFunction, Cell, Expr, QueryPlan};
+use tallyhouse_primitives::{I256, codec};
+use tallyhouse_rpc::credentials::decode_verifier_key;
+use tallyhouse_verifier::{Answer, AnswerError, CompiledQuery, NoCache, verify_answer};
+
+use crate::fixture::*;
+
+fn build_plan(filter: Expr) -> QueryPlan {
+    let aggregates = vec![
+        Aggregate::COUNT_ROWS,
+        Aggregate::from_column(AggregateFunction::Sum, 3),
+    ];
+    QueryPlan {
+        filter,
+        group_keys: vec![Expr::Value(4)],
+        aggregates,
+        suppression: None,
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn changed_answers_are_rejected() {
+    let fixture = Fixture::start_with_rows().await;
+    let (genesis, plan) = (fixture.network.genesis(), build_plan(Expr::TRUE));
+    let (_, _, older_reply) = fixture.send_plan(&fixture.owner, &plan).await.unwrap();
+    fixture.append_rows(ROW_COUNT..ROW_COUNT + 1).await;
+    let (table, _, reply) = fixture.send_plan(&fixture.owner, &plan).await.unwrap();
+    let (_, _, other_reply) = fixture
+        .send_plan(&fixture.owner, &build_plan(Expr::IsValid(3)))
+        .await
+        .unwrap();
+    let [honest, older, other] = [&reply, &older_reply, &other_reply]
+        .map(|reply| codec::decode::<Answer>(&reply.answer).unwrap());
+
+    let (key, query) = (
+        decode_verifier_key(genesis).unwrap(),
+        CompiledQuery::new(genesis, &table.table, &plan).unwrap(),
+    );
+    let verify = |bytes: &[u8]| verify_answer(&key, table.header(), &query, bytes, &NoCache);
+    let reject = |change: &dyn Fn(&mut Answer)| {
+        let mut answer = honest.clone();
+        change(&mut answer);
+        verify(&codec::encode(&answer)).unwrap_err()
+    };
+    let verified = verify(&reply.answer).unwrap();
+    assert!(honest.pieces.len() >= 2 && verified.result.rows.len() == 5);
+
+    assert!(matches!(
+        reject(&|answer| drop(answer.pieces.pop())),
+        AnswerError::OmittedUnit(_)
+    ));
+    assert!(matches!(
+        reject(&|answer| answer.pieces.extend_from_within(..1)),
+        AnswerError::RepeatedUnit(_)
+    ));
+    assert!(matches!(
+        reject(&|answer| answer.pieces[0].unit_indexes.push(999)),
+        AnswerError::UnknownUnit { .. }
+    ));
+    assert!(matches!(
+        reject(&|answer| answer.pieces[0].unit_indexes.clear()),
+        AnswerError::EmptyPiece
+    ));
+    assert!(matches!(
+        reject(&|answer| answer.long_texts[0].push('!')),
+        AnswerError::WrongTexts
+    ));
+    assert!(matches!(
+        reject(&|answer| answer.format_version = 2),
+        AnswerError::UnsupportedVersion(2)
+    ));
+    assert!(matches!(
+        reject(&|answer| *answer = older.clone()),
+        AnswerError::Manifest(_)
+    ));
+    let proof_changes: [&dyn Fn(&mut Answer); 8] = [
+        &|answer| answer.pieces[0].proof = other.pieces[0].proof.clone(),
+        &|answer| answer.pieces[0].proof = honest.pieces[1].proof.clone(),
+        &|answer| {
+            *answer = Answer {
+                manifest: honest.manifest.clone(),
+                ..other.clone()
+            }
+        },
+        &|answer| {
+            *answer = Answer {
+                manifest: honest.manifest.clone(),
+                ..older.clone()
+            }
+        },
+        &|answer| answer.result.rows[0].cells[1] = Cell::Value(I256::ONE),
+        &|answer| drop(answer.result.rows.pop()),
+        &|answer| answer.result.rows.extend_from_within(4..),
+        &|answer| answer.result.has_suppressed_groups = true,
+    ];
+    for (index, change) in proof_changes.into_iter().enumerate() {
+        let error = reject(change);
+        assert!(
+            matches!(error, AnswerError::Circuit(_) | AnswerError::Opening(_)),
+            "change {index}: {error}"
+        );
+    }
+
+    let mut rng = StdRng::seed_from_u64(1);
+    for _ in 0..300 {
+        let mut bytes = reply.answer.to_vec();
+        let index = rng.random_range(0..bytes.len());
+        assert!(verify(&bytes[..index]).is_err());
+        bytes[index] ^= 1 << rng.random_range(0..8);
+        assert!(verify(&bytes).is_err(), "byte {index}");
+    }
+
+    let mut certified = table.evidence.certified.clone();
+    let Finalization {
+        view,
+        parent_view,
+        signature,
+        ..
+    } = certified.finalization;
+    let signers = Vec::from_iter(certified.finalization.list_signers().take(2));
+    certified.finalization = Finalization::new(genesis, view, parent_view, signers, signature);
+    assert_eq!(
+        certified.verify(genesis),
+        Err(CertificateError::BelowQuorum {
+            expected: 3,
+            actual: 2
+        })
+    );
+}

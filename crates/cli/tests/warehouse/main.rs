@@ -1,0 +1,7 @@
+//! Queries, sharing and payment on a network of real node processes.
+
+mod fixture;
+mod forgeries;
+mod payments;
+mod queries;
+mod sharing;

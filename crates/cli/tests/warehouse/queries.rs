@@ -1,0 +1,143 @@
+//! The owner's queries.
+
+use tallyhouse_client::{ErrorKind, SavedAnswer};
+
+use crate::fixture::*;
+
+const SUM_BY_PORT: &str =
+    "SELECT port, count(*), sum(dwell) FROM calls GROUP BY port ORDER BY port";
+
+fn compute_sums(row_count: i64) -> Vec<String> {
+    let summarize = |port: &str| {
+        let ids = Vec::from_iter((0..row_count).filter(|id| get_port(*id) == port));
+        format!(
+            "{port},{},{}",
+            ids.len(),
+            ids.iter().copied().filter_map(get_dwell).sum::<i64>()
+        )
+    };
+    PORTS.into_iter().chain(["ZZZ"]).map(summarize).collect()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_follow_appends_and_survive_killing_every_node() {
+    let mut fixture = Fixture::start().await;
+    assert_eq!(
+        query_lines(&fixture.owner, "SELECT count(*), sum(dwell) FROM calls").await,
+        ["0,NULL"]
+    );
+    assert_eq!(query_lines(&fixture.owner, SUM_BY_PORT).await, [""; 0]);
+    let mut row_count = 0;
+    for end in [255, 256, 1_024, ROW_COUNT] {
+        fixture.append_rows(row_count..end).await;
+        row_count = end;
+        assert_eq!(
+            query_lines(&fixture.owner, SUM_BY_PORT).await,
+            compute_sums(row_count)
+        );
+    }
+    let nodes = fixture.network.list_nodes();
+    fixture.network.kill_nodes(&nodes).unwrap();
+    fixture.network.start_and_wait(TIMEOUT).await.unwrap();
+    fixture.append_rows(row_count..row_count + 1).await;
+    assert_eq!(
+        query_lines(&fixture.owner, SUM_BY_PORT).await,
+        compute_sums(row_count + 1)
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn time_ranges_and_raw_rows_with_long_texts_are_exact() {
+    let fixture = Fixture::start_with_rows().await;
+    let sql = "SELECT count(*) FROM calls WHERE arrived_at >= '2024-01-11' AND arrived_at < '2024-01-13 12:00'";
+    assert_eq!(query_lines(&fixture.owner, sql).await, ["250"]);
+    let expected = [17, 4_899].map(|id| format!("{id},{},{}", get_port(id), get_note(id)));
+    assert_eq!(
+        query_lines(
+            &fixture.owner,
+            "SELECT id, port, note FROM calls WHERE id IN (17, 4899) ORDER BY id"
+        )
+        .await,
+        expected
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_saved_answer_verifies_offline_only_for_its_own_query() {
+    let mut fixture = Fixture::start_with_rows().await;
+    let response = run_sql(&fixture.owner, SUM_BY_PORT).await.unwrap();
+    fixture.network.stop_nodes().unwrap();
+    let mut saved = SavedAnswer::from_bytes(&response.saved_answer.unwrap().to_bytes()).unwrap();
+    let offline = saved.verify(fixture.network.genesis()).await.unwrap();
+    assert_eq!(
+        (format_rows(&offline), offline.commitments),
+        (compute_sums(ROW_COUNT), response.commitments)
+    );
+    saved.sql = SUM_BY_PORT.replace("GROUP", "WHERE dwell > 0 GROUP");
+    assert_eq!(
+        saved
+            .verify(fixture.network.genesis())
+            .await
+            .unwrap_err()
+            .kind,
+        ErrorKind::Verification
+    );
+}
+
+#[cfg(feature = "byzantine")]
+#[tokio::test(flavor = "multi_thread")]
+async fn one_honest_coordinator_suffices_and_liars_alone_yield_no_rows() {
+    use tallyhouse_client::{Client, Profile, StatementOptions};
+    use tallyhouse_deploy::Faults;
+    use tallyhouse_rpc::Misbehavior;
+
+    let fixture = Fixture::start_with_rows().await;
+    let coordinators = fixture.list_coordinators(&*fixture.read_table(&fixture.owner).await);
+    let open_client = || {
+        Client::from_profile(&Profile::load(&fixture.network.get_profile_path("owner")).unwrap())
+            .unwrap()
+    };
+    let set_mode = |nodes, mode| {
+        fixture
+            .network
+            .set_faults(
+                nodes,
+                &Faults {
+                    misbehavior: Some(mode),
+                    ..Faults::default()
+                },
+            )
+            .unwrap()
+    };
+    for mode in [
+        Misbehavior::OmitSegment,
+        Misbehavior::StaleState,
+        Misbehavior::WrongResult,
+    ] {
+        set_mode(&coordinators[1..], mode);
+        // Waits for the next release point, by which the nodes have usually applied the mode.
+        fixture.read_table(&fixture.owner).await;
+        assert_eq!(
+            query_lines(&open_client(), SUM_BY_PORT).await,
+            compute_sums(ROW_COUNT),
+            "{mode}"
+        );
+    }
+    set_mode(&coordinators, Misbehavior::WrongResult);
+    let options = StatementOptions {
+        timeout: TIMEOUT / 24,
+        ..StatementOptions::default()
+    };
+    let observe_rejection = async {
+        loop {
+            match open_client().query(SUM_BY_PORT, &options).await {
+                Ok(response) => assert_eq!(format_rows(&response), compute_sums(ROW_COUNT)),
+                Err(error) if error.kind == ErrorKind::Verification => break,
+                Err(error) => assert_eq!(error.kind, ErrorKind::Unavailable),
+            }
+        }
+    };
+    tokio::time::timeout(TIMEOUT, observe_rejection)
+        .await
+        .unwrap();
+}

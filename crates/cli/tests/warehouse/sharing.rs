@@ -1,0 +1,120 @@
+//! What an aggregate grant shows, also to a client that skips its own checks.
+
+use tallyhouse_client::ErrorKind;
+use tallyhouse_plan::{
+    Aggregate, AggregateFunction, AggregatePolicy, Expr, QueryPlan, StepFunction,
+};
+use tallyhouse_primitives::I256;
+
+use crate::fixture::*;
+
+pub fn build_allowed_plan() -> QueryPlan {
+    let aggregates = vec![Aggregate::from_column(AggregateFunction::Sum, 3)];
+    QueryPlan {
+        filter: Expr::TRUE,
+        group_keys: vec![Expr::Value(1)],
+        aggregates,
+        suppression: Some(AggregatePolicy::default().suppression),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_grant_shows_large_groups_until_it_is_revoked() {
+    let fixture = Fixture::start_with_rows().await;
+    let sql = "SELECT port, count(*) FROM calls GROUP BY port ORDER BY port";
+    assert_eq!(
+        run_sql(&fixture.buyer, sql).await.unwrap_err().kind,
+        ErrorKind::Denied
+    );
+    fixture.grant_aggregate("min_group_size = 10").await;
+    let response = run_sql(&fixture.buyer, sql).await.unwrap();
+    assert_eq!(format_rows(&response), ["AAA,1634", "BBB,1633", "CCC,1632"]);
+    assert!(response.output.has_suppressed_groups);
+    let one_row = "SELECT count(*), sum(dwell) FILTER (WHERE port = 'ZZZ'), sum(dwell) FILTER (WHERE port <> 'ZZZ') FROM calls";
+    assert_eq!(
+        query_lines(&fixture.buyer, one_row).await,
+        ["4900,NULL,NULL"]
+    );
+    assert_eq!(
+        run_sql(&fixture.buyer, "SELECT * FROM calls")
+            .await
+            .unwrap_err()
+            .kind,
+        ErrorKind::Denied
+    );
+
+    // A request for a header that still has the grant is checked against the latest state.
+    let (table, ..) = fixture
+        .send_plan(&fixture.buyer, &build_allowed_plan())
+        .await
+        .unwrap();
+    let buyer = fixture.buyer.session().identity();
+    run_sql(
+        &fixture.owner,
+        &format!("REVOKE AGGREGATE ON calls FROM '{buyer}'"),
+    )
+    .await
+    .unwrap();
+    assert_eq!(
+        fixture
+            .send_plan(&fixture.buyer, &build_allowed_plan())
+            .await
+            .unwrap_err()
+            .kind,
+        ErrorKind::Denied
+    );
+    assert!(
+        fixture
+            .send_request(&fixture.sign_request(&fixture.buyer, &table, &build_allowed_plan()))
+            .await
+            .is_err()
+    );
+    assert_eq!(
+        run_sql(&fixture.buyer, sql).await.unwrap_err().kind,
+        ErrorKind::Denied
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_deny_plans_that_reveal_rows() {
+    let fixture = Fixture::start_with_rows().await;
+    fixture.grant_aggregate("min_group_size = 10").await;
+    let equals = |column, value: i64| {
+        Expr::Value(column).apply_step(StepFunction::from_points(0, [(I256::from(value), 1)]))
+    };
+    let dwell = || Expr::Value(3);
+    let changes: [&dyn Fn(&mut QueryPlan); 10] = [
+        &|plan| plan.suppression = None,
+        &|plan| plan.suppression.as_mut().unwrap().min_group_size = 1,
+        &|plan| plan.group_keys = vec![Expr::Value(0)],
+        &|plan| plan.group_keys = vec![Expr::Value(2)],
+        &|plan| plan.group_keys = vec![dwell()],
+        &|plan| plan.filter = !equals(0, 17),
+        &|plan| plan.aggregates[0].is_valid = !equals(1, 4),
+        &|plan| {
+            plan.aggregates[0].argument =
+                dwell() * (Expr::Constant(1) + Expr::Constant(1 << 30) * equals(1, 4))
+        },
+        &|plan| plan.aggregates[0].argument = dwell() * dwell() * dwell(),
+        &|plan| plan.aggregates[0].function = AggregateFunction::Max,
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        let mut plan = build_allowed_plan();
+        change(&mut plan);
+        // The owner's answer fills the coordinator's caches first.
+        let (_, owner_call, _) = fixture.send_plan(&fixture.owner, &plan).await.unwrap();
+        assert_eq!(
+            fixture
+                .send_plan(&fixture.buyer, &plan)
+                .await
+                .unwrap_err()
+                .kind,
+            ErrorKind::Denied,
+            "change {index}"
+        );
+        assert!(
+            fixture.send_request(&owner_call).await.is_err(),
+            "change {index}: the owner's request was replayed"
+        );
+    }
+}
