@@ -6,17 +6,24 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tallyhouse_ledger::{Escrow, Operation, StateQuery, StateReader, TableId, Voucher};
+use tallyhouse_ledger::{Escrow, Operation, Record, StateQuery, StateReader, TableId, Voucher};
 use tallyhouse_primitives::{ClusterId, NodeId, Signed};
-use tallyhouse_rpc::messages::query::PayVoucher;
+use tallyhouse_rpc::messages::{chain::SubmitRecord, query::PayVoucher};
 use tokio::{task::JoinSet, time::Instant};
 
-use crate::{ClientError, Session, retry_until, session::CALL_TIMEOUT, state_file::StateFile};
+use crate::{
+    ClientError, Session, retry_until,
+    session::{CALL_TIMEOUT, READ_HEDGE_DELAY},
+    state_file::StateFile,
+};
 
 /// An escrow is filled for this many answers, and refilled in the background at half of that.
 const FUNDED_ANSWER_COUNT: u64 = 200;
 /// The age at which escrows are read again, which also spaces out background refills.
 const ESCROW_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+const PAYMENT_TIMEOUT: Duration = Duration::from_secs(300);
+/// A voucher that is not sent by then goes with the next query.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 const REFILL_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The price of one verified answer.
@@ -98,7 +105,8 @@ impl Wallet {
         Ok(self.session.sign(self.lock_voucher(table, cluster)?.0))
     }
 
-    /// Records the payment, and sends its voucher in the background.
+    /// Records the payment, and sends its voucher in the background: to the coordinator, or to the
+    /// validators if the coordinator is down.
     pub fn pay_charge(self: &Arc<Self>, charge: &Charge) -> Result<(), ClientError> {
         let (local, mut file) = self.lock_voucher(charge.table, charge.coordinator.cluster)?;
         let is_own = |signed: &&Signed<Voucher>| {
@@ -123,15 +131,26 @@ impl Wallet {
         file.write_value(&voucher)?;
         let (session, coordinator) = (self.session.clone(), charge.coordinator);
         self.spawn_task(async move {
-            session
-                .pool()
-                .call(
-                    coordinator,
-                    &PayVoucher(session.sign(voucher)),
-                    CALL_TIMEOUT,
-                )
-                .await?;
-            Ok(())
+            let signed = session.sign(voucher);
+            let (payment, settlement) = (
+                PayVoucher(signed.clone()),
+                SubmitRecord(Record::Settlement(signed)),
+            );
+            let settle = |node| {
+                let call = session.pool().call(node, &settlement, CALL_TIMEOUT);
+                async { Ok(call.await?) }
+            };
+            let pay_or_settle = || async {
+                match session
+                    .pool()
+                    .call(coordinator, &payment, CALL_TIMEOUT)
+                    .await
+                {
+                    Ok(()) => Ok(()),
+                    Err(_) => session.call_any_node(READ_HEDGE_DELAY, settle).await,
+                }
+            };
+            retry_until(Instant::now() + PAYMENT_TIMEOUT, pay_or_settle).await
         });
         Ok(())
     }
@@ -144,7 +163,7 @@ impl Wallet {
 
     pub async fn flush_tasks(&self) {
         let tasks = std::mem::take(&mut *self.tasks.lock());
-        tasks.join_all().await;
+        let _ = tokio::time::timeout(FLUSH_TIMEOUT, tasks.join_all()).await;
     }
 
     /// Returns for each coordinator the credits in its escrow that no voucher covers.

@@ -1,14 +1,14 @@
 //! The operator's side of payment: the credit window, and settlement of vouchers.
 //!
-//! Nothing here is stored. Vouchers are cumulative, so after a restart a buyer's next one covers
-//! what was not settled; only the count of unpaid answers is forgotten.
+//! A voucher is kept in a file until it is settled. The file is not synced: vouchers are cumulative,
+//! so after a power loss the buyer's next one covers it. A restart forgets the unpaid answers.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{collections::HashMap, fs, io, path::PathBuf, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tallyhouse_ledger::{EscrowId, Privilege, Record, StateReader, Voucher};
-use tallyhouse_primitives::{ClusterId, Digest, Signed};
-use tallyhouse_rpc::{Chain, Router, RpcError, messages::query::PayVoucher};
+use tallyhouse_primitives::{ClusterId, Digest, Signed, codec};
+use tallyhouse_rpc::{Chain, RpcError, ServiceContext, messages::query::PayVoucher};
 use tokio::time::Instant;
 
 use crate::admission::AdmittedQuery;
@@ -25,6 +25,7 @@ const MAX_TRACKED_BUYERS: usize = 1 << 20;
 pub(crate) struct Billing {
     chain: Chain,
     cluster: ClusterId,
+    directory: PathBuf,
     buyers: Mutex<HashMap<EscrowId, BuyerState>>,
     /// By buyer, statement and plan.
     delivery_counts: moka::sync::Cache<Digest, u8>,
@@ -32,6 +33,7 @@ pub(crate) struct Billing {
 
 struct BuyerState {
     voucher: Option<Signed<Voucher>>,
+    is_voucher_stored: bool,
     /// The delivered answers that no voucher covers, and the price of the latest.
     unpaid_count: u64,
     unpaid_price: u64,
@@ -51,6 +53,7 @@ impl Default for BuyerState {
     fn default() -> Self {
         Self {
             voucher: None,
+            is_voucher_stored: false,
             unpaid_count: 0,
             unpaid_price: 0,
             in_progress_count: 0,
@@ -60,23 +63,38 @@ impl Default for BuyerState {
 }
 
 impl Billing {
-    pub fn start(chain: Chain, cluster: ClusterId, router: &Router) -> Arc<Self> {
+    pub fn start(context: &ServiceContext) -> io::Result<Arc<Self>> {
+        let directory = context.data_dir.join("vouchers-v1");
+        fs::create_dir_all(&directory)?;
         let delivery_counts = moka::sync::Cache::builder()
             .max_capacity(MAX_TRACKED_BUYERS as u64)
             .time_to_live(REPEAT_PERIOD)
             .build();
         let billing = Arc::new(Self {
-            chain,
-            cluster,
+            chain: context.chain.clone(),
+            cluster: context.node.cluster,
+            directory,
             buyers: Mutex::default(),
             delivery_counts,
         });
-        router.register_method(
+        for entry in fs::read_dir(&billing.directory)? {
+            let path = entry?.path();
+            let voucher = codec::decode(&fs::read(&path)?).map_err(RpcError::invalid);
+            fs::remove_file(&path)?;
+            if let Err(error) = voucher.and_then(|voucher| billing.accept_voucher(voucher)) {
+                tracing::warn!(path = %path.display(), %error, "discarded a stored voucher");
+            }
+        }
+        context.router.register_method(
             &billing,
             async |billing: Arc<Self>, _, PayVoucher(voucher)| billing.accept_voucher(voucher),
         );
         tokio::spawn(billing.clone().settle_periodically());
-        billing
+        Ok(billing)
+    }
+
+    fn get_voucher_path(&self, id: EscrowId) -> PathBuf {
+        self.directory.join(format!("{}-{}", id.table, id.buyer))
     }
 
     /// Returns the larger of the buyer's latest voucher and its settled totals.
@@ -123,7 +141,8 @@ impl Billing {
             buyer: signed.signer,
             cluster: self.cluster,
         };
-        if !self.buyers.lock().contains_key(&id) {
+        // A funded escrow can be settled after a revocation.
+        if self.chain.get_latest().state.get_escrow(id).balance == 0 {
             self.chain.get_latest().state.check_privilege(
                 id.table,
                 id.buyer,
@@ -133,6 +152,10 @@ impl Billing {
         self.update_buyer(id, |buyer| {
             let paid = self.get_paid_totals(id, buyer);
             if voucher.answer_count > paid.answer_count && voucher.amount >= paid.amount {
+                if let Err(error) = fs::write(self.get_voucher_path(id), codec::encode(&signed)) {
+                    tracing::warn!(%error, "a voucher is held in memory only until it is settled");
+                }
+                buyer.is_voucher_stored = true;
                 let funded_count = (voucher.amount - paid.amount)
                     .checked_div(buyer.unpaid_price)
                     .unwrap_or(u64::MAX);
@@ -235,6 +258,10 @@ impl Billing {
                 .cloned()
                 .map(Record::Settlement);
             let is_active = record.is_some() || buyer.unpaid_count + buyer.in_progress_count > 0;
+            if record.is_none() && std::mem::take(&mut buyer.is_voucher_stored) {
+                // A file that remains is discarded at the next start.
+                let _ = fs::remove_file(self.get_voucher_path(*id));
+            }
             records.extend(record);
             is_active
                 || buyer.voucher.is_some() && buyer.window_start.elapsed() < CREDIT_WINDOW_PERIOD

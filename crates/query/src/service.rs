@@ -82,7 +82,7 @@ impl<T: Send + Sync + 'static> ProofCache<T> {
 }
 
 /// Answers queries from the rows in `store`.
-pub fn start_service(context: ServiceContext, store: Arc<Store>) {
+pub fn start_service(context: ServiceContext, store: Arc<Store>) -> std::io::Result<()> {
     // The other half of the budget is for caches, ingest, the chain and mapped files.
     let proving_bytes = context.memory_budget_bytes / 2;
     let cache_bytes = context
@@ -92,7 +92,7 @@ pub fn start_service(context: ServiceContext, store: Arc<Store>) {
     let request_lifetime =
         Duration::from_millis(2 * context.genesis.parameters().max_header_age_ms);
     let service = Arc::new(QueryService {
-        billing: Billing::start(context.chain.clone(), context.node.cluster, &context.router),
+        billing: Billing::start(&context)?,
         node: context.node,
         chain: context.chain,
         pool: context.pool,
@@ -119,4 +119,5 @@ pub fn start_service(context: ServiceContext, store: Arc<Store>) {
     context
         .router
         .register_method(&service, QueryService::serve_texts);
+    Ok(())
 }

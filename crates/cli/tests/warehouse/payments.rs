@@ -67,7 +67,7 @@ async fn each_delivered_answer_is_charged_once() {
         ErrorKind::Denied
     );
 
-    // The coordinators lose the vouchers that they have not settled, and the next ones cover them.
+    // Most vouchers are not settled yet.
     let nodes = fixture.network.list_nodes();
     fixture.network.kill_nodes(&nodes).unwrap();
     fixture.network.start_and_wait(TIMEOUT).await.unwrap();
