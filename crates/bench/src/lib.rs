@@ -1,1 +1,12 @@
-//! The freight workload generator, load driver and history checker.
+//! The benchmark: seeded workloads, an open-loop driver, an oracle and a history checker.
+
+pub mod checker;
+mod command;
+pub mod driver;
+pub mod history;
+mod local;
+pub mod oracle;
+pub mod report;
+pub mod workload;
+
+pub use command::{BenchOptions, run_benchmark};

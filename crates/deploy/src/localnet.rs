@@ -161,7 +161,7 @@ impl LocalNetwork {
         NodeConfig::load(Some(&self.get_config_path(node)), toml::Table::new())
     }
 
-    fn get_config_path(&self, node: NodeId) -> PathBuf {
+    pub fn get_config_path(&self, node: NodeId) -> PathBuf {
         self.get_node_file(node, "node.toml")
     }
 

@@ -1,5 +1,6 @@
 //! One module per command.
 
+mod bench;
 mod ceremony;
 mod client_arguments;
 mod completions;
@@ -46,6 +47,8 @@ pub enum Command {
     Genesis(genesis::Arguments),
     /// Write the keys, configurations and start script of a network on a list of machines
     Deploy(deploy::Arguments),
+    /// Load a workload, send queries and rows, and check every answer
+    Bench(Box<bench::Arguments>),
 }
 
 impl Command {
@@ -63,6 +66,7 @@ impl Command {
             Self::Ceremony(arguments) => arguments.run(),
             Self::Genesis(arguments) => arguments.run(),
             Self::Deploy(arguments) => arguments.run(),
+            Self::Bench(arguments) => block_on(arguments.run()),
         }
     }
 }

@@ -1,0 +1,103 @@
+//! The keys and sessions of the owner, the buyers and the writers.
+
+use std::{
+    path::{Path, PathBuf},
+    sync::Arc,
+};
+
+use tallyhouse_client::{Client, ClientError, Profile, Session};
+use tallyhouse_ledger::TableName;
+use tallyhouse_primitives::{Digest, Identity, SigningKey};
+use tallyhouse_rpc::Pool;
+
+/// Clients share this many sets of connections, which bounds the driver's file descriptors.
+const POOL_COUNT: usize = 4;
+/// The buyer of the queries on an idle network.
+pub const AUDITOR_NAME: &str = "auditor";
+
+/// Opens clients. Each has its own session, caches and state directory.
+pub struct Participants {
+    profile: Profile,
+    pools: Vec<Pool>,
+    state_directory: PathBuf,
+    has_own_keys: bool,
+}
+
+pub fn format_buyer_name(index: usize) -> String {
+    format!("buyer-{index}")
+}
+
+pub(super) fn format_writer_name(index: usize) -> String {
+    format!("writer-{index}")
+}
+
+impl Participants {
+    /// With `has_own_keys`, each client's key derives from the profile's secret key, so every
+    /// machine that has the profile has the same clients. Otherwise all use the profile's key.
+    pub fn new(profile: Profile, state_directory: &Path, has_own_keys: bool) -> Self {
+        let pools = (0..POOL_COUNT)
+            .map(|_| Pool::new(profile.genesis.clone(), None))
+            .collect();
+        Self {
+            profile,
+            pools,
+            state_directory: state_directory.to_owned(),
+            has_own_keys,
+        }
+    }
+
+    pub fn profile(&self) -> &Profile {
+        &self.profile
+    }
+
+    pub fn qualify_name(&self, name: &str) -> TableName {
+        TableName {
+            namespace: self.profile.namespace,
+            name: name.into(),
+        }
+    }
+
+    fn derive_key(&self, name: &str) -> SigningKey {
+        let seed = Digest::hash_value(
+            "tallyhouse/bench-key/v1",
+            &(self.profile.key.to_seed(), name),
+        );
+        if self.has_own_keys {
+            SigningKey::from_seed(seed.0)
+        } else {
+            self.profile.key.clone()
+        }
+    }
+
+    pub fn derive_identity(&self, name: &str) -> Identity {
+        self.derive_key(name).identity()
+    }
+
+    fn open_session_with_key(&self, name: &str, key: SigningKey) -> Arc<Session> {
+        // Replayed names are the user's text, so the directory is named by a digest.
+        let digest = Digest::hash_value("tallyhouse/bench-client/v1", name);
+        let pool = self.pools[usize::from(digest.0[0]) % POOL_COUNT].clone();
+        let directory = self.state_directory.join(digest.to_string());
+        Arc::new(Session::new(
+            self.profile.genesis.clone(),
+            pool,
+            key,
+            &directory,
+        ))
+    }
+
+    pub fn open_session(&self, name: &str) -> Arc<Session> {
+        self.open_session_with_key(name, self.derive_key(name))
+    }
+
+    pub fn open_client(&self, name: &str) -> Result<Client, ClientError> {
+        Client::new(self.open_session(name), self.profile.namespace)
+    }
+
+    pub fn open_owner(&self) -> Result<Client, ClientError> {
+        Client::new(
+            self.open_session_with_key("owner", self.profile.key.clone()),
+            self.profile.namespace,
+        )
+    }
+}

@@ -1,0 +1,466 @@
+//! Sends queries and writes at their due times, and records their outcomes.
+
+use std::{
+    collections::{BTreeSet, HashMap},
+    num::NonZeroU32,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::{Duration, Instant, SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::Context;
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join_all},
+    stream,
+};
+use parking_lot::Mutex;
+use rayon::prelude::*;
+use tallyhouse_client::{
+    BatchReceipt, Client, ClientError, QueryResponse, StatementOptions, TableWriter, WriteError,
+    WritePart,
+};
+use tallyhouse_schema::RowBatch;
+use tokio::{runtime::Handle, task::JoinSet};
+
+use super::{LoadOptions, Participants, ScheduledQuery, clients::format_writer_name};
+use crate::{
+    history::{
+        Answer, Event, Failure, NamedState, Outcome, QueryEvent, Receipt, Recorder, Timing,
+        WriteEvent,
+    },
+    workload::{Generator, StreamBatch},
+};
+
+/// A write that fails unconfirmed leaves later states undetermined, so writers outlast any fault.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(120);
+const PARALLEL_ACCOUNT_COUNT: usize = 50;
+const STOP_POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A monotonic clock in Unix time, and a flag that ends a run early. Clones share the flag.
+#[derive(Debug, Clone)]
+pub struct Timeline {
+    origin: Instant,
+    origin_microseconds: u64,
+    is_stopped: Arc<AtomicBool>,
+}
+
+struct Buyer {
+    client: Arc<Client>,
+    incarnation: u32,
+    query_count: u32,
+}
+
+/// A writer's connection to one table.
+pub(super) struct Writer {
+    name: String,
+    table: String,
+    writer: TableWriter,
+}
+
+pub struct Driver {
+    participants: Arc<Participants>,
+    recorder: Recorder,
+    timeline: Timeline,
+    options: StatementOptions,
+    restart_interval: Option<NonZeroU32>,
+    buyers: Mutex<HashMap<String, Buyer>>,
+}
+
+impl Default for Timeline {
+    fn default() -> Self {
+        let since_epoch = SystemTime::now()
+            .duration_since(UNIX_EPOCH)
+            .unwrap_or_default();
+        Self {
+            origin: Instant::now(),
+            origin_microseconds: since_epoch.as_micros() as u64,
+            is_stopped: Arc::default(),
+        }
+    }
+}
+
+impl Timeline {
+    pub fn now_microseconds(&self) -> u64 {
+        self.origin_microseconds + self.origin.elapsed().as_micros() as u64
+    }
+
+    pub fn now_ms(&self) -> u64 {
+        self.now_microseconds() / 1_000
+    }
+
+    pub fn stop_run(&self) {
+        self.is_stopped.store(true, Ordering::Relaxed);
+    }
+
+    pub fn is_stopped(&self) -> bool {
+        self.is_stopped.load(Ordering::Relaxed)
+    }
+
+    /// Blocks until `time_ms`. Returns false if the run is stopped first.
+    pub fn sleep_until(&self, time_ms: u64) -> bool {
+        while !self.is_stopped() {
+            match (time_ms * 1_000).saturating_sub(self.now_microseconds()) {
+                0 => return true,
+                remaining => {
+                    std::thread::sleep(Duration::from_micros(remaining).min(STOP_POLL_INTERVAL))
+                }
+            }
+        }
+        false
+    }
+
+    /// Starts each task at its time, and waits for all. The timer has a thread of its own, so a
+    /// busy runtime delays a request, which counts in its latency, and never the schedule.
+    pub(super) async fn spawn_on_schedule<
+        F: Future<Output = anyhow::Result<()>> + Send + 'static,
+    >(
+        &self,
+        tasks: impl Iterator<Item = anyhow::Result<(u64, F)>> + Send + 'static,
+    ) -> anyhow::Result<()> {
+        let (timeline, runtime) = (self.clone(), Handle::current());
+        let run_timer = move || {
+            let mut running = JoinSet::new();
+            for task in tasks {
+                let (time_ms, task) = task?;
+                if !timeline.sleep_until(time_ms) {
+                    break;
+                }
+                running.spawn_on(task, &runtime);
+                while let Some(result) = running.try_join_next() {
+                    result??;
+                }
+            }
+            anyhow::Ok(running)
+        };
+        let running = tokio::task::spawn_blocking(run_timer)
+            .await?
+            .inspect_err(|_| self.stop_run())?;
+        running.join_all().await.into_iter().collect()
+    }
+}
+
+impl From<&ClientError> for Failure {
+    fn from(error: &ClientError) -> Self {
+        Self {
+            code: error.kind.to_exit_code(),
+            message: error.message.clone(),
+        }
+    }
+}
+
+fn convert_response(response: QueryResponse) -> anyhow::Result<Answer> {
+    let rows = response.output.rows.iter().map(|row| {
+        Vec::from_iter(
+            row.iter()
+                .map(|cell| (!cell.is_null()).then(|| cell.to_string())),
+        )
+    });
+    let states = response
+        .commitments
+        .into_iter()
+        .map(|commitment| NamedState {
+            table: commitment.table.name,
+            version: commitment.version,
+            row_count: commitment.row_count,
+            digest: commitment.digest.to_string(),
+            height: commitment.height,
+            signed_at_ms: commitment.signed_at_ms,
+        });
+    Ok(Answer {
+        rows: serde_json::value::to_raw_value(&Vec::from_iter(rows))?,
+        has_suppressed_groups: response.output.has_suppressed_groups,
+        states: states.collect(),
+        delivery_sequence: response.delivery_sequence,
+        proof_bytes: response.proof_bytes as u64,
+        verify_microseconds: response.verify_time.as_micros() as u64,
+    })
+}
+
+fn convert_receipt(table: &str, part: &WritePart, receipt: BatchReceipt) -> Receipt {
+    let BatchReceipt {
+        height,
+        timestamp_ms,
+        head,
+        is_first_version,
+        ..
+    } = receipt;
+    let state = NamedState {
+        table: table.into(),
+        version: head.version,
+        row_count: head.row_count,
+        digest: head.compute_digest().to_string(),
+        height,
+        signed_at_ms: timestamp_ms,
+    };
+    Receipt {
+        rows: part
+            .rows
+            .iter()
+            .map(|range| (range.start as u32, range.end as u32))
+            .collect(),
+        state,
+        is_first_version,
+    }
+}
+
+impl Writer {
+    async fn save_rows(&self, rows: RowBatch) -> Result<Vec<Receipt>, WriteError> {
+        let pending = self.writer.submit_rows(rows).await?;
+        let parts = pending.parts().to_vec();
+        let receipts = parts.iter().zip(pending.wait_for_receipts().await?);
+        Ok(receipts
+            .map(|(part, receipt)| convert_receipt(&self.table, part, receipt))
+            .collect())
+    }
+}
+
+/// Executes a query that was due at `due_ms`. A failure of the query is part of the event.
+pub async fn execute_query(
+    client: &Client,
+    scheduled: ScheduledQuery,
+    options: &StatementOptions,
+    timeline: &Timeline,
+    due_ms: u64,
+) -> anyhow::Result<QueryEvent> {
+    let ScheduledQuery {
+        buyer,
+        class,
+        template,
+        sql,
+        query,
+        ..
+    } = scheduled;
+    let sent_at = timeline.now_microseconds();
+    let result = client.query(&sql, options).await;
+    let timing = Timing {
+        due_at: due_ms * 1_000,
+        sent_at,
+        done_at: timeline.now_microseconds(),
+    };
+    let outcome = match result {
+        Ok(response) => {
+            Outcome::Answer(tokio::task::spawn_blocking(|| convert_response(response)).await??)
+        }
+        Err(error) => Outcome::Error((&error).into()),
+    };
+    Ok(QueryEvent {
+        client: buyer,
+        incarnation: 0,
+        class,
+        template: template.into(),
+        sql,
+        query,
+        timing,
+        outcome,
+    })
+}
+
+impl Driver {
+    pub fn new(
+        participants: Arc<Participants>,
+        timeline: Timeline,
+        options: &LoadOptions,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            participants,
+            recorder: Recorder::default(),
+            timeline,
+            options: StatementOptions {
+                timeout: Duration::from_secs(options.timeout),
+                ..StatementOptions::default()
+            },
+            restart_interval: options.restart_clients_after,
+            buyers: Mutex::default(),
+        })
+    }
+
+    pub fn recorder(&self) -> &Recorder {
+        &self.recorder
+    }
+
+    pub fn timeline(&self) -> &Timeline {
+        &self.timeline
+    }
+
+    pub fn open_buyers(&self, names: &BTreeSet<String>) -> anyhow::Result<()> {
+        names.par_iter().try_for_each(|name| {
+            let client = Arc::new(self.participants.open_client(name)?);
+            self.buyers.lock().insert(
+                name.clone(),
+                Buyer {
+                    client,
+                    incarnation: 0,
+                    query_count: 0,
+                },
+            );
+            Ok(())
+        })
+    }
+
+    /// Sends `sql` once from each open buyer, unrecorded. A buyer's first query funds its escrows,
+    /// which is part of opening an account.
+    pub async fn open_accounts(&self, sql: &str) -> anyhow::Result<()> {
+        let clients = Vec::from_iter(
+            self.buyers
+                .lock()
+                .values()
+                .map(|buyer| buyer.client.clone()),
+        );
+        let queries = stream::iter(clients)
+            .map(async |client| client.query(sql, &self.options).await.map(drop));
+        let result = queries
+            .buffer_unordered(PARALLEL_ACCOUNT_COUNT)
+            .try_collect()
+            .await;
+        result.with_context(|| format!("a buyer's first query failed: {sql}"))
+    }
+
+    /// Waits until the buyers have sent their vouchers.
+    pub async fn flush_payments(&self) {
+        let clients = Vec::from_iter(
+            self.buyers
+                .lock()
+                .values()
+                .map(|buyer| buyer.client.clone()),
+        );
+        join_all(clients.iter().map(|client| client.flush_payments())).await;
+    }
+
+    /// Returns the client of a buyer's next query, and its incarnation.
+    fn select_client(&self, name: &str) -> anyhow::Result<(Arc<Client>, u32)> {
+        let mut buyers = self.buyers.lock();
+        let buyer = buyers
+            .get_mut(name)
+            .ok_or_else(|| anyhow::anyhow!("the buyer {name:?} is not open"))?;
+        if self
+            .restart_interval
+            .is_some_and(|interval| buyer.query_count >= interval.get())
+        {
+            let client = Arc::new(self.participants.open_client(name)?);
+            *buyer = Buyer {
+                client,
+                incarnation: buyer.incarnation + 1,
+                query_count: 0,
+            };
+        }
+        buyer.query_count += 1;
+        Ok((buyer.client.clone(), buyer.incarnation))
+    }
+
+    async fn send_query(
+        self: Arc<Self>,
+        scheduled: ScheduledQuery,
+        due_ms: u64,
+    ) -> anyhow::Result<()> {
+        let (client, incarnation) = self.select_client(&scheduled.buyer)?;
+        let event =
+            execute_query(&client, scheduled, &self.options, &self.timeline, due_ms).await?;
+        let event = Event::Query(QueryEvent {
+            incarnation,
+            ..event
+        });
+        Ok(tokio::task::spawn_blocking(move || self.recorder.record_event(&event)).await?)
+    }
+
+    /// Sends `queries`, which are ordered by offset and whose buyers are open.
+    pub async fn send_queries(
+        self: Arc<Self>,
+        queries: Vec<ScheduledQuery>,
+        start_ms: u64,
+    ) -> anyhow::Result<()> {
+        let driver = self.clone();
+        let tasks = queries.into_iter().map(move |query| {
+            let due_ms = start_ms + query.offset_ms;
+            Ok((due_ms, driver.clone().send_query(query, due_ms)))
+        });
+        self.timeline.spawn_on_schedule(tasks).await
+    }
+
+    pub(super) async fn open_writer(
+        &self,
+        name: String,
+        table: &str,
+    ) -> Result<Arc<Writer>, ClientError> {
+        let session = self.participants.open_session(&name);
+        let writer = TableWriter::open(
+            &session,
+            &self.participants.qualify_name(table),
+            WRITE_TIMEOUT,
+        )
+        .await?;
+        Ok(Arc::new(Writer {
+            name,
+            table: table.into(),
+            writer,
+        }))
+    }
+
+    pub(super) async fn send_write(
+        self: Arc<Self>,
+        writer: Arc<Writer>,
+        rows: RowBatch,
+        batch: Option<StreamBatch>,
+        due_ms: u64,
+    ) -> anyhow::Result<()> {
+        let (row_count, sent_at) = (rows.row_count() as u64, self.timeline.now_microseconds());
+        let result = writer.save_rows(rows).await;
+        let mut event = WriteEvent {
+            client: writer.name.clone(),
+            table: writer.table.clone(),
+            batch,
+            row_count,
+            timing: Timing {
+                due_at: due_ms * 1_000,
+                sent_at,
+                done_at: self.timeline.now_microseconds(),
+            },
+            receipts: Vec::new(),
+            error: None,
+            unconfirmed_row_count: 0,
+        };
+        match result {
+            Ok(receipts) => event.receipts = receipts,
+            Err(error) => {
+                let ranges = error.saved_rows.iter().chain(&error.unconfirmed_rows);
+                event.unconfirmed_row_count = ranges.map(|range| range.end - range.start).sum();
+                event.error = Some((&ClientError::from(error)).into());
+            }
+        }
+        self.recorder.record_event(&Event::Write(event));
+        Ok(())
+    }
+
+    /// Opens the writers of `batches`, and returns a future that sends the batches.
+    pub async fn prepare_writes(
+        self: &Arc<Self>,
+        generator: &Arc<Generator>,
+        batches: Vec<StreamBatch>,
+    ) -> anyhow::Result<impl Future<Output = anyhow::Result<()>> + use<>> {
+        let indexes = BTreeSet::from_iter(batches.iter().map(|batch| batch.writer));
+        let writers = indexes.iter().map(|index| {
+            self.open_writer(format_writer_name((*index).into()), generator.table().name)
+        });
+        let writers =
+            HashMap::<_, _>::from_iter(indexes.iter().copied().zip(try_join_all(writers).await?));
+        let (driver, generator, timeline) =
+            (self.clone(), generator.clone(), self.timeline.clone());
+        let tasks = batches.into_iter().map(move |batch| {
+            let rows = generator
+                .generate_stream_batch(batch)
+                .to_batch(&generator.table().columns);
+            Ok((
+                batch.time_ms,
+                driver.clone().send_write(
+                    writers[&batch.writer].clone(),
+                    rows,
+                    Some(batch),
+                    batch.time_ms,
+                ),
+            ))
+        });
+        Ok(async move { timeline.spawn_on_schedule(tasks).await })
+    }
+}

@@ -1,0 +1,216 @@
+//! The owner's statements: tables, views, grants and funds. Repeating them changes nothing.
+
+use std::{fs, path::PathBuf, time::Duration};
+
+use anyhow::{Context, bail};
+use tallyhouse_client::{
+    Client, StatementOptions, retry_until,
+    sql::{Statement, parse_statement, split_statements},
+};
+use tallyhouse_ledger::{MAX_OPERATIONS, Operation, ProvenState, StateQuery, StateReader, Table};
+use tallyhouse_primitives::Identity;
+use tokio::time::Instant;
+
+use super::{
+    Participants,
+    clients::{AUDITOR_NAME, format_buyer_name, format_writer_name},
+    load::load_lookup_table,
+};
+use crate::workload::{TableSpec, join_texts};
+
+pub const MIN_GROUP_SIZE: u32 = 10;
+const SETUP_TIMEOUT: Duration = Duration::from_secs(60);
+/// Allows a GROUP BY on the two largest dimensions.
+const MAX_CELLS: u32 = 10_000_000;
+const FUNDED_BALANCE: u64 = 1_000_000;
+const GRANTEES_PER_STATEMENT: usize = 100;
+
+#[derive(Debug, Clone, clap::Args)]
+#[command(next_help_heading = "Owner")]
+pub struct SetupOptions {
+    /// The credits that a buyer pays for each answer
+    #[arg(long, default_value_t = 5)]
+    pub price: u64,
+    /// Use the CREATE MATERIALIZED VIEW statements of FILE in place of the workload's
+    #[arg(long, value_name = "FILE")]
+    pub views: Option<PathBuf>,
+    /// Declare no materialized views, and drop those that exist
+    #[arg(long, conflicts_with = "views")]
+    pub no_views: bool,
+}
+
+async fn execute_statement(owner: &Client, sql: &str) -> anyhow::Result<()> {
+    let options = StatementOptions {
+        timeout: SETUP_TIMEOUT,
+        ..StatementOptions::default()
+    };
+    let result = owner.execute(sql, &options).await.map(drop);
+    result.with_context(|| {
+        format!(
+            "{} failed",
+            join_texts(sql.split_whitespace().take(6).map(Into::into), " ")
+        )
+    })
+}
+
+/// Reads a recent verified state, with retries.
+async fn read_state<T>(
+    owner: &Client,
+    queries: Vec<StateQuery>,
+    read: impl Fn(&ProvenState<'_>) -> T,
+) -> anyhow::Result<T> {
+    let session = owner.session();
+    let attempt = || {
+        session.read_state(
+            session.choose_recent_header(false, 0),
+            queries.clone(),
+            &read,
+        )
+    };
+    Ok(retry_until(Instant::now() + SETUP_TIMEOUT, attempt)
+        .await?
+        .value)
+}
+
+/// Returns a recent verified state of the table `name`, if it exists.
+pub async fn find_table(participants: &Participants, name: &str) -> anyhow::Result<Option<Table>> {
+    let name = participants.qualify_name(name);
+    let queries = vec![StateQuery::Table(name.clone())];
+    read_state(&participants.open_owner()?, queries, |state| {
+        state.find_table(&name)
+    })
+    .await
+}
+
+pub async fn set_up_tables(
+    participants: &Participants,
+    table: &TableSpec,
+    buyer_count: usize,
+    options: &SetupOptions,
+) -> anyhow::Result<()> {
+    let owner = participants.open_owner()?;
+    let (name, lookup) = (table.name, table.lookup.name);
+    let existing = find_table(participants, name).await?;
+    execute_statement(
+        &owner,
+        &format!("CREATE TABLE IF NOT EXISTS {name} {}", table.definition),
+    )
+    .await?;
+    execute_statement(
+        &owner,
+        &format!(
+            "CREATE TABLE IF NOT EXISTS {lookup} {}",
+            table.lookup.definition
+        ),
+    )
+    .await?;
+    let script = match &options.views {
+        Some(path) => {
+            fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?
+        }
+        None if options.no_views => String::new(),
+        None => table.views.into(),
+    };
+    replace_views(&owner, existing, &script).await?;
+
+    let derive_identities = |count, format_name: fn(usize) -> String| {
+        Vec::from_iter((0..count).map(|index| participants.derive_identity(&format_name(index))))
+    };
+    let writers = derive_identities(table.writer_shares.value_count(), format_writer_name);
+    let mut buyers = derive_identities(buyer_count, format_buyer_name);
+    buyers.push(participants.derive_identity(AUDITOR_NAME));
+    let dimensions = table
+        .dimensions
+        .iter()
+        .map(|dimension| table.columns[dimension.column].name.into());
+    let terms = format!(
+        "WITH (min_group_size = {MIN_GROUP_SIZE}, price = {}, dimension_sets = '{}', max_cells = {MAX_CELLS}, \
+         distinct_counts = true, percentiles = true, min_max = true, measure_thresholds = true)",
+        options.price,
+        join_texts(dimensions, ", ")
+    );
+    let mut grants = vec![format!("GRANT SELECT ON {lookup} TO PUBLIC")];
+    for (privilege, grantees, terms) in [("INSERT", &writers, ""), ("AGGREGATE", &buyers, &terms)] {
+        grants.extend(grantees.chunks(GRANTEES_PER_STATEMENT).map(|chunk| {
+            let list = join_texts(chunk.iter().map(|identity| format!("'{identity}'")), ", ");
+            format!("GRANT {privilege} ON {name} TO {list} {terms}")
+        }));
+    }
+    tokio::try_join!(
+        futures::future::try_join_all(grants.iter().map(|sql| execute_statement(&owner, sql))),
+        fund_accounts(&owner, [writers, buyers].concat()),
+        load_lookup_table(participants, table),
+    )?;
+    Ok(())
+}
+
+/// Makes the table's views exactly those of `script`, and keeps those that are unchanged.
+async fn replace_views(owner: &Client, table: Option<Table>, script: &str) -> anyhow::Result<()> {
+    let mut missing = Vec::new();
+    for sql in split_statements(script)? {
+        let Statement::CreateView { view, query, .. } = parse_statement(sql)? else {
+            bail!("expected only CREATE MATERIALIZED VIEW statements, found: {sql}");
+        };
+        missing.push((view.name, query, sql));
+    }
+    let existing = match table {
+        Some(table) => {
+            read_state(owner, vec![StateQuery::Views(table.id)], |state| {
+                state.list_views(table.id)
+            })
+            .await?
+        }
+        None => Vec::new(),
+    };
+    for view in existing {
+        let definition = match parse_statement(&view.definition.sql)? {
+            Statement::Query(query) | Statement::CreateView { query, .. } => Some(query),
+            _ => None,
+        };
+        match missing
+            .iter()
+            .position(|(name, query, _)| *name == view.name && definition.as_ref() == Some(query))
+        {
+            Some(index) => drop(missing.remove(index)),
+            None => {
+                execute_statement(
+                    owner,
+                    &format!(
+                        "DROP MATERIALIZED VIEW \"{}\"",
+                        view.name.replace('"', "\"\"")
+                    ),
+                )
+                .await?
+            }
+        }
+    }
+    for (.., sql) in missing {
+        execute_statement(owner, sql).await?;
+    }
+    Ok(())
+}
+
+/// Raises the balance of each of `identities` to [`FUNDED_BALANCE`], from the owner's.
+async fn fund_accounts(owner: &Client, identities: Vec<Identity>) -> anyhow::Result<()> {
+    for chunk in identities.chunks(MAX_OPERATIONS) {
+        let queries = chunk.iter().copied().map(StateQuery::Account).collect();
+        let list_transfers = |state: &ProvenState<'_>| {
+            Vec::from_iter(chunk.iter().filter_map(|recipient| {
+                let amount = FUNDED_BALANCE.saturating_sub(state.get_account(*recipient).balance);
+                (amount > 0).then_some(Operation::Transfer {
+                    recipient: *recipient,
+                    amount,
+                })
+            }))
+        };
+        let transfers = read_state(owner, queries, list_transfers).await?;
+        if !transfers.is_empty() {
+            let result = owner
+                .session()
+                .execute_transaction(transfers, Instant::now() + SETUP_TIMEOUT)
+                .await;
+            result.context("cannot fund the buyers and writers")?;
+        }
+    }
+    Ok(())
+}

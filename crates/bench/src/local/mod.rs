@@ -1,0 +1,162 @@
+//! The local network of a run: its start, faults and resource usage.
+
+mod faults;
+mod monitor;
+
+use std::{fs, path::Path, time::Duration};
+
+use anyhow::ensure;
+use tallyhouse_deploy::{LocalNetwork, NetworkOptions};
+use tallyhouse_ledger::{Lane, LaneId, TableId};
+
+pub use faults::{FaultSpec, FaultStep, end_faults};
+pub use monitor::read_cpu_seconds;
+
+use crate::{
+    driver::Timeline,
+    history::{Event, FaultEvent, NodeUsage, Recorder},
+};
+
+const START_TIMEOUT: Duration = Duration::from_secs(180);
+const SAMPLE_INTERVAL_MS: u64 = 1_000;
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+const DEFAULT_FAULT: &str = "hot=rollback";
+
+#[derive(Debug, Clone, clap::Args)]
+#[command(next_help_heading = "Local network")]
+pub struct LocalOptions {
+    /// Make the nodes prove every request anew
+    #[arg(long, conflicts_with = "profile")]
+    pub no_caches: bool,
+    /// CLUSTER=KIND[@START[+DURATION]], in seconds. CLUSTER is a number, or "hot" for one that holds
+    /// the newest rows. KIND is kill, pause, wipe, rollback, or in a byzantine build partition,
+    /// clock-skew or a mode of --misbehave. START defaults to the middle burst [default: hot=rollback]
+    #[arg(long = "fault", value_name = "FAULT", conflicts_with = "profile")]
+    pub faults: Vec<FaultSpec>,
+    /// Draw faults of every kind from the seed, on as many clusters at a time as are tolerated
+    #[arg(long, conflicts_with_all = ["profile", "faults"])]
+    pub random_faults: bool,
+    /// Inject no fault
+    #[arg(long, conflicts_with_all = ["faults", "random_faults"])]
+    pub no_faults: bool,
+}
+
+/// A local network that is left as it was found: running or stopped.
+pub struct ManagedNetwork {
+    pub network: LocalNetwork,
+    was_running: bool,
+}
+
+impl ManagedNetwork {
+    /// Opens the network in `directory`, or creates it with `options`, and starts its nodes.
+    pub async fn start(
+        directory: &Path,
+        options: &NetworkOptions,
+        has_caches: bool,
+    ) -> anyhow::Result<Self> {
+        let executable = std::env::current_exe()?;
+        let mut network = match LocalNetwork::exists(directory) {
+            true => LocalNetwork::open(directory, &executable)?,
+            false => LocalNetwork::create(directory, &executable, options)?,
+        };
+        let nodes = network.list_nodes();
+        ensure!(
+            !nodes.is_empty(),
+            "the network in {} has no nodes",
+            directory.display()
+        );
+        let was_running = nodes.iter().any(|node| network.get_pid(*node).is_some());
+        for node in nodes {
+            let mut config = network.load_node_config(node)?;
+            if (config.query_cache_mib != Some(0)) != has_caches {
+                config.query_cache_mib = (!has_caches).then_some(0);
+                network.kill_nodes(&[node])?;
+                fs::write(network.get_config_path(node), toml::to_string(&config)?)?;
+            }
+        }
+        network.start_and_wait(START_TIMEOUT).await?;
+        Ok(Self {
+            network,
+            was_running,
+        })
+    }
+
+    pub fn release_network(mut self) -> anyhow::Result<()> {
+        match self.was_running {
+            true => self.network.detach(),
+            false => self.network.stop_nodes()?,
+        }
+        Ok(())
+    }
+}
+
+impl LocalOptions {
+    /// Returns the fault steps of a run on `table`, by time.
+    pub fn plan_faults(
+        &self,
+        network: &LocalNetwork,
+        table: TableId,
+        seed: u64,
+        duration_ms: u64,
+    ) -> anyhow::Result<Vec<FaultStep>> {
+        let faults = match self {
+            Self {
+                no_faults: true, ..
+            } => Vec::new(),
+            Self {
+                random_faults: true,
+                ..
+            } => faults::draw_random_faults(network, seed, duration_ms)?,
+            _ if self.faults.is_empty() => vec![DEFAULT_FAULT.parse()?],
+            _ => self.faults.clone(),
+        };
+        let lane = Lane::new(network.genesis(), table, LaneId::Stream(0));
+        let mut nodes = lane.candidates.clone();
+        nodes.sort_by_key(|node| *node != lane.get_sequencer());
+        let hot_clusters = Vec::from_iter(nodes.iter().map(|node| node.cluster));
+        faults::list_fault_steps(
+            &faults,
+            network.genesis().cluster_count(),
+            &hot_clusters,
+            duration_ms,
+        )
+    }
+}
+
+/// From `start_ms` until `is_finished`, applies `steps` and measures the nodes. Blocks.
+pub fn supervise_nodes(
+    network: &mut LocalNetwork,
+    steps: &[FaultStep],
+    timeline: &Timeline,
+    start_ms: u64,
+    recorder: &Recorder,
+    is_finished: impl Fn() -> bool,
+) -> anyhow::Result<NodeUsage> {
+    timeline.sleep_until(start_ms);
+    let mut monitor = monitor::NodeMonitor::start(network)?;
+    let mut steps = steps
+        .iter()
+        .filter_map(|step| Some((start_ms + step.offset_ms?, step)))
+        .peekable();
+    let mut next_sample_ms = start_ms;
+    while !is_finished() {
+        let step = steps.next_if(|(time_ms, _)| *time_ms <= timeline.now_ms());
+        if step.is_some() || timeline.now_ms() >= next_sample_ms {
+            monitor.sample_processes(network);
+            next_sample_ms = timeline.now_ms() + SAMPLE_INTERVAL_MS;
+        }
+        match step {
+            Some((time_ms, step)) => {
+                eprintln!("at {} s, {step}", (time_ms - start_ms) / 1_000);
+                recorder.record_event(&Event::Fault(FaultEvent {
+                    time: timeline.now_microseconds(),
+                    description: step.to_string(),
+                }));
+                step.apply_to(network)
+                    .inspect_err(|_| timeline.stop_run())?;
+            }
+            None => std::thread::sleep(POLL_INTERVAL),
+        }
+    }
+    Ok(monitor.finish(network))
+}
