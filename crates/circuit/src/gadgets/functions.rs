@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use tallyhouse_plan::{Interval, StepFunction};
-use tallyhouse_primitives::{I256, IntSlice, IntVector, Level, match_int_slice};
+use tallyhouse_primitives::{I256, IntSlice, IntVector, match_int_slice};
 use tallyhouse_proof::Column;
 
 use crate::{
     builder::{TableRef, Wire},
-    cost::{FULL_WIDTH_CELL_NS, LOOKUP_PHASE_NS_PER_PAGE_ROW, SMALL_CELL_NS},
+    cost::estimate_lookup,
     interval::IntervalExt,
     packing::Packing,
 };
@@ -121,10 +121,9 @@ impl<'a> Wire<'a> {
 
     /// A virtual look-up commits to no value per row, but to a full-width one per table entry.
     fn prefers_virtual_lookup(self, length: usize) -> bool {
-        let page_rows = self.table.builder.geometry.row_capacity(Level::Page) as u64;
-        let virtual_cost =
-            length as u64 * FULL_WIDTH_CELL_NS + page_rows * LOOKUP_PHASE_NS_PER_PAGE_ROW;
-        let committed_cost = (self.table.row_count() + length) as u64 * SMALL_CELL_NS;
+        let geometry = self.table.builder.geometry;
+        let (virtual_cost, committed_cost) =
+            estimate_lookup(geometry, self.table.row_count(), length);
         self.get_degree() <= 1 && !self.reads_lookup && virtual_cost < committed_cost
     }
 }

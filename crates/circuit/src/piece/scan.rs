@@ -19,6 +19,9 @@ use crate::{
     term::{Term, Variable, VariableSet, VectorFill},
 };
 
+/// log2 of the most pages for which comparisons of wide integers use the general path.
+const MAX_SMALL_TABLE_PAGE_BITS: u32 = 4;
+
 /// Each row adds `filter * sums` to the group `keys`.
 ///
 /// Nothing assumes that a row stands for one table row: a source of pre-aggregated rows uses its
@@ -110,7 +113,7 @@ impl Scan {
         if self.vectors.is_empty() {
             return self.emit_constant_row(builder);
         }
-        let Some(stages) = choose_stages(&self.terms, self.count_rows()) else {
+        let Some(stages) = choose_stages(builder.geometry, &self.terms, self.count_rows()) else {
             return self.emit_terms(builder, first_part, &self.terms);
         };
         let inner_rows = [self.emit_terms(builder, first_part, &stages.inner)];
@@ -156,7 +159,13 @@ impl Scan {
     ) -> Rows<'a> {
         let (row_count, presence, variables) = self.read_variables(builder, first_part);
         let table = presence.table;
-        let expand = |term: &Term| term.expand_steps(choose_index_bits(table.row_bits));
+        // In a table of a few pages look-ups are committed, and cost more than a range check.
+        let is_large =
+            table.row_bits > u32::from(builder.geometry.page_bits) + MAX_SMALL_TABLE_PAGE_BITS;
+        let expand = |term: &Term| match is_large {
+            true => term.expand_steps(choose_index_bits(table.row_bits)),
+            false => term.clone(),
+        };
         let terms = RowTerms {
             filter: expand(&terms.filter),
             keys: terms.keys.iter().map(expand).collect(),

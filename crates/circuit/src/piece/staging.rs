@@ -4,12 +4,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyhouse_plan::StepFunction;
-use tallyhouse_primitives::I256;
+use tallyhouse_primitives::{Geometry, I256};
 use tallyhouse_schema::VectorIndex;
 
 use super::scan::RowTerms;
 use crate::{
-    cost::{FACTOR_NS, LEAF_NS, PUBLIC_CELL_NS, SMALL_CELL_NS},
+    cost::{FACTOR_NS, LEAF_NS, PUBLIC_CELL_NS, SMALL_CELL_NS, estimate_lookup},
     interval::{IntervalExt, count_bits},
     term::{Term, Variable, VariableSet, count_domain_bits},
 };
@@ -39,8 +39,12 @@ struct Choice {
 }
 
 /// Returns the cheapest two-stage grouping, if it is cheaper than a direct one.
-pub(super) fn choose_stages(terms: &RowTerms, row_count: usize) -> Option<Stages> {
-    let model = CostModel::new(terms, row_count as u64);
+pub(super) fn choose_stages(
+    geometry: Geometry,
+    terms: &RowTerms,
+    row_count: usize,
+) -> Option<Stages> {
+    let model = CostModel::new(geometry, terms, row_count);
     let candidates = (model.factors.iter())
         .filter(|(_, (cost, _))| *cost > 0)
         .map(|(term, _)| term)
@@ -69,18 +73,20 @@ pub(super) fn choose_stages(terms: &RowTerms, row_count: usize) -> Option<Stages
 
 struct CostModel<'a> {
     terms: &'a RowTerms,
-    row_count: u64,
-    /// For each factor and key: its cost per row of the large table, and the part of that cost
+    /// For each factor and key: its cost on the large table, and the part of that cost
     /// that counting passes saves.
     factors: BTreeMap<Term, (u64, u64)>,
 }
 
 impl<'a> CostModel<'a> {
-    fn new(terms: &'a RowTerms, row_count: u64) -> Self {
+    fn new(geometry: Geometry, terms: &'a RowTerms, row_count: usize) -> Self {
+        let factor_cost = FACTOR_NS * row_count as u64;
         let get_cost = |term: &Term, is_multiplied: bool| {
             let is_polynomial = !term.is_affine() && !term.has_function();
-            LEAF_NS * u64::from(term.has_function())
-                + FACTOR_NS * (u64::from(is_multiplied) + u64::from(is_polynomial))
+            let length = 1 << count_domain_bits(term.variables()).min(MAX_DENSE_BITS);
+            let (virtual_cost, committed_cost) = estimate_lookup(geometry, row_count, length);
+            virtual_cost.min(committed_cost) * u64::from(term.has_function())
+                + factor_cost * (u64::from(is_multiplied) + u64::from(is_polynomial))
         };
         let mut factors = BTreeMap::new();
         for key in &terms.keys {
@@ -93,13 +99,9 @@ impl<'a> CostModel<'a> {
         }
         for factor in terms.filter.list_factors() {
             let cost = get_cost(&factor, true);
-            factors.insert(factor, (cost, FACTOR_NS));
+            factors.insert(factor, (cost, factor_cost));
         }
-        Self {
-            terms,
-            row_count,
-            factors,
-        }
+        Self { terms, factors }
     }
 
     /// Returns the part of the large table's cost that depends on the choice.
@@ -107,7 +109,7 @@ impl<'a> CostModel<'a> {
         let remaining = self.factors.iter().filter(|x| !choice.covers(x.0));
         let costs =
             remaining.map(|(_, (cost, saving))| cost - saving * u64::from(choice.counts_passes));
-        self.row_count * costs.sum::<u64>()
+        costs.sum()
     }
 
     /// Returns the cost of both stages, or `None` if the dense result is too large.

@@ -150,3 +150,72 @@ fn sample_blocks(function: &StepFunction, weight: I256) -> StepFunction {
         function.iter_steps().map(to_block),
     )
 }
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    /// The weight and bounds of each digit of a signed integer.
+    const DIGITS: [(i64, i64, i64); 4] = [
+        (1, 0, 999),
+        (1000, 0, 59),
+        (60_000, 0, 2047),
+        (122_880_000, -512, 511),
+    ];
+
+    #[test]
+    fn rewritten_functions_agree_with_their_definition_around_every_threshold() {
+        let rng = &mut ChaCha8Rng::seed_from_u64(1);
+        let digits = (0..).zip(DIGITS).map(|(vector, (weight, min, max))| {
+            (
+                weight.into(),
+                Term::from_vector(vector, Interval::new(min, max)),
+            )
+        });
+        let integer = Term::from_sum(0, digits);
+        for _ in 0..500 {
+            let (sign, offset) = (
+                [1, -1][rng.random_range(0..2)],
+                rng.random_range(0..3i64) * 500,
+            );
+            let alignment = DIGITS[rng.random_range(0..4)].0;
+            let threshold_count = rng.random_range(1..8);
+            let mut draw_start =
+                |_| rng.random_range(-300..300) * rng.random_range(1..4) * alignment / 2;
+            let starts = BTreeSet::from_iter((0..threshold_count).map(&mut draw_start));
+            let function = StepFunction::new(
+                0,
+                starts.iter().map(|x| (I256::from(*x), i128::from(x % 7))),
+            );
+            let input = Term::from_sum(offset, [(sign.into(), integer.clone())]);
+            let step = input.clone().apply_step(&function).expand_steps(11);
+            let divisor = alignment * rng.random_range(1..100);
+            let quotient = input.divide(Term::from_constant(divisor));
+            for value in starts
+                .iter()
+                .flat_map(|start| [start - 1, *start, start + 1])
+            {
+                let read_digit = |variable: &super::super::Variable| {
+                    let (weight, min, max) = DIGITS[usize::from(variable.vector)];
+                    let quotient = ((value - offset) * sign).div_euclid(weight);
+                    I256::from(if min < 0 {
+                        quotient
+                    } else {
+                        quotient.rem_euclid(max + 1)
+                    })
+                };
+                assert_eq!(
+                    step.evaluate_point(read_digit),
+                    function.evaluate(value.into())
+                );
+                assert_eq!(
+                    quotient.evaluate_point(read_digit),
+                    I256::from(value.div_euclid(divisor))
+                );
+            }
+        }
+    }
+}

@@ -15,7 +15,7 @@ use super::{
 fn random_plans_satisfy_their_constraints() {
     (0..count_seeds()).into_par_iter().for_each(|seed| {
         let mut generator = Generator::new(seed);
-        for piece_size in [1, 2, 6] {
+        for piece_size in [1, 2, 6, 6] {
             let plan = generator.generate_plan();
             let table = &generator.table;
             let result = table.check_query(&plan, piece_size, Cheat::default());
