@@ -22,7 +22,7 @@ pub(crate) const PUBLIC_CELL_NS: u64 = 100;
 /// fraction tree's share of the proof, 6 to 13 KB.
 const LOOKUP_PHASE_NS_PER_PAGE_ROW: u64 = 2_000;
 
-/// The capacity class that CPU estimates assume for sparse tables.
+/// The capacity class of a sparse table with a few thousand groups.
 const TYPICAL_CAPACITY_CLASS: u8 = 2;
 /// The prover's integer copies and temporary values for one witness cell.
 const WITNESS_CELL_BYTES: u64 = 24;
@@ -30,7 +30,8 @@ const WITNESS_CELL_BYTES: u64 = 24;
 /// The resources that proving needs, besides the memory of its inputs.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Cost {
-    /// For a typical number of groups.
+    /// The number of groups is hidden, so this is the geometric mean of the time for a few thousand
+    /// and the time for the most that there can be.
     pub cpu_nanoseconds: u64,
     /// For the largest possible number of groups.
     pub memory_bytes: u64,
@@ -69,11 +70,14 @@ pub(crate) fn estimate_cost(
     };
     // A worst case beyond the program limits does not make the typical case unprovable.
     let largest_cost = tallyhouse_proof::estimate_cost(geometry, &largest.program);
-    let proof_bytes = largest_cost.map_or(u64::MAX, |cost| cost.peak_memory_bytes);
+    let (largest_time, proof_bytes) = largest_cost.map_or((typical_cost.cpu_time, u64::MAX), |x| {
+        (x.cpu_time, x.peak_memory_bytes)
+    });
     let witnesses = largest.program.witnesses.iter();
     let cell_count = witnesses.fold(0u64, |sum, x| sum.saturating_add(x.row_count as u64));
     Ok(Cost {
-        cpu_nanoseconds: typical_cost.cpu_time.as_nanos() as u64,
+        cpu_nanoseconds: (typical_cost.cpu_time.as_nanos() * largest_time.as_nanos()).isqrt()
+            as u64,
         memory_bytes: proof_bytes.saturating_add(cell_count.saturating_mul(WITNESS_CELL_BYTES)),
     })
 }

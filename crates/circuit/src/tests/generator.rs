@@ -82,7 +82,7 @@ impl Generator {
         let columns = Vec::from_iter((0..6).map(|index| generate_column(&mut rng, index)));
         let spreads = Vec::from_iter((0..6).map(|_| *[2, 5, 40, 1000].choose(&mut rng).unwrap()));
         let sizes: &[usize] = match seed % 4 {
-            0 if seed % 8 == 0 => &[1024],
+            0 if seed.is_multiple_of(8) => &[1024],
             0 => &[1024, 1024, 512, 256, 100],
             _ => &[1, 2, 7, 30, 30, 255, 256],
         };
