@@ -2,7 +2,7 @@
 
 use std::{collections::HashMap, sync::Arc};
 
-use futures::executor::block_on;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tallyhouse_ledger::Grant;
 use tallyhouse_plan::{AggregatePolicy, QueryPlan, reference};
@@ -75,7 +75,7 @@ impl ReferenceDatabase {
     fn apply_statement(&mut self, user: User, sql: &str) -> Result<QueryOutput, SqlError> {
         match parse_statement(sql)? {
             Statement::Query(query) => {
-                return block_on(query.execute(&self.get_catalog(user), &self.bindings));
+                return poll_once(query.execute(&self.get_catalog(user), &self.bindings));
             }
             Statement::CreateTable { table, schema, .. } => {
                 let info = TableInfo {
@@ -113,7 +113,7 @@ impl ReferenceDatabase {
                 }
             }
             Statement::CreateView { query, .. } => {
-                drop(block_on(query.define_view(&self.get_catalog(user)))?)
+                drop(poll_once(query.define_view(&self.get_catalog(user)))?)
             }
             _ => {
                 return Err(SqlState::Unsupported
@@ -185,4 +185,11 @@ impl Catalog for UserCatalog<'_> {
 
 fn report_missing_table(name: &str) -> SqlError {
     SqlState::UndefinedTable.with_message(format!("relation {name:?} does not exist"))
+}
+
+/// Runs a future that does not wait. Unlike an executor, this can be called inside another one.
+fn poll_once<T>(future: impl Future<Output = T>) -> T {
+    future
+        .now_or_never()
+        .expect("the reference catalog does not wait")
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use sqlparser::ast::{SetOperator, WindowFrameUnits};
 
-use super::{ColumnId, ColumnSet, Scalar};
+use super::{ColumnId, ColumnSet, Function, Scalar};
 use crate::{SqlType, TableInfo, TableName, error::Result};
 
 #[derive(Debug, Clone, PartialEq)]
@@ -176,6 +176,19 @@ impl AggregateCall {
             is_distinct: false,
             weight: Scalar::from_integer(1),
         }
+    }
+
+    pub fn is_weighted(&self) -> bool {
+        self.weight != Scalar::from_integer(1)
+    }
+
+    /// Makes each input row count `factor` times as often.
+    pub fn multiply_weight(&mut self, factor: Scalar) {
+        self.weight = if self.is_weighted() {
+            factor.combine(Function::Multiply, self.weight.clone())
+        } else {
+            factor
+        };
     }
 
     pub fn get_type(&self) -> SqlType {

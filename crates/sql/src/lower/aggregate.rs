@@ -120,6 +120,10 @@ impl RequestBuilder<'_> {
     pub fn add_call(&mut self, call: &AggregateCall) -> Result<Scalar> {
         let filter = self.lowerer.lower_predicate(&call.filter, true)?;
         match &call.kind {
+            _ if call.is_weighted() => bail!(
+                Unsupported,
+                "an aggregate of partial results cannot be proved"
+            ),
             AggregateKind::Count if !call.is_distinct => {
                 self.add_counts(split_factors(&call.argument).0, filter)
             }

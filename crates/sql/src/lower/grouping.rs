@@ -176,7 +176,7 @@ fn plan_finer_groups(
         for (_, call) in &mut grouping.calls {
             match merge_partial_results(builder, call) {
                 Some(merged) => *call = merged,
-                None => call.weight = builder.add_count(Expr::TRUE, Expr::TRUE),
+                None => call.multiply_weight(builder.add_count(Expr::TRUE, Expr::TRUE)),
             }
         }
     }
@@ -216,7 +216,7 @@ fn merge_partial_results(
 /// Returns the call that computes `call` from its results over parts of a group, if there is one.
 pub(super) fn merge_call(call: &AggregateCall, partial: Scalar) -> Option<AggregateCall> {
     Some(match &call.kind {
-        _ if call.is_distinct => return None,
+        _ if call.is_distinct || call.is_weighted() => return None,
         AggregateKind::Percentile { .. } => return None,
         AggregateKind::Count => AggregateCall {
             weight: partial,

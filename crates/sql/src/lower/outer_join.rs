@@ -49,13 +49,11 @@ pub fn aggregate_nullable_side(relation: &mut Relation, allocator: &mut ColumnId
             && call.filter.list_columns().is_subset(&columns);
         match merge_call(call, Scalar::from_column(column, call.get_type())).filter(|_| is_pushed) {
             Some(merged) => calls.push((column, std::mem::replace(call, merged))),
-            None => {
-                call.weight = Scalar::new(
-                    Operator::Coalesce,
-                    [row_count.clone(), Scalar::from_integer(1)],
-                    SqlType::BigInt,
-                )
-            }
+            None => call.multiply_weight(Scalar::new(
+                Operator::Coalesce,
+                [row_count.clone(), Scalar::from_integer(1)],
+                SqlType::BigInt,
+            )),
         }
     }
     relation

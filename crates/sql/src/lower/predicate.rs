@@ -262,6 +262,14 @@ impl Lowerer<'_> {
             }
             _ => {
                 let number = self.lower_number(operand)?;
+                // `encode` takes a constant that exceeds 128 bits to equal no value.
+                if !self
+                    .bounds
+                    .bound_expression(&number.value)?
+                    .fits_bits(i128::BITS - 1)
+                {
+                    return Err(self.refuse(operand));
+                }
                 let Affine {
                     base,
                     factor,

@@ -51,7 +51,12 @@ impl<'a> RequestBuilder<'a> {
 
     /// Groups by `scalar`, and returns the column that has its value. A column keeps its identifier.
     pub fn add_key(&mut self, scalar: &Scalar) -> Result<Scalar> {
+        // Columns are the last resort, so they are exempt from the limit on lowering steps.
+        let step_count = scalar.as_column().map(|_| self.lowerer.step_count.take());
         let key = self.lowerer.lower_key(scalar)?;
+        if let Some(count) = step_count {
+            self.lowerer.step_count.set(count);
+        }
         let value = self.add_slot(&key.value);
         let validity = if matches!(key.coding, Coding::Number { .. }) {
             self.add_slot(&key.validity)

@@ -65,18 +65,27 @@ impl Workload {
                 self.expand_template("<cmp> <#int>", Kind::Integer, 0)
             );
         }
+        let has_sets = aggregates[0].starts_with("grouping");
+        let (mut first, mut suffix) = (None, String::new());
         if !keys.is_empty() {
-            let first = if uses_results && self.draw(0.7) {
-                format!("{} DESC,", self.generate_aggregate(EXACT_AGGREGATES))
-            } else {
-                String::new()
-            };
-            clauses += &format!(" ORDER BY {first} {order} {}", self.generate_order_suffix());
+            first =
+                (uses_results && self.draw(0.7)).then(|| self.generate_aggregate(EXACT_AGGREGATES));
+            suffix = self.generate_order_suffix();
         }
-        format!(
+        let select = format!(
             "SELECT {} {source} {clauses}",
             [keys, aggregates].concat().join(", ")
-        )
+        );
+        match first {
+            _ if order.is_empty() => select,
+            // PostgreSQL 15 does not sort by a key that `WHERE` equates with a constant, although
+            // a grouping set can make it NULL. `OFFSET 0` hides the equality from the sort.
+            _ if has_sets => {
+                format!("SELECT * FROM ({select} OFFSET 0) sets ORDER BY {order} {suffix}")
+            }
+            Some(first) => format!("{select} ORDER BY {first} DESC, {order} {suffix}"),
+            None => format!("{select} ORDER BY {order} {suffix}"),
+        }
     }
 
     fn generate_row_query(&mut self) -> String {
