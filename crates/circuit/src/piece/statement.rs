@@ -96,13 +96,18 @@ impl QueryCircuit {
             reads_time
         });
         let condition = Expr::all(conjuncts);
+        let validity = self
+            .layout
+            .find_day_vectors()
+            .and_then(|(_, vector)| vector);
         let mut condition_by_days = HashMap::<DayRange, Term>::new();
         let mut classes = BTreeMap::<bool, Vec<usize>>::new();
         for (index, unit) in units.iter().enumerate().filter(|x| x.1.row_count > 0) {
             let term = (condition_by_days.entry(unit.days))
                 .or_insert_with(|| self.lower_for_days(unit.days).lower_expression(&condition));
             if term.get_constant() != Some(I256::ZERO) {
-                classes.entry(term.has_function()).or_default().push(index);
+                let is_undecided = term.variables().iter().any(|x| Some(x.vector) != validity);
+                classes.entry(is_undecided).or_default().push(index);
             }
         }
         classes.into_values().collect()

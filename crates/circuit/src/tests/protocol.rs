@@ -189,8 +189,7 @@ fn equivalent_pieces_have_one_digest() {
 
 #[test]
 fn only_straddling_units_read_the_time() {
-    let mut table = build_table(&vec![vec![(1, Some(1)), (2, None)]; 4]);
-    table.units[1].days.first = 1;
+    let table = build_table(&vec![vec![(1, Some(1)), (2, None)]; 4]);
     let plan = QueryPlan {
         filter: test_at_least(DAY, 3),
         ..build_plan(PORT, &[])
