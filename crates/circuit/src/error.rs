@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use tallyhouse_plan::PlanError;
-use tallyhouse_proof::{ProgramError, ProveError, VerifyError};
+use tallyhouse_proof::{LengthError, ProgramError, ProveError, VerifyError};
 use tallyhouse_schema::VectorIndex;
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -18,12 +18,8 @@ pub enum CircuitError {
     Verify(#[from] VerifyError),
     #[error("unit {unit} has no commitment for vector {vector}")]
     MissingCommitment { unit: usize, vector: VectorIndex },
-    #[error("expected {expected} {items}, got {actual}")]
-    Length {
-        items: &'static str,
-        expected: usize,
-        actual: usize,
-    },
+    #[error(transparent)]
+    Length(#[from] LengthError),
     #[error("an input run covers rows {rows:?}, expected rows within {allowed_rows:?}")]
     InvalidRun {
         rows: Range<usize>,
@@ -37,19 +33,4 @@ pub enum CircuitError {
     InvalidSecret(&'static str),
     #[error("piece {index} belongs to a query with other keys or aggregates")]
     ForeignPiece { index: usize },
-}
-
-pub(crate) fn check_length(
-    items: &'static str,
-    expected: usize,
-    actual: usize,
-) -> Result<(), CircuitError> {
-    if expected != actual {
-        return Err(CircuitError::Length {
-            items,
-            expected,
-            actual,
-        });
-    }
-    Ok(())
 }

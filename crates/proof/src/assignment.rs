@@ -26,7 +26,8 @@ pub struct LengthError {
     pub actual: usize,
 }
 
-pub(crate) fn check_length(
+/// Checks that there are `expected` of `items`.
+pub fn check_length(
     items: &'static str,
     expected: usize,
     actual: usize,

@@ -21,7 +21,7 @@ mod tests;
 mod transcript;
 mod verifier;
 
-pub use assignment::{Assignment, LengthError};
+pub use assignment::{Assignment, LengthError, check_length};
 pub use check::{CheckError, check_program};
 pub use columns::{ValueVector, Values};
 pub use cost::{ProverCost, estimate_cost};

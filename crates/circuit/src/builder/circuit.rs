@@ -5,7 +5,9 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use tallyhouse_commit::{BatchVerifier, Commitment, ProverKey};
 use tallyhouse_primitives::IntSlice;
-use tallyhouse_proof::{Assignment, CommittedPage, InputUnit, Program, Proof, ValueVector};
+use tallyhouse_proof::{
+    Assignment, CommittedPage, InputUnit, Program, Proof, ValueVector, check_length,
+};
 
 use super::Role;
 use crate::CircuitError;
@@ -82,7 +84,7 @@ impl Circuit {
         proof: &CircuitProof,
     ) -> Result<Vec<Vec<Commitment>>, CircuitError> {
         let expected_count = self.capacity_classes.len();
-        crate::error::check_length(
+        check_length(
             "capacity classes",
             expected_count,
             proof.capacity_classes.len(),

@@ -14,13 +14,12 @@ pub use secret::{PieceSecret, check_secret};
 use serde::{Deserialize, Serialize};
 pub use statement::{InputId, PieceStatement};
 use tallyhouse_commit::{BatchVerifier, Commitment, ProverKey};
-use tallyhouse_proof::InputUnit;
+use tallyhouse_proof::{InputUnit, check_length};
 
 use self::outputs::{OutputTable, build_outputs};
 use crate::{
     CircuitError,
     builder::{Builder, CircuitProof, Role},
-    error::check_length,
     query::Partials,
 };
 

@@ -6,13 +6,12 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_commit::{ProverKey, Scalars};
 use tallyhouse_field::Scalar;
 use tallyhouse_primitives::{I256, IntSlice, IntVector, Level};
-use tallyhouse_proof::{CommittedPage, ValueVector};
+use tallyhouse_proof::{CommittedPage, ValueVector, check_length};
 
 use super::VerifiedPiece;
 use crate::{
     CircuitError,
     builder::{Circuit, FormatVersion},
-    error::check_length,
     interval::IntervalExt,
 };
 

@@ -115,7 +115,7 @@ fn malformed_inputs_are_errors() {
     let statement = table.build_statement(&query, 0..1);
     assert!(matches!(
         prove_piece(&KEY, &statement, &[]),
-        Err(CircuitError::Length { .. })
+        Err(CircuitError::Length(_))
     ));
     let input = InputData {
         runs: vec![(5, IntSlice::U8(&[1; 3]))],
