@@ -41,7 +41,7 @@ impl Transport for RouterTransport {
     }
 }
 
-fn create_replica(chain: &TestChain) -> Arc<Replica> {
+pub(crate) fn create_replica(chain: &TestChain) -> Arc<Replica> {
     let pool = Pool::from_transport(Arc::new(RouterTransport(Router::default())));
     let sink = Arc::new(Submitter::new(chain.genesis.clone(), pool, PEER));
     Arc::new(Replica::new(chain.genesis.clone(), Clock::default(), sink))
@@ -62,7 +62,7 @@ fn extend_chain(chain: &mut TestChain, count: usize) -> (Vec<Block>, CertifiedHe
     (std::mem::take(&mut chain.blocks), chain.certify_head())
 }
 
-fn extend_replica(chain: &mut TestChain, replica: &Replica, count: usize) {
+pub(crate) fn extend_replica(chain: &mut TestChain, replica: &Replica, count: usize) {
     let (blocks, last) = extend_chain(chain, count);
     replica.import_blocks(blocks, &last).unwrap();
 }

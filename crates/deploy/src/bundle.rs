@@ -152,7 +152,10 @@ fn write_node(
         listen: rpc,
         consensus_listen: (placement.node.index == 0).then_some(consensus),
         // The endpoint has no authentication, so exposing it is the operator's decision.
-        metrics_listen: Some(SocketAddr::from(([127, 0, 0, 1], metrics.port()))),
+        metrics_listen: Some(match metrics.ip().is_loopback() {
+            true => metrics,
+            false => SocketAddr::from(([127, 0, 0, 1], metrics.port())),
+        }),
         threads: options.threads_per_node,
         memory_budget_mib: options.memory_budget_mib,
         query_cache_mib: None,

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    net::Ipv4Addr,
+    
     num::NonZeroUsize,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
@@ -76,11 +76,11 @@ impl LocalNetwork {
             ..options.clone()
         };
         let prover_key = write_prover_key(directory, options.geometry)?;
-        let ports = find_free_ports(3 * nodes.len())?;
+        let (ip, ports) = find_free_ports(3 * nodes.len())?;
         let place_node = |(node, ports): (&NodeId, &[u16; 3])| Placement {
             node: *node,
-            host: Ipv4Addr::LOCALHOST.to_string(),
-            listen_ip: Ipv4Addr::LOCALHOST.into(),
+            host: ip.to_string(),
+            listen_ip: ip.into(),
             ports: *ports,
         };
         let placements = Vec::from_iter(nodes.iter().zip(ports.as_chunks().0).map(place_node));

@@ -2,7 +2,8 @@
 
 use std::{
     fs,
-    net::{Ipv4Addr, SocketAddr, TcpListener},
+    io::ErrorKind,
+    net::{Ipv4Addr, SocketAddr, TcpStream},
     os::unix::ffi::OsStrExt,
     path::Path,
     time::{Duration, Instant},
@@ -13,6 +14,7 @@ use rustix::process::{Pid, Signal, kill_process};
 
 /// Below Linux's ephemeral range, so that no outgoing connection takes a stopped node's port.
 const PORTS: std::ops::Range<u16> = 16_384..32_768;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Returns whether `pid` is a live process with the argument `config_path`, and not a zombie or an
@@ -45,20 +47,22 @@ pub(crate) fn wait_until(timeout: Duration, mut condition: impl FnMut() -> bool)
     true
 }
 
+/// Connects instead of binding, because a process that another thread spawns at that moment would
+/// inherit the listener and hold the port until its `exec`.
 pub(crate) fn is_address_free(address: SocketAddr) -> bool {
-    TcpListener::bind(address).is_ok()
+    let result = TcpStream::connect_timeout(&address, CONNECT_TIMEOUT);
+    result.is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused)
 }
 
-/// Returns `count` free loopback ports. They start at a random one, to avoid concurrent networks.
-pub(crate) fn find_free_ports(count: usize) -> anyhow::Result<Vec<u16>> {
+/// Returns a random loopback address and `count` of its free ports. A port cannot be reserved for a
+/// node that is down, so each network has an address of its own.
+pub(crate) fn find_free_ports(count: usize) -> anyhow::Result<(Ipv4Addr, Vec<u16>)> {
+    let [second, third, fourth] = [(); 3].map(|()| rand::random_range(1..u8::MAX));
+    let ip = Ipv4Addr::new(127, second, third, fourth);
     let start = rand::random_range(PORTS);
     let candidates = (start..PORTS.end).chain(PORTS.start..start);
-    let free = candidates.filter(|port| is_address_free((Ipv4Addr::LOCALHOST, *port).into()));
+    let free = candidates.filter(|port| is_address_free((ip, *port).into()));
     let ports = Vec::from_iter(free.take(count));
-    ensure!(
-        ports.len() == count,
-        "{} ports in {PORTS:?} are free, expected {count}",
-        ports.len()
-    );
-    Ok(ports)
+    ensure!(ports.len() == count, "{ip} has {} free ports in {PORTS:?}, expected {count}", ports.len());
+    Ok((ip, ports))
 }

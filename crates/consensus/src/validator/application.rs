@@ -1,6 +1,13 @@
 //! The interface to Simplex: proposes, verifies, persists and finalizes blocks.
 
-use std::{collections::HashSet, sync::Arc, time::Duration};
+use std::{
+    collections::HashSet,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use commonware_actor::Feedback;
 use commonware_consensus::{
@@ -25,8 +32,8 @@ use super::{
     Validator,
     candidates::{BlockId, Candidate, get_parent_id},
     committee::{Payload, Scheme, SimplexFinalization},
-    engine::LEADER_TIMEOUT,
     mesh::Mesh,
+    timeouts::{LEADER_TIMEOUT, TimeoutScale},
 };
 use crate::run_blocking;
 
@@ -43,6 +50,8 @@ pub(super) struct Application {
     pub pool: Pool,
     /// The highest finalization that the engine has reported.
     pub finalizations: watch::Sender<Option<SimplexFinalization>>,
+    pub nullification_count: Arc<AtomicU64>,
+    pub timeouts: TimeoutScale,
     /// Whether this is the second engine of a misbehaving validator.
     pub is_twin: bool,
 }
@@ -125,13 +134,15 @@ impl Application {
             node, candidates, ..
         } = &*self.validator;
         let id = build_id(payload, context.view().get());
+        let proposed_at_ms = node.config.clock.now_ms();
         let candidate = candidates.wait_for_block(&id, &self.pool).await;
         let header = candidate.block.header;
         let (parent, now_ms) = (get_parent_id(&header), node.config.clock.now_ms());
         let skew_ms = node.config.genesis.parameters().max_clock_skew_ms;
         let is_in_context = header.view == id.view
             && (parent.view, parent.digest.0) == (context.parent.0.get(), context.parent.1.0);
-        if !is_in_context || header.timestamp_ms.abs_diff(now_ms) > skew_ms {
+        let timestamps_ms = proposed_at_ms.saturating_sub(skew_ms)..=now_ms + skew_ms;
+        if !is_in_context || !timestamps_ms.contains(&header.timestamp_ms) {
             tracing::warn!(
                 ?header,
                 view = id.view,
@@ -304,6 +315,9 @@ impl Reporter for Application {
                     }
                     is_higher
                 });
+            }
+            Activity::Nullification(_) => {
+                _ = self.nullification_count.fetch_add(1, Ordering::Relaxed)
             }
             Activity::ConflictingNotarize(_)
             | Activity::ConflictingFinalize(_)

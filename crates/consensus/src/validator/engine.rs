@@ -24,21 +24,21 @@ use super::{
     committee::{EPOCH, Payload},
     elector::ShuffledRotations,
     mesh::{Connections, connect_validators},
+    timeouts::TimeoutScale,
 };
 
-/// The wait for a proposal, from the start of a view.
-pub(super) const LEADER_TIMEOUT: Duration = Duration::from_millis(600);
-/// Divided among `f` consecutive faulty leaders, to keep the gap between headers under 5 s.
-const FAULTY_LEADER_BUDGET: Duration = Duration::from_millis(4_200);
-const MIN_VIEW_TIMEOUT: Duration = Duration::from_millis(700);
-const MAX_VIEW_TIMEOUT: Duration = Duration::from_millis(2_000);
 /// A connection that delivers no ping for this long is replaced.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 /// Part of the journal's format: commonware truncates a journal written with another page size.
 const JOURNAL_PAGE_BYTES: u32 = 4_096;
 
-/// Blocks the thread until `stop` resolves or the engine fails.
-pub(super) fn run_engine(validator: Arc<Validator>, stop: oneshot::Receiver<()>) {
+/// Blocks the thread until the engine needs other timeouts, and returns them. Returns `None` if
+/// `stop` resolves or the engine fails.
+pub(super) fn run_engine(
+    validator: &Arc<Validator>,
+    timeouts: TimeoutScale,
+    stop: &mut oneshot::Receiver<()>,
+) -> Option<TimeoutScale> {
     let config = runtime::Config::new()
         .with_worker_threads(2)
         .with_read_write_timeout(CONNECTION_TIMEOUT)
@@ -46,13 +46,15 @@ pub(super) fn run_engine(validator: Arc<Validator>, stop: oneshot::Receiver<()>)
     runtime::Runner::new(config).start(async |context| {
         let node = &validator.node;
         let Connections { mesh, engine_channels, blocker, network_task } =
-            connect_validators(context.child("mesh"), &validator);
+            connect_validators(context.child("mesh"), validator);
         let application = Application {
             validator: validator.clone(),
             mesh: mesh.clone(),
             pool: Pool::new(node.config.genesis.clone(), Some(&node.config.key)).with_faults(node.config.misbehavior.clone()),
             finalizations: watch::Sender::new(None),
-            is_twin: false,
+            nullification_count: Arc::default(),
+timeouts,
+is_twin: false,
         };
         let engine_task = cfg_select! {
             feature = "byzantine" => super::twins::run_engines(&context, &application, blocker, engine_channels),
@@ -60,13 +62,16 @@ pub(super) fn run_engine(validator: Arc<Validator>, stop: oneshot::Receiver<()>)
         };
         node.submitter.set_local_sink(Some(mesh));
         tokio::select! {
-            _ = stop => {}
-            _ = network_task => {}
-            _ = engine_task => {}
-            _ = tokio::spawn(application.clone().publish_finalized_blocks()) => {}
-            _ = tokio::spawn(application.clone().prune_after_finalization()) => {}
+            scale = timeouts.wait_for_change(&node.replica, &application.nullification_count) => {
+                Some(scale)
+            }
+            _ = stop => None,
+            _ = network_task => None,
+            _ = engine_task => None,
+            _ = tokio::spawn(application.clone().publish_finalized_blocks()) => None,
+            _ = tokio::spawn(application.clone().prune_after_finalization()) => None,
         }
-    });
+    })
 }
 
 /// Starts an engine at the tip, or at its journal's last finalization if that is higher.
@@ -90,8 +95,7 @@ pub(super) fn start_simplex(
         }
         None => Floor::Genesis(Payload::from(tip.compute_digest().0)),
     };
-    let view_timeout = FAULTY_LEADER_BUDGET / genesis.max_faulty_clusters() as u32;
-    let view_timeout = view_timeout.clamp(MIN_VIEW_TIMEOUT, MAX_VIEW_TIMEOUT);
+    let view_timeout = application.timeouts.get_view_timeout(genesis);
     let config = Config {
         scheme: committee.scheme.clone(),
         elector: ShuffledRotations {
@@ -115,7 +119,7 @@ pub(super) fn start_simplex(
         replay_buffer: NZUsize!(64 << 10),
         write_buffer: NZUsize!(16 << 10),
         page_cache: CacheRef::new(page_size(JOURNAL_PAGE_BYTES), NZUsize!(64)),
-        leader_timeout: LEADER_TIMEOUT,
+        leader_timeout: application.timeouts.get_leader_timeout(),
         certification_timeout: view_timeout,
         timeout_retry: Duration::from_millis(500),
         view_retention: ViewDelta::new(16),

@@ -9,6 +9,7 @@ mod engine;
 mod mempool;
 mod mesh;
 mod recovery;
+mod timeouts;
 #[cfg(feature = "byzantine")]
 mod twins;
 
@@ -25,7 +26,10 @@ use tallyhouse_rpc::{
 };
 use tokio::sync::oneshot;
 
-use self::{candidates::Candidates, committee::Committee, mempool::Mempool, recovery::Resumption};
+use self::{
+    candidates::Candidates, committee::Committee, mempool::Mempool, recovery::Resumption,
+    timeouts::TimeoutScale,
+};
 use crate::{Node, ValidatorConfig};
 pub use elector::elect_leader;
 
@@ -103,14 +107,23 @@ impl Validator {
             let height = self.node.replica.get_header().height;
             tracing::info!(?resumption, height, "starting to vote");
             // Dropping either sender, by cancellation or by a panic, wakes the other side.
-            let (_stop_guard, stop) = oneshot::channel::<()>();
+            let (_stop_guard, mut stop) = oneshot::channel::<()>();
             let (exit_guard, exit) = oneshot::channel::<()>();
             let validator = self.clone();
             std::thread::Builder::new()
                 .name("validator".into())
                 .spawn(move || {
                     let _exit_guard = exit_guard;
-                    engine::run_engine(validator, stop);
+                    // The journal is this process's own, so a restart needs no recovery.
+                    let mut timeouts = TimeoutScale::INITIAL;
+                    while let Some(next) = engine::run_engine(&validator, timeouts, &mut stop) {
+                        tracing::warn!(
+                            ?next,
+                            "restarting the consensus engine with other timeouts"
+                        );
+                        validator.node.submitter.set_local_sink(None);
+                        timeouts = next;
+                    }
                 })?;
             _ = exit.await;
             self.node.submitter.set_local_sink(None);
