@@ -3,7 +3,6 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    
     num::NonZeroUsize,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},

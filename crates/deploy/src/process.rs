@@ -63,6 +63,10 @@ pub(crate) fn find_free_ports(count: usize) -> anyhow::Result<(Ipv4Addr, Vec<u16
     let candidates = (start..PORTS.end).chain(PORTS.start..start);
     let free = candidates.filter(|port| is_address_free((ip, *port).into()));
     let ports = Vec::from_iter(free.take(count));
-    ensure!(ports.len() == count, "{ip} has {} free ports in {PORTS:?}, expected {count}", ports.len());
+    ensure!(
+        ports.len() == count,
+        "{ip} has {} free ports in {PORTS:?}, expected {count}",
+        ports.len()
+    );
     Ok((ip, ports))
 }
