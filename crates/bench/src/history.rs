@@ -167,6 +167,22 @@ impl Default for Recorder {
     }
 }
 
+impl NodeUsage {
+    /// Combines the usage of two machines.
+    pub fn merge_usage(mut self, other: Self) -> Self {
+        for (name, value) in other.counters {
+            *self.counters.entry(name).or_default() += value;
+        }
+        Self {
+            cpu_seconds: self.cpu_seconds + other.cpu_seconds,
+            peak_anonymous_bytes: self.peak_anonymous_bytes.max(other.peak_anonymous_bytes),
+            peak_resident_bytes: self.peak_resident_bytes.max(other.peak_resident_bytes),
+            memory_budget_bytes: self.memory_budget_bytes.min(other.memory_budget_bytes),
+            counters: self.counters,
+        }
+    }
+}
+
 impl Timing {
     /// Returns the open-loop latency, which counts from the due time.
     pub fn get_latency_ms(&self) -> f64 {

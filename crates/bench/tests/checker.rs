@@ -3,19 +3,31 @@
 use serde_json::{json, value::to_raw_value};
 use tallyhouse_bench::{
     checker::{Verdict, ViolationKind, check_history},
-    history::{Answer, FORMAT_VERSION, History, NamedState, Outcome, QueryEvent, Receipt, RunInfo, Timing, WriteEvent},
+    history::{
+        Answer, FORMAT_VERSION, History, NamedState, Outcome, QueryEvent, Receipt, RunInfo, Timing,
+        WriteEvent,
+    },
     report::Report,
     workload::{Dataset, Function, Generator, Query, QueryClass, StreamBatch, WorkloadName},
 };
 
 const START_MS: u64 = 1_800_000_000_000;
-const DATASET: Dataset = Dataset { workload: WorkloadName::Freight, seed: 5, row_count: 70_000, end_time_ms: START_MS };
+const DATASET: Dataset = Dataset {
+    workload: WorkloadName::Freight,
+    seed: 5,
+    row_count: 70_000,
+    end_time_ms: START_MS,
+};
 const BATCH_ROWS: u16 = 50;
 const LAST_VERSION: u64 = 3;
 const WEIGHT_KG: usize = 11;
 
 fn build_batch(version: u64) -> StreamBatch {
-    StreamBatch { writer: 2, time_ms: START_MS + version * 1_000, row_count: BATCH_ROWS }
+    StreamBatch {
+        writer: 2,
+        time_ms: START_MS + version * 1_000,
+        row_count: BATCH_ROWS,
+    }
 }
 
 /// Version `i` is signed `i` seconds into the run, and has `i` streamed batches.
@@ -32,16 +44,29 @@ fn build_state(version: u64) -> NamedState {
 
 fn build_timing(sent_ms: u64, done_ms: u64) -> Timing {
     let [sent_at, done_at] = [sent_ms, done_ms].map(|offset_ms| (START_MS + offset_ms) * 1_000);
-    Timing { due_at: sent_at, sent_at, done_at }
+    Timing {
+        due_at: sent_at,
+        sent_at,
+        done_at,
+    }
 }
 
 /// Returns `sum(weight_kg)` and `count(*)` over the bulk rows and the batches of `versions`.
 fn compute_rows(versions: impl IntoIterator<Item = u64>) -> Box<serde_json::value::RawValue> {
     let generator = Generator::new(DATASET);
     let bulk = (0..DATASET.count_bulk_batches()).map(|index| generator.generate_bulk_batch(index));
-    let stream = versions.into_iter().map(|version| generator.generate_stream_batch(build_batch(version)));
-    let weights = Vec::from_iter(bulk.chain(stream).flat_map(|rows| rows.columns[WEIGHT_KG].clone()));
-    to_raw_value(&json!([[weights.iter().sum::<i64>().to_string(), weights.len().to_string()]])).unwrap()
+    let stream = versions
+        .into_iter()
+        .map(|version| generator.generate_stream_batch(build_batch(version)));
+    let weights = Vec::from_iter(
+        bulk.chain(stream)
+            .flat_map(|rows| rows.columns[WEIGHT_KG].clone()),
+    );
+    to_raw_value(&json!([[
+        weights.iter().sum::<i64>().to_string(),
+        weights.len().to_string()
+    ]]))
+    .unwrap()
 }
 
 fn build_query(version: u64, timing: Timing, delivery_sequence: u64) -> QueryEvent {
@@ -52,7 +77,10 @@ fn build_query(version: u64, timing: Timing, delivery_sequence: u64) -> QueryEve
         class: QueryClass::AdHoc,
         template: "sum".into(),
         sql: String::new(),
-        query: Some(Query { aggregates, ..Query::default() }),
+        query: Some(Query {
+            aggregates,
+            ..Query::default()
+        }),
         timing,
         outcome: Outcome::Answer(Answer {
             rows: compute_rows(1..=version),
@@ -67,7 +95,13 @@ fn build_query(version: u64, timing: Timing, delivery_sequence: u64) -> QueryEve
 
 /// Returns a history with one write and one later answer for each version.
 fn build_history() -> History {
-    let run = RunInfo { format_version: FORMAT_VERSION, start_ms: START_MS, dataset: Some(DATASET), min_group_size: 10, description: String::new() };
+    let run = RunInfo {
+        format_version: FORMAT_VERSION,
+        start_ms: START_MS,
+        dataset: Some(DATASET),
+        min_group_size: 10,
+        description: String::new(),
+    };
     let mut history = History::new(run);
     for version in 1..=LAST_VERSION {
         let time_ms = version * 1_000;
@@ -77,11 +111,19 @@ fn build_history() -> History {
             batch: Some(build_batch(version)),
             row_count: BATCH_ROWS.into(),
             timing: build_timing(time_ms - 100, time_ms + 100),
-            receipts: vec![Receipt { rows: vec![(0, BATCH_ROWS.into())], state: build_state(version), is_first_version: true }],
+            receipts: vec![Receipt {
+                rows: vec![(0, BATCH_ROWS.into())],
+                state: build_state(version),
+                is_first_version: true,
+            }],
             error: None,
             unconfirmed_row_count: 0,
         });
-        history.queries.push(build_query(version, build_timing(time_ms + 200, time_ms + 300), version));
+        history.queries.push(build_query(
+            version,
+            build_timing(time_ms + 200, time_ms + 300),
+            version,
+        ));
     }
     history
 }
@@ -102,12 +144,19 @@ fn check_changed_history(change: impl FnOnce(&mut History)) -> Verdict {
 #[track_caller]
 fn assert_violation(expected: ViolationKind, change: impl FnOnce(&mut History)) {
     let violations = check_changed_history(change).violations;
-    assert!(!violations.is_empty() && violations.iter().all(|violation| violation.kind == expected), "{violations:#?}");
+    assert!(
+        !violations.is_empty()
+            && violations
+                .iter()
+                .all(|violation| violation.kind == expected),
+        "{violations:#?}"
+    );
 }
 
 #[test]
 fn accepts_a_correct_history_across_runs() {
-    let verdict = check_changed_history(|history| history.earlier_writes.push(history.writes.remove(0)));
+    let verdict =
+        check_changed_history(|history| history.earlier_writes.push(history.writes.remove(0)));
     assert!(verdict.violations.is_empty(), "{verdict:#?}");
     assert_eq!((verdict.compared_count, verdict.undetermined_count), (3, 0));
 }
@@ -116,9 +165,12 @@ fn accepts_a_correct_history_across_runs() {
 fn finds_a_lost_and_a_duplicated_batch() {
     for versions in [vec![1, 2], vec![1, 2, 3, 3]] {
         assert_violation(ViolationKind::LostOrDuplicatedRows, |history| {
-            history.queries.push(build_query(4, build_timing(4_200, 4_300), 4));
+            history
+                .queries
+                .push(build_query(4, build_timing(4_200, 4_300), 4));
             let answer = get_last_answer(history);
-            answer.states[0].row_count = DATASET.row_count + versions.len() as u64 * u64::from(BATCH_ROWS);
+            answer.states[0].row_count =
+                DATASET.row_count + versions.len() as u64 * u64::from(BATCH_ROWS);
             answer.rows = compute_rows(versions);
         });
     }
@@ -126,17 +178,23 @@ fn finds_a_lost_and_a_duplicated_batch() {
 
 #[test]
 fn finds_a_lost_batch_that_a_duplicate_hides() {
-    assert_violation(ViolationKind::WrongAnswer, |history| get_last_answer(history).rows = compute_rows([1, 3, 3]));
+    assert_violation(ViolationKind::WrongAnswer, |history| {
+        get_last_answer(history).rows = compute_rows([1, 3, 3])
+    });
 }
 
 #[test]
 fn finds_a_receipt_that_precedes_its_rows() {
-    assert_violation(ViolationKind::LostOrDuplicatedRows, |history| history.writes[2].receipts[0].state = build_state(2));
+    assert_violation(ViolationKind::LostOrDuplicatedRows, |history| {
+        history.writes[2].receipts[0].state = build_state(2)
+    });
 }
 
 #[test]
 fn finds_a_successful_write_without_a_receipt_for_every_row() {
-    assert_violation(ViolationKind::LostOrDuplicatedRows, |history| history.writes[0].row_count += 1);
+    assert_violation(ViolationKind::LostOrDuplicatedRows, |history| {
+        history.writes[0].row_count += 1
+    });
 }
 
 #[test]
@@ -148,20 +206,28 @@ fn finds_wrong_answers() {
         |answer| answer.states.clear(),
     ];
     for change in changes {
-        assert_violation(ViolationKind::WrongAnswer, |history| change(get_last_answer(history)));
+        assert_violation(ViolationKind::WrongAnswer, |history| {
+            change(get_last_answer(history))
+        });
     }
 }
 
 #[test]
 fn finds_forked_versions() {
-    assert_violation(ViolationKind::ForkedVersion, |history| get_last_answer(history).states[0].digest = "other".into());
-    assert_violation(ViolationKind::ForkedVersion, |history| get_last_answer(history).states[0].height = 15);
+    assert_violation(ViolationKind::ForkedVersion, |history| {
+        get_last_answer(history).states[0].digest = "other".into()
+    });
+    assert_violation(ViolationKind::ForkedVersion, |history| {
+        get_last_answer(history).states[0].height = 15
+    });
 }
 
 #[test]
 fn finds_an_older_version_among_concurrent_queries() {
     let timing = build_timing(2_500, 3_400);
-    assert_violation(ViolationKind::VersionWentBack, |history| history.queries.push(build_query(2, timing, 4)));
+    assert_violation(ViolationKind::VersionWentBack, |history| {
+        history.queries.push(build_query(2, timing, 4))
+    });
     // The same answer is correct if it was delivered first and only recorded later.
     let verdict = check_changed_history(|history| {
         get_last_answer(history).delivery_sequence = 5;
@@ -172,22 +238,35 @@ fn finds_an_older_version_among_concurrent_queries() {
 
 #[test]
 fn finds_an_older_version_after_a_restart() {
-    let event = QueryEvent { incarnation: 1, ..build_query(2, build_timing(3_400, 3_500), 1) };
-    assert_violation(ViolationKind::VersionWentBack, |history| history.queries.push(event.clone()));
-    let verdict = check_changed_history(|history| history.queries.push(QueryEvent { client: "other".into(), ..event }));
+    let event = QueryEvent {
+        incarnation: 1,
+        ..build_query(2, build_timing(3_400, 3_500), 1)
+    };
+    assert_violation(ViolationKind::VersionWentBack, |history| {
+        history.queries.push(event.clone())
+    });
+    let verdict = check_changed_history(|history| {
+        history.queries.push(QueryEvent {
+            client: "other".into(),
+            ..event
+        })
+    });
     assert!(verdict.violations.is_empty(), "{verdict:#?}");
 }
 
 #[test]
 fn finds_a_stale_answer() {
-    assert_violation(ViolationKind::StaleAnswer, |history| history.queries[2].timing = build_timing(3_200, 13_001));
+    assert_violation(ViolationKind::StaleAnswer, |history| {
+        history.queries[2].timing = build_timing(3_200, 13_001)
+    });
 }
 
 #[test]
 fn reports_answers_after_an_unconfirmed_write_as_undetermined() {
     let verdict = check_changed_history(|history| {
         history.writes[2].receipts.clear();
-        history.writes[2].error = Some((&tallyhouse_client::ClientError::unavailable("timed out")).into());
+        history.writes[2].error =
+            Some((&tallyhouse_client::ClientError::unavailable("timed out")).into());
         history.writes[2].unconfirmed_row_count = BATCH_ROWS.into();
     });
     assert!(verdict.violations.is_empty(), "{verdict:#?}");
@@ -198,10 +277,21 @@ fn reports_answers_after_an_unconfirmed_write_as_undetermined() {
 fn report_counts_latency_from_the_due_time_and_errors_as_misses() {
     let mut history = build_history();
     history.queries[1].timing.due_at -= 400_000;
-    history.queries[2].outcome = Outcome::Error((&tallyhouse_client::ClientError::unavailable("refused")).into());
+    history.queries[2].outcome =
+        Outcome::Error((&tallyhouse_client::ClientError::unavailable("refused")).into());
     let report = Report::new(&history, Verdict::default());
     let latency_ms = report.queries["all"].latency_ms;
-    assert_eq!((latency_ms.p50, latency_ms.p99, latency_ms.miss_count), (500.0, f64::INFINITY, 1));
-    let missed = report.targets.iter().filter(|target| !target.is_met).map(|target| target.name);
-    assert_eq!(Vec::from_iter(missed), ["all queries, p99 ms", "ad hoc, p99 ms", "missed queries, %"]);
+    assert_eq!(
+        (latency_ms.p50, latency_ms.p99, latency_ms.miss_count),
+        (500.0, f64::INFINITY, 1)
+    );
+    let missed = report
+        .targets
+        .iter()
+        .filter(|target| !target.is_met)
+        .map(|target| target.name);
+    assert_eq!(
+        Vec::from_iter(missed),
+        ["all queries, p99 ms", "ad hoc, p99 ms", "missed queries, %"]
+    );
 }

@@ -2,16 +2,27 @@
 
 use tallyhouse_bench::{
     oracle::{Chunk, Evaluator, ExpectedAnswer, ExpectedCell, OracleRequest, evaluate_requests},
-    workload::{Aggregate, Dataset, Function, Generator, GroupKey, NULL, Predicate, Query, Rows, WorkloadName, choose_query, derive_rng},
+    workload::{
+        Aggregate, Dataset, Function, Generator, GroupKey, NULL, Predicate, Query, Rows,
+        WorkloadName, choose_query, derive_rng,
+    },
 };
 use tallyhouse_plan::Suppression;
 
 const FIRM: usize = 2;
 const DWELL_MINUTES: usize = 9;
-const SUPPRESSION: Suppression = Suppression { min_group_size: 3, contributors: None };
+const SUPPRESSION: Suppression = Suppression {
+    min_group_size: 3,
+    contributors: None,
+};
 
 fn build_generator(row_count: u64) -> Generator {
-    Generator::new(Dataset { workload: WorkloadName::Freight, seed: 9, row_count, end_time_ms: 1_800_000_000_000 })
+    Generator::new(Dataset {
+        workload: WorkloadName::Freight,
+        seed: 9,
+        row_count,
+        end_time_ms: 1_800_000_000_000,
+    })
 }
 
 /// Evaluates `query` over 8 rows of the first firm and 2 of the second.
@@ -27,32 +38,61 @@ fn evaluate_query(query: &Query) -> ExpectedAnswer {
 
 /// Parses rows such as `a,1;b,NULL`.
 fn parse_rows(text: &str) -> Vec<Vec<Option<String>>> {
-    let parse_row = |row: &str| row.split(',').map(|cell| (cell != "NULL").then(|| cell.into())).collect();
+    let parse_row = |row: &str| {
+        row.split(',')
+            .map(|cell| (cell != "NULL").then(|| cell.into()))
+            .collect()
+    };
     text.split_terminator(';').map(parse_row).collect()
 }
 
 #[test]
 fn computes_each_aggregate_and_withholds_small_groups_and_values() {
-    let count_from = |bound| Aggregate { function: Function::CountRows, filter: Some(Predicate::AtLeast(DWELL_MINUTES, bound)) };
+    let count_from = |bound| Aggregate {
+        function: Function::CountRows,
+        filter: Some(Predicate::AtLeast(DWELL_MINUTES, bound)),
+    };
     for (aggregate, expected, wrong) in [
         (Function::CountRows.into(), "8", "6"),
         (Function::Sum(DWELL_MINUTES).into(), "210", "210.0"),
-        (Function::Average(DWELL_MINUTES).into(), "35.0000000000000000", "35.0000000001"),
+        (
+            Function::Average(DWELL_MINUTES).into(),
+            "35.0000000000000000",
+            "35.0000000001",
+        ),
         (Function::Min(DWELL_MINUTES).into(), "10", "NULL"),
         (Function::Max(DWELL_MINUTES).into(), "70", "50"),
-        (Function::StandardDeviation(DWELL_MINUTES).into(), "22.5831795812724299", "22.6"),
+        (
+            Function::StandardDeviation(DWELL_MINUTES).into(),
+            "22.5831795812724299",
+            "22.6",
+        ),
         (Function::Percentile(DWELL_MINUTES, 50).into(), "30", "20"),
         (Function::Percentile(DWELL_MINUTES, 90).into(), "60", "70"),
-        (Aggregate { function: Function::Share, filter: Some(Predicate::Below(DWELL_MINUTES, 40)) }, "0.375", "0.625"),
+        (
+            Aggregate {
+                function: Function::Share,
+                filter: Some(Predicate::Below(DWELL_MINUTES, 40)),
+            },
+            "0.375",
+            "0.625",
+        ),
         (count_from(40), "3", "NULL"),
         // Two rows contribute; and two are left out.
         (count_from(50), "NULL", "2"),
         (count_from(10), "NULL", "6"),
     ] {
-        let answer = evaluate_query(&Query { keys: vec![GroupKey::Column(FIRM)], aggregates: vec![aggregate], ..Query::default() });
+        let answer = evaluate_query(&Query {
+            keys: vec![GroupKey::Column(FIRM)],
+            aggregates: vec![aggregate],
+            ..Query::default()
+        });
         let find_difference = |text: String| answer.find_difference(&parse_rows(&text), true);
         assert_eq!(find_difference(format!("Firm 01,{expected}")), None);
-        assert!(find_difference(format!("Firm 01,{wrong}")).is_some(), "{wrong}");
+        assert!(
+            find_difference(format!("Firm 01,{wrong}")).is_some(),
+            "{wrong}"
+        );
         assert!(find_difference(format!("Firm 01,{expected};Firm 01,{expected}")).is_some());
         assert!(find_difference(format!("Firm 02,{expected}")).is_some());
     }
@@ -66,17 +106,28 @@ fn a_query_without_keys_has_one_row_unless_having_removes_it() {
         (vec![1], None, "NULL,NULL", true),
         (vec![2], None, "0,NULL", false),
     ] {
-        let aggregates = vec![Function::CountRows.into(), Function::Sum(DWELL_MINUTES).into()];
-        let query = Query { keys: vec![], aggregates, predicates: vec![Predicate::In(FIRM, firms)], min_writer_count };
-        assert_eq!(evaluate_query(&query).find_difference(&parse_rows(expected), has_suppressed_groups), None);
+        let aggregates = vec![
+            Function::CountRows.into(),
+            Function::Sum(DWELL_MINUTES).into(),
+        ];
+        let query = Query {
+            keys: vec![],
+            aggregates,
+            predicates: vec![Predicate::In(FIRM, firms)],
+            min_writer_count,
+        };
+        assert_eq!(
+            evaluate_query(&query).find_difference(&parse_rows(expected), has_suppressed_groups),
+            None
+        );
     }
 }
 
 #[test]
-fn rounded_cells_allow_only_the_last_digit_to_differ() {
+fn rounded_cells_must_be_rounded_to_their_last_digit() {
     let cell = ExpectedCell::Rounded(1_000_000.0 / 3.0);
     assert!(cell.matches_text(Some("333333.3333")));
-    assert!(!cell.matches_text(Some("333333.3335")));
+    assert!(!cell.matches_text(Some("333333.3334")));
     assert!(!cell.matches_text(Some("333333")));
 }
 
@@ -88,10 +139,17 @@ fn one_pass_over_prefixes_equals_separate_evaluations() {
         rows.append_rows(&batch, 0..batch.row_count());
     }
     let (chunk, mut rng) = (Chunk::new(rows), derive_rng("test", &[]));
-    let queries = Vec::from_iter((0..40).map(|_| choose_query(generator.workload(), 20_833, &mut rng).query));
+    let queries =
+        Vec::from_iter((0..40).map(|_| choose_query(generator.workload(), 20_833, &mut rng).query));
     let row_counts = [70_000, 0, 65_536, 69_500, 69_500, 70_001];
-    let requests = Vec::from_iter(queries.iter().flat_map(|query| row_counts.map(|row_count| OracleRequest { query, row_count })));
-    let answers = evaluate_requests(&generator, &[], &SUPPRESSION, &requests, |_, answer| answer.clone());
+    let requests = Vec::from_iter(
+        queries
+            .iter()
+            .flat_map(|query| row_counts.map(|row_count| OracleRequest { query, row_count })),
+    );
+    let answers = evaluate_requests(&generator, &[], &SUPPRESSION, &requests, |_, answer| {
+        answer.clone()
+    });
     for (request, actual) in requests.iter().zip(answers) {
         let expected = (request.row_count <= 70_000).then(|| {
             let mut evaluator = Evaluator::new(generator.table(), request.query);

@@ -14,7 +14,12 @@ const END_MS: u64 = 1_800_000_000_000;
 const SINGLE_SHARD: Shard = Shard { index: 0, count: 1 };
 
 fn build_generator(workload: WorkloadName) -> Generator {
-    Generator::new(Dataset { workload, seed: 3, row_count: 250_000, end_time_ms: END_MS })
+    Generator::new(Dataset {
+        workload,
+        seed: 3,
+        row_count: 250_000,
+        end_time_ms: END_MS,
+    })
 }
 
 fn generate_bulk_rows(generator: &Generator) -> Rows {
@@ -34,9 +39,14 @@ fn parse_options(flags: &str) -> LoadOptions {
 /// Asserts that the share of true `flags` is within four standard deviations of `expected`.
 #[track_caller]
 fn assert_share(flags: impl Iterator<Item = bool>, expected: f64) {
-    let (count, total) = flags.fold((0.0, 0.0), |(count, total), flag| (count + f64::from(flag), total + 1.0));
+    let (count, total) = flags.fold((0.0, 0.0), |(count, total), flag| {
+        (count + f64::from(flag), total + 1.0)
+    });
     let tolerance = 4.0 * (expected * (1.0 - expected) / total).sqrt();
-    assert!((count / total - expected).abs() <= tolerance, "{count} of {total}, expected a share of {expected}");
+    assert!(
+        (count / total - expected).abs() <= tolerance,
+        "{count} of {total}, expected a share of {expected}"
+    );
 }
 
 fn compute_zipf_share(rank: usize, value_count: usize, exponent: f64) -> f64 {
@@ -48,12 +58,33 @@ fn compute_zipf_share(rank: usize, value_count: usize, exponent: f64) -> f64 {
 fn freight_columns_have_their_distributions() {
     let generator = build_generator(WorkloadName::Freight);
     let rows = generate_bulk_rows(&generator);
-    let get_column = |name| rows.columns[generator.table().columns.iter().position(|column| column.name == name).unwrap()].iter().copied();
-    for (name, value_count, exponent) in [("firm", 40, 1.0), ("port", 800, 1.1), ("origin_port", 800, 1.1), ("commodity", 97, 1.0)] {
+    let get_column = |name| {
+        rows.columns[generator
+            .table()
+            .columns
+            .iter()
+            .position(|column| column.name == name)
+            .unwrap()]
+        .iter()
+        .copied()
+    };
+    for (name, value_count, exponent) in [
+        ("firm", 40, 1.0),
+        ("port", 800, 1.1),
+        ("origin_port", 800, 1.1),
+        ("commodity", 97, 1.0),
+    ] {
         let values = get_column(name).filter(|value| *value != NULL);
-        assert_eq!(HashSet::<_>::from_iter(values.clone()).len(), value_count, "{name}");
+        assert_eq!(
+            HashSet::<_>::from_iter(values.clone()).len(),
+            value_count,
+            "{name}"
+        );
         for rank in [1, 2, 30] {
-            assert_share(values.clone().map(|code| code + 1 == rank as i64), compute_zipf_share(rank, value_count, exponent));
+            assert_share(
+                values.clone().map(|code| code + 1 == rank as i64),
+                compute_zipf_share(rank, value_count, exponent),
+            );
         }
     }
     assert_share(get_column("commodity").map(|value| value == NULL), 0.02);
@@ -62,13 +93,24 @@ fn freight_columns_have_their_distributions() {
     assert_share(get_column("freight_usd").map(|value| value < 0), 0.002);
     assert!(get_column("delay_minutes").any(|value| value < 0));
     // The busiest port has only 40% of the share of the busiest origin that independence would give.
-    let lanes = get_column("origin_port").zip(get_column("port")).filter(|(_, port)| *port == 0);
-    assert_share(lanes.map(|(origin, _)| origin == 0), 0.4 * compute_zipf_share(1, 800, 1.1));
+    let lanes = get_column("origin_port")
+        .zip(get_column("port"))
+        .filter(|(_, port)| *port == 0);
+    assert_share(
+        lanes.map(|(origin, _)| origin == 0),
+        0.4 * compute_zipf_share(1, 800, 1.1),
+    );
 
     let times = Vec::from_iter(get_column("arrived_at"));
     let get_age_days = |time: &i64| (END_MS as i64 * 1_000 - time) / MICROSECONDS_PER_DAY;
     assert!(times.is_sorted());
-    assert_eq!((times.first().map(get_age_days), times.last().map(get_age_days)), (Some(729), Some(0)));
+    assert_eq!(
+        (
+            times.first().map(get_age_days),
+            times.last().map(get_age_days)
+        ),
+        (Some(729), Some(0))
+    );
     assert!(get_column("shipment_id").eq(0..250_000));
 }
 
@@ -78,10 +120,22 @@ fn batches_are_reproducible_and_fit_their_tables() {
         let generator = build_generator(workload);
         let (table, rows) = (generator.table(), generator.generate_bulk_batch(2));
         assert_eq!(rows, build_generator(workload).generate_bulk_batch(2));
-        assert_ne!(rows, Generator::new(Dataset { seed: 4, ..*generator.dataset() }).generate_bulk_batch(2));
+        assert_ne!(
+            rows,
+            Generator::new(Dataset {
+                seed: 4,
+                ..*generator.dataset()
+            })
+            .generate_bulk_batch(2)
+        );
         let lookup = &table.lookup;
-        for (definition, batch) in [(table.definition, rows.to_batch(&table.columns)), (lookup.definition, lookup.rows.to_batch(&lookup.columns))] {
-            let Ok(Statement::CreateTable { schema, .. }) = parse_statement(&format!("CREATE TABLE t {definition}")) else {
+        for (definition, batch) in [
+            (table.definition, rows.to_batch(&table.columns)),
+            (lookup.definition, lookup.rows.to_batch(&lookup.columns)),
+        ] {
+            let Ok(Statement::CreateTable { schema, .. }) =
+                parse_statement(&format!("CREATE TABLE t {definition}"))
+            else {
                 panic!("invalid definition {definition}");
             };
             batch.validate(&schema).unwrap();
@@ -100,11 +154,26 @@ fn streamed_rows_have_unique_ids_and_some_are_late() {
     let options = parse_options("--duration 20");
     let batches = schedule_writes(&generator, &options, END_MS, SINGLE_SHARD).unwrap();
     let (mut ids, mut ages) = (HashSet::new(), Vec::new());
-    for batch @ StreamBatch { writer, time_ms, .. } in batches {
+    for batch @ StreamBatch {
+        writer, time_ms, ..
+    } in batches
+    {
         let rows = generator.generate_stream_batch(batch);
-        assert!(rows.columns[0].iter().all(|id| *id >= 250_000 && ids.insert(*id)));
-        assert!(rows.columns[generator.table().writer_column].iter().all(|firm| *firm == i64::from(writer)));
-        ages.extend(rows.columns[generator.table().time_column].iter().map(|time| time_ms as i64 * 1_000 - time));
+        assert!(
+            rows.columns[0]
+                .iter()
+                .all(|id| *id >= 250_000 && ids.insert(*id))
+        );
+        assert!(
+            rows.columns[generator.table().writer_column]
+                .iter()
+                .all(|firm| *firm == i64::from(writer))
+        );
+        ages.extend(
+            rows.columns[generator.table().time_column]
+                .iter()
+                .map(|time| time_ms as i64 * 1_000 - time),
+        );
     }
     // Each of the 40 writers rounds its share down.
     assert!((99_960..=100_000).contains(&ids.len()), "{}", ids.len());
@@ -116,30 +185,65 @@ fn streamed_rows_have_unique_ids_and_some_are_late() {
 fn queries_have_their_rate_bursts_classes_and_windows() {
     let generator = build_generator(WorkloadName::Freight);
     let queries = schedule_queries(&generator, &parse_options(""), END_MS, SINGLE_SHARD);
-    assert!((19_400..20_600).contains(&queries.len()), "{}", queries.len());
-    assert_share(queries.iter().map(|query| (25_000..35_000).contains(&(query.offset_ms % 60_000))), 2.0 / 6.0);
-    assert_share(queries.iter().map(|query| query.buyer == "buyer-0"), compute_zipf_share(1, 200, 1.0));
+    assert!(
+        (19_400..20_600).contains(&queries.len()),
+        "{}",
+        queries.len()
+    );
+    assert_share(
+        queries
+            .iter()
+            .map(|query| (25_000..35_000).contains(&(query.offset_ms % 60_000))),
+        2.0 / 6.0,
+    );
+    assert_share(
+        queries.iter().map(|query| query.buyer == "buyer-0"),
+        compute_zipf_share(1, 200, 1.0),
+    );
     let list_class = |class| queries.iter().filter(move |query| query.class == class);
-    for (class, share) in [(QueryClass::Published, 0.65), (QueryClass::DrillDown, 0.25), (QueryClass::AdHoc, 0.1)] {
+    for (class, share) in [
+        (QueryClass::Published, 0.65),
+        (QueryClass::DrillDown, 0.25),
+        (QueryClass::AdHoc, 0.1),
+    ] {
         assert_share(queries.iter().map(|query| query.class == class), share);
     }
-    assert_share(list_class(QueryClass::AdHoc).map(|query| !query.sql.contains("arrived_at >=")), 0.1);
+    assert_share(
+        list_class(QueryClass::AdHoc).map(|query| !query.sql.contains("arrived_at >=")),
+        0.1,
+    );
     let today = END_MS as i64 * 1_000 / MICROSECONDS_PER_DAY;
     for (day_count, share) in [(7, 0.35), (30, 0.35), (90, 0.15), (365, 0.1)] {
-        let window = Predicate::AtLeast(generator.table().time_column, (today + 1 - day_count) * MICROSECONDS_PER_DAY);
-        assert_share(list_class(QueryClass::Published).map(|query| query.query.as_ref().unwrap().predicates.contains(&window)), share);
+        let window = Predicate::AtLeast(
+            generator.table().time_column,
+            (today + 1 - day_count) * MICROSECONDS_PER_DAY,
+        );
+        assert_share(
+            list_class(QueryClass::Published)
+                .map(|query| query.query.as_ref().unwrap().predicates.contains(&window)),
+            share,
+        );
     }
 }
 
 #[test]
 fn shards_partition_the_queries_and_writes() {
-    let (generator, options) = (build_generator(WorkloadName::Retail), parse_options("--duration 30"));
+    let (generator, options) = (
+        build_generator(WorkloadName::Retail),
+        parse_options("--duration 30"),
+    );
     let list_requests = |shard| {
-        let queries = schedule_queries(&generator, &options, END_MS, shard).into_iter().map(|query| format!("{query:?}"));
-        let writes = schedule_writes(&generator, &options, END_MS, shard).unwrap().into_iter().map(|batch| format!("{batch:?}"));
+        let queries = schedule_queries(&generator, &options, END_MS, shard)
+            .into_iter()
+            .map(|query| format!("{query:?}"));
+        let writes = schedule_writes(&generator, &options, END_MS, shard)
+            .unwrap()
+            .into_iter()
+            .map(|batch| format!("{batch:?}"));
         queries.chain(writes)
     };
-    let mut actual = Vec::from_iter((0..3).flat_map(|index| list_requests(Shard { index, count: 3 })));
+    let mut actual =
+        Vec::from_iter((0..3).flat_map(|index| list_requests(Shard { index, count: 3 })));
     let mut expected = Vec::from_iter(list_requests(SINGLE_SHARD));
     actual.sort();
     expected.sort();

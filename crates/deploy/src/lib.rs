@@ -10,6 +10,7 @@ mod status;
 pub use bundle::{INITIAL_BALANCE, NetworkOptions};
 pub use hosts::write_deployment;
 pub use localnet::{LocalNetwork, NodeProcess};
+pub use process::is_node_process;
 pub use spec::{GenesisSpec, generate_key_files};
 pub use status::query_statuses;
 #[cfg(feature = "byzantine")]

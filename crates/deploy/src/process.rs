@@ -19,7 +19,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Returns whether `pid` is a live process with the argument `config_path`, and not a zombie or an
 /// unrelated process that has reused the id.
-pub(crate) fn is_node_process(pid: u32, config_path: &Path) -> bool {
+pub fn is_node_process(pid: u32, config_path: &Path) -> bool {
     fs::read(format!("/proc/{pid}/cmdline")).is_ok_and(|command_line| {
         let mut arguments = command_line.split(|byte| *byte == 0);
         arguments.any(|argument| argument == config_path.as_os_str().as_bytes())

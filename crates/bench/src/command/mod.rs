@@ -55,6 +55,9 @@ pub struct BenchOptions {
     /// Use the network and key of this profile, and start no local network
     #[arg(long, value_name = "FILE")]
     profile: Option<PathBuf>,
+    /// Measure this machine's nodes of the network that `tallyhouse deploy` wrote to DIR
+    #[arg(long, value_name = "DIR", requires = "profile")]
+    deployment: Option<PathBuf>,
     /// Do this process's part of the step `load` or `run`
     #[arg(
         long,

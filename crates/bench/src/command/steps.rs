@@ -16,7 +16,7 @@ use super::{Bench, Step};
 use crate::{
     driver::{self, Driver, MIN_GROUP_SIZE, ScheduledQuery},
     history::{Event, FORMAT_VERSION, QueryEvent, RunInfo, Usage},
-    local::{FaultStep, end_faults, read_cpu_seconds, supervise_nodes},
+    local::{FaultStep, LocalNodes, end_faults, read_cpu_seconds, supervise_nodes},
     workload::{
         ChosenQuery, Dataset, Generator, build_audit_query, build_empty_query, build_scan_query,
     },
@@ -201,20 +201,33 @@ impl Bench<'_> {
         load: impl Future<Output = anyhow::Result<()>> + Send + 'static,
     ) -> anyhow::Result<()> {
         let initial_cpu_seconds = read_cpu_seconds(std::process::id())?;
+        let deployment = self
+            .options
+            .deployment
+            .as_deref()
+            .map(Path::canonicalize)
+            .transpose()?;
+        let local = self
+            .local
+            .as_mut()
+            .map(|local| LocalNodes::Network(&mut local.network));
         let load = tokio::spawn(load);
-        let nodes = self.local.as_mut().map(|local| {
-            let is_finished = || load.is_finished();
-            tokio::task::block_in_place(|| {
-                supervise_nodes(
-                    &mut local.network,
-                    faults,
-                    &self.timeline,
-                    start_ms,
-                    driver.recorder(),
-                    is_finished,
-                )
-            })
-        });
+        let nodes = local
+            .or(deployment.map(LocalNodes::Deployment))
+            .map(|nodes| {
+                let is_finished = || load.is_finished();
+                let supervise = || {
+                    supervise_nodes(
+                        nodes,
+                        faults,
+                        &self.timeline,
+                        start_ms,
+                        driver.recorder(),
+                        is_finished,
+                    )
+                };
+                tokio::task::block_in_place(supervise).inspect_err(|_| self.timeline.stop_run())
+            });
         load.await??;
         let client_cpu_seconds = read_cpu_seconds(std::process::id())? - initial_cpu_seconds;
         driver.flush_payments().await;

@@ -10,6 +10,8 @@ use std::{
 
 use anyhow::{Context, ensure};
 use serde::Deserialize;
+use tallyhouse_loader::{ReadOptions, read_file};
+use tallyhouse_schema::RowBatch;
 
 use super::{Driver, LoadOptions, ScheduledQuery};
 use crate::workload::QueryClass;
@@ -105,7 +107,53 @@ pub async fn prepare_stream(
     options: &LoadOptions,
     start_ms: u64,
 ) -> anyhow::Result<impl Future<Output = anyhow::Result<()>> + use<>> {
-    let paths = source.list_files()?;
-    let _ = (driver, options, start_ms, paths, &source.table);
-    Ok(async { anyhow::bail!("--stream is not available in this build") })
+    let (rate, paths) = (u64::from(options.ingest_rate), source.list_files()?);
+    ensure!(
+        rate > 0,
+        "--ingest-rate is 0, expected at least 1 with --stream"
+    );
+    let writer = driver
+        .open_writer(format!("writer-{}", source.table), &source.table)
+        .await?;
+    let schema = writer.get_schema().clone();
+    let batch_rows = (rate * options.batch_interval_ms / 1_000).max(1) as usize;
+    let read_batches = move |path: PathBuf| {
+        let batches = read_file(&path, &schema, &ReadOptions::default());
+        let (batches, error) =
+            batches.map_or_else(|error| (None, Some(error)), |batches| (Some(batches), None));
+        let batches = batches.into_iter().flatten().chain(error.map(Err));
+        batches.map(move |batch| batch.with_context(|| format!("cannot read {}", path.display())))
+    };
+    let batches = paths
+        .into_iter()
+        .flat_map(read_batches)
+        .flat_map(move |batch| match batch {
+            Ok(batch) => split_batch(batch, batch_rows).into_iter().map(Ok).collect(),
+            Err(error) => vec![Err(error)],
+        });
+    let (driver, timeline, mut sent_row_count) = (driver.clone(), driver.timeline().clone(), 0);
+    let tasks = batches.map(move |batch| {
+        let (rows, due_ms) = (batch?, start_ms + sent_row_count * 1_000 / rate);
+        sent_row_count += rows.row_count() as u64;
+        Ok((
+            due_ms,
+            driver
+                .clone()
+                .send_write(writer.clone(), rows, None, due_ms),
+        ))
+    });
+    Ok(async move { timeline.spawn_on_schedule(tasks).await })
+}
+
+/// Splits `batch` into batches of at most `row_limit` rows.
+fn split_batch(batch: RowBatch, row_limit: usize) -> Vec<RowBatch> {
+    let batch_count = batch.row_count().div_ceil(row_limit);
+    let mut columns = Vec::from_iter(batch.columns.into_iter().map(Vec::into_iter));
+    let take_batch = |_| RowBatch {
+        columns: columns
+            .iter_mut()
+            .map(|values| values.take(row_limit).collect())
+            .collect(),
+    };
+    (0..batch_count).map(take_batch).collect()
 }

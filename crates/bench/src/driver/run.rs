@@ -22,7 +22,7 @@ use tallyhouse_client::{
     BatchReceipt, Client, ClientError, QueryResponse, StatementOptions, TableWriter, WriteError,
     WritePart,
 };
-use tallyhouse_schema::RowBatch;
+use tallyhouse_schema::{RowBatch, TableSchema};
 use tokio::{runtime::Handle, task::JoinSet};
 
 use super::{LoadOptions, Participants, ScheduledQuery, clients::format_writer_name};
@@ -123,22 +123,27 @@ impl Timeline {
         let (timeline, runtime) = (self.clone(), Handle::current());
         let run_timer = move || {
             let mut running = JoinSet::new();
-            for task in tasks {
-                let (time_ms, task) = task?;
-                if !timeline.sleep_until(time_ms) {
-                    break;
+            let start_tasks = || {
+                for task in tasks {
+                    let (time_ms, task) = task?;
+                    if !timeline.sleep_until(time_ms) {
+                        break;
+                    }
+                    running.spawn_on(task, &runtime);
+                    while let Some(result) = running.try_join_next() {
+                        result??;
+                    }
                 }
-                running.spawn_on(task, &runtime);
-                while let Some(result) = running.try_join_next() {
-                    result??;
-                }
-            }
-            anyhow::Ok(running)
+                anyhow::Ok(())
+            };
+            (start_tasks().inspect_err(|_| timeline.stop_run()), running)
         };
-        let running = tokio::task::spawn_blocking(run_timer)
-            .await?
-            .inspect_err(|_| self.stop_run())?;
-        running.join_all().await.into_iter().collect()
+        // After an error the running tasks still finish, so that every write's outcome is recorded.
+        let (result, running) = tokio::task::spawn_blocking(run_timer).await?;
+        [result]
+            .into_iter()
+            .chain(running.join_all().await)
+            .collect()
     }
 }
 
@@ -207,6 +212,10 @@ fn convert_receipt(table: &str, part: &WritePart, receipt: BatchReceipt) -> Rece
 }
 
 impl Writer {
+    pub fn get_schema(&self) -> &TableSchema {
+        &self.writer.table().definition.schema
+    }
+
     async fn save_rows(&self, rows: RowBatch) -> Result<Vec<Receipt>, WriteError> {
         let pending = self.writer.submit_rows(rows).await?;
         let parts = pending.parts().to_vec();

@@ -10,7 +10,7 @@ use tallyhouse_deploy::{LocalNetwork, NetworkOptions};
 use tallyhouse_ledger::{Lane, LaneId, TableId};
 
 pub use faults::{FaultSpec, FaultStep, end_faults};
-pub use monitor::read_cpu_seconds;
+pub use monitor::{LocalNodes, read_cpu_seconds};
 
 use crate::{
     driver::Timeline,
@@ -125,7 +125,7 @@ impl LocalOptions {
 
 /// From `start_ms` until `is_finished`, applies `steps` and measures the nodes. Blocks.
 pub fn supervise_nodes(
-    network: &mut LocalNetwork,
+    mut nodes: LocalNodes,
     steps: &[FaultStep],
     timeline: &Timeline,
     start_ms: u64,
@@ -133,7 +133,7 @@ pub fn supervise_nodes(
     is_finished: impl Fn() -> bool,
 ) -> anyhow::Result<NodeUsage> {
     timeline.sleep_until(start_ms);
-    let mut monitor = monitor::NodeMonitor::start(network)?;
+    let mut monitor = monitor::NodeMonitor::start(&nodes)?;
     let mut steps = steps
         .iter()
         .filter_map(|step| Some((start_ms + step.offset_ms?, step)))
@@ -142,21 +142,20 @@ pub fn supervise_nodes(
     while !is_finished() {
         let step = steps.next_if(|(time_ms, _)| *time_ms <= timeline.now_ms());
         if step.is_some() || timeline.now_ms() >= next_sample_ms {
-            monitor.sample_processes(network);
+            monitor.sample_processes(&nodes);
             next_sample_ms = timeline.now_ms() + SAMPLE_INTERVAL_MS;
         }
-        match step {
-            Some((time_ms, step)) => {
+        match (step, &mut nodes) {
+            (Some((time_ms, step)), LocalNodes::Network(network)) => {
                 eprintln!("at {} s, {step}", (time_ms - start_ms) / 1_000);
                 recorder.record_event(&Event::Fault(FaultEvent {
                     time: timeline.now_microseconds(),
                     description: step.to_string(),
                 }));
-                step.apply_to(network)
-                    .inspect_err(|_| timeline.stop_run())?;
+                step.apply_to(network)?;
             }
-            None => std::thread::sleep(POLL_INTERVAL),
+            _ => std::thread::sleep(POLL_INTERVAL),
         }
     }
-    Ok(monitor.finish(network))
+    Ok(monitor.finish(&nodes))
 }

@@ -2,13 +2,16 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
+    fs,
+    path::{Path, PathBuf},
     time::Duration,
 };
 
+use anyhow::Context;
 use procfs::process::Process;
 use rayon::prelude::*;
-use tallyhouse_deploy::LocalNetwork;
-use tallyhouse_primitives::NodeId;
+use tallyhouse_deploy::{LocalNetwork, is_node_process};
+use tallyhouse_node::NodeConfig;
 
 use crate::history::NodeUsage;
 
@@ -31,23 +34,56 @@ pub fn read_cpu_seconds(pid: u32) -> procfs::ProcResult<f64> {
     Ok((stat.utime + stat.stime) as f64 / procfs::ticks_per_second() as f64)
 }
 
-fn list_processes(network: &LocalNetwork) -> Vec<(NodeId, u32)> {
-    network
-        .list_nodes()
-        .into_iter()
-        .filter_map(|node| Some((node, network.get_pid(node)?)))
-        .collect()
+/// The nodes of a network that run on this machine.
+pub enum LocalNodes<'a> {
+    Network(&'a mut LocalNetwork),
+    /// The canonical path of a directory that `tallyhouse deploy` wrote.
+    Deployment(PathBuf),
+}
+
+impl LocalNodes<'_> {
+    /// Returns the configuration file and the process id of each running node.
+    fn list_processes(&self) -> Vec<(PathBuf, u32)> {
+        match self {
+            Self::Network(network) => {
+                let find_process =
+                    |node| Some((network.get_config_path(node), network.get_pid(node)?));
+                network
+                    .list_nodes()
+                    .into_iter()
+                    .filter_map(find_process)
+                    .collect()
+            }
+            Self::Deployment(directory) => {
+                let find_process = |entry: fs::DirEntry| {
+                    let pid = fs::read_to_string(entry.path().join("node.pid"))
+                        .ok()?
+                        .trim()
+                        .parse()
+                        .ok()?;
+                    let config_path = entry.path().join("node.toml");
+                    is_node_process(pid, &config_path).then_some((config_path, pid))
+                };
+                let entries = fs::read_dir(directory.join("nodes")).into_iter().flatten();
+                entries.flatten().filter_map(find_process).collect()
+            }
+        }
+    }
+}
+
+fn load_config(path: &Path) -> anyhow::Result<NodeConfig> {
+    NodeConfig::load(Some(path), toml::Table::new())
 }
 
 /// Returns the counters of each process that answers.
-fn scrape_counters(network: &LocalNetwork) -> HashMap<u32, Counters> {
+fn scrape_counters(nodes: &LocalNodes) -> HashMap<u32, Counters> {
     let agent = ureq::Agent::config_builder()
         .timeout_global(Some(SCRAPE_TIMEOUT))
         .proxy(None)
         .build()
         .new_agent();
-    let scrape_node = |(node, pid)| {
-        let address = network.load_node_config(node).ok()?.metrics_listen?;
+    let scrape_node = |(config_path, pid): (PathBuf, u32)| {
+        let address = load_config(&config_path).ok()?.metrics_listen?;
         let text = agent
             .get(format!("http://{address}/metrics"))
             .call()
@@ -64,34 +100,37 @@ fn scrape_counters(network: &LocalNetwork) -> HashMap<u32, Counters> {
         });
         Some((pid, counters.collect()))
     };
-    list_processes(network)
+    nodes
+        .list_processes()
         .into_par_iter()
         .filter_map(scrape_node)
         .collect()
 }
 
 impl NodeMonitor {
-    pub fn start(network: &LocalNetwork) -> anyhow::Result<Self> {
-        let memory_budget_bytes = network
-            .load_node_config(network.list_nodes()[0])?
-            .get_memory_budget_bytes()?;
+    pub fn start(nodes: &LocalNodes) -> anyhow::Result<Self> {
+        let (config_path, _) = nodes
+            .list_processes()
+            .pop()
+            .context("no node of the network runs on this machine")?;
+        let memory_budget_bytes = load_config(&config_path)?.get_memory_budget_bytes()?;
         let mut monitor = Self {
             initial_cpu_seconds: 0.0,
-            initial_counters: scrape_counters(network),
+            initial_counters: scrape_counters(nodes),
             cpu_seconds: HashMap::new(),
             usage: NodeUsage {
                 memory_budget_bytes,
                 ..NodeUsage::default()
             },
         };
-        monitor.sample_processes(network);
+        monitor.sample_processes(nodes);
         monitor.initial_cpu_seconds = monitor.cpu_seconds.values().sum();
         Ok(monitor)
     }
 
     /// A process that exits while it is read is skipped.
-    pub fn sample_processes(&mut self, network: &LocalNetwork) {
-        for (_, pid) in list_processes(network) {
+    pub fn sample_processes(&mut self, nodes: &LocalNodes) {
+        for (_, pid) in nodes.list_processes() {
             let status = Process::new(pid as i32).and_then(|process| process.status());
             let (Ok(seconds), Ok(status)) = (read_cpu_seconds(pid), status) else {
                 continue;
@@ -107,9 +146,9 @@ impl NodeMonitor {
         }
     }
 
-    pub fn finish(mut self, network: &LocalNetwork) -> NodeUsage {
-        self.sample_processes(network);
-        for (pid, counters) in scrape_counters(network) {
+    pub fn finish(mut self, nodes: &LocalNodes) -> NodeUsage {
+        self.sample_processes(nodes);
+        for (pid, counters) in scrape_counters(nodes) {
             for (name, value) in counters {
                 let initial = self
                     .initial_counters

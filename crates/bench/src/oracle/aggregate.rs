@@ -46,8 +46,8 @@ impl ExpectedCell {
                 let digit_count = text.split_once('.').map_or(0, |(_, digits)| digits.len());
                 let last_digit = 0.1f64.powi(digit_count as i32);
                 let magnitude = expected.abs();
-                let tolerance =
-                    last_digit.min(ROUNDING_TOLERANCE * magnitude) + FLOAT_TOLERANCE * magnitude;
+                let tolerance = (last_digit / 2.0).min(ROUNDING_TOLERANCE * magnitude)
+                    + FLOAT_TOLERANCE * magnitude;
                 text.parse()
                     .is_ok_and(|actual: f64| (actual - expected).abs() <= tolerance)
             }

@@ -57,7 +57,7 @@ pub struct Report {
     pub errors: BTreeMap<String, (usize, String)>,
     pub faults: Vec<String>,
     pub client_cpu_seconds: f64,
-    /// Absent unless the driver ran the network, as are the next two.
+    /// Absent unless a driver measured nodes, as are the next two.
     pub nodes: Option<NodeUsage>,
     pub core_seconds_per_answer: Option<f64>,
     pub cache_hit_rates: BTreeMap<&'static str, f64>,
@@ -203,7 +203,11 @@ impl Report {
             .iter()
             .map(|usage| usage.client_cpu_seconds)
             .sum();
-        let nodes = history.usages.iter().find_map(|usage| usage.nodes.clone());
+        let nodes = history
+            .usages
+            .iter()
+            .filter_map(|usage| usage.nodes.clone())
+            .reduce(NodeUsage::merge_usage);
         let answer_count = timed
             .iter()
             .filter(|event| event.get_answer().is_some())

@@ -1,0 +1,166 @@
+//! `tallyhouse bench` on small local networks. Nothing here depends on latency.
+
+use std::{
+    fs::{self, File},
+    path::Path,
+    process::{Command, Output},
+    sync::Arc,
+    time::Duration,
+};
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch};
+use parquet::arrow::ArrowWriter;
+use serde_json::{Value, json};
+use tallyhouse_deploy::{LocalNetwork, NetworkOptions};
+
+const EXECUTABLE: &str = env!("CARGO_BIN_EXE_tallyhouse");
+const SMALL_LOAD: &str = "--rows 3000 --buyers 3 --duration 6 --query-rate 200 --burst-factor 1 --ingest-rate 100 \
+    --batch-interval-ms 3000 --timeout 300 --format json";
+
+fn run_command(directory: &Path, arguments: &[&str]) -> Output {
+    Command::new(EXECUTABLE)
+        .args(arguments)
+        .current_dir(directory)
+        .output()
+        .unwrap()
+}
+
+fn run_bench(directory: &Path, flags: &str) -> Output {
+    run_command(
+        directory,
+        &Vec::from_iter(["bench"].into_iter().chain(flags.split_whitespace())),
+    )
+}
+
+#[track_caller]
+fn expect_exit_code(output: Output, expected: i32) -> Vec<u8> {
+    let texts = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    assert_eq!(output.status.code(), Some(expected), "{}", texts.concat());
+    output.stdout
+}
+
+/// Returns the report of a run in which every query and write succeeded.
+#[track_caller]
+fn expect_clean_report(output: Output) -> Value {
+    let report: Value = serde_json::from_slice(&expect_exit_code(output, 0)).unwrap();
+    assert_eq!(report["errors"], json!({}));
+    assert_eq!(report["verdict"]["undetermined_count"], 0);
+    report
+}
+
+#[test]
+fn runs_reuse_a_table_and_a_changed_answer_is_found() {
+    let directory = tempfile::tempdir().unwrap();
+    let flags = format!("--dir state --clusters 4 --nodes-per-cluster 1 {SMALL_LOAD}");
+    for extra_flags in [
+        "--fault hot=rollback --restart-clients-after 3",
+        "--no-faults --no-views --no-caches --run-seed 2 --history last.jsonl",
+    ] {
+        let report = expect_clean_report(run_bench(
+            directory.path(),
+            &format!("{flags} {extra_flags}"),
+        ));
+        // The scan and the audit are not among the timed queries.
+        let query_count = report["queries"]["all"]["latency_ms"]["count"]
+            .as_u64()
+            .unwrap();
+        assert!(
+            query_count > 5 && report["saved_row_count"].as_u64().unwrap() > 500,
+            "{report}"
+        );
+        assert_eq!(report["verdict"]["compared_count"], query_count + 2);
+    }
+    let history = fs::read_to_string(directory.path().join("last.jsonl")).unwrap();
+    let paths = fs::read_dir(directory.path().join("state/history"))
+        .unwrap()
+        .map(|entry| entry.unwrap().path());
+    fs::write(
+        paths.max().unwrap(),
+        history.replace("[\"Firm 01\",\"", "[\"Firm 01\",\"1"),
+    )
+    .unwrap();
+    expect_exit_code(run_bench(directory.path(), "check --dir state"), 5);
+    expect_exit_code(
+        run_bench(
+            directory.path(),
+            &flags.replace("3000 --buyers", "3001 --buyers"),
+        ),
+        2,
+    );
+}
+
+#[tokio::test]
+async fn steps_and_replays_run_on_an_existing_network() {
+    let directory = tempfile::tempdir().unwrap();
+    let directory = directory.path();
+    let options = NetworkOptions {
+        nodes_per_cluster: 1,
+        ..NetworkOptions::default()
+    };
+    let mut network =
+        LocalNetwork::create(&directory.join("net"), Path::new(EXECUTABLE), &options).unwrap();
+    network
+        .start_and_wait(Duration::from_secs(300))
+        .await
+        .unwrap();
+    let profile = "net/profiles/owner.toml";
+    let flags = format!("--dir state --profile {profile} --workload retail {SMALL_LOAD}");
+    for step in [
+        "setup",
+        "load --shard 1/2",
+        "load --shard 0/2",
+        "load",
+        "run",
+    ] {
+        expect_exit_code(run_bench(directory, &format!("{step} {flags}")), 0);
+    }
+    let report = expect_clean_report(run_bench(directory, &format!("check {flags}")));
+    assert!(report["verdict"]["compared_count"].as_u64().unwrap() > 5);
+
+    let execute_sql = |sql| {
+        expect_exit_code(
+            run_command(
+                directory,
+                &["sql", "--profile", profile, "--format", "csv", sql],
+            ),
+            0,
+        )
+    };
+    execute_sql("CREATE TABLE numbers (n BIGINT)");
+    fs::create_dir(directory.join("rows")).unwrap();
+    for (name, values) in [("rows/a.parquet", 0..70), ("rows/b.parquet", 70..100)] {
+        let batch = RecordBatch::try_from_iter([(
+            "n",
+            Arc::new(Int64Array::from_iter_values(values)) as ArrayRef,
+        )])
+        .unwrap();
+        let mut writer = ArrowWriter::try_new(
+            File::create(directory.join(name)).unwrap(),
+            batch.schema(),
+            None,
+        )
+        .unwrap();
+        writer.write(&batch).unwrap();
+        writer.close().unwrap();
+    }
+    let lines = [json!(7), json!("../a b")].map(|buyer| {
+        json!({"offset_ms": 500, "buyer": buyer, "sql": "SELECT sum(n) FROM numbers"}).to_string()
+    });
+    fs::write(directory.join("queries.jsonl"), lines.join("\n")).unwrap();
+    let flags = format!(
+        "--profile {profile} --queries queries.jsonl --stream numbers=rows --ingest-rate 80 --timeout 300 --history out.jsonl --format json"
+    );
+    let report = expect_clean_report(run_bench(directory, &flags));
+    assert_eq!(report["saved_row_count"], 100);
+    assert_eq!(
+        fs::read_to_string(directory.join("out.jsonl"))
+            .unwrap()
+            .matches("SELECT sum(n)")
+            .count(),
+        2
+    );
+    assert_eq!(
+        execute_sql("SELECT count(*) AS c, sum(n) AS s FROM numbers"),
+        b"c,s\n100,4950\n"
+    );
+}
