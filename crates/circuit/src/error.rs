@@ -20,6 +20,8 @@ pub enum CircuitError {
     MissingCommitment { unit: usize, vector: VectorIndex },
     #[error(transparent)]
     Length(#[from] LengthError),
+    #[error("a rollup lacks a key or a sum that the query needs")]
+    InsufficientRollup,
     #[error("an input run covers rows {rows:?}, expected rows within {allowed_rows:?}")]
     InvalidRun {
         rows: Range<usize>,

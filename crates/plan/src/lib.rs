@@ -13,7 +13,7 @@ pub use expression::{Expr, MAX_EXPRESSION_DEPTH, Operand};
 pub use policy::{AggregatePolicy, PolicyViolation};
 pub use query::{
     Aggregate, AggregateFunction, ContributorMinimum, Fraction, PlanError, QueryPlan, Suppression,
-    ViewDefinition,
+    ViewDefinition, ViewKind,
 };
 pub use result::{Cell, QueryResult, ResultRow};
 pub use step::StepFunction;

@@ -71,9 +71,18 @@ pub struct ContributorMinimum {
     pub min_count: u32,
 }
 
-/// A materialized view: the query whose groups are maintained.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum ViewKind {
+    /// The groups of the plan.
+    Materialized,
+    /// The table's own rows, sorted by the dimension that is the plan's first group key.
+    Index,
+}
+
+/// Data that holders derive from each full unit of a table.
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ViewDefinition {
+    pub kind: ViewKind,
     /// The defining statement, for display only.
     pub sql: String,
     pub plan: QueryPlan,
@@ -93,6 +102,23 @@ pub enum PlanError {
     },
     #[error("malformed plan: {0}")]
     Malformed(&'static str),
+}
+
+impl ViewDefinition {
+    /// Returns the definition of an index on the dimension `column`.
+    pub fn for_index(sql: String, column: ColumnIndex) -> Self {
+        let plan = QueryPlan {
+            filter: Expr::TRUE,
+            group_keys: vec![Expr::Value(column)],
+            aggregates: Vec::new(),
+            suppression: None,
+        };
+        Self {
+            kind: ViewKind::Index,
+            sql,
+            plan,
+        }
+    }
 }
 
 impl Suppression {

@@ -25,6 +25,6 @@ pub use error::StorageError;
 #[cfg(feature = "testing")]
 pub use memory_disk::MemoryDisk;
 pub use object::{Object, ObjectMap, Origin};
-pub use packing::{StoredVector, concatenate_vectors, find_bounds};
+pub use packing::{PackedVector, StoredVector, concatenate_vectors, find_bounds};
 pub use reader::{UnitReader, UnitVector, WriterRun};
 pub use store::{ObjectSummary, Store};

@@ -43,7 +43,29 @@ enum Representation {
     Owned(IntVector),
 }
 
+/// A vector in the most compact format, for derived data.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PackedVector {
+    packing: Packing,
+    bytes: Bytes,
+}
+
 const WIDE_BYTES: usize = 32;
+
+impl PackedVector {
+    pub fn new(values: IntSlice<'_>) -> Self {
+        let (packing, bytes) = pack_vector(values);
+        Self {
+            packing,
+            bytes: bytes.into(),
+        }
+    }
+
+    /// Returns `None` unless the vector has `row_count` values, which the caller bounds.
+    pub fn unpack(&self, row_count: usize) -> Option<StoredVector> {
+        self.packing.unpack(self.bytes.clone(), row_count)
+    }
+}
 
 impl Packing {
     /// Returns the element size of the narrowest [`IntVector`] variant that holds the values.
@@ -62,7 +84,7 @@ impl Packing {
         (WIDE_BYTES - span.leading_zeros() as usize / 8).max(1)
     }
 
-    fn compute_byte_count(&self, row_count: usize) -> usize {
+    pub(crate) fn compute_byte_count(&self, row_count: usize) -> usize {
         match self.format {
             Format::Constant => 0,
             Format::Bitmap => row_count.div_ceil(8),
@@ -73,6 +95,26 @@ impl Packing {
 
     pub(crate) fn is_zero(&self) -> bool {
         self.format == Format::Constant && self.min == 0
+    }
+
+    /// Decodes the value of one row of `bytes`, whose length the caller has checked.
+    #[inline]
+    pub(crate) fn read_value(&self, bytes: &[u8], width: usize, row: usize) -> I256 {
+        let read_unsigned = || match width {
+            1 => bytes[row].into(),
+            2 => u16::from_le_bytes([bytes[2 * row], bytes[2 * row + 1]]).into(),
+            _ => read_integer(&bytes[width * row..][..width]),
+        };
+        match self.format {
+            Format::Constant => self.min,
+            Format::Bitmap => [self.min, self.max][usize::from(bytes[row / 8] >> (row % 8) & 1)],
+            Format::Offset => self.min.wrapping_add(read_unsigned()),
+            Format::Array => match width {
+                4 => read_unsigned().as_i32().into(),
+                8 => read_unsigned().as_i64().into(),
+                _ => read_unsigned(),
+            },
+        }
     }
 
     /// Decodes `row_count` values, or returns `None` if `bytes` has another length.
@@ -111,12 +153,14 @@ impl Packing {
     }
 }
 
+fn read_integer(bytes: &[u8]) -> I256 {
+    let mut buffer = [0; WIDE_BYTES];
+    buffer[..bytes.len()].copy_from_slice(bytes);
+    I256::from_le_bytes(buffer)
+}
+
 fn read_integers(bytes: &[u8], width: usize) -> impl Iterator<Item = I256> {
-    bytes.chunks_exact(width).map(move |source| {
-        let mut buffer = [0; WIDE_BYTES];
-        buffer[..width].copy_from_slice(source);
-        I256::from_le_bytes(buffer)
-    })
+    bytes.chunks_exact(width).map(read_integer)
 }
 
 fn write_integers(values: impl ExactSizeIterator<Item = I256>, width: usize) -> Vec<u8> {

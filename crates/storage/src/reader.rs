@@ -13,7 +13,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyhouse_commit::{UnblindedCommitment, UnitHint, derive_blinder};
-use tallyhouse_primitives::{Digest, Identity, IntSlice, Level, codec};
+use tallyhouse_primitives::{Digest, I256, Identity, IntSlice, IntVector, Level, codec};
 use tallyhouse_schema::{UnitInfo, VectorIndex};
 
 use crate::{Object, StorageError, Store, StoredVector, object::Kind, packing::Packing};
@@ -105,6 +105,42 @@ impl UnitReader<'_> {
             first_row += part.get_info()?.row_count as usize;
         }
         Ok(UnitVector { parts })
+    }
+
+    /// Returns the values of `vector` at `rows`, and decodes no others.
+    ///
+    /// # Panics
+    ///
+    /// If a row is not within the unit.
+    pub fn gather_vector(
+        &self,
+        vector: VectorIndex,
+        rows: &[u32],
+    ) -> Result<IntVector, StorageError> {
+        let part_row_count = self.info.row_count as usize / self.parts.len();
+        let (mut min, mut max) = (I256::ZERO, I256::ZERO);
+        let mut sections = Vec::with_capacity(self.parts.len());
+        for part in &self.parts {
+            let packing = part.get_packing(vector)?;
+            let section = part.read_section(2 * usize::from(vector));
+            let bytes = self.store.record_corruption(section)?;
+            if bytes.len() != packing.compute_byte_count(part_row_count) {
+                return Err(part.report_corrupt(format!("vector {vector} has the wrong length")));
+            }
+            (min, max) = (min.min(packing.min), max.max(packing.max));
+            sections.push((packing, bytes.len() / part_row_count, bytes));
+        }
+        let part_bits = part_row_count.next_power_of_two().ilog2();
+        let values = rows.iter().map(|row| {
+            let (packing, width, bytes) = &sections[(row >> part_bits) as usize];
+            packing.read_value(bytes, *width, *row as usize & ((1 << part_bits) - 1))
+        });
+        Ok(IntVector::collect_in_range(values, min, max))
+    }
+
+    /// Returns a secret seed that all holders of the unit share, and that is unique to `label`.
+    pub fn derive_seed(&self, label: Digest) -> [u8; 32] {
+        Digest::hash_value("tallyhouse/derived-seed/v1", &(self.root.metadata.seed, label)).0
     }
 
     /// Returns what opens the unit's commitment to `vector`.

@@ -3,6 +3,7 @@
 mod emitter;
 mod input;
 pub(crate) mod outputs;
+mod rollup;
 mod scan;
 mod secret;
 mod staging;
@@ -10,6 +11,7 @@ mod statement;
 
 pub use input::InputData;
 use rayon::prelude::*;
+pub use rollup::Rollup;
 pub use secret::{PieceSecret, check_secret};
 use serde::{Deserialize, Serialize};
 pub use statement::{InputId, PieceStatement};

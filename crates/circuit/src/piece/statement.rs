@@ -13,6 +13,7 @@ use tallyhouse_schema::{DayRange, UnitInfo, VectorIndex};
 
 use super::{
     outputs::build_outputs,
+    rollup::Rollup,
     scan::{RowTerms, Scan},
 };
 use crate::{
@@ -57,10 +58,28 @@ impl QueryCircuit {
         units: &[UnitInfo],
         get_commitment: impl Fn(usize, VectorIndex) -> Option<Commitment>,
     ) -> Result<PieceStatement, CircuitError> {
+        self.build_rollup_statement(units, |_| None, get_commitment)
+    }
+
+    /// As [`Self::build_statement`], where the units for which `get_rollup` returns a rollup hold
+    /// pre-aggregated rows.
+    ///
+    /// # Soundness
+    ///
+    /// Such a unit's rows must have the meaning that its rollup states, and its days must bound
+    /// the rows that they stand for. The rollup's summands must be valid for the table.
+    pub fn build_rollup_statement<'a>(
+        &self,
+        units: &[UnitInfo],
+        get_rollup: impl Fn(usize) -> Option<&'a Rollup>,
+        get_commitment: impl Fn(usize, VectorIndex) -> Option<Commitment>,
+    ) -> Result<PieceStatement, CircuitError> {
         let (mut scans, mut inputs) = (Vec::new(), Vec::new());
-        for mut class in self.classify_units(units) {
+        let classes = self.classify_units(units).into_iter();
+        for (rollup, mut class) in classes.flat_map(|class| group_by_rollup(class, &get_rollup)) {
             class.sort_by_key(|unit| Reverse(units[*unit].level));
-            if let Some(scan) = self.build_scan(&Vec::from_iter(class.iter().map(|x| units[*x]))) {
+            let infos = Vec::from_iter(class.iter().map(|x| units[*x]));
+            if let Some(scan) = self.build_scan(&infos, rollup)? {
                 for &vector in &scan.vectors {
                     inputs.extend(class.iter().map(|&unit| InputId { unit, vector }));
                 }
@@ -114,31 +133,62 @@ impl QueryCircuit {
     }
 
     /// Returns `None` if no row can pass the filter.
-    fn build_scan(&self, units: &[UnitInfo]) -> Option<Scan> {
+    fn build_scan(
+        &self,
+        units: &[UnitInfo],
+        rollup: Option<&Rollup>,
+    ) -> Result<Option<Scan>, CircuitError> {
         let day_ranges = units.iter().map(|x| x.days).filter(|x| !x.is_empty());
         let lowering = self.lower_for_days(day_ranges.fold(DayRange::EMPTY, DayRange::union));
+        let Some(mut terms) = self.lower_terms(&lowering) else {
+            return Ok(None);
+        };
+        if let Some(rollup) = rollup {
+            terms = (self.rewrite_terms(&terms, rollup, &lowering))
+                .ok_or(CircuitError::InsufficientRollup)?;
+        }
+        let to_shape = |unit: &UnitInfo| UnitShape {
+            level: unit.level,
+            row_count: unit.row_count as usize,
+        };
+        let shapes = units.iter().map(to_shape).collect();
+        Ok(Some(Scan::new(terms, shapes, lowering.list_fills())))
+    }
+
+    /// Returns `None` if no row can pass the filter.
+    pub(super) fn lower_terms(&self, lowering: &Lowering) -> Option<RowTerms> {
         let filter = lowering.lower_expression(&self.plan.filter);
         if filter.get_constant() == Some(I256::ZERO) {
             return None;
         }
         let filtered = lowering.assume_filter(&self.plan.filter);
         let lower_all = |list: &[Expr]| list.iter().map(|x| filtered.lower_expression(x)).collect();
-        let terms = RowTerms {
+        Some(RowTerms {
             filter,
             keys: lower_all(&self.keys),
             sums: lower_all(&self.sums),
-        };
-        let to_shape = |unit: &UnitInfo| UnitShape {
-            level: unit.level,
-            row_count: unit.row_count as usize,
-        };
-        let shapes = units.iter().map(to_shape).collect();
-        Some(Scan::new(terms, shapes, lowering.list_fills()))
+        })
     }
 
-    fn lower_for_days(&self, days: DayRange) -> Lowering<'_> {
+    pub(super) fn lower_for_days(&self, days: DayRange) -> Lowering<'_> {
         Lowering::new(&self.schema, &self.layout, &self.bounds, days)
     }
+}
+
+/// Splits `units` into the sets that share a rollup, in order of first occurrence.
+fn group_by_rollup<'a>(
+    units: Vec<usize>,
+    get_rollup: impl Fn(usize) -> Option<&'a Rollup>,
+) -> Vec<(Option<&'a Rollup>, Vec<usize>)> {
+    let mut groups: Vec<(_, Vec<_>)> = Vec::new();
+    for unit in units {
+        let rollup = get_rollup(unit);
+        match groups.iter_mut().find(|(other, _)| *other == rollup) {
+            Some((_, group)) => group.push(unit),
+            None => groups.push((rollup, vec![unit])),
+        }
+    }
+    groups
 }
 
 impl PieceStatement {

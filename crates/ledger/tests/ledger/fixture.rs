@@ -33,6 +33,7 @@ pub fn build_schema() -> TableSchema {
 
 pub fn build_view() -> ViewDefinition {
     ViewDefinition {
+        kind: tallyhouse_plan::ViewKind::Materialized,
         sql: "SELECT kind, count(*) FROM events GROUP BY 1".into(),
         plan: QueryPlan {
             filter: Expr::TRUE,

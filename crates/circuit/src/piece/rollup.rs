@@ -1,0 +1,120 @@
+//! The rewrite of a scan onto pre-aggregated rows.
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_plan::{Expr, Interval};
+use tallyhouse_primitives::{I256, Level};
+use tallyhouse_schema::{DayRange, VectorIndex};
+
+use super::scan::RowTerms;
+use crate::{
+    QueryCircuit,
+    interval::IntervalExt,
+    term::{Lowering, Term},
+};
+
+/// A stored sum is bounded as if it covered a whole segment. This limit keeps the total of such
+/// bounds over any number of rows far below the field's modulus.
+const MAX_SUM_BITS: u32 = 160;
+
+/// The meaning of pre-aggregated rows. Each stands for a set of one unit's rows that agree on
+/// `key_vectors`, and these sets partition the unit. A set may be empty.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rollup {
+    /// Vectors of the table, in the order of the plan's keys and most significant digit first.
+    pub key_vectors: Vec<VectorIndex>,
+    /// The sum of `summands[i]` over the set is in vector `i` after the table's last vector.
+    pub summands: Vec<Expr>,
+}
+
+impl QueryCircuit {
+    /// Returns the coarsest rollup from which this query can be answered for any days.
+    pub fn derive_rollup(&self) -> Rollup {
+        let lowering = self.lower_for_days(DayRange {
+            first: i32::MIN,
+            last: i32::MAX,
+        });
+        let mut key_vectors = Vec::new();
+        for key in &self.keys {
+            let term = lowering.lower_expression(key);
+            key_vectors.extend(term.variables().iter().rev().map(|x| x.vector));
+        }
+        // Scans read the validity of the time column to tell which days a row has.
+        for (index, column) in (0..).zip(self.layout.columns()) {
+            let is_time = (self.schema.find_time_column()).is_some_and(|(time, _)| time == index);
+            if is_time || (column.list_vectors().iter()).any(|x| key_vectors.contains(x)) {
+                key_vectors.extend(column.validity);
+            }
+        }
+        let mut seen = std::collections::BTreeSet::new();
+        key_vectors.retain(|vector| seen.insert(*vector));
+        let apply_filter = |sum: &Expr| self.plan.filter.clone() * sum.clone();
+        Rollup {
+            key_vectors,
+            summands: self.sums.iter().map(apply_filter).collect(),
+        }
+    }
+
+    /// Returns whether `rollup` answers this query for rows whose times are within `days`.
+    pub fn can_read_rollup(&self, rollup: &Rollup, days: DayRange) -> bool {
+        let lowering = self.lower_for_days(days);
+        (self.lower_terms(&lowering))
+            .is_none_or(|terms| self.rewrite_terms(&terms, rollup, &lowering).is_some())
+    }
+
+    /// Returns terms over the rows of `rollup` that give the same groups as `terms` over the table.
+    ///
+    /// A function of the key vectors is constant on each set of rows, so it can leave the sum. The
+    /// other factors of `filter * sum` must be exactly those of a stored summand.
+    pub(super) fn rewrite_terms(
+        &self,
+        terms: &RowTerms,
+        rollup: &Rollup,
+        lowering: &Lowering,
+    ) -> Option<RowTerms> {
+        let is_key =
+            |term: &Term| (term.variables().iter()).all(|x| rollup.key_vectors.contains(&x.vector));
+        let filter_factors = terms.filter.list_factors();
+        if !terms.keys.iter().all(is_key) || !filter_factors.iter().all(|x| x.bounds().is_boolean())
+        {
+            return None;
+        }
+        let (key_filters, row_filters): (Vec<_>, Vec<_>) =
+            filter_factors.into_iter().partition(is_key);
+        let filtered = lowering.assume_filter(&self.plan.filter);
+        let row_counts = Interval::new(I256::ZERO, self.geometry.row_capacity(Level::Segment) as u64);
+        let stored = Vec::from_iter((self.layout.vector_count()..).zip(&rollup.summands).filter_map(
+            |(vector, summand)| {
+                let summand = filtered.lower_expression(summand);
+                let bounds = summand.bounds().multiply(row_counts);
+                let variable = Term::from_vector(vector.try_into().ok()?, bounds);
+                (summand.bounds().fits_bits(MAX_SUM_BITS)).then(|| (summand.list_factors(), variable))
+            },
+        ));
+        let rewrite_sum = |sum: &Term| {
+            let product = Term::from_product(row_filters.iter().chain([sum]).cloned());
+            if product.get_constant() == Some(I256::ZERO) {
+                return Some(product);
+            }
+            let candidates = stored.iter().filter_map(|(stored_factors, variable)| {
+                let mut factors = product.list_factors();
+                for factor in stored_factors {
+                    match factors.iter().position(|other| other == factor) {
+                        Some(index) => drop(factors.remove(index)),
+                        // It is 1 wherever the weight is not 0.
+                        None if key_filters.contains(factor) => {}
+                        None => return None,
+                    }
+                }
+                factors.iter().all(is_key).then_some((factors, variable))
+            });
+            let (factors, variable) = candidates.min_by_key(|(factors, _)| factors.len())?;
+            (sum.bounds().fits_bits(MAX_SUM_BITS))
+                .then(|| Term::from_product(factors.into_iter().chain([variable.clone()])))
+        };
+        Some(RowTerms {
+            sums: terms.sums.iter().map(rewrite_sum).collect::<Option<_>>()?,
+            filter: Term::from_product(key_filters),
+            keys: terms.keys.clone(),
+        })
+    }
+}

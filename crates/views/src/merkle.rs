@@ -1,0 +1,103 @@
+//! Merkle trees from which any subtrees can be pruned.
+
+use serde::{Deserialize, Serialize};
+
+/// What a node of a tree states about the leaves below it.
+///
+/// # Soundness
+///
+/// The summary of a branch must commit to both children, and differ from that of any leaf.
+pub(crate) trait Summary: Clone {
+    fn join(&self, right: &Self) -> Self;
+}
+
+/// The nodes of a tree in post-order.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct PrunedTree<S, L>(pub Vec<Node<S, L>>);
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Node<S, L> {
+    Leaf(L),
+    Pruned(S),
+    /// The parent of the two preceding subtrees.
+    Branch,
+}
+
+/// Returns the root over `leaves`, or `None` if there are none.
+pub(crate) fn compute_root<S: Summary>(leaves: &[S]) -> Option<S> {
+    PrunedTree::build(leaves, |_| true, |_| None).compute_root(S::clone)
+}
+
+impl<S: Summary, L> PrunedTree<S, L> {
+    /// Keeps the leaves for which `open_leaf` returns a value. A subtree without such a leaf is
+    /// replaced by its summary if `can_prune` accepts that.
+    pub fn build(
+        leaves: &[S],
+        can_prune: impl Fn(&S) -> bool,
+        mut open_leaf: impl FnMut(usize) -> Option<L>,
+    ) -> Self {
+        let mut tree = Self(Vec::new());
+        tree.append_subtree(leaves, 0, &can_prune, &mut open_leaf);
+        tree
+    }
+
+    fn append_subtree(
+        &mut self,
+        leaves: &[S],
+        first_index: usize,
+        can_prune: &impl Fn(&S) -> bool,
+        open_leaf: &mut impl FnMut(usize) -> Option<L>,
+    ) {
+        if leaves.len() <= 1 {
+            let to_node =
+                |leaf: &S| open_leaf(first_index).map_or(Node::Pruned(leaf.clone()), Node::Leaf);
+            return self.0.extend(leaves.first().map(to_node));
+        }
+        let (left, right) = leaves.split_at(leaves.len().next_power_of_two() / 2);
+        let start = self.0.len();
+        self.append_subtree(left, first_index, can_prune, open_leaf);
+        self.append_subtree(right, first_index + left.len(), can_prune, open_leaf);
+        let summary = match self.0.get(start..) {
+            Some([Node::Pruned(left), Node::Pruned(right)]) => Some(left.join(right)),
+            _ => None,
+        };
+        match summary.filter(can_prune) {
+            Some(summary) => {
+                self.0.truncate(start);
+                self.0.push(Node::Pruned(summary));
+            }
+            None => self.0.push(Node::Branch),
+        }
+    }
+
+    /// Returns `None` if the nodes do not form one tree.
+    pub fn compute_root(&self, summarize_leaf: impl Fn(&L) -> S) -> Option<S> {
+        let mut stack: Vec<S> = Vec::new();
+        for node in &self.0 {
+            let summary = match node {
+                Node::Leaf(leaf) => summarize_leaf(leaf),
+                Node::Pruned(summary) => summary.clone(),
+                Node::Branch => {
+                    let right = stack.pop()?;
+                    stack.pop()?.join(&right)
+                }
+            };
+            stack.push(summary);
+        }
+        stack.pop().filter(|_| stack.is_empty())
+    }
+
+    pub fn iter_leaves(&self) -> impl Iterator<Item = &L> {
+        self.0.iter().filter_map(|node| match node {
+            Node::Leaf(leaf) => Some(leaf),
+            _ => None,
+        })
+    }
+
+    pub fn iter_pruned(&self) -> impl Iterator<Item = &S> {
+        self.0.iter().filter_map(|node| match node {
+            Node::Pruned(summary) => Some(summary),
+            _ => None,
+        })
+    }
+}
