@@ -1,0 +1,191 @@
+//! The derivation of a view from a unit. Every holder computes the same bytes.
+
+use rayon::prelude::*;
+use tallyhouse_commit::{Commitment, ProverKey, RowRun, UnblindedCommitment};
+use tallyhouse_primitives::{Geometry, IntSlice, IntVector, Level};
+use tallyhouse_schema::{DayRange, UnitInfo, VectorIndex};
+use tallyhouse_storage::{PackedVector, StorageError, UnitReader};
+use tallyhouse_views::{Part, PartBounds, PartTree, ViewRows};
+
+use crate::{
+    PreparedView, ViewData,
+    data::{PartSecret, derive_part_blinder},
+    rows::{group_rows, sort_rows},
+};
+
+/// The rows of a view, before they are cut into parts.
+enum SortedRows {
+    /// Indexes of the unit's rows.
+    Permutation(Vec<u32>),
+    /// One for each of the layout's vectors.
+    Groups(Vec<IntVector>),
+}
+
+/// The commitment to one vector of one part, and those to its pages if it is a block.
+type PartCommitment = (Commitment, Vec<UnblindedCommitment>);
+
+impl ViewData {
+    /// Derives `view` from a full `unit`, on the current Rayon pool.
+    pub fn derive(
+        key: &ProverKey,
+        unit: &UnitReader,
+        view: &PreparedView,
+    ) -> Result<Self, StorageError> {
+        let (geometry, table) = (key.geometry(), &view.table_layout);
+        let vectors = view.layout.list_vectors(table);
+        let sort_vector = view.layout.find_sort_vector(table);
+        let rows = match &view.layout.rows {
+            ViewRows::Permuted(_) => {
+                let mut rows = Vec::from_iter(0..unit.info().row_count);
+                if let Some(vector) = sort_vector {
+                    let codes = unit.gather_vector(vector, &rows)?;
+                    sort_rows(&mut rows, codes.as_slice());
+                }
+                SortedRows::Permutation(rows)
+            }
+            ViewRows::Grouped(rollup) => {
+                let page_rows = geometry.row_capacity(Level::Page);
+                SortedRows::Groups(group_rows(unit, table, rollup, page_rows)?)
+            }
+        };
+        let read_vector = |index: usize| match &rows {
+            SortedRows::Permutation(rows) => unit.gather_vector(vectors[index], rows),
+            SortedRows::Groups(groups) => Ok(groups[index].clone()),
+        };
+        let find_vector = |vector: Option<VectorIndex>| {
+            let index = vectors.iter().position(|other| Some(*other) == vector);
+            index.map(read_vector).transpose()
+        };
+        let day_vectors = table.find_day_vectors();
+        let keys = SortKeys {
+            row_count: match &rows {
+                SortedRows::Permutation(rows) => rows.len(),
+                SortedRows::Groups(groups) => groups[0].len(),
+            },
+            codes: find_vector(sort_vector)?,
+            days: find_vector(day_vectors.map(|(days, _)| days))?,
+            day_validity: find_vector(day_vectors.and_then(|(_, validity)| validity))?,
+        };
+        let (mut parts, mut secrets) = keys.cut_parts(geometry, unit.info());
+
+        let seed = unit.derive_seed(view.layout_digest);
+        let commit_vector = |(index, vector): (usize, &VectorIndex)| {
+            let values = read_vector(index)?;
+            Ok(commit_parts(key, &seed, *vector, values.as_slice(), &parts))
+        };
+        let columns = (vectors.par_iter().enumerate().map(commit_vector))
+            .collect::<Result<Vec<_>, StorageError>>()?;
+        for (vector, column) in vectors.iter().zip(columns) {
+            for ((part, secret), (commitment, pages)) in parts.iter_mut().zip(&mut secrets).zip(column) {
+                part.commitments.push((*vector, commitment));
+                secret.page_commitments.push(pages.into());
+            }
+        }
+        let groups = match &rows {
+            SortedRows::Permutation(_) => &[][..],
+            SortedRows::Groups(groups) => groups,
+        };
+        let pack_part = |(part, secret): (&Part, &mut PartSecret)| {
+            let rows = secret.first_row..secret.first_row + geometry.row_capacity(part.level);
+            let pack = |values: &IntVector| PackedVector::new(values.as_slice().slice(rows.clone()));
+            secret.groups = groups.iter().map(pack).collect();
+        };
+        parts.iter().zip(&mut secrets).for_each(pack_part);
+        Ok(Self {
+            tree: PartTree::new(parts),
+            secrets,
+        })
+    }
+}
+
+/// The vectors of a view's sorted rows from which the bounds of parts follow, if it has them.
+struct SortKeys {
+    row_count: usize,
+    codes: Option<IntVector>,
+    days: Option<IntVector>,
+    day_validity: Option<IntVector>,
+}
+
+impl SortKeys {
+    fn get_code(&self, row: usize) -> u32 {
+        (self.codes.as_ref()).map_or(0, |codes| codes.as_slice().get_padded(row).as_u32())
+    }
+
+    fn bound_days(&self, rows: std::ops::Range<usize>) -> Option<DayRange> {
+        let days = self.days.as_ref()?.as_slice();
+        let validity = self.day_validity.as_ref().map(IntVector::as_slice);
+        let valid_rows = rows.filter(|row| validity.is_none_or(|x| x.get_padded(*row) == 1));
+        let ranges = valid_rows.map(|row| DayRange::from_day(days.get_padded(row).as_i32()));
+        Some(ranges.fold(DayRange::EMPTY, DayRange::union))
+    }
+
+    /// Returns parts without commitments. A block takes one commitment in an answer where its
+    /// pages take many, so one is cut wherever a single code fills three quarters of it.
+    fn cut_parts(&self, geometry: Geometry, unit: UnitInfo) -> (Vec<Part>, Vec<PartSecret>) {
+        let block_rows = geometry.row_capacity(Level::Block);
+        let (mut parts, mut secrets) = (Vec::new(), Vec::new());
+        let mut start = 0;
+        while start < self.row_count {
+            let code = self.get_code(start);
+            let is_block = unit.level == Level::Segment
+                && start + block_rows <= self.row_count
+                && self.get_code(start + block_rows / 4 * 3 - 1) == code;
+            let level = if is_block { Level::Block } else { Level::Page };
+            let end = start + geometry.row_capacity(level);
+            // The outer bounds reveal nothing, since the last page may hold a single group.
+            let is_last = end == self.row_count;
+            let bounds = PartBounds {
+                min_code: if start == 0 { 0 } else { code },
+                max_code: if is_last { u32::MAX } else { self.get_code(end - 1) },
+                days: (self.bound_days(start..end).filter(|_| !is_last)).unwrap_or(unit.days),
+            };
+            let earlier_rows = (0..start).rev().take_while(|row| self.get_code(*row) == code);
+            secrets.push(PartSecret {
+                first_row: start,
+                earlier_row_count: earlier_rows.count(),
+                ..PartSecret::default()
+            });
+            parts.push(Part {
+                level,
+                bounds,
+                commitments: Vec::new(),
+            });
+            start = end;
+        }
+        (parts, secrets)
+    }
+}
+
+/// Commits to the `values` of one vector, part by part.
+fn commit_parts(
+    key: &ProverKey,
+    seed: &[u8; 32],
+    vector: VectorIndex,
+    values: IntSlice<'_>,
+    parts: &[Part],
+) -> Vec<PartCommitment> {
+    let geometry = key.geometry();
+    let to_run = |level, start: usize| RowRun {
+        level,
+        offset: 0,
+        values: values.slice(start..start + geometry.row_capacity(level)),
+    };
+    let count_pages = |part: &Part| geometry.fanout() * usize::from(part.level == Level::Block);
+    let (mut runs, mut start) = (Vec::new(), 0);
+    for part in parts {
+        runs.push(to_run(part.level, start));
+        let page_starts = (start..).step_by(geometry.row_capacity(Level::Page));
+        runs.extend((page_starts.take(count_pages(part))).map(|start| to_run(Level::Page, start)));
+        start += geometry.row_capacity(part.level);
+    }
+    let points = key.commit_runs(&runs);
+    let mut remaining = points.as_slice();
+    let (mut unblinded, mut hints) = (Vec::new(), Vec::new());
+    for (index, part) in parts.iter().enumerate() {
+        let (own, rest) = remaining.split_at(1 + count_pages(part));
+        unblinded.push((own[0], derive_part_blinder(seed, index, vector)));
+        hints.push(own[1..].to_vec());
+        remaining = rest;
+    }
+    key.blind_commitments(&unblinded).into_iter().zip(hints).collect()
+}

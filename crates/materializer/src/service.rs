@@ -1,0 +1,222 @@
+//! The background tasks that keep a node's views in step with the state.
+
+use std::{
+    cmp::Reverse,
+    collections::{HashMap, HashSet},
+    io,
+    sync::{Arc, atomic::AtomicU64},
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
+use rayon::{ThreadPool, ThreadPoolBuilder};
+use tallyhouse_ledger::{State, StateReader, Table, TableId, Unit, ViewAttestation};
+use tallyhouse_primitives::Digest;
+use tallyhouse_rpc::ServiceContext;
+use tallyhouse_storage::{LocalDisk, StorageError, Store};
+use tallyhouse_views::is_attestable;
+use tokio::sync::watch;
+
+use crate::{
+    PreparedView, ViewData,
+    catalog::Catalog,
+    store::{ViewStore, compute_file_id},
+};
+
+/// Added to the nice value of the deriving threads, which puts them below all proving.
+const NICENESS: i32 = 15;
+const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(50);
+/// Scans of the state take at most the reciprocal of this share of one core.
+const SCAN_IDLE_FACTOR: u32 = 200;
+const RETRY_DELAY: Duration = Duration::from_secs(5);
+
+/// The views that this node has derived.
+pub struct Materializer {
+    pub(crate) context: ServiceContext,
+    units: Arc<Store>,
+    files: ViewStore,
+    catalog: Catalog,
+    /// The results of this process's derivations and reads, by file id.
+    outcomes: Mutex<HashMap<Digest, Outcome>>,
+    metrics: Metrics,
+}
+
+/// One view of one unit that this node stores.
+#[derive(Clone)]
+pub(crate) struct LocalView {
+    pub table: TableId,
+    pub unit: Arc<Unit>,
+    pub view: Arc<PreparedView>,
+    pub file_id: Digest,
+}
+
+pub(crate) type LocalViews = watch::Receiver<Arc<[LocalView]>>;
+
+#[derive(Clone, Copy)]
+struct Outcome {
+    /// `None` after a failure.
+    attestation: Option<ViewAttestation>,
+    time: Instant,
+}
+
+#[derive(Default)]
+struct Metrics {
+    stored_bytes: Gauge,
+    backlog: Gauge,
+    derive_seconds: Counter<f64, AtomicU64>,
+}
+
+/// Derives and attests the views of the units in `units`.
+pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<Arc<Materializer>> {
+    let disk = LocalDisk::open(&context.data_dir.join("views"))?;
+    let pool = ThreadPoolBuilder::new()
+        .num_threads(rayon::current_num_threads())
+        .thread_name(|index| format!("views-{index}"))
+        .start_handler(|_| _ = rustix::process::nice(NICENESS))
+        .build()
+        .map_err(io::Error::other)?;
+    let metrics = Metrics::default();
+    {
+        let mut registry = context.metrics.lock();
+        let registry = registry.sub_registry_with_prefix("views");
+        let help = "Bytes of indexes and materialized views on disk";
+        registry.register("stored_bytes", help, metrics.stored_bytes.clone());
+        let help = "Views of units that remain to be derived";
+        registry.register("backlog", help, metrics.backlog.clone());
+        let help = "Wall time of deriving views";
+        registry.register("derive_seconds", help, metrics.derive_seconds.clone());
+    }
+    let service = Arc::new(Materializer {
+        files: ViewStore::open(Box::new(disk), context.memory_budget_bytes / 16)?,
+        context,
+        units,
+        catalog: Catalog::new(),
+        outcomes: Mutex::default(),
+        metrics,
+    });
+    let (sender, receiver) = watch::channel(Arc::default());
+    (service.context.router).register_method(&service, Materializer::sign_views);
+    tokio::spawn(service.clone().follow_state(sender));
+    tokio::spawn(service.clone().derive_views(pool, receiver.clone()));
+    tokio::spawn(service.clone().attest_views(receiver));
+    Ok(service)
+}
+
+impl Materializer {
+    /// Returns the views of `table` in order of id.
+    pub fn list_views(&self, state: &State, table: &Table) -> Vec<Arc<PreparedView>> {
+        self.catalog.list_views(state, table)
+    }
+
+    /// Returns this node's copy of `view` for `unit`, if it has one. Blocks on the disk.
+    pub fn read_view(&self, unit: &Unit, view: &PreparedView) -> Option<Arc<ViewData>> {
+        self.files.read_view(compute_file_id(unit, view))
+    }
+
+    /// Returns what this node derived for `unit` and `view`, and when.
+    pub(crate) fn find_attestation(
+        &self,
+        unit: &Unit,
+        view: &PreparedView,
+    ) -> Option<(ViewAttestation, Instant)> {
+        let outcome = *self.outcomes.lock().get(&compute_file_id(unit, view))?;
+        let attestation = ViewAttestation {
+            view: view.id,
+            ..outcome.attestation?
+        };
+        Some((attestation, outcome.time))
+    }
+
+    async fn follow_state(self: Arc<Self>, sender: watch::Sender<Arc<[LocalView]>>) {
+        let mut blocks = self.context.chain.subscribe();
+        while blocks.changed().await.is_ok() {
+            let (start, block) = (Instant::now(), blocks.borrow_and_update().clone());
+            let views = self.list_local_views(&block.state);
+            let needed = HashSet::from_iter(views.iter().map(|local| local.file_id));
+            let interval = MIN_SCAN_INTERVAL.max(start.elapsed() * SCAN_IDLE_FACTOR);
+            self.outcomes.lock().retain(|id, _| needed.contains(id));
+            self.files.retain_files(&needed);
+            let missing_count = needed.iter().filter(|id| !self.files.has_file(**id)).count();
+            self.metrics.backlog.set(missing_count as i64);
+            (self.metrics.stored_bytes).set(self.files.count_bytes() as i64);
+            sender.send_replace(views.into());
+            tokio::time::sleep(interval).await;
+        }
+    }
+
+    /// Returns them in order of urgency, which is the same on every holder: materialized views,
+    /// which are cheap, before indexes, and recent days first.
+    fn list_local_views(&self, state: &State) -> Vec<LocalView> {
+        let mut local_views = Vec::new();
+        for table in state.list_table_ids().filter_map(|id| state.get_table(id)) {
+            let views = self.list_views(state, &table);
+            if views.is_empty() {
+                continue;
+            }
+            for stored in state.list_units(table.id, None).unwrap_or_default() {
+                let unit = stored.unit;
+                if is_attestable(unit.info()) && self.units.get_summary(unit.content).is_some() {
+                    local_views.extend(views.iter().map(|view| LocalView {
+                        table: table.id,
+                        unit: unit.clone(),
+                        view: view.clone(),
+                        file_id: compute_file_id(unit, view),
+                    }));
+                }
+            }
+        }
+        local_views.sort_by_key(|LocalView { unit, view, .. }| {
+            (view.layout.get_rollup().is_none(), Reverse(unit.days.last), view.id)
+        });
+        local_views
+    }
+
+    async fn derive_views(self: Arc<Self>, pool: ThreadPool, mut views: LocalViews) {
+        let pool = Arc::new(pool);
+        loop {
+            let candidates = views.borrow_and_update().clone();
+            let Some(local) = candidates.iter().find(|local| self.is_due(local)).cloned() else {
+                match views.changed().await {
+                    Ok(()) => continue,
+                    Err(_) => return,
+                }
+            };
+            let (service, pool, file_id) = (self.clone(), pool.clone(), local.file_id);
+            let job = move || pool.install(|| service.prepare_view(&local));
+            let attestation = match tokio::task::spawn_blocking(job).await {
+                Ok(Ok(attestation)) => Some(attestation),
+                error => {
+                    tracing::warn!(?error, "cannot derive a view");
+                    None
+                }
+            };
+            let time = Instant::now();
+            self.outcomes.lock().insert(file_id, Outcome { attestation, time });
+        }
+    }
+
+    fn is_due(&self, local: &LocalView) -> bool {
+        let is_missing = match self.outcomes.lock().get(&local.file_id) {
+            Some(outcome) if outcome.attestation.is_none() => outcome.time.elapsed() > RETRY_DELAY,
+            Some(_) => !self.files.has_file(local.file_id),
+            None => true,
+        };
+        is_missing && self.units.has_unit(local.unit.content)
+    }
+
+    /// Derives and stores a view, unless it has an intact file.
+    fn prepare_view(&self, local: &LocalView) -> Result<ViewAttestation, StorageError> {
+        let key = &self.context.prover_key;
+        if let Some(data) = self.files.read_view(local.file_id) {
+            return Ok(data.build_attestation(key.geometry(), &local.view));
+        }
+        let start = Instant::now();
+        let data = ViewData::derive(key, &self.units.open_unit(local.unit.content)?, &local.view)?;
+        self.files.write_view(local.file_id, &data)?;
+        let elapsed = start.elapsed();
+        self.metrics.derive_seconds.inc_by(elapsed.as_secs_f64());
+        tracing::debug!(unit = ?local.unit.id, view = local.view.id.0, ?elapsed, "derived a view");
+        Ok(data.build_attestation(key.geometry(), &local.view))
+    }
+}
