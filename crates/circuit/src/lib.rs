@@ -21,7 +21,7 @@ pub use cost::Cost;
 pub use error::CircuitError;
 pub use merge::{FinalProof, estimate_final_cost, prove_final, verify_final};
 pub use piece::{
-    InputData, InputId, PieceProof, PieceSecret, PieceStatement, Rollup, VerifiedPiece, check_secret,
-    prove_piece, verify_piece,
+    InputData, InputId, PieceProof, PieceSecret, PieceStatement, Rollup, VerifiedPiece,
+    check_secret, prove_piece, verify_piece,
 };
 pub use query::QueryCircuit;

@@ -147,6 +147,14 @@ impl QueryCircuit {
         })
     }
 
+    pub fn geometry(&self) -> Geometry {
+        self.geometry
+    }
+
+    pub fn plan(&self) -> &QueryPlan {
+        &self.plan
+    }
+
     /// Returns, in increasing order, every vector that a piece of this query may read.
     pub fn list_vectors(&self) -> Vec<VectorIndex> {
         let mut vectors = Vec::new();

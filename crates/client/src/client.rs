@@ -148,8 +148,22 @@ impl Client {
                     .create_view(&view, &query, if_not_exists, deadline)
                     .await;
             }
-            Statement::DropView { view, if_exists } => {
-                return self.drop_view(&view, if_exists, deadline).await;
+            Statement::CreateIndex {
+                index,
+                table,
+                column,
+                if_not_exists,
+            } => {
+                return self
+                    .create_index(&index, &table, &column, if_not_exists, deadline)
+                    .await;
+            }
+            Statement::DropView {
+                kind,
+                view,
+                if_exists,
+            } => {
+                return self.drop_view(kind, &view, if_exists, deadline).await;
             }
         };
         Ok(Response::Rows(Box::new(rows)))

@@ -5,8 +5,10 @@ use std::sync::Arc;
 use tallyhouse_ledger::{
     Grantee, Operation, Privilege, ProvenState, StateQuery, StateReader, Table,
 };
+use tallyhouse_plan::{ViewDefinition, ViewKind};
 use tallyhouse_schema::TableSchema;
-use tallyhouse_sql::{Bindings, GrantStatement, Insert, Query, TableName};
+use tallyhouse_sql::{Bindings, GrantStatement, Insert, Query, SqlState, TableName};
+use tallyhouse_views::ViewLayout;
 use tokio::time::Instant;
 
 use crate::{
@@ -17,6 +19,13 @@ use crate::{
     retry_until,
     tables::{UNKNOWN_TABLE_SQLSTATE, report_unknown_table},
 };
+
+pub(crate) fn get_kind_name(kind: ViewKind) -> &'static str {
+    match kind {
+        ViewKind::Materialized => "materialized view",
+        ViewKind::Index => "index",
+    }
+}
 
 /// Turns the error `sqlstate` into success if `is_ignored`, as `IF [NOT] EXISTS` does.
 fn ignore_error(
@@ -196,32 +205,72 @@ impl Client {
         let name = self.resolve_own_name(view)?;
         let define = |catalog: Arc<RemoteCatalog<'a>>| async move {
             let (table, definition) = query.define_view(catalog.as_ref()).await?;
-            Ok((catalog.open_table(&table).await?.0.table.id, definition))
+            Ok((
+                catalog.open_table(&table).await?.0.table.clone(),
+                definition,
+            ))
         };
         let ((table, definition), _) = self
             .evaluate_at_header(Attempt::new(), deadline, define)
             .await?;
-        let result = self
-            .execute_operations(
-                vec![Operation::CreateView {
-                    table,
-                    name,
-                    definition,
-                }],
-                deadline,
-            )
-            .await;
-        ignore_error(result, DUPLICATE_TABLE_SQLSTATE, if_not_exists)?;
+        self.submit_view(&table, name, definition, if_not_exists, deadline)
+            .await?;
         Ok(Response::from_tag("CREATE MATERIALIZED VIEW"))
+    }
+
+    pub(crate) async fn create_index(
+        &self,
+        index: &TableName,
+        table: &TableName,
+        column: &str,
+        if_not_exists: bool,
+        deadline: Instant,
+    ) -> Result<Response, ClientError> {
+        let (name, table) = (
+            self.resolve_own_name(index)?,
+            self.find_table(table, deadline).await?,
+        );
+        let (schema, table_name) = (&table.definition.schema, &table.definition.name.name);
+        let column_index = schema.find_column(column).ok_or_else(|| {
+            let message = format!("column {column:?} does not exist in table {table_name:?}");
+            SqlState::UndefinedColumn.with_message(message)
+        })?;
+        let sql = format!("CREATE INDEX {name:?} ON {table_name:?} ({column:?})");
+        let definition = ViewDefinition::for_index(sql, column_index);
+        self.submit_view(&table, name, definition, if_not_exists, deadline)
+            .await?;
+        Ok(Response::from_tag("CREATE INDEX"))
+    }
+
+    async fn submit_view(
+        &self,
+        table: &Table,
+        name: String,
+        definition: ViewDefinition,
+        if_not_exists: bool,
+        deadline: Instant,
+    ) -> Result<(), ClientError> {
+        let geometry = self.session().genesis().geometry();
+        ViewLayout::new(geometry, &table.definition.schema, &definition)
+            .map_err(|error| ClientError::invalid(format!("cannot create {name:?}: {error}")))?;
+        let operation = Operation::CreateView {
+            table: table.id,
+            name,
+            definition,
+        };
+        let result = self.execute_operations(vec![operation], deadline).await;
+        ignore_error(result, DUPLICATE_TABLE_SQLSTATE, if_not_exists)
     }
 
     pub(crate) async fn drop_view(
         &self,
+        kind: ViewKind,
         view: &TableName,
         if_exists: bool,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
         let view = resolve_name(view, self.namespace());
+        let kind_name = get_kind_name(kind);
         let table = self
             .read_current_state(vec![StateQuery::View(view.clone())], deadline, |state| {
                 state.find_view_table(&view)
@@ -240,10 +289,13 @@ impl Client {
             }
             None if if_exists => {}
             None => {
-                let message = format!("materialized view {:?} does not exist", view.name);
+                let message = format!("{kind_name} {:?} does not exist", view.name);
                 return Err(ClientError::invalid(message).with_sqlstate(UNKNOWN_TABLE_SQLSTATE));
             }
         }
-        Ok(Response::from_tag("DROP MATERIALIZED VIEW"))
+        Ok(Response::from_tag(match kind {
+            ViewKind::Materialized => "DROP MATERIALIZED VIEW",
+            ViewKind::Index => "DROP INDEX",
+        }))
     }
 }

@@ -133,7 +133,10 @@ impl Materializer {
         let mut requests = BTreeMap::<NodeId, (Vec<usize>, Vec<ViewKey>)>::new();
         for (index, draft) in drafts.iter().enumerate() {
             for signer in &draft.signers {
-                requests.entry(*signer).or_default().extend([(index, draft.key)]);
+                requests
+                    .entry(*signer)
+                    .or_default()
+                    .extend([(index, draft.key)]);
             }
         }
         let mut responses = FuturesUnordered::from_iter(requests.into_iter().map(
@@ -151,20 +154,31 @@ impl Materializer {
             && let Some((node, indexes, signatures)) = responses.next().await
         {
             for (index, signature) in indexes.into_iter().zip(signatures) {
-                let Draft { key, certificate, .. } = &mut drafts[index];
-                let Certificate { message, signatures } = certificate;
+                let Draft {
+                    key, certificate, ..
+                } = &mut drafts[index];
+                let Certificate {
+                    message,
+                    signatures,
+                } = certificate;
                 let is_useful = |signature: &Signature| {
                     signatures.len() < genesis.append_quorum()
-                        && signatures.iter().all(|(other, _)| other.cluster != node.cluster)
-                        && genesis.verify_node_signature(node, message, signature).is_ok()
+                        && signatures
+                            .iter()
+                            .all(|(other, _)| other.cluster != node.cluster)
+                        && genesis
+                            .verify_node_signature(node, message, signature)
+                            .is_ok()
                 };
                 let Some(signature) = signature.filter(is_useful) else {
                     continue;
                 };
                 signatures.push((node, signature));
                 if signatures.len() == genesis.append_quorum() {
-                    let (chain, record) =
-                        (self.context.chain.clone(), Record::ViewBackfill(certificate.clone()));
+                    let (chain, record) = (
+                        self.context.chain.clone(),
+                        Record::ViewBackfill(certificate.clone()),
+                    );
                     // A submission that fails is repeated like one that is lost.
                     tokio::spawn(async move { chain.submit_record(record).await });
                     submitted.push(*key);

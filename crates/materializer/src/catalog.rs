@@ -46,7 +46,11 @@ impl Catalog {
                 let layout = ViewLayout::new(geometry, schema, &view.definition)
                     .inspect_err(|error| tracing::warn!(view.name, %error, "ignoring a view"));
                 let table_layout = Layout::new(schema);
-                Some(Arc::new(PreparedView::new(view.id, layout.ok()?, table_layout)))
+                Some(Arc::new(PreparedView::new(
+                    view.id,
+                    layout.ok()?,
+                    table_layout,
+                )))
             })
         }));
         views.sort_by_key(|view| view.id);

@@ -63,7 +63,10 @@ impl ViewData {
         view: &PreparedView,
         inputs: &[(usize, VectorIndex)],
     ) -> Result<Vec<(IntVector, UnitHint)>, StorageError> {
-        let sorted = match (&view.layout.rows, view.layout.find_sort_vector(&view.table_layout)) {
+        let sorted = match (
+            &view.layout.rows,
+            view.layout.find_sort_vector(&view.table_layout),
+        ) {
             (ViewRows::Permuted(_), Some(vector)) if !inputs.is_empty() => {
                 Some(self.sort_matching_rows(unit, vector, inputs)?)
             }
@@ -72,7 +75,10 @@ impl ViewData {
         let seed = unit.derive_seed(view.layout_digest);
         let read_input = |&(index, vector): &(usize, VectorIndex)| {
             let (part, secret) = (&self.tree.parts()[index], &self.secrets[index]);
-            let position = part.commitments.iter().position(|(other, _)| *other == vector);
+            let position = part
+                .commitments
+                .iter()
+                .position(|(other, _)| *other == vector);
             let position = position.expect("the statement reads only vectors of the part");
             let row_count = geometry.row_capacity(part.level);
             let values = match &sorted {
@@ -103,7 +109,9 @@ impl ViewData {
         sort_vector: VectorIndex,
         inputs: &[(usize, VectorIndex)],
     ) -> Result<(Vec<u32>, Vec<u32>), StorageError> {
-        let bounds = inputs.iter().map(|(part, _)| self.tree.parts()[*part].bounds);
+        let bounds = inputs
+            .iter()
+            .map(|(part, _)| self.tree.parts()[*part].bounds);
         let ranges = BTreeSet::from_iter(bounds.map(|bounds| (bounds.min_code, bounds.max_code)));
         let rows = find_rows(unit, sort_vector, &Vec::from_iter(ranges))?;
         let codes = unit.gather_vector(sort_vector, &rows)?;

@@ -76,7 +76,9 @@ impl ViewData {
         let columns = (vectors.par_iter().enumerate().map(commit_vector))
             .collect::<Result<Vec<_>, StorageError>>()?;
         for (vector, column) in vectors.iter().zip(columns) {
-            for ((part, secret), (commitment, pages)) in parts.iter_mut().zip(&mut secrets).zip(column) {
+            for ((part, secret), (commitment, pages)) in
+                parts.iter_mut().zip(&mut secrets).zip(column)
+            {
                 part.commitments.push((*vector, commitment));
                 secret.page_commitments.push(pages.into());
             }
@@ -87,7 +89,8 @@ impl ViewData {
         };
         let pack_part = |(part, secret): (&Part, &mut PartSecret)| {
             let rows = secret.first_row..secret.first_row + geometry.row_capacity(part.level);
-            let pack = |values: &IntVector| PackedVector::new(values.as_slice().slice(rows.clone()));
+            let pack =
+                |values: &IntVector| PackedVector::new(values.as_slice().slice(rows.clone()));
             secret.groups = groups.iter().map(pack).collect();
         };
         parts.iter().zip(&mut secrets).for_each(pack_part);
@@ -136,10 +139,16 @@ impl SortKeys {
             let is_last = end == self.row_count;
             let bounds = PartBounds {
                 min_code: if start == 0 { 0 } else { code },
-                max_code: if is_last { u32::MAX } else { self.get_code(end - 1) },
+                max_code: if is_last {
+                    u32::MAX
+                } else {
+                    self.get_code(end - 1)
+                },
                 days: (self.bound_days(start..end).filter(|_| !is_last)).unwrap_or(unit.days),
             };
-            let earlier_rows = (0..start).rev().take_while(|row| self.get_code(*row) == code);
+            let earlier_rows = (0..start)
+                .rev()
+                .take_while(|row| self.get_code(*row) == code);
             secrets.push(PartSecret {
                 first_row: start,
                 earlier_row_count: earlier_rows.count(),
@@ -187,5 +196,8 @@ fn commit_parts(
         hints.push(own[1..].to_vec());
         remaining = rest;
     }
-    key.blind_commitments(&unblinded).into_iter().zip(hints).collect()
+    key.blind_commitments(&unblinded)
+        .into_iter()
+        .zip(hints)
+        .collect()
 }

@@ -96,14 +96,17 @@ pub(crate) fn group_rows(
     let vectors: BTreeMap<_, _> =
         (vectors.par_iter().map(read_vector)).collect::<Result<_, StorageError>>()?;
     let slices = Vec::from_iter((0..table.vector_count() as VectorIndex).map(|vector| {
-        vectors.get(&vector).map_or(IntSlice::U8(&[]), IntVector::as_slice)
+        vectors
+            .get(&vector)
+            .map_or(IntSlice::U8(&[]), IntVector::as_slice)
     }));
     let get_vector = |vector: VectorIndex| slices[usize::from(vector)];
 
     let keys = Vec::from_iter(rollup.key_vectors.iter().copied().map(get_vector));
     keys.iter().rev().for_each(|key| sort_rows(&mut rows, *key));
     let is_same_group = |left: &u32, right: &u32| {
-        (keys.iter()).all(|key| match_int_slice!(*key, x => x[*left as usize] == x[*right as usize]))
+        (keys.iter())
+            .all(|key| match_int_slice!(*key, x => x[*left as usize] == x[*right as usize]))
     };
     let (mut first_rows, mut group_indexes) = (Vec::new(), vec![0; rows.len()]);
     for group in rows.chunk_by(is_same_group) {
@@ -122,6 +125,9 @@ pub(crate) fn group_rows(
         }
         sums
     };
-    let columns = (keys.par_iter().map(select_key)).chain(rollup.summands.par_iter().map(compute_sums));
-    Ok(columns.map(|values| IntVector::from_values(&values)).collect())
+    let columns =
+        (keys.par_iter().map(select_key)).chain(rollup.summands.par_iter().map(compute_sums));
+    Ok(columns
+        .map(|values| IntVector::from_values(&values))
+        .collect())
 }

@@ -137,7 +137,10 @@ impl Materializer {
             let interval = MIN_SCAN_INTERVAL.max(start.elapsed() * SCAN_IDLE_FACTOR);
             self.outcomes.lock().retain(|id, _| needed.contains(id));
             self.files.retain_files(&needed);
-            let missing_count = needed.iter().filter(|id| !self.files.has_file(**id)).count();
+            let missing_count = needed
+                .iter()
+                .filter(|id| !self.files.has_file(**id))
+                .count();
             self.metrics.backlog.set(missing_count as i64);
             (self.metrics.stored_bytes).set(self.files.count_bytes() as i64);
             sender.send_replace(views.into());
@@ -167,7 +170,11 @@ impl Materializer {
             }
         }
         local_views.sort_by_key(|LocalView { unit, view, .. }| {
-            (view.layout.get_rollup().is_none(), Reverse(unit.days.last), view.id)
+            (
+                view.layout.get_rollup().is_none(),
+                Reverse(unit.days.last),
+                view.id,
+            )
         });
         local_views
     }
@@ -192,7 +199,9 @@ impl Materializer {
                 }
             };
             let time = Instant::now();
-            self.outcomes.lock().insert(file_id, Outcome { attestation, time });
+            self.outcomes
+                .lock()
+                .insert(file_id, Outcome { attestation, time });
         }
     }
 

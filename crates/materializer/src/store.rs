@@ -36,7 +36,10 @@ struct FileEntry {
 
 /// Names the file of one view of one unit. Views with equal layouts share it.
 pub(crate) fn compute_file_id(unit: &Unit, view: &PreparedView) -> Digest {
-    Digest::hash_value("tallyhouse/view-file-id/v1", &(unit.content, view.layout_digest))
+    Digest::hash_value(
+        "tallyhouse/view-file-id/v1",
+        &(unit.content, view.layout_digest),
+    )
 }
 
 fn compute_checksum(id: Digest, content: &[u8]) -> Digest {
@@ -146,7 +149,11 @@ mod tests {
     fn files_survive_a_restart_and_damaged_ones_are_discarded() {
         let directory = tempfile::tempdir().unwrap();
         let open = || {
-            ViewStore::open(Box::new(LocalDisk::open(directory.path()).unwrap()), 1 << 20).unwrap()
+            ViewStore::open(
+                Box::new(LocalDisk::open(directory.path()).unwrap()),
+                1 << 20,
+            )
+            .unwrap()
         };
         let data = ViewData {
             tree: PartTree::new(Vec::new()),

@@ -9,6 +9,7 @@ pub(crate) async fn start_services(context: ServiceContext) -> anyhow::Result<()
     register_chain_handlers(&context.router, &context.chain);
     register_state_handlers(&context.router, &context.chain);
     let store = tallyhouse_ingest::start_service(context.clone()).await?;
-    tallyhouse_query::start_service(context, store)?;
+    let materializer = tallyhouse_materializer::start_service(context.clone(), store.clone())?;
+    tallyhouse_query::start_service(context, store, materializer)?;
     Ok(())
 }

@@ -3,9 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyhouse_ledger::{AggregateTerms, LaneId, Privilege, Rejection, State, StateReader, Table};
+use tallyhouse_materializer::Materializer;
 use tallyhouse_primitives::Signed;
 use tallyhouse_rpc::{Chain, Finalized, RpcError, messages::query::QueryRequest};
 use tallyhouse_verifier::CompiledQuery;
+
+use crate::sources::UsableViews;
 
 /// How long a node waits for a header that the client has seen and it has not.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -16,12 +19,14 @@ pub struct AdmittedQuery {
     /// The block that the request names.
     pub block: Arc<Finalized>,
     pub compiled: CompiledQuery,
+    pub views: UsableViews,
     /// The requester's current aggregate grant, or `None` if it may read the rows.
     pub terms: Option<AggregateTerms>,
 }
 
 pub async fn admit_query(
     chain: &Chain,
+    materializer: &Materializer,
     request: Arc<Signed<QueryRequest>>,
 ) -> Result<Arc<AdmittedQuery>, RpcError> {
     let genesis = chain.genesis();
@@ -74,6 +79,7 @@ pub async fn admit_query(
         return Err(RpcError::denied(reason));
     }
     Ok(Arc::new(AdmittedQuery {
+        views: UsableViews::new(materializer, &block.state, &compiled),
         request,
         block,
         compiled,

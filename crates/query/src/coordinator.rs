@@ -1,6 +1,7 @@
 //! Coordination of a query: obtaining its pieces, and proving their merge.
 
 use std::{
+    collections::BTreeSet,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -61,7 +62,7 @@ impl QueryService {
                 self.node
             )));
         }
-        let query = admit_query(&self.chain, Arc::new(call.request)).await?;
+        let query = admit_query(&self.chain, &self.materializer, Arc::new(call.request)).await?;
         let request_id = Digest::hash_value(
             "tallyhouse/request-id/v1",
             &(query.request.signer, query.request.message.nonce),
@@ -109,14 +110,27 @@ impl QueryService {
         let tasks = Vec::from_iter(pieces.iter().map(|(task, _)| task.as_ref()));
         let to_piece = |(task, checked): &ObtainedPiece| Piece {
             unit_indexes: task.piece.units.iter().map(|unit| unit.index).collect(),
+            covers: checked.proved.covers.clone(),
             proof: checked.proved.proof.clone(),
         };
+        let covers = pieces
+            .iter()
+            .flat_map(|(_, piece)| piece.proved.covers.iter().flatten());
+        let view_ids = BTreeSet::from_iter(covers.map(|cover| cover.view));
+        let views = query
+            .views
+            .bound
+            .iter()
+            .filter(|(id, _)| view_ids.contains(id));
         Ok(Answer {
             format_version: ANSWER_FORMAT_VERSION,
             manifest: query
                 .block
                 .state
-                .prove_manifest(query.compiled.manifest_query())?,
+                .prove_manifest(&query.compiled.build_manifest_query(!view_ids.is_empty()))?,
+            views: views
+                .map(|(id, view)| (*id, view.layout().clone()))
+                .collect(),
             pieces: pieces.iter().map(to_piece).collect(),
             result: proved.result.clone(),
             long_texts: self.collect_texts(query, &tasks, &proved.result).await?,
@@ -133,7 +147,7 @@ impl QueryService {
         let parts = group.split_by_segment();
         let task = PieceTask::new(query, group)?;
         let is_indivisible = parts.len() == 1;
-        let is_cached = self.checked_pieces.contains_key(&task.statement.digest());
+        let is_cached = self.checked_pieces.contains_key(&task.cache_key);
         if is_cached || is_indivisible || self.scheduler.fits_memory(task.estimate_cost()?) {
             match self.obtain_piece(task).await {
                 Err(error) if error.kind == ErrorKind::Unavailable && !is_indivisible => {}
@@ -155,7 +169,7 @@ impl QueryService {
         let compute = self.clone().request_piece(task.clone());
         let checked = self
             .checked_pieces
-            .get_or_compute(task.statement.digest(), compute)
+            .get_or_compute(task.cache_key, compute)
             .await?;
         Ok((task, checked))
     }
@@ -252,7 +266,9 @@ impl QueryService {
     ) -> Result<CheckedPiece, String> {
         let (start, key) = (Instant::now(), self.prover_key.verifier_key());
         let mut batch = BatchVerifier::new(key);
-        let verified = verify_piece(&task.statement, &proved.proof, &mut batch)
+        let (statement, _) =
+            (task.build_covered_statement(&proved.covers)).map_err(|error| error.to_string())?;
+        let verified = verify_piece(&statement, &proved.proof, &mut batch)
             .map_err(|error| error.to_string())?;
         // This node's own inputs are checksummed, and the client verifies every piece again.
         if worker != self.node {

@@ -2,7 +2,7 @@
 //!
 //! A client sends a signed plan to a coordinator. The coordinator checks the grant (`admission`),
 //! cuts the table's units into pieces (`partition`), has each proved by a node that holds its rows
-//! (`worker`), and proves their merge (`coordinator`). All proving is queued by `scheduler`.
+//! (`worker`) from the cheapest views (`sources`), and proves their merge (`coordinator`). All proving is queued by `scheduler`.
 
 mod admission;
 mod billing;
@@ -13,6 +13,7 @@ mod misbehavior;
 mod partition;
 mod scheduler;
 mod service;
+mod sources;
 mod texts;
 mod worker;
 

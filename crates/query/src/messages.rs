@@ -9,6 +9,7 @@ use tallyhouse_rpc::{
     Rpc,
     messages::query::{MAX_ANSWER_BYTES, MAX_QUERY_REQUEST_BYTES, QueryRequest},
 };
+use tallyhouse_views::Cover;
 
 use crate::partition::PieceId;
 
@@ -22,13 +23,15 @@ pub struct ProvePiece {
 /// A piece's proof with its hidden partial result.
 #[derive(Serialize, Deserialize)]
 pub struct ProvedPiece {
+    /// One for each unit of the piece.
+    pub covers: Vec<Option<Cover>>,
     pub proof: PieceProof,
     pub secret: PieceSecret,
 }
 
 impl ProvedPiece {
     pub fn count_bytes(&self) -> usize {
-        codec::encode(&self.proof).len() + self.secret.count_bytes()
+        codec::encode(&(&self.covers, &self.proof)).len() + self.secret.count_bytes()
     }
 }
 

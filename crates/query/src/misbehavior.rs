@@ -8,7 +8,9 @@ use tallyhouse_plan::Cell;
 use tallyhouse_rpc::Misbehavior;
 use tallyhouse_verifier::{Answer, CompiledQuery};
 
-use crate::{admission::AdmittedQuery, partition::PieceUnits, service::QueryService};
+use crate::{
+    admission::AdmittedQuery, partition::PieceUnits, service::QueryService, sources::UsableViews,
+};
 
 const SLOW_DELAY: Duration = Duration::from_secs(3);
 const STALE_BLOCK_COUNT: u64 = 20;
@@ -43,6 +45,7 @@ impl QueryService {
                 CompiledQuery::new(self.chain.genesis(), &table, &query.request.message.plan)
                     .ok()?;
             Some(Arc::new(AdmittedQuery {
+                views: UsableViews::new(&self.materializer, &block.state, &compiled),
                 request: query.request.clone(),
                 block,
                 compiled,

@@ -117,7 +117,7 @@ impl PieceUnits {
     }
 
     pub fn project_units(&self, query: &AdmittedQuery) -> Vec<ManifestUnit> {
-        let manifest = query.compiled.manifest_query();
+        let manifest = query.compiled.build_manifest_query(true);
         self.units
             .iter()
             .map(|unit| manifest.project_unit(&unit.unit))

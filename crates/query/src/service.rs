@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use moka::future::Cache;
 use tallyhouse_commit::ProverKey;
+use tallyhouse_materializer::Materializer;
 use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::{Chain, Failover, MisbehaviorSwitch, Pool, RpcError, ServiceContext};
 use tallyhouse_storage::Store;
@@ -27,13 +28,14 @@ pub(crate) struct QueryService {
     pub prover_key: Arc<ProverKey>,
     pub misbehavior: MisbehaviorSwitch,
     pub store: Arc<Store>,
+    pub materializer: Arc<Materializer>,
     pub scheduler: Scheduler,
     pub failover: Failover,
     pub billing: Arc<Billing>,
     pub metrics: Metrics,
-    /// The pieces that this node proved, by the digest of their statement.
+    /// The pieces that this node proved, by [`PieceTask::cache_key`](crate::worker::PieceTask).
     pub proved_pieces: ProofCache<ProvedPiece>,
-    /// The pieces that this node obtained and verified as a coordinator, by the same digest.
+    /// The pieces that this node obtained and verified as a coordinator, by the same key.
     pub checked_pieces: ProofCache<CheckedPiece>,
     /// Final steps, by the digest of their context and pieces.
     pub results: ProofCache<ProvedResult>,
@@ -81,8 +83,8 @@ impl<T: Send + Sync + 'static> ProofCache<T> {
     }
 }
 
-/// Answers queries from the rows in `store`.
-pub fn start_service(context: ServiceContext, store: Arc<Store>) -> std::io::Result<()> {
+/// Answers queries from the rows in `store` and their views.
+pub fn start_service(context: ServiceContext, store: Arc<Store>, materializer: Arc<Materializer>) -> std::io::Result<()> {
     // The other half of the budget is for caches, ingest, the chain and mapped files.
     let proving_bytes = context.memory_budget_bytes / 2;
     let cache_bytes = context
@@ -99,6 +101,7 @@ pub fn start_service(context: ServiceContext, store: Arc<Store>) -> std::io::Res
         prover_key: context.prover_key,
         misbehavior: context.misbehavior,
         store,
+        materializer,
         scheduler: Scheduler::new(rayon::current_num_threads(), proving_bytes),
         failover: Failover::new(context.genesis.max_faulty_clusters()),
         metrics: Metrics::register(&mut context.metrics.lock()),

@@ -1,14 +1,17 @@
 //! Proving of pieces over the rows that this node holds.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
     sync::{Arc, OnceLock},
-    time::Instant,
+    time::{Duration, Instant},
 };
 
-use tallyhouse_circuit::{InputData, PieceStatement, prove_piece};
-use tallyhouse_primitives::{NodeId, Signed};
+use tallyhouse_circuit::PieceStatement;
+use tallyhouse_ledger::ManifestUnit;
+use tallyhouse_primitives::{Digest, NodeId, Signed};
 use tallyhouse_rpc::{RpcError, messages::query::QueryRequest};
-use tallyhouse_storage::StorageError;
+use tallyhouse_verifier::{AnswerError, Source};
+use tallyhouse_views::Cover;
 
 use crate::{
     admission::{AdmittedQuery, admit_query},
@@ -16,13 +19,21 @@ use crate::{
     partition::{PieceUnits, find_piece},
     scheduler::JobCost,
     service::QueryService,
+    sources::PieceSources,
 };
+
+/// The CPU time of a piece that does not depend on its rows.
+const FIXED_PIECE_TIME: Duration = Duration::from_millis(15);
 
 /// A piece with its public statement.
 pub struct PieceTask {
     pub query: Arc<AdmittedQuery>,
     pub piece: PieceUnits,
+    /// The statement without views.
     pub statement: PieceStatement,
+    /// Equal for tasks that accept the same proofs.
+    pub cache_key: Digest,
+    units: Vec<ManifestUnit>,
     /// The estimate compiles the circuit, which a cache hit does not need.
     cost: OnceLock<Result<JobCost, RpcError>>,
 }
@@ -30,24 +41,38 @@ pub struct PieceTask {
 impl PieceTask {
     pub fn new(query: &Arc<AdmittedQuery>, piece: PieceUnits) -> Result<Arc<Self>, RpcError> {
         let units = piece.project_units(query);
-        let statement = query
-            .compiled
-            .build_statement(&Vec::from_iter(&units))
+        let (covers, views) = (vec![None; units.len()], BTreeMap::new());
+        let (statement, _) = (query.compiled)
+            .build_covered_statement(&Vec::from_iter(&units), &covers, &views)
             .map_err(RpcError::invalid)?;
         Ok(Arc::new(Self {
+            cache_key: query.views.compute_cache_key(&piece, statement.digest()),
             query: query.clone(),
             piece,
             statement,
+            units,
             cost: OnceLock::new(),
         }))
     }
 
+    pub fn build_covered_statement(
+        &self,
+        covers: &[Option<Cover>],
+    ) -> Result<(PieceStatement, Vec<Source>), AnswerError> {
+        let (units, views) = (Vec::from_iter(&self.units), &self.query.views.bound);
+        (self.query.compiled).build_covered_statement(&units, covers, views)
+    }
+
+    /// Estimates the cost before a worker has chosen the piece's views.
     pub fn estimate_cost(&self) -> Result<JobCost, RpcError> {
         let estimate = || {
-            self.statement
-                .estimate_cost()
-                .map(JobCost::from)
-                .map_err(RpcError::invalid)
+            let cost = JobCost::from(self.statement.estimate_cost().map_err(RpcError::invalid)?);
+            let geometry = self.query.compiled.circuit().geometry();
+            let share = self.query.views.estimate_row_share(geometry, &self.piece);
+            Ok(JobCost {
+                cpu_time: (cost.cpu_time).min(FIXED_PIECE_TIME + cost.cpu_time.mul_f64(share)),
+                memory_bytes: (cost.memory_bytes as f64 * share) as u64,
+            })
         };
         self.cost.get_or_init(estimate).clone()
     }
@@ -56,7 +81,7 @@ impl PieceTask {
 impl From<tallyhouse_circuit::Cost> for JobCost {
     fn from(cost: tallyhouse_circuit::Cost) -> Self {
         Self {
-            cpu_time: std::time::Duration::from_nanos(cost.cpu_nanoseconds),
+            cpu_time: Duration::from_nanos(cost.cpu_nanoseconds),
             memory_bytes: cost.memory_bytes,
         }
     }
@@ -76,7 +101,7 @@ impl QueryService {
                 "only the request's coordinator, node {coordinator}, may forward it"
             )));
         }
-        admit_query(&self.chain, request).await
+        admit_query(&self.chain, &self.materializer, request).await
     }
 
     pub(crate) async fn serve_piece(
@@ -93,7 +118,7 @@ impl QueryService {
         self: &Arc<Self>,
         task: Arc<PieceTask>,
     ) -> Result<Arc<ProvedPiece>, RpcError> {
-        let (service, key) = (self.clone(), task.statement.digest());
+        let (service, key) = (self.clone(), task.cache_key);
         let compute = async move {
             if let Some(missing) = task
                 .piece
@@ -106,53 +131,40 @@ impl QueryService {
                     service.node, missing.unit.id
                 )));
             }
-            let (requester, cost, scheduler) = (
-                task.query.request.signer,
-                task.estimate_cost()?,
-                service.scheduler.clone(),
-            );
-            let proved = scheduler
-                .run_job(requester, cost, move || service.run_prover(&task))
-                .await??;
+            let (requester, scheduler) = (task.query.request.signer, service.scheduler.clone());
+            let plan_job = move || {
+                let sources = service.choose_sources(&task)?;
+                let cost = sources
+                    .statement
+                    .estimate_cost()
+                    .map_err(RpcError::invalid)?;
+                let job = move || service.run_prover(&task, &sources, cost.into());
+                Ok::<_, RpcError>((cost.into(), job))
+            };
+            let planned = tokio::task::spawn_blocking(plan_job).await;
+            let (cost, job) = planned.map_err(RpcError::internal)??;
+            let proved = scheduler.run_job(requester, cost, job).await??;
             let byte_count = proved.count_bytes();
             Ok((proved, byte_count))
         };
         self.proved_pieces.get_or_compute(key, compute).await
     }
 
-    fn run_prover(&self, task: &PieceTask) -> Result<ProvedPiece, RpcError> {
-        let start = Instant::now();
-        let read_inputs = || {
-            let units = task
-                .piece
-                .units
-                .iter()
-                .map(|unit| self.store.open_unit(unit.unit.content));
-            let units = units.collect::<Result<Vec<_>, _>>()?;
-            let inputs = task.statement.list_inputs().iter();
-            inputs
-                .map(|input| {
-                    Ok((
-                        units[input.unit].read_vector(input.vector)?,
-                        units[input.unit].read_hint(input.vector)?,
-                    ))
-                })
-                .collect::<Result<Vec<_>, StorageError>>()
-        };
-        let stored = read_inputs().map_err(RpcError::unavailable)?;
-        let inputs = stored.iter().map(|(vector, hint)| InputData {
-            runs: vector.iter_runs().collect(),
-            hint: hint.clone(),
-        });
-        let (proof, secret) =
-            prove_piece(&self.prover_key, &task.statement, &Vec::from_iter(inputs))
-                .map_err(RpcError::invalid)?;
+    fn run_prover(
+        &self,
+        task: &PieceTask,
+        sources: &PieceSources,
+        estimate: JobCost,
+    ) -> Result<ProvedPiece, RpcError> {
+        let (start, row_count) = (Instant::now(), sources.statement.count_rows());
+        let proved = self.prove_sources(task, sources)?;
         self.metrics.piece_proofs.inc();
-        self.metrics.proved_rows.inc_by(task.piece.count_rows());
+        self.metrics.proved_rows.inc_by(row_count as u64);
         self.metrics
             .piece_seconds
             .inc_by(start.elapsed().as_secs_f64());
-        tracing::debug!(piece = ?task.piece.id, row_count = task.piece.count_rows(), estimate = ?task.estimate_cost(), elapsed = ?start.elapsed(), "proved a piece");
-        Ok(ProvedPiece { proof, secret })
+        let views = BTreeSet::from_iter(proved.covers.iter().map(|x| Some(x.as_ref()?.view.0)));
+        tracing::debug!(piece = ?task.piece.id, row_count, ?views, ?estimate, elapsed = ?start.elapsed(), "proved a piece");
+        Ok(proved)
     }
 }

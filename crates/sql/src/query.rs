@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use indexmap::IndexSet;
-use tallyhouse_plan::{Aggregate, AggregateFunction, Cell, Expr, QueryPlan, ViewDefinition};
+use tallyhouse_plan::{
+    Aggregate, AggregateFunction, Cell, Expr, QueryPlan, ViewDefinition, ViewKind,
+};
 
 use crate::{
     Access, Bindings, Catalog, Description, Explanation, PlanOutput, Query, QueryOutput, SqlError,
@@ -130,6 +132,7 @@ impl Query {
         Ok((
             table,
             ViewDefinition {
+                kind: ViewKind::Materialized,
                 sql: self.syntax.to_string(),
                 plan,
             },

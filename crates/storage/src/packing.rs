@@ -246,6 +246,12 @@ pub fn concatenate_vectors(parts: &[IntSlice<'_>]) -> IntVector {
     vector
 }
 
+impl From<IntVector> for StoredVector {
+    fn from(values: IntVector) -> Self {
+        Self(Representation::Owned(values))
+    }
+}
+
 impl StoredVector {
     pub fn as_slice(&self) -> IntSlice<'_> {
         match &self.0 {

@@ -49,6 +49,14 @@ pub struct UnitReader<'a> {
     parts: Vec<Arc<Object>>,
 }
 
+impl From<IntVector> for UnitVector {
+    fn from(values: IntVector) -> Self {
+        Self {
+            parts: vec![(0, values.into())],
+        }
+    }
+}
+
 impl UnitVector {
     /// Returns `(first row within the unit, values)` in row order: one run for a page or block,
     /// and one per block for a segment. Runs that are all zero are omitted.
@@ -140,7 +148,11 @@ impl UnitReader<'_> {
 
     /// Returns a secret seed that all holders of the unit share, and that is unique to `label`.
     pub fn derive_seed(&self, label: Digest) -> [u8; 32] {
-        Digest::hash_value("tallyhouse/derived-seed/v1", &(self.root.metadata.seed, label)).0
+        Digest::hash_value(
+            "tallyhouse/derived-seed/v1",
+            &(self.root.metadata.seed, label),
+        )
+        .0
     }
 
     /// Returns what opens the unit's commitment to `vector`.

@@ -1,9 +1,12 @@
 //! The format of an answer to one plan.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tallyhouse_circuit::{FinalProof, PieceProof};
-use tallyhouse_ledger::ManifestProof;
+use tallyhouse_ledger::{ManifestProof, ViewId};
 use tallyhouse_plan::QueryResult;
+use tallyhouse_views::{Cover, ViewLayout};
 
 pub const ANSWER_FORMAT_VERSION: u8 = 1;
 
@@ -12,6 +15,8 @@ pub struct Answer {
     pub format_version: u8,
     /// The units that the plan reads, with their commitments.
     pub manifest: ManifestProof,
+    /// The views that the pieces read. The manifest has attestations exactly if there are any.
+    pub views: BTreeMap<ViewId, ViewLayout>,
     pub pieces: Vec<Piece>,
     pub result: QueryResult,
     /// The strings whose digests are group keys of the result.
@@ -25,5 +30,7 @@ pub struct Answer {
 pub struct Piece {
     /// Indexes into the manifest's units.
     pub unit_indexes: Vec<u32>,
+    /// For each unit, the parts of a view that are read in place of its rows.
+    pub covers: Vec<Option<Cover>>,
     pub proof: PieceProof,
 }

@@ -4,6 +4,7 @@ use tallyhouse_circuit::CircuitError;
 use tallyhouse_commit::VerifyError;
 use tallyhouse_ledger::ProofError;
 use tallyhouse_primitives::{Digest, codec::DecodeError};
+use tallyhouse_views::CoverError;
 
 use crate::ANSWER_FORMAT_VERSION;
 
@@ -25,6 +26,14 @@ pub enum AnswerError {
     OmittedUnit(usize),
     #[error("a piece has no units")]
     EmptyPiece,
+    #[error("a piece has {actual} covers, expected {expected}, one for each unit")]
+    CoverCount { expected: usize, actual: usize },
+    #[error("the answer has {actual} views, expected at most {limit}")]
+    TooManyViews { limit: usize, actual: usize },
+    #[error("a piece reads view {0}, whose layout is not in the answer")]
+    UnknownView(u32),
+    #[error(transparent)]
+    Cover(#[from] CoverError),
     #[error(transparent)]
     Circuit(#[from] CircuitError),
     #[error(transparent)]

@@ -21,10 +21,12 @@ mod answer;
 mod error;
 mod freshness;
 mod query;
+mod sources;
 mod verify;
 
 pub use answer::{ANSWER_FORMAT_VERSION, Answer, Piece};
 pub use error::AnswerError;
 pub use freshness::{FreshnessError, check_freshness};
 pub use query::CompiledQuery;
+pub use sources::{BoundView, Source};
 pub use verify::{NoCache, PieceCache, VerifiedAnswer, verify_answer};

@@ -2,14 +2,16 @@
 
 use std::collections::BTreeSet;
 
-use tallyhouse_circuit::{CircuitError, PieceStatement, QueryCircuit};
-use tallyhouse_ledger::{Genesis, ManifestQuery, ManifestUnit, Table};
+use tallyhouse_circuit::{CircuitError, QueryCircuit};
+use tallyhouse_ledger::{Genesis, ManifestQuery, Table};
 use tallyhouse_plan::{Expr, QueryPlan, QueryResult};
 use tallyhouse_primitives::{Digest, I256};
 use tallyhouse_schema::{Encoding, Layout, decode_short_text};
 
 /// A validated plan, bound to one version of a table.
 pub struct CompiledQuery {
+    table: Table,
+    pub(crate) max_view_count: usize,
     circuit: QueryCircuit,
     manifest_query: ManifestQuery,
     head_digest: Digest,
@@ -38,6 +40,8 @@ impl CompiledQuery {
         };
         let keys = plan.group_keys.iter().enumerate();
         Ok(Self {
+            table: table.clone(),
+            max_view_count: genesis.parameters().max_views_per_table as usize,
             manifest_query: ManifestQuery {
                 table: table.id,
                 days: plan.compute_day_range(schema),
@@ -63,6 +67,10 @@ impl CompiledQuery {
         })
     }
 
+    pub fn table(&self) -> &Table {
+        &self.table
+    }
+
     pub fn circuit(&self) -> &QueryCircuit {
         &self.circuit
     }
@@ -82,17 +90,12 @@ impl CompiledQuery {
         self.context
     }
 
-    /// Returns the statement of the piece over `units`, which come from this query's manifest.
-    pub fn build_statement(&self, units: &[&ManifestUnit]) -> Result<PieceStatement, CircuitError> {
-        let infos = Vec::from_iter(units.iter().map(|unit| unit.info));
-        let vectors = Vec::from_iter(self.manifest_query.vectors.iter().copied());
-        self.circuit.build_statement(&infos, |unit, vector| {
-            units
-                .get(unit)?
-                .commitments
-                .get(vectors.binary_search(&vector).ok()?)
-                .copied()
-        })
+    /// As [`Self::manifest_query`], with or without the attestations of views.
+    pub fn build_manifest_query(&self, includes_views: bool) -> ManifestQuery {
+        ManifestQuery {
+            includes_views,
+            ..self.manifest_query.clone()
+        }
     }
 
     /// Returns the group keys of `result` that are digests of long texts.

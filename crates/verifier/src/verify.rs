@@ -1,6 +1,6 @@
 //! The check of an answer against a signed header.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallyhouse_circuit::{VerifiedPiece, verify_final, verify_piece};
 use tallyhouse_commit::{BatchVerifier, VerifierKey};
@@ -56,11 +56,19 @@ pub fn verify_answer(
         return Err(AnswerError::UnsupportedVersion(*version));
     }
     let answer: Answer = codec::decode(encoded_answer)?;
-    let manifest = answer.manifest.verify(header, query.manifest_query())?;
+    let manifest_query = query.build_manifest_query(!answer.views.is_empty());
+    let manifest = answer.manifest.verify(header, &manifest_query)?;
     let (expected, actual) = (query.head_digest(), manifest.head.compute_digest());
     if actual != expected {
         return Err(AnswerError::WrongCommitment { expected, actual });
     }
+
+    let (limit, actual) = (query.max_view_count, answer.views.len());
+    if actual > limit {
+        return Err(AnswerError::TooManyViews { limit, actual });
+    }
+    let views = answer.views.into_iter();
+    let views = BTreeMap::from_iter(views.map(|(id, layout)| (id, query.bind_view(layout))));
 
     let mut batch = BatchVerifier::new(key);
     let mut pieces = Vec::new();
@@ -69,7 +77,7 @@ pub fn verify_answer(
         .iter()
         .zip(resolve_cover(&answer.pieces, &manifest.units)?)
     {
-        let statement = query.build_statement(&units)?;
+        let (statement, _) = query.build_covered_statement(&units, &piece.covers, &views)?;
         let cache_key = Digest::hash_value(
             "tallyhouse/verified-piece/v1",
             &(statement.digest(), &piece.proof),

@@ -209,3 +209,98 @@ impl Cover {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::merkle::Node;
+
+    const LAYOUT: Digest = Digest([9; 32]);
+
+    /// Part `i` has the codes `10 i ..= 10 i + 10`.
+    fn build_tree(part_count: u32) -> PartTree {
+        let build_part = |index: u32| Part {
+            level: Level::Page,
+            bounds: PartBounds {
+                min_code: 10 * index,
+                max_code: 10 * index + 10,
+                days: DayRange::from_day(1),
+            },
+            commitments: (0..5)
+                .map(|x| (x, CompressedPoint([index as u8 + x as u8; 48])))
+                .collect(),
+        };
+        PartTree::new((0..part_count).map(build_part).collect())
+    }
+
+    fn verify_cover(
+        tree: &PartTree,
+        cover: &Cover,
+        filter: &PartFilter,
+    ) -> Result<Vec<u32>, CoverError> {
+        let attestation = ViewAttestation {
+            view: ViewId(0),
+            root: tree.compute_root(LAYOUT),
+            page_count: 0,
+        };
+        let parts = cover.verify(&[attestation], LAYOUT, filter)?;
+        Ok(parts.iter().map(|part| part.bounds.min_code / 10).collect())
+    }
+
+    #[test]
+    fn covers_hold_exactly_the_matching_parts_and_the_read_vectors() {
+        for (part_count, codes, expected) in [
+            (1, vec![3], vec![0]),
+            (13, vec![5, 30, 125], vec![0, 2, 3, 12]),
+            (13, vec![131], vec![]),
+        ] {
+            let (tree, filter) = (
+                build_tree(part_count),
+                PartFilter {
+                    codes: Some(codes),
+                    days: None,
+                },
+            );
+            let cover = tree.prove_cover(ViewId(0), &filter, |_, vector| vector == 3);
+            assert_eq!(verify_cover(&tree, &cover, &filter), Ok(expected));
+            for part in cover.tree.iter_leaves() {
+                assert!(part.find_commitment(3).is_some() && part.find_commitment(2).is_none());
+            }
+        }
+    }
+
+    #[test]
+    fn every_change_to_a_cover_is_rejected() {
+        let (tree, filter) = (
+            build_tree(13),
+            PartFilter {
+                codes: Some(vec![30, 125]),
+                days: None,
+            },
+        );
+        let honest = tree.prove_cover(ViewId(0), &filter, |_, vector| vector == 3);
+        for (index, node) in honest.tree.0.iter().enumerate() {
+            let mut replacements = vec![vec![], vec![node.clone(), node.clone(), Node::Branch]];
+            match node.clone() {
+                Node::Leaf(mut part) => {
+                    let mut summary = part.summarize();
+                    replacements.push(vec![Node::Pruned(summary)]);
+                    summary.bounds.max_code = 0;
+                    replacements.push(vec![Node::Pruned(summary)]);
+                    part.level = Level::Block;
+                    replacements.push(vec![Node::Leaf(part)]);
+                }
+                Node::Pruned(mut summary) => {
+                    summary.bounds.min_code += 1;
+                    replacements.push(vec![Node::Pruned(summary)]);
+                }
+                Node::Branch => {}
+            }
+            for replacement in replacements {
+                let mut cover = honest.clone();
+                cover.tree.0.splice(index..=index, replacement);
+                assert!(verify_cover(&tree, &cover, &filter).is_err(), "{cover:?}");
+            }
+        }
+    }
+}

@@ -1,6 +1,5 @@
 //! The test of whether a part can hold a row that passes a query's filter.
 
-use serde::Serialize;
 use tallyhouse_ledger::Table;
 use tallyhouse_plan::{Expr, QueryPlan};
 use tallyhouse_primitives::I256;
@@ -9,11 +8,11 @@ use tallyhouse_schema::{ColumnIndex, DayRange};
 use crate::PartBounds;
 
 /// Necessary conditions of a filter on one dimension and on the day.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq)]
 pub struct PartFilter {
     /// The codes that can pass, in increasing order. `None` if all can.
-    codes: Option<Vec<u32>>,
-    days: Option<DayRange>,
+    pub(crate) codes: Option<Vec<u32>>,
+    pub(crate) days: Option<DayRange>,
 }
 
 impl PartFilter {
@@ -29,11 +28,21 @@ impl PartFilter {
         self.codes.as_deref()
     }
 
+    /// Returns the part of `days` in which a row may pass.
+    pub fn restrict_days(&self, days: DayRange) -> DayRange {
+        self.days.map_or(days, |own| DayRange {
+            first: own.first.max(days.first),
+            last: own.last.min(days.last),
+        })
+    }
+
     /// Returns whether a row within `bounds` may pass.
     pub fn selects(&self, bounds: PartBounds) -> bool {
         let has_code = |codes: &Vec<u32>| {
             let index = codes.partition_point(|code| *code < bounds.min_code);
-            codes.get(index).is_some_and(|code| *code <= bounds.max_code)
+            codes
+                .get(index)
+                .is_some_and(|code| *code <= bounds.max_code)
         };
         self.codes.as_ref().is_none_or(has_code)
             && self.days.is_none_or(|days| days.overlaps(bounds.days))

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_circuit::{CircuitError, QueryCircuit, Rollup};
 use tallyhouse_ledger::MAX_DICTIONARY_VALUES;
 use tallyhouse_plan::{Expr, ViewDefinition, ViewKind};
-use tallyhouse_primitives::{Digest, Geometry, Level};
+use tallyhouse_primitives::{Digest, Geometry, Level, codec};
 use tallyhouse_schema::{
     ColumnIndex, DayRange, Encoding, Layout, Role, TableSchema, UnitInfo, VectorIndex,
 };
@@ -30,6 +30,8 @@ pub enum LayoutError {
     NotDimension,
     #[error(transparent)]
     Circuit(#[from] CircuitError),
+    #[error(transparent)]
+    Encoding(#[from] codec::DecodeError),
 }
 
 /// Returns whether views are derived from a unit. A view of a page would save nothing.
@@ -60,7 +62,8 @@ impl ViewLayout {
                 ViewRows::Grouped(circuit.derive_rollup())
             }
         };
-        Ok(Self { sort_column, rows })
+        // Answers carry the layout, and its summands are one level deeper than the plan's.
+        Ok(codec::decode(&codec::encode(&Self { sort_column, rows }))?)
     }
 
     pub fn compute_digest(&self) -> Digest {

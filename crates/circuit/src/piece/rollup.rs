@@ -81,15 +81,21 @@ impl QueryCircuit {
         let (key_filters, row_filters): (Vec<_>, Vec<_>) =
             filter_factors.into_iter().partition(is_key);
         let filtered = lowering.assume_filter(&self.plan.filter);
-        let row_counts = Interval::new(I256::ZERO, self.geometry.row_capacity(Level::Segment) as u64);
-        let stored = Vec::from_iter((self.layout.vector_count()..).zip(&rollup.summands).filter_map(
-            |(vector, summand)| {
-                let summand = filtered.lower_expression(summand);
-                let bounds = summand.bounds().multiply(row_counts);
-                let variable = Term::from_vector(vector.try_into().ok()?, bounds);
-                (summand.bounds().fits_bits(MAX_SUM_BITS)).then(|| (summand.list_factors(), variable))
-            },
-        ));
+        let row_counts = Interval::new(
+            I256::ZERO,
+            self.geometry.row_capacity(Level::Segment) as u64,
+        );
+        let stored = Vec::from_iter(
+            (self.layout.vector_count()..)
+                .zip(&rollup.summands)
+                .filter_map(|(vector, summand)| {
+                    let summand = filtered.lower_expression(summand);
+                    let bounds = summand.bounds().multiply(row_counts);
+                    let variable = Term::from_vector(vector.try_into().ok()?, bounds);
+                    (summand.bounds().fits_bits(MAX_SUM_BITS))
+                        .then(|| (summand.list_factors(), variable))
+                }),
+        );
         let rewrite_sum = |sum: &Term| {
             let product = Term::from_product(row_filters.iter().chain([sum]).cloned());
             if product.get_constant() == Some(I256::ZERO) {

@@ -203,6 +203,11 @@ impl PieceStatement {
         &self.inputs
     }
 
+    /// Returns the number of rows that the prover reads.
+    pub fn count_rows(&self) -> usize {
+        self.scans.iter().map(Scan::count_rows).sum()
+    }
+
     pub fn estimate_cost(&self) -> Result<Cost, CircuitError> {
         estimate_cost(self.geometry, |builder| {
             build_outputs(builder, self);

@@ -8,6 +8,7 @@ mod parser;
 
 use sqlparser::ast;
 use tallyhouse_ledger::{Grantee, Privilege};
+use tallyhouse_plan::ViewKind;
 use tallyhouse_schema::TableSchema;
 
 pub use grant::GrantStatement;
@@ -43,7 +44,16 @@ pub enum Statement {
         query: Query,
         if_not_exists: bool,
     },
+    /// `CREATE INDEX [IF NOT EXISTS] [name] ON table (column)`.
+    CreateIndex {
+        index: TableName,
+        table: TableName,
+        column: String,
+        if_not_exists: bool,
+    },
+    /// `DROP MATERIALIZED VIEW` or `DROP INDEX`. An index is a kind of view.
     DropView {
+        kind: ViewKind,
         view: TableName,
         if_exists: bool,
     },

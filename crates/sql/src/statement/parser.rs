@@ -7,6 +7,7 @@ use sqlparser::{
     parser::Parser,
     tokenizer::{Token, TokenWithSpan, Tokenizer},
 };
+use tallyhouse_plan::ViewKind;
 use tallyhouse_schema::validate_name;
 
 use super::{Insert, Query, Statement, create_table, grant};
@@ -186,11 +187,11 @@ fn parse_any_statement(parser: &mut Parser) -> Result<Statement> {
             if_not_exists,
         }
     } else if parser.parse_keywords(&[DROP, MATERIALIZED, VIEW]) {
-        let if_exists = parser.parse_keywords(&[IF, EXISTS]);
-        Statement::DropView {
-            view: parse_name(parser)?,
-            if_exists,
-        }
+        parse_drop_view(parser, ViewKind::Materialized)?
+    } else if parser.parse_keywords(&[CREATE, INDEX]) {
+        parse_create_index(parser)?
+    } else if parser.parse_keywords(&[DROP, INDEX]) {
+        parse_drop_view(parser, ViewKind::Index)?
     } else if parser.parse_keywords(&[INSERT, INTO]) {
         Statement::Insert(Insert::parse(parser)?)
     } else if parser.parse_keyword(GRANT) {
@@ -228,6 +229,41 @@ fn parse_any_statement(parser: &mut Parser) -> Result<Statement> {
                 other.to_string()
             ),
         }
+    })
+}
+
+fn parse_drop_view(parser: &mut Parser, kind: ViewKind) -> Result<Statement> {
+    let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);
+    Ok(Statement::DropView {
+        kind,
+        view: parse_name(parser)?,
+        if_exists,
+    })
+}
+
+fn parse_create_index(parser: &mut Parser) -> Result<Statement> {
+    let if_not_exists = parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]);
+    let has_name = !parser.peek_keyword(Keyword::ON);
+    let index = has_name.then(|| parse_name(parser)).transpose()?;
+    parser.expect_keyword(Keyword::ON)?;
+    let table = parse_name(parser)?;
+    parser.expect_token(&Token::LParen)?;
+    let column = normalize_identifier(&parser.parse_identifier()?);
+    if !parser.consume_token(&Token::RParen) {
+        bail!(
+            Unsupported,
+            "an index has exactly one column, without options"
+        );
+    }
+    let index = index.unwrap_or_else(|| TableName {
+        namespace: table.namespace,
+        name: format!("{}_{column}_idx", table.name),
+    });
+    Ok(Statement::CreateIndex {
+        index,
+        table,
+        column,
+        if_not_exists,
     })
 }
 

@@ -1,0 +1,373 @@
+//! A table with attested views, and a coordinator that reads the views that a test names.
+
+use std::{collections::BTreeMap, sync::LazyLock};
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tallyhouse_circuit::{InputData, InputId, prove_final, prove_piece, verify_piece};
+use tallyhouse_commit::{BatchVerifier, ProverKey};
+use tallyhouse_ledger::{
+    BatchInfo, LaneId, Operation, Record, SessionId, StateReader, Table, Unit, ViewBackfill,
+    ViewId,
+    testing::{TestChain, build_genesis_config, derive_user_key},
+};
+use tallyhouse_materializer::{PreparedView, ViewData};
+use tallyhouse_plan::{
+    Aggregate, AggregateFunction, Expr, QueryPlan, QueryResult, StepFunction, ViewDefinition,
+    ViewKind,
+};
+use tallyhouse_primitives::{Digest, Geometry, I256, codec};
+use tallyhouse_schema::{
+    Column, ColumnIndex, DataType, EncodedRows, Layout, MICROSECONDS_PER_DAY, Role, RowBatch,
+    TableSchema, Value,
+};
+use tallyhouse_storage::{Append, Store, UnitVector, build_units};
+use tallyhouse_verifier::{
+    ANSWER_FORMAT_VERSION, Answer, AnswerError, CompiledQuery, NoCache, Piece, verify_answer,
+};
+use tallyhouse_views::{ViewLayout, is_attestable};
+
+pub const PORT: ColumnIndex = 0;
+pub const FIRM: ColumnIndex = 1;
+pub const HOLD: ColumnIndex = 2;
+pub const TIME: ColumnIndex = 3;
+pub const DWELL: ColumnIndex = 4;
+pub const ID: ColumnIndex = 5;
+pub const FIRST_DAY: i64 = 19_000;
+pub const PORT_COUNT: i64 = 40;
+
+/// Pages of 256 rows, blocks of 1,024 and segments of 4,096.
+const GEOMETRY: Geometry = Geometry {
+    page_bits: 8,
+    fanout_bits: 2,
+};
+/// Two segments, a block, a page and a partial page.
+const ROW_COUNT: i64 = 2 * 4_096 + 1_024 + 300;
+static KEY: LazyLock<ProverKey> = LazyLock::new(|| ProverKey::generate(GEOMETRY).unwrap());
+
+pub struct Fixture {
+    chain: TestChain,
+    table: Table,
+    rows: EncodedRows,
+    store: Store,
+    units: Vec<Unit>,
+    /// Each view, with its data for each unit.
+    pub views: Vec<(PreparedView, Vec<Option<ViewData>>)>,
+    _directory: tempfile::TempDir,
+}
+
+pub fn get_day() -> Expr {
+    Expr::Value(TIME).floor_divide(Expr::Constant(MICROSECONDS_PER_DAY.into()))
+}
+
+pub fn test_codes(column: ColumnIndex, codes: impl IntoIterator<Item = i64>) -> Expr {
+    let points = codes.into_iter().map(|code| (I256::from(code), 1));
+    Expr::Value(column).apply_step(StepFunction::from_points(0, points))
+}
+
+pub fn test_minimum(column: ColumnIndex, minimum: i64) -> Expr {
+    let is_above = Expr::Value(column).apply_step(StepFunction::at_least(minimum.into()));
+    Expr::all([Expr::IsValid(column), is_above])
+}
+
+pub fn count_long_dwells() -> Aggregate {
+    Aggregate {
+        filter: test_minimum(DWELL, 40),
+        ..Aggregate::COUNT_ROWS
+    }
+}
+
+pub fn build_plan(filter: Expr, group_keys: Vec<Expr>, aggregates: Vec<Aggregate>) -> QueryPlan {
+    QueryPlan {
+        filter,
+        group_keys,
+        aggregates,
+        suppression: None,
+    }
+}
+
+/// The index of a definition is its view's id.
+fn list_definitions() -> Vec<ViewDefinition> {
+    let define = |filter, keys: &[Expr], aggregates: &[Aggregate]| ViewDefinition {
+        kind: ViewKind::Materialized,
+        sql: String::new(),
+        plan: build_plan(filter, keys.to_vec(), aggregates.to_vec()),
+    };
+    let [port, firm, hold, dwell] = [PORT, FIRM, HOLD, DWELL].map(Expr::Value);
+    let sums = [
+        Aggregate::from_column(AggregateFunction::Sum, DWELL),
+        count_long_dwells(),
+    ];
+    vec![
+        ViewDefinition::for_index(String::new(), PORT),
+        ViewDefinition::for_index(String::new(), HOLD),
+        define(Expr::TRUE, &[port.clone(), firm.clone(), get_day()], &sums),
+        define(Expr::TRUE, &[firm.clone(), hold, port], &sums),
+        define(Expr::TRUE, &[get_day(), dwell, firm.clone()], &[]),
+        define(test_minimum(DWELL, 40), &[firm, get_day()], &sums),
+    ]
+}
+
+fn build_schema(is_nullable: bool) -> TableSchema {
+    let columns = [
+        ("port", DataType::Integer, Role::Dimension),
+        ("firm", DataType::Integer, Role::Dimension),
+        ("hold", DataType::Boolean, Role::Dimension),
+        ("time", DataType::Timestamp, Role::Time),
+        ("dwell", DataType::Integer, Role::Measure),
+        ("id", DataType::BigInt, Role::Identifier),
+    ];
+    let to_column = |(name, data_type, role)| Column {
+        is_nullable,
+        ..Column::new(name, data_type, role)
+    };
+    TableSchema::new(columns.map(to_column).into()).unwrap()
+}
+
+fn generate_rows(rng: &mut StdRng, is_nullable: bool) -> RowBatch {
+    let mut generate_value = |column, row: i64| {
+        let value = match column {
+            // A whole block of NULL ports is stored as an omitted run.
+            PORT if is_nullable && row / 1_024 == 1 => return Value::Null,
+            _ if is_nullable && rng.random_ratio(1, 15) => return Value::Null,
+            PORT if rng.random_ratio(2, 5) => 7,
+            PORT => rng.random_range(0..PORT_COUNT),
+            FIRM => rng.random_range(0..4),
+            HOLD => rng.random_ratio(1, 10).into(),
+            TIME => FIRST_DAY * MICROSECONDS_PER_DAY + row * (MICROSECONDS_PER_DAY / 700),
+            DWELL => rng.random_range(-20..100),
+            _ => row,
+        };
+        Value::Integer(value.into())
+    };
+    let columns = (0..=ID).map(|column| {
+        (0..ROW_COUNT)
+            .map(|row| generate_value(column, row))
+            .collect()
+    });
+    RowBatch {
+        columns: columns.collect(),
+    }
+}
+
+impl Fixture {
+    pub fn new(is_nullable: bool) -> Self {
+        let mut config = build_genesis_config(4, 1);
+        config.geometry = GEOMETRY;
+        let (mut chain, owner) = (TestChain::from_config(config), derive_user_key(0));
+        let schema = build_schema(is_nullable);
+        let (table, layout) = (
+            chain.create_table(&owner, "calls", schema.clone()),
+            Layout::new(&schema),
+        );
+        for column in [PORT, FIRM] {
+            let values =
+                (0..[PORT_COUNT, 4][usize::from(column)]).map(|x| Value::Integer(x.into()));
+            let operation = Operation::RegisterValues {
+                table,
+                column,
+                values: values.collect(),
+            };
+            chain.execute_operation(&owner, operation).unwrap();
+        }
+        let batch = generate_rows(&mut StdRng::seed_from_u64(1), is_nullable);
+        let rows = batch
+            .encode(&schema, chain.state.get_dictionaries(table).unwrap())
+            .unwrap();
+
+        let directory = tempfile::tempdir().unwrap();
+        let store = Store::open(directory.path()).unwrap();
+        let mut lane = chain.state.get_lane(table, LaneId::Stream(0)).unwrap();
+        let append = Append {
+            table,
+            lane: lane.id,
+            epoch: 0,
+            first_row: 0,
+            open_units: &[],
+            layout: &layout,
+            seed: [7; 32],
+            batches: &[(owner.identity(), rows.clone())],
+        };
+        let built = build_units(&KEY, &store, &append).unwrap();
+        store.insert_objects(&built.objects).unwrap();
+        let batch = BatchInfo {
+            writer: owner.identity(),
+            session: SessionId {
+                expires_at_ms: SessionId::NEVER_EXPIRES,
+                nonce: [0; 16],
+            },
+            sequence: 0,
+            content_digest: Digest::default(),
+            row_count: ROW_COUNT as u32,
+        };
+        let mut chunk =
+            chain.build_synthetic_chunk(&mut lane, vec![batch], |_| built.units[0].days);
+        chunk.units.clone_from(&built.units);
+        chain.commit_record(chain.certify_chunk(chunk)).unwrap();
+
+        let mut views = Vec::new();
+        for (id, definition) in (0..).zip(list_definitions()) {
+            let view_layout = ViewLayout::new(GEOMETRY, &schema, &definition).unwrap();
+            let view = PreparedView::new(ViewId(id), view_layout, layout.clone());
+            let operation = Operation::CreateView {
+                table,
+                name: format!("view_{id}"),
+                definition,
+            };
+            chain.execute_operation(&owner, operation).unwrap();
+            let mut attest_unit = |unit: &Unit| {
+                let reader = store.open_unit(unit.content).unwrap();
+                let data = ViewData::derive(&KEY, &reader, &view).unwrap();
+                let views = vec![data.build_attestation(GEOMETRY, &view)];
+                let message = ViewBackfill {
+                    table,
+                    unit: unit.id,
+                    views,
+                };
+                let certificate = chain.sign_certificate(&lane.candidates, message);
+                chain
+                    .commit_record(Record::ViewBackfill(certificate))
+                    .unwrap();
+                codec::decode(&codec::encode(&data)).unwrap()
+            };
+            let data = (built.units.iter())
+                .map(|unit| is_attestable(unit.info()).then(|| attest_unit(unit)));
+            let data = data.collect();
+            views.push((view, data));
+        }
+        let units = chain.state.list_units(table, None).unwrap();
+        Self {
+            units: units
+                .iter()
+                .map(|stored| Unit::clone(stored.unit))
+                .collect(),
+            table: chain.state.get_table(table).unwrap(),
+            chain,
+            rows,
+            store,
+            views,
+            _directory: directory,
+        }
+    }
+
+    pub fn compile_query(&self, plan: &QueryPlan) -> CompiledQuery {
+        CompiledQuery::new(&self.chain.genesis, &self.table, plan).unwrap()
+    }
+
+    pub fn execute_reference(&self, plan: &QueryPlan) -> QueryResult {
+        let layout = Layout::new(&self.table.definition.schema);
+        tallyhouse_plan::reference::execute_plan(plan, &layout, std::slice::from_ref(&self.rows))
+    }
+
+    /// Proves `plan` in one piece. `choose_view` receives the views that are useful for a unit.
+    pub fn prove_answer(
+        &self,
+        plan: &QueryPlan,
+        mut choose_view: impl FnMut(&[usize]) -> Option<usize>,
+    ) -> Answer {
+        let query = self.compile_query(plan);
+        let manifest_query = query.build_manifest_query(true);
+        let useful = Vec::from_iter(
+            self.views
+                .iter()
+                .map(|(view, _)| query.bind_useful_view(&view.layout)),
+        );
+        let (mut units, mut choices, mut covers, mut views) =
+            (Vec::new(), Vec::new(), Vec::new(), BTreeMap::new());
+        for (index, unit) in self.units.iter().enumerate() {
+            if manifest_query
+                .days
+                .is_some_and(|days| !days.overlaps(unit.days))
+            {
+                continue;
+            }
+            let is_useful = |view: &usize| {
+                let has_days = (useful[*view].as_ref())
+                    .is_some_and(|(_, days)| days.union(unit.days) == *days);
+                has_days && is_attestable(unit.info())
+            };
+            let choice =
+                choose_view(&Vec::from_iter((0..useful.len()).filter(is_useful))).map(|view| {
+                    let ((view, data), (bound, _)) =
+                        (&self.views[view], useful[view].as_ref().unwrap());
+                    views.insert(view.id, bound.clone());
+                    (view, data[index].as_ref().unwrap(), bound.filter())
+                });
+            covers.push(
+                choice.map(|(view, data, filter)| {
+                    data.tree.prove_cover(view.id, filter, |_, _| true)
+                }),
+            );
+            units.push(manifest_query.project_unit(unit));
+            choices.push((self.store.open_unit(unit.content).unwrap(), choice));
+        }
+        let (statement, sources) =
+            (query.build_covered_statement(&Vec::from_iter(&units), &covers, &views)).unwrap();
+        let read_input = |&InputId { unit, vector }| match &choices[sources[unit].unit] {
+            (reader, None) => (
+                reader.read_vector(vector).unwrap(),
+                reader.read_hint(vector).unwrap(),
+            ),
+            (reader, Some((view, data, filter))) => {
+                let (part, _) = data
+                    .tree
+                    .select_parts(filter)
+                    .nth(sources[unit].part)
+                    .unwrap();
+                let inputs = data.read_inputs(GEOMETRY, reader, view, &[(part, vector)]);
+                let (values, hint) = inputs.unwrap().remove(0);
+                (UnitVector::from(values), hint)
+            }
+        };
+        let stored = Vec::from_iter(statement.list_inputs().iter().map(read_input));
+        let inputs = Vec::from_iter(stored.iter().map(|(vector, hint)| InputData {
+            runs: vector.iter_runs().collect(),
+            hint: hint.clone(),
+        }));
+        let (proof, secret) = prove_piece(&KEY, &statement, &inputs).unwrap();
+        let verified = verify_piece(
+            &statement,
+            &proof,
+            &mut BatchVerifier::new(KEY.verifier_key()),
+        )
+        .unwrap();
+        let pieces = [(&verified, &secret)];
+        let (result, final_proof) =
+            prove_final(&KEY, query.circuit(), &query.context().0, &pieces).unwrap();
+        let manifest = self
+            .chain
+            .state
+            .prove_manifest(&query.build_manifest_query(!views.is_empty()));
+        Answer {
+            format_version: ANSWER_FORMAT_VERSION,
+            manifest: manifest.unwrap(),
+            views: views
+                .iter()
+                .map(|(id, view)| (*id, view.layout().clone()))
+                .collect(),
+            pieces: vec![Piece {
+                unit_indexes: (0..units.len() as u32).collect(),
+                covers,
+                proof,
+            }],
+            result,
+            long_texts: Vec::new(),
+            final_proof,
+        }
+    }
+
+    pub fn verify_answer(
+        &self,
+        plan: &QueryPlan,
+        answer: &Answer,
+    ) -> Result<QueryResult, AnswerError> {
+        let (header, query) = (self.chain.state.header(), self.compile_query(plan));
+        verify_answer(
+            KEY.verifier_key(),
+            header,
+            &query,
+            &codec::encode(answer),
+            &NoCache,
+        )
+        .map(|x| x.result)
+    }
+}

@@ -1,0 +1,5 @@
+//! Answers that read views, with real proofs against a signed state.
+
+mod answers;
+mod fixture;
+mod forgeries;
