@@ -9,13 +9,13 @@ use std::{
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyhouse_commit::VerifierKey;
-use tallyhouse_ledger::{Genesis, Header, TableName};
+use tallyhouse_ledger::{Genesis, Header, StateProof, TableName};
 use tallyhouse_plan::QueryPlan;
 use tallyhouse_primitives::{Digest, Identity};
-use tallyhouse_sql::{Access, Catalog, PlanOutput, TableInfo};
+use tallyhouse_sql::{Access, Catalog, NamedRelation, PlanOutput, Query, TableInfo};
 use tallyhouse_verifier::{CompiledQuery, PieceCache, verify_answer};
 
-use crate::{ClientError, TableSnapshot, wallet::Charge};
+use crate::{ClientError, TableSnapshot, tables::UNKNOWN_TABLE_SQLSTATE, wallet::Charge};
 
 /// A verified answer to one plan.
 pub(crate) struct PlanAnswer {
@@ -33,6 +33,12 @@ pub(crate) trait AnswerSource: Sync {
         name: &TableName,
     ) -> impl Future<Output = Result<TableSnapshot, ClientError>> + Send;
 
+    /// Returns the materialized view `name`, if it exists.
+    fn read_view(
+        &self,
+        name: &TableName,
+    ) -> impl Future<Output = Result<Option<(Query, StateProof)>, ClientError>> + Send;
+
     fn answer_plan(
         &self,
         table: &TableSnapshot,
@@ -44,6 +50,8 @@ pub(crate) trait AnswerSource: Sync {
 #[derive(Default)]
 pub(crate) struct QueryRecord {
     pub tables: BTreeMap<TableName, (Arc<TableSnapshot>, Arc<TableInfo>)>,
+    /// The proofs of the views that the query names.
+    pub views: BTreeMap<TableName, StateProof>,
     /// By [`compute_plan_id`].
     pub answers: BTreeMap<Digest, PlanAnswer>,
 }
@@ -160,6 +168,20 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
         name: &tallyhouse_sql::TableName,
     ) -> Result<Arc<TableInfo>, ClientError> {
         Ok(self.open_table(name).await?.1)
+    }
+
+    async fn get_relation(
+        &self,
+        name: &tallyhouse_sql::TableName,
+    ) -> Result<NamedRelation, ClientError> {
+        let error = match self.get_table(name).await {
+            Err(error) if error.sqlstate == UNKNOWN_TABLE_SQLSTATE => error,
+            result => return result.map(NamedRelation::Table),
+        };
+        let name = resolve_name(name, self.default_namespace);
+        let (query, proof) = self.source.read_view(&name).await?.ok_or(error)?;
+        self.record.lock().views.insert(name, proof);
+        Ok(NamedRelation::View(query))
     }
 
     async fn execute_plan(

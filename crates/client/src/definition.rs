@@ -12,7 +12,7 @@ use tallyhouse_views::ViewLayout;
 use tokio::time::Instant;
 
 use crate::{
-    Client, ClientError, Response,
+    Client, ClientError, HeaderChoice, Response,
     catalog::resolve_name,
     error::DUPLICATE_TABLE_SQLSTATE,
     query::{Attempt, RemoteCatalog},
@@ -43,6 +43,15 @@ fn ignore_error(
 }
 
 impl Client {
+    /// Selects a state that is newer than this call.
+    pub(crate) fn choose_current_header(&self) -> HeaderChoice {
+        HeaderChoice::Latest {
+            is_release_point: false,
+            min_height: 1,
+            min_timestamp_ms: self.session().clock().now_ms(),
+        }
+    }
+
     /// Runs `read` on a state that is newer than this call, and so includes every earlier statement.
     pub(crate) async fn read_current_state<T>(
         &self,
@@ -50,12 +59,7 @@ impl Client {
         deadline: Instant,
         read: impl Fn(&ProvenState<'_>) -> T,
     ) -> Result<T, ClientError> {
-        let min_timestamp_ms = self.session().clock().now_ms();
-        let header = crate::HeaderChoice::Latest {
-            is_release_point: false,
-            min_height: 1,
-            min_timestamp_ms,
-        };
+        let header = self.choose_current_header();
         let attempt = || self.session().read_state(header, queries.clone(), &read);
         Ok(retry_until(deadline, attempt).await?.value)
     }

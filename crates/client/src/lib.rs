@@ -15,6 +15,7 @@ mod saved;
 mod session;
 mod state_file;
 mod tables;
+mod views;
 mod wallet;
 mod write;
 
@@ -34,3 +35,4 @@ pub use write::{
 mod profile;
 
 pub use profile::{Profile, ProfileFile};
+pub use views::ViewProgress;

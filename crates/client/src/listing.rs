@@ -218,6 +218,7 @@ impl Client {
                     table.table.head.version,
                     terms.map_or(0, |terms| terms.price),
                 ));
+                lines.extend(self.explain_views(&table, &compiled).await?);
             }
             Ok(lines)
         };

@@ -5,14 +5,14 @@ use std::{sync::Arc, time::Duration};
 use moka::sync::Cache;
 use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_commit::VerifierKey;
-use tallyhouse_ledger::{Lane, LaneId, TableId, TableName};
+use tallyhouse_ledger::{Lane, LaneId, StateProof, StateQuery, TableId, TableName};
 use tallyhouse_plan::QueryPlan;
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::messages::{
     query::{AnswerQuery, QueryRequest},
     state::{HeaderChoice, ListCandidates},
 };
-use tallyhouse_sql::PlanOutput;
+use tallyhouse_sql::{PlanOutput, Query};
 use tallyhouse_verifier::PieceCache;
 use tokio::{sync::Mutex, time::Instant};
 
@@ -20,6 +20,7 @@ use crate::{
     Client, ClientError, Session, TableSnapshot,
     catalog::{AnswerSource, PlanAnswer, compile_query, compute_plan_id},
     session::{CALL_TIMEOUT, READ_HEDGE_DELAY},
+    views::find_view,
     wallet::{Charge, Wallet},
 };
 
@@ -107,20 +108,25 @@ impl<'a> RemoteSource<'a> {
         }
     }
 
+    fn choose_header(&self, is_release_point: bool, min_height: u64) -> HeaderChoice {
+        let mut choice = self
+            .session
+            .choose_recent_header(is_release_point, min_height);
+        if let HeaderChoice::Latest {
+            min_timestamp_ms, ..
+        } = &mut choice
+        {
+            *min_timestamp_ms = self.minimum.timestamp_ms.max(*min_timestamp_ms);
+        }
+        choice
+    }
+
     /// Reads the first table of a query, at a header from which the query can be answered.
     async fn read_first_table(&self, name: &TableName) -> Result<TableSnapshot, ClientError> {
         let mut min_height = self.minimum.height;
         loop {
             let is_release_point = self.caches.release_tables.contains_key(name);
-            let mut choice = self
-                .session
-                .choose_recent_header(is_release_point, min_height);
-            if let HeaderChoice::Latest {
-                min_timestamp_ms, ..
-            } = &mut choice
-            {
-                *min_timestamp_ms = self.minimum.timestamp_ms.max(*min_timestamp_ms);
-            }
+            let choice = self.choose_header(is_release_point, min_height);
             let table = self.session.read_table(name, choice).await?;
             if table.lacks_release_point() {
                 self.caches.release_tables.insert(name.clone(), ());
@@ -269,6 +275,25 @@ impl AnswerSource for RemoteSource<'_> {
             ));
         }
         Ok(table)
+    }
+
+    async fn read_view(
+        &self,
+        name: &TableName,
+    ) -> Result<Option<(Query, StateProof)>, ClientError> {
+        let read_at = |header| {
+            let queries = vec![StateQuery::View(name.clone())];
+            self.session
+                .read_state(header, queries, |state| find_view(state, name))
+        };
+        // The view's table may be the one that selects the header.
+        let recent = read_at(self.choose_header(false, self.minimum.height)).await?;
+        let Some((table, _)) = recent.value else {
+            return Ok(None);
+        };
+        let height = self.read_table(&table).await?.header().height;
+        let read = read_at(HeaderChoice::AtHeight(height)).await?;
+        Ok(read.value.map(|(_, query)| (query, read.evidence.proof)))
     }
 
     async fn answer_plan(

@@ -10,7 +10,7 @@ use tallyhouse_plan::QueryPlan;
 use tallyhouse_primitives::{Digest, Identity, codec};
 use tallyhouse_rpc::{credentials::decode_verifier_key, messages::state::StateEvidence};
 use tallyhouse_schema::{Dictionaries, Dictionary};
-use tallyhouse_sql::{Bindings, Datum, SqlType, Statement, parse_statement};
+use tallyhouse_sql::{Bindings, Datum, Query, SqlType, Statement, parse_statement};
 use tallyhouse_verifier::NoCache;
 
 use crate::{
@@ -19,6 +19,7 @@ use crate::{
         AnswerSource, PlanAnswer, QueryRecord, RecordingCatalog, compile_query, compute_plan_id,
     },
     tables::{read_table_access, report_unknown_table},
+    views::find_view,
 };
 
 /// A longer file is read as a truncated one.
@@ -42,6 +43,7 @@ pub struct SavedAnswer {
     namespace: Identity,
     certified: Option<CertifiedHeader>,
     tables: BTreeMap<TableName, (StateProof, Dictionaries)>,
+    views: BTreeMap<TableName, StateProof>,
     answers: BTreeMap<Digest, Bytes>,
 }
 
@@ -92,6 +94,7 @@ impl SavedAnswer {
                     )
                 })
                 .collect(),
+            views: record.views.clone(),
             answers: record
                 .answers
                 .iter()
@@ -216,6 +219,17 @@ impl AnswerSource for SavedSource<'_> {
             dictionaries,
             evidence,
         })
+    }
+
+    async fn read_view(
+        &self,
+        name: &TableName,
+    ) -> Result<Option<(Query, StateProof)>, ClientError> {
+        let Some(proof) = self.saved.views.get(name) else {
+            return Ok(None);
+        };
+        let view = proof.verify(&self.certified.header, |state| find_view(state, name))?;
+        Ok(view.map(|(_, query)| (query, proof.clone())))
     }
 
     async fn answer_plan(

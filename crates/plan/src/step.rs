@@ -48,6 +48,7 @@ impl StepFunction {
     pub fn from_points(default: i128, points: impl IntoIterator<Item = (I256, i128)>) -> Self {
         let mut points = Vec::from_iter(points);
         points.sort_unstable();
+        points.dedup();
         let to_steps = |(input, value)| [(input, value), (input + I256::ONE, default)];
         Self::new(default, points.into_iter().flat_map(to_steps))
     }

@@ -84,7 +84,11 @@ impl<T: Send + Sync + 'static> ProofCache<T> {
 }
 
 /// Answers queries from the rows in `store` and their views.
-pub fn start_service(context: ServiceContext, store: Arc<Store>, materializer: Arc<Materializer>) -> std::io::Result<()> {
+pub fn start_service(
+    context: ServiceContext,
+    store: Arc<Store>,
+    materializer: Arc<Materializer>,
+) -> std::io::Result<()> {
     // The other half of the budget is for caches, ingest, the chain and mapped files.
     let proving_bytes = context.memory_budget_bytes / 2;
     let cache_bytes = context

@@ -60,7 +60,7 @@ impl UsableViews {
         &'a self,
         unit: &'a Unit,
     ) -> impl Iterator<Item = (&'a Arc<PreparedView>, &'a PartFilter, &'a ViewAttestation)> {
-        let views = (self.prepared.iter()).filter(|(_, days)| days.union(unit.days) == *days);
+        let views = (self.prepared.iter()).filter(|(_, days)| days.contains_range(unit.days));
         views.filter_map(|(view, _)| {
             let attestation = unit.views.iter().find(|other| other.view == view.id)?;
             Some((view, self.bound[&view.id].filter(), attestation))

@@ -45,6 +45,11 @@ impl DayRange {
         }
     }
 
+    /// An empty `other` must be [`Self::EMPTY`].
+    pub fn contains_range(self, other: Self) -> bool {
+        self.union(other) == self
+    }
+
     pub fn overlaps(self, other: Self) -> bool {
         self.first.max(other.first) <= self.last.min(other.last)
     }

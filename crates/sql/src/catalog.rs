@@ -7,7 +7,7 @@ use tallyhouse_plan::{AggregatePolicy, QueryPlan, QueryResult, TableBounds};
 use tallyhouse_primitives::Identity;
 use tallyhouse_schema::{DayRange, Dictionaries, Dictionary, TableSchema};
 
-use crate::{Datum, SqlError, SqlType};
+use crate::{Datum, Query, SqlError, SqlType};
 
 /// The tables of one signed header.
 ///
@@ -24,6 +24,14 @@ pub trait Catalog: Sync {
         name: &TableName,
     ) -> impl Future<Output = Result<Arc<TableInfo>, Self::Error>> + Send;
 
+    /// Returns what `name` refers to in a `FROM` clause.
+    fn get_relation(
+        &self,
+        name: &TableName,
+    ) -> impl Future<Output = Result<NamedRelation, Self::Error>> + Send {
+        async { Ok(NamedRelation::Table(self.get_table(name).await?)) }
+    }
+
     /// Returns the verified result of a plan that is valid and that the table's grant allows.
     /// Independent plans of one statement are executed concurrently.
     fn execute_plan(
@@ -31,6 +39,13 @@ pub trait Catalog: Sync {
         name: &TableName,
         plan: &QueryPlan,
     ) -> impl Future<Output = Result<Arc<PlanOutput>, Self::Error>> + Send;
+}
+
+#[derive(Debug, Clone, PartialEq)]
+pub enum NamedRelation {
+    Table(Arc<TableInfo>),
+    /// The defining query of a materialized view, whose table is in the view's namespace.
+    View(Query),
 }
 
 /// `name`, or `"<identity>".name`.

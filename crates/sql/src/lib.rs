@@ -16,7 +16,7 @@ mod query;
 mod statement;
 mod value;
 
-pub use catalog::{Access, Bindings, Catalog, PlanOutput, TableInfo, TableName};
+pub use catalog::{Access, Bindings, Catalog, NamedRelation, PlanOutput, TableInfo, TableName};
 pub use error::{SqlError, SqlState};
 pub use local::MAX_ROWS;
 pub use output::{Description, Explanation, OutputColumn, QueryOutput};

@@ -9,9 +9,9 @@ use tallyhouse_plan::{
 };
 
 use crate::{
-    Access, Bindings, Catalog, Description, Explanation, PlanOutput, Query, QueryOutput, SqlError,
-    SqlType, TableName,
-    bind::{Binder, Tables},
+    Access, Bindings, Catalog, Description, Explanation, NamedRelation, PlanOutput, Query,
+    QueryOutput, SqlError, SqlType, TableName,
+    bind::{Binder, Tables, Views},
     error::bail,
     explain,
     local::{Context, Evaluator, Rows},
@@ -145,9 +145,10 @@ impl Query {
         catalog: &C,
         declared_types: &[Option<SqlType>],
     ) -> Result<Execution, C::Error> {
-        let mut tables = Tables::new();
+        let (mut tables, mut views) = (Tables::new(), Views::new());
         loop {
             let mut binder = Binder::new(&tables, declared_types);
+            binder.views = Some(&views);
             let bound = binder.bind_statement(&self.syntax);
             let (parameter_types, allocator) = (binder.list_parameter_types(), binder.allocator);
             let Some(name) = binder.missing_table else {
@@ -165,8 +166,10 @@ impl Query {
                     output: QueryOutput::default(),
                 });
             };
-            let table = catalog.get_table(&name).await?;
-            tables.insert(name, table);
+            match catalog.get_relation(&name).await? {
+                NamedRelation::Table(table) => drop(tables.insert(name, table)),
+                NamedRelation::View(query) => drop(views.insert(name, query.syntax)),
+            }
         }
     }
 }

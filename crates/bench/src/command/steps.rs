@@ -26,7 +26,7 @@ use crate::{
 const START_DELAY_MS: u64 = 3_000;
 /// Lets every node reach a release point after the last write.
 const SETTLE_DELAY: Duration = Duration::from_secs(3);
-const IDLE_TIMEOUT: Duration = Duration::from_secs(1_800);
+const VIEW_TIMEOUT: Duration = Duration::from_secs(1_800);
 const IDLE_QUERY_TIMEOUT: Duration = Duration::from_secs(300);
 
 impl Bench<'_> {
@@ -41,22 +41,26 @@ impl Bench<'_> {
         anyhow::bail!("the table {name} does not exist; run the step `setup` first")
     }
 
-    /// Waits until the table's version has not changed for [`SETTLE_DELAY`], which lets the nodes
-    /// finish building its views. A run with a start time does not wait.
-    async fn wait_until_idle(&self, name: &str) -> anyhow::Result<Table> {
-        let (mut table, deadline) = (self.read_table(name).await?, Instant::now() + IDLE_TIMEOUT);
+    /// Waits until the nodes have attested all views. A run with a start time does not wait.
+    async fn wait_for_views(&self, name: &str) -> anyhow::Result<Table> {
+        let (owner, table) = (
+            self.participants.open_owner()?,
+            self.read_table(name).await?,
+        );
+        let deadline = Instant::now() + VIEW_TIMEOUT;
         while self.options.start_at.is_none() && !self.timeline.is_stopped() {
+            let mut views = owner.read_view_progress(table.id, deadline.into()).await?;
+            views.retain(|view| view.attested_unit_count < view.unit_count);
             ensure!(
                 Instant::now() < deadline,
-                "{name} still changes after {IDLE_TIMEOUT:?}, expected no other writer"
+                "views are incomplete after {VIEW_TIMEOUT:?}: {views:?}"
             );
             tokio::time::sleep(SETTLE_DELAY).await;
-            let previous = std::mem::replace(&mut table, self.read_table(name).await?);
-            if previous.head.version == table.head.version {
+            if views.is_empty() {
                 break;
             }
         }
-        Ok(table)
+        self.read_table(name).await
     }
 
     /// Refuses flags that differ from those with which the directory was first used.
@@ -283,7 +287,7 @@ impl Bench<'_> {
         let mut faults = Vec::new();
         let Table {
             id: table_id, head, ..
-        } = self.wait_until_idle(table.name).await?;
+        } = self.wait_for_views(table.name).await?;
         let (actual, expected) = (head.row_count, options.rows);
         ensure!(
             actual >= expected,

@@ -2,10 +2,10 @@
 
 use std::{fs, path::PathBuf, time::Duration};
 
-use anyhow::{Context, bail};
+use anyhow::Context;
 use tallyhouse_client::{
     Client, StatementOptions, retry_until,
-    sql::{Statement, parse_statement, split_statements},
+    sql::{Query, Statement, parse_statement, split_statements},
 };
 use tallyhouse_ledger::{MAX_OPERATIONS, Operation, ProvenState, StateQuery, StateReader, Table};
 use tallyhouse_primitives::Identity;
@@ -31,10 +31,10 @@ pub struct SetupOptions {
     /// The credits that a buyer pays for each answer
     #[arg(long, default_value_t = 5)]
     pub price: u64,
-    /// Use the CREATE MATERIALIZED VIEW statements of FILE in place of the workload's
+    /// Use the CREATE MATERIALIZED VIEW and CREATE INDEX statements of FILE in place of the workload's
     #[arg(long, value_name = "FILE")]
     pub views: Option<PathBuf>,
-    /// Declare no materialized views, and drop those that exist
+    /// Declare no materialized views or indexes, and drop those that exist
     #[arg(long, conflicts_with = "views")]
     pub no_views: bool,
 }
@@ -144,14 +144,28 @@ pub async fn set_up_tables(
     Ok(())
 }
 
+/// The query of a materialized view, or the column of an index.
+type Definition = (Option<Query>, Option<String>);
+
+/// Returns the name of the view that `sql` creates, if any, and what it defines.
+fn describe_view(sql: &str) -> anyhow::Result<(Option<String>, Definition)> {
+    Ok(match parse_statement(sql)? {
+        Statement::CreateView { view, query, .. } => (Some(view.name), (Some(query), None)),
+        Statement::CreateIndex { index, column, .. } => (Some(index.name), (None, Some(column))),
+        Statement::Query(query) => (None, (Some(query), None)),
+        _ => (None, (None, None)),
+    })
+}
+
 /// Makes the table's views exactly those of `script`, and keeps those that are unchanged.
 async fn replace_views(owner: &Client, table: Option<Table>, script: &str) -> anyhow::Result<()> {
     let mut missing = Vec::new();
     for sql in split_statements(script)? {
-        let Statement::CreateView { view, query, .. } = parse_statement(sql)? else {
-            bail!("expected only CREATE MATERIALIZED VIEW statements, found: {sql}");
-        };
-        missing.push((view.name, query, sql));
+        let (name, definition) = describe_view(sql)?;
+        let name = name.with_context(|| {
+            format!("expected CREATE MATERIALIZED VIEW or CREATE INDEX, found: {sql}")
+        })?;
+        missing.push((name, definition, sql));
     }
     let existing = match table {
         Some(table) => {
@@ -163,13 +177,10 @@ async fn replace_views(owner: &Client, table: Option<Table>, script: &str) -> an
         None => Vec::new(),
     };
     for view in existing {
-        let definition = match parse_statement(&view.definition.sql)? {
-            Statement::Query(query) | Statement::CreateView { query, .. } => Some(query),
-            _ => None,
-        };
+        let (_, definition) = describe_view(&view.definition.sql)?;
         match missing
             .iter()
-            .position(|(name, query, _)| *name == view.name && definition.as_ref() == Some(query))
+            .position(|(name, other, _)| *name == view.name && *other == definition)
         {
             Some(index) => drop(missing.remove(index)),
             None => {

@@ -13,3 +13,13 @@ CREATE MATERIALIZED VIEW lane_days AS
   SELECT port, origin_port, date_trunc('day', arrived_at) AS day,
          count(*) AS row_count, sum(freight_usd) AS freight_sum
   FROM shipments GROUP BY 1, 2, 3;
+
+CREATE MATERIALIZED VIEW container_days AS
+  SELECT container_type, customs_hold, port, date_trunc('day', arrived_at) AS day,
+         count(*) AS row_count, count(dwell_minutes) AS dwell_count, sum(dwell_minutes) AS dwell_sum
+  FROM shipments GROUP BY 1, 2, 3, 4;
+
+CREATE INDEX ON shipments (port);
+CREATE INDEX ON shipments (firm);
+CREATE INDEX ON shipments (commodity);
+CREATE INDEX ON shipments (origin_port);

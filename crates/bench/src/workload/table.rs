@@ -64,7 +64,7 @@ pub struct TableSpec {
     pub name: &'static str,
     /// The `CREATE TABLE` statement from its column list on.
     pub definition: &'static str,
-    /// `CREATE MATERIALIZED VIEW` statements.
+    /// `CREATE MATERIALIZED VIEW` and `CREATE INDEX` statements.
     pub views: &'static str,
     pub columns: Vec<ColumnSpec>,
     pub time_column: usize,

@@ -5,3 +5,4 @@ mod forgeries;
 mod payments;
 mod queries;
 mod sharing;
+mod views;

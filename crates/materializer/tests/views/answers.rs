@@ -83,7 +83,7 @@ fn generate_plan(rng: &mut StdRng) -> QueryPlan {
 #[test]
 fn random_plans_match_the_reference() {
     let seed_count =
-        std::env::var("TALLYHOUSE_VIEW_SEEDS").map_or(40, |count| count.parse().unwrap());
+        std::env::var("TALLYHOUSE_VIEW_SEEDS").map_or(150, |count| count.parse().unwrap());
     for is_nullable in [false, true] {
         let fixture = Fixture::new(is_nullable);
         let check_seed = |seed: u64| {

@@ -282,7 +282,7 @@ impl Fixture {
             }
             let is_useful = |view: &usize| {
                 let has_days = (useful[*view].as_ref())
-                    .is_some_and(|(_, days)| days.union(unit.days) == *days);
+                    .is_some_and(|(_, days)| days.contains_range(unit.days));
                 has_days && is_attestable(unit.info())
             };
             let choice =

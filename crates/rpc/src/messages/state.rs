@@ -3,7 +3,9 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_ledger::{CertifiedHeader, Header, LaneId, StateProof, StateQuery, TableId};
+use tallyhouse_ledger::{
+    CertifiedHeader, Header, LaneId, ManifestProof, ManifestQuery, StateProof, StateQuery, TableId,
+};
 use tallyhouse_primitives::NodeId;
 use tallyhouse_schema::{ColumnIndex, Value};
 
@@ -88,6 +90,20 @@ impl Rpc for ReadDictionary {
     type Response = Vec<Value>;
 }
 
+/// Returns the proof of a table's units at exactly `height`.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ReadManifest {
+    pub query: ManifestQuery,
+    pub height: u64,
+}
+
+impl Rpc for ReadManifest {
+    const METHOD: &'static str = "/tallyhouse.v1.State/ReadManifest";
+    const MAX_RESPONSE_BYTES: usize = 64 << 20;
+    const MAX_CONCURRENT_REQUESTS: usize = 16;
+    type Response = ManifestProof;
+}
+
 /// Returns the current candidates of a lane. The response is an unverified routing hint.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ListCandidates {
@@ -149,10 +165,17 @@ async fn read_dictionary(chain: Chain, request: ReadDictionary) -> Result<Vec<Va
     Ok(values.take(MAX_DICTIONARY_PAGE_VALUES).cloned().collect())
 }
 
+async fn read_manifest(chain: Chain, request: ReadManifest) -> Result<ManifestProof, RpcError> {
+    let timeout = Duration::from_millis(MAX_WAIT_MS.into());
+    let block = chain.wait_for_block(request.height, timeout).await?;
+    Ok(block.state.prove_manifest(&request.query)?)
+}
+
 /// Answers the calls of this module from `chain`.
 pub fn register_state_handlers(router: &Router, chain: &Chain) {
     router.register_method(chain, |chain, _, request| read_state(chain, request));
     router.register_method(chain, |chain, _, request| read_dictionary(chain, request));
+    router.register_method(chain, |chain, _, request| read_manifest(chain, request));
     router.register_method(chain, async |chain: Chain, _, request: ListCandidates| {
         Ok(chain
             .get_latest()

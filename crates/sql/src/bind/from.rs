@@ -4,7 +4,7 @@ use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
 use super::{Binder, MAX_TABLE_REFERENCES, ScopeColumn, Table};
 use crate::{
-    Access,
+    Access, TableName,
     error::{Result, bail},
     logical::{Comparison, JoinKind, Node, Operator, Relation, Scalar, Scan},
     statement::{normalize_identifier, parse_table_name},
@@ -139,12 +139,18 @@ impl<'a> Binder<'a> {
     }
 
     fn bind_named_table(&mut self, syntax: &ast::ObjectName) -> Result<Table> {
-        let name = parse_table_name(syntax)?;
+        let mut name = parse_table_name(syntax)?;
         let has_name = |(table, _): &(&ast::Cte, usize)| {
             syntax.0.len() == 1 && normalize_identifier(&table.alias.name) == name.name
         };
         if let Some(index) = self.common_tables.iter().rposition(has_name) {
             return self.bind_common_table(index);
+        }
+        name.namespace = name
+            .namespace
+            .or(self.current_view.and_then(|view| view.namespace));
+        if let Some((name, definition)) = self.views.and_then(|views| views.get_key_value(&name)) {
+            return self.bind_view(name, definition);
         }
         let Some(table) = self.tables.get(&name).cloned() else {
             self.missing_table = Some(name.clone());
@@ -171,6 +177,25 @@ impl<'a> Binder<'a> {
             ),
             columns,
         })
+    }
+
+    /// Binds the defining query of a view, which sees none of the enclosing query's names.
+    fn bind_view(&mut self, name: &'a TableName, definition: &'a ast::Query) -> Result<Table> {
+        if let Some(outer) = self.current_view.replace(name) {
+            bail!(
+                Unsupported,
+                "view {outer} reads view {name}, expected a table"
+            );
+        }
+        let (common_tables, scopes) = (self.common_tables.split_off(0), self.scopes.split_off(1));
+        let table = self.bind_query(definition);
+        self.scopes.extend(scopes);
+        (self.common_tables, self.current_view) = (common_tables, None);
+        let mut table = self.materialize(table?)?;
+        for column in &mut table.columns {
+            column.table = Some(name.name.clone());
+        }
+        Ok(table)
     }
 
     /// Binds a common table expression again for each use, so that each has its own columns.

@@ -27,9 +27,13 @@ const MAX_TABLE_REFERENCES: usize = 128;
 const MAX_SELECT_ENTRIES: usize = 1024;
 
 pub type Tables = HashMap<TableName, Arc<TableInfo>>;
+pub type Views = HashMap<TableName, Box<ast::Query>>;
 
 pub struct Binder<'a> {
     tables: &'a Tables,
+    pub views: Option<&'a Views>,
+    /// The view whose defining query is being bound.
+    current_view: Option<&'a TableName>,
     /// Set when binding fails because this table is not in `tables`.
     pub missing_table: Option<TableName>,
     pub allocator: ColumnId,
@@ -84,6 +88,8 @@ impl<'a> Binder<'a> {
     pub fn new(tables: &'a Tables, declared_types: &[Option<SqlType>]) -> Self {
         Self {
             tables,
+            views: None,
+            current_view: None,
             missing_table: None,
             allocator: ColumnId::default(),
             parameter_types: declared_types

@@ -1,0 +1,157 @@
+//! Indexes and materialized views: maintenance under faults, and answers from them.
+
+use std::time::Duration;
+
+use tallyhouse_client::{Client, ErrorKind};
+use tallyhouse_plan::{Aggregate, Expr, QueryPlan, StepFunction};
+use tallyhouse_primitives::{I256, codec};
+use tallyhouse_verifier::Answer;
+use tokio::time::Instant;
+
+use crate::fixture::{Fixture, ROW_COUNT, TIMEOUT, format_rows, query_lines, run_sql};
+
+const DAILY_QUERY: &str = "SELECT port, date_trunc('day', arrived_at) AS day, count(dwell) AS count, sum(dwell) AS total \
+                           FROM calls GROUP BY 1, 2";
+const QUERIES: [&str; 4] = [
+    "SELECT port, avg(dwell), count(*) FROM calls WHERE arrived_at >= '2024-01-09' GROUP BY 1 ORDER BY 1",
+    "SELECT date_trunc('month', arrived_at), sum(dwell) FROM calls WHERE port = 'BBB' GROUP BY 1 ORDER BY 1",
+    "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY dwell), max(dwell) FROM calls WHERE port = 'CCC'",
+    "SELECT count(*), min(dwell) FROM calls WHERE port IN ('AAA', 'ZZZ') AND arrived_at < '2024-02-03 12:00'",
+];
+
+async fn run_queries(client: &Client) -> Vec<Vec<String>> {
+    futures::future::join_all(QUERIES.map(|sql| query_lines(client, sql))).await
+}
+
+async fn create_views(fixture: &Fixture) {
+    run_sql(&fixture.owner, "CREATE INDEX ON calls (port)")
+        .await
+        .unwrap();
+    let statement = format!("CREATE MATERIALIZED VIEW daily AS {DAILY_QUERY}");
+    run_sql(&fixture.owner, &statement).await.unwrap();
+}
+
+async fn wait_for_views(fixture: &Fixture) {
+    let (table, deadline) = (
+        fixture.read_table(&fixture.owner).await,
+        Instant::now() + TIMEOUT,
+    );
+    loop {
+        let views = fixture
+            .owner
+            .read_view_progress(table.table.id, deadline)
+            .await
+            .unwrap();
+        assert!(views.len() == 2 && views[0].unit_count > 0, "{views:?}");
+        if views
+            .iter()
+            .all(|view| view.attested_unit_count == view.unit_count)
+        {
+            // Queries may name the latest release point.
+            fixture.read_table(&fixture.owner).await;
+            return;
+        }
+        assert!(Instant::now() < deadline, "{views:?}");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn views_are_backfilled_and_read_without_changing_answers() {
+    let fixture = Fixture::start_with_rows().await;
+    let owner = &fixture.owner;
+    fixture.grant_aggregate("min_group_size = 10").await;
+    let expected = run_queries(owner).await;
+    let expected_suppressed = query_lines(&fixture.buyer, QUERIES[0]).await;
+    create_views(&fixture).await;
+    wait_for_views(&fixture).await;
+    assert_eq!(run_queries(owner).await, expected);
+    assert_eq!(
+        query_lines(&fixture.buyer, QUERIES[0]).await,
+        expected_suppressed
+    );
+
+    // The view has no maximum, so the second plan can read only the index.
+    let at_port = Expr::Value(1).apply_step(StepFunction::from_points(0, [(I256::ONE, 1)]));
+    let maximum = Aggregate::from_column(tallyhouse_plan::AggregateFunction::Max, 3);
+    for (filter, aggregate, view) in [
+        (Expr::TRUE, Aggregate::COUNT_ROWS, 1),
+        (at_port, maximum, 0),
+    ] {
+        let plan = QueryPlan {
+            filter,
+            group_keys: Vec::new(),
+            aggregates: vec![aggregate],
+            suppression: None,
+        };
+        let (.., reply) = fixture.send_plan(owner, &plan).await.unwrap();
+        let answer: Answer = codec::decode(&reply.answer).unwrap();
+        assert_eq!(Vec::from_iter(answer.views.keys().map(|id| id.0)), [view]);
+    }
+    let explanation = query_lines(owner, &format!("EXPLAIN {}", QUERIES[1]))
+        .await
+        .join("\n");
+    for line in [
+        "Can use index calls_port_idx for",
+        "Can use materialized view daily for",
+    ] {
+        assert!(explanation.contains(line), "{explanation}");
+    }
+
+    let select_from = |source: &str| {
+        format!("SELECT daily.day, total FROM {source} WHERE port = 'AAA' ORDER BY 1")
+    };
+    let by_name = run_sql(owner, &select_from("daily")).await.unwrap();
+    let expected_rows = query_lines(owner, &select_from(&format!("({DAILY_QUERY}) daily"))).await;
+    assert_eq!(
+        (format_rows(&by_name), expected_rows.len()),
+        (expected_rows.clone(), 49)
+    );
+    let saved = by_name
+        .saved_answer
+        .unwrap()
+        .verify(fixture.network.genesis())
+        .await;
+    assert_eq!(format_rows(&saved.unwrap()), expected_rows);
+
+    for statement in [
+        "CREATE INDEX ON calls (dwell)",
+        "CREATE INDEX ON calls (port, dwell)",
+        "CREATE INDEX ON calls (port)",
+    ] {
+        assert_eq!(
+            run_sql(owner, statement).await.unwrap_err().kind,
+            ErrorKind::Invalid,
+            "{statement}"
+        );
+    }
+    for statement in [
+        "DROP INDEX calls_port_idx",
+        "DROP MATERIALIZED VIEW daily",
+        "DROP INDEX IF EXISTS calls_port_idx",
+    ] {
+        run_sql(owner, statement).await.unwrap();
+    }
+    assert_eq!(run_queries(owner).await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn views_follow_the_stream_while_a_holder_is_down_or_wiped() {
+    let mut fixture = Fixture::start().await;
+    create_views(&fixture).await;
+    fixture.append_rows(0..1_500).await;
+    let table = fixture.read_table(&fixture.owner).await;
+    let holder = fixture.list_coordinators(&table)[1];
+    fixture.network.kill_nodes(&[holder]).unwrap();
+    fixture.append_rows(1_500..ROW_COUNT).await;
+    wait_for_views(&fixture).await;
+    let with_views = run_queries(&fixture.owner).await;
+
+    fixture.network.wipe_nodes(&[holder]).unwrap();
+    fixture.network.start_and_wait(TIMEOUT).await.unwrap();
+    assert_eq!(run_queries(&fixture.owner).await, with_views);
+    for statement in ["DROP INDEX calls_port_idx", "DROP MATERIALIZED VIEW daily"] {
+        run_sql(&fixture.owner, statement).await.unwrap();
+    }
+    assert_eq!(run_queries(&fixture.owner).await, with_views);
+}

@@ -1,0 +1,142 @@
+//! Reads of indexes and materialized views from the verified state.
+
+use std::sync::Arc;
+
+use tallyhouse_ledger::{
+    ManifestQuery, ManifestUnit, ProvenState, StateQuery, StateReader, TableId, TableName, View,
+};
+use tallyhouse_rpc::messages::state::{HeaderChoice, ReadManifest};
+use tallyhouse_schema::DayRange;
+use tallyhouse_sql::{Query, Statement, parse_statement};
+use tallyhouse_verifier::CompiledQuery;
+use tallyhouse_views::{ViewLayout, is_attestable};
+use tokio::time::Instant;
+
+use crate::{
+    Client, ClientError, TableSnapshot,
+    definition::get_kind_name,
+    retry_until,
+    session::{CALL_TIMEOUT, READ_HEDGE_DELAY},
+};
+
+/// How far the holders of a table have attested one index or materialized view.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ViewProgress {
+    pub name: String,
+    /// The table's full blocks and segments.
+    pub unit_count: usize,
+    pub attested_unit_count: usize,
+}
+
+/// The read that [`StateQuery::View`] proves: the table and the query of a materialized view.
+pub(crate) fn find_view(state: &ProvenState<'_>, name: &TableName) -> Option<(TableName, Query)> {
+    let table = state.get_table(state.find_view_table(name)?)?;
+    let views = state.list_views(table.id);
+    let view = views.iter().find(|view| view.name == name.name)?;
+    match parse_statement(&view.definition.sql) {
+        Ok(Statement::Query(query)) => Some((table.definition.name.clone(), query)),
+        _ => None,
+    }
+}
+
+/// Returns the page count of `view` for each of `units` that has an attestation of it.
+fn list_page_counts<'a>(
+    view: &View,
+    units: impl IntoIterator<Item = &'a ManifestUnit>,
+) -> Vec<u32> {
+    let attestations = units.into_iter().flat_map(|unit| &unit.views);
+    (attestations
+        .filter(|x| x.view == view.id)
+        .map(|x| x.page_count))
+    .collect()
+}
+
+impl Client {
+    /// Returns the views of `table`, and its units within `days` with their attestations.
+    async fn read_views(
+        &self,
+        table: TableId,
+        days: Option<DayRange>,
+        header: HeaderChoice,
+    ) -> Result<(Vec<Arc<View>>, Vec<ManifestUnit>), ClientError> {
+        let (session, queries) = (self.session(), vec![StateQuery::Views(table)]);
+        let read = session
+            .read_state(header, queries, |state| state.list_views(table))
+            .await?;
+        let request = ReadManifest {
+            query: ManifestQuery {
+                table,
+                days,
+                vectors: [].into(),
+                includes_views: true,
+            },
+            height: read.header().height,
+        };
+        let attempt = async |node| {
+            let proof = session.pool().call(node, &request, CALL_TIMEOUT).await?;
+            Ok(proof.verify(read.header(), &request.query)?.units)
+        };
+        let units = session.call_any_node(READ_HEDGE_DELAY, attempt).await?;
+        Ok((read.value, units))
+    }
+
+    /// Returns the progress of each view of `table`, in a state that is newer than this call.
+    pub async fn read_view_progress(
+        &self,
+        table: TableId,
+        deadline: Instant,
+    ) -> Result<Vec<ViewProgress>, ClientError> {
+        let header = self.choose_current_header();
+        let (views, units) = retry_until(deadline, || self.read_views(table, None, header)).await?;
+        let to_progress = |view: &Arc<View>| ViewProgress {
+            name: view.name.clone(),
+            unit_count: units.iter().filter(|unit| is_attestable(unit.info)).count(),
+            attested_unit_count: list_page_counts(view, &units).len(),
+        };
+        Ok(views.iter().map(to_progress).collect())
+    }
+
+    /// Describes the units that `query` reads, and the views that workers can read instead.
+    pub(crate) async fn explain_views(
+        &self,
+        table: &TableSnapshot,
+        query: &CompiledQuery,
+    ) -> Result<Vec<String>, ClientError> {
+        let (days, header) = (
+            query.manifest_query().days,
+            HeaderChoice::AtHeight(table.header().height),
+        );
+        let (views, units) = self.read_views(table.table.id, days, header).await?;
+        let (geometry, schema) = (query.circuit().geometry(), &table.table.definition.schema);
+        let row_count: u64 = units.iter().map(|x| u64::from(x.info.row_count)).sum();
+        let describe_view = |view: &Arc<View>| {
+            let layout = ViewLayout::new(geometry, schema, &view.definition).ok()?;
+            let (bound, days) = query.bind_useful_view(&layout)?;
+            let page_counts = list_page_counts(
+                view,
+                units.iter().filter(|x| days.contains_range(x.info.days)),
+            );
+            let mut line = format!(
+                "  Can use {} {} for {} units: {} rows",
+                get_kind_name(view.definition.kind),
+                view.name,
+                page_counts.len(),
+                page_counts.into_iter().map(u64::from).sum::<u64>() << geometry.page_bits,
+            );
+            if let Some(codes) = bound.filter().get_codes() {
+                let column = schema.get_column(layout.sort_column?)?;
+                line += &format!(
+                    ", of which only the pages of {} values of {}",
+                    codes.len(),
+                    column.name
+                );
+            }
+            Some(line)
+        };
+        let summary = format!("  Covers {} units: {row_count} rows", units.len());
+        Ok([summary]
+            .into_iter()
+            .chain(views.iter().filter_map(describe_view))
+            .collect())
+    }
+}
