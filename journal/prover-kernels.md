@@ -69,6 +69,18 @@ Recomputing loses when leaves have many terms, so `memory.rs` stores level 1 for
 
 Four threads gave 2.4 to 3.0 times the speed of one on 2^23 leaves, and sixteen 3.3 to 5.6 times. Memory bandwidth is the likely limit; it was not measured.
 
+## Whole queries
+
+`cargo run --release -p tallyhouse-circuit --example one_core -- q1 q2 q3 --shuffled`: 2^24 rows on one core, with hiding, opening and the final step, at a load average of 70 to 170. Each figure is the fastest run of one process, in millions of rows a second.
+
+| Query | Goal | Processes | Slowest single run |
+|---|---|---|---|
+| Count and sum by key | 20 | 13.7, 14.2, 23.6 | 4.3 |
+| With one filter | 12 | 14.7, 17.5, 18.8 | 11.6 |
+| With four predicates | 4 | 2.6, 2.8, 2.9, 2.9 | 1.4 |
+
+The last goal is missed under that load. Integer programs take 21% of that query, the evaluation and summation of forms 18%, and the field rounds of the trees about 25%.
+
 ## Failures and wrong guesses
 
 - **The hardware prefetcher was assumed to handle sequential columns.** One load instruction held 58% of the time of the integer evaluator. Every stream now has software prefetches. Fetching into the second-level cache only, or three times further ahead, gained nothing.
