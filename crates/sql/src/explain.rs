@@ -79,6 +79,7 @@ fn describe_relation(relation: &Relation, depth: usize, lines: &mut Vec<String>)
         Node::Proved { index, .. } => format!("Proved #{}", index + 1),
         Node::Scan(scan) => format!("Scan {}", scan.name),
         Node::Values { .. } => "Local values".into(),
+        Node::Lookup { .. } => "Local look-up".into(),
         Node::Filter(_) => "Local filter".into(),
         Node::Project(_) => "Local expressions".into(),
         Node::Join(kind, _) => format!("Local join ({kind:?})"),

@@ -343,3 +343,28 @@ fn reading_a_large_table_in_full_is_refused_by_name() {
         assert!(execute(sql).is_ok(), "{sql}");
     }
 }
+
+#[test]
+fn a_correlated_subquery_is_indexed_for_a_large_dimension() {
+    let mut database = create_database();
+    database
+        .run_statement(User::Owner, "CREATE TABLE names (k VARCHAR, n INTEGER)")
+        .unwrap();
+    for first in [0, 50_000] {
+        let rows = Vec::from_iter(
+            (first..first + 50_000).map(|index| format!("('k{index}', {})", index % 4)),
+        )
+        .join(", ");
+        for target in ["t (k, v)", "names"] {
+            database
+                .run_statement(User::Owner, &format!("INSERT INTO {target} VALUES {rows}"))
+                .unwrap();
+        }
+    }
+    // Without an index, this takes 10^10 comparisons, which exceeds the limit on local steps.
+    let sql = "SELECT count(*) FROM t WHERE (SELECT n FROM names WHERE names.k = t.k) = 3";
+    assert_eq!(
+        database.run_statement(User::Owner, sql).unwrap().rows,
+        [[Datum::Integer(25_000)]]
+    );
+}

@@ -24,6 +24,34 @@ pub struct Report {
     pub mismatches: Vec<String>,
 }
 
+impl Report {
+    /// Prints the counts, and panics if there is a mismatch or if few queries were compared.
+    pub fn assert_no_mismatch(&self) {
+        println!(
+            "matched {}, also under a grant {}, failed in PostgreSQL {}",
+            self.matched_count, self.buyer_matched_count, self.oracle_error_count
+        );
+        assert!(
+            self.mismatches.is_empty(),
+            "{} mismatches:\n{}",
+            self.mismatches.len(),
+            self.mismatches.join("\n")
+        );
+        assert!(self.matched_count > 9 * self.oracle_error_count);
+    }
+}
+
+/// Returns the range in the environment variable `DIFFERENTIAL_SEEDS`, or `default` if it is unset.
+pub fn read_seeds(default: Range<u64>) -> Range<u64> {
+    let Ok(text) = std::env::var("DIFFERENTIAL_SEEDS") else {
+        return default;
+    };
+    let range = text
+        .split_once("..")
+        .and_then(|(first, end)| Some(first.parse().ok()?..end.parse().ok()?));
+    range.expect("DIFFERENTIAL_SEEDS has the form FIRST..END")
+}
+
 /// Runs `query_count` random queries on one random database for each seed, as the owner and as a
 /// buyer whose grant has every option and a minimum group size of 1.
 pub fn run_differential_test(

@@ -6,7 +6,7 @@ pub mod random;
 mod reference;
 mod system;
 
-pub use differential::{Report, compare_outputs, run_differential_test};
+pub use differential::{Report, compare_outputs, read_seeds, run_differential_test};
 pub use oracle::Postgres;
 pub use reference::ReferenceDatabase;
 pub use system::{Failure, SqlSystem, User};

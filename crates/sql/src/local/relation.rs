@@ -11,7 +11,7 @@ use super::{Context, Evaluator, Row, Rows, check_result_size};
 use crate::{
     Datum,
     error::{Result, bail},
-    logical::{ColumnId, Node, Relation, Scalar, SortKey},
+    logical::{ColumnId, ColumnSet, Node, Relation, Scalar, SortKey},
 };
 
 impl Evaluator<'_> {
@@ -31,6 +31,10 @@ impl Evaluator<'_> {
                 .iter()
                 .map(|row| self.evaluate_all(row, outer))
                 .collect::<Result<_>>()?,
+            Node::Lookup { key, rows, .. } => rows
+                .get(&self.evaluate(key, outer)?)
+                .cloned()
+                .unwrap_or_default(),
             Node::Filter(conjuncts) => {
                 filter_rows(input, outer, |context| self.accepts(conjuncts, context))?
             }
@@ -89,6 +93,44 @@ impl Evaluator<'_> {
         check_result_size(rows.len(), columns.len())?;
         self.count_steps(rows.len() * (1 + columns.len()))?;
         Ok(Rows { columns, rows })
+    }
+
+    /// Indexes the input of a filter that has an equality with an enclosing query, so that a
+    /// correlated subquery does not read all of it for each outer row.
+    pub fn index_filter_input(&self, filter: &mut Relation) -> Result<()> {
+        let (Node::Filter(conjuncts), [input]) = (&filter.node, filter.inputs.as_mut_slice())
+        else {
+            return Ok(());
+        };
+        let own_columns = ColumnSet::from_iter(input.list_columns());
+        let mut equalities = conjuncts
+            .iter()
+            .filter_map(|conjunct| conjunct.split_equality(&own_columns));
+        let correlation = equalities.find(|(outer_key, own_key)| {
+            !outer_key.list_columns().is_empty() && own_key.as_column().is_some()
+        });
+        if let Some((outer_key, own_key)) = correlation
+            && input.list_outer_columns().is_empty()
+        {
+            let table = self.run(input, &Context::default())?;
+            let mut rows = HashMap::<Datum, Vec<Row>>::new();
+            for (mut key, row) in self
+                .map_rows(&table, [own_key].into_iter(), &Context::default())?
+                .into_iter()
+                .zip(table.rows)
+            {
+                rows.entry(key.remove(0)).or_default().push(row);
+            }
+            *input = Relation::new(
+                Node::Lookup {
+                    columns: table.columns,
+                    key: outer_key.clone(),
+                    rows: rows.into(),
+                },
+                [],
+            );
+        }
+        Ok(())
     }
 
     /// Evaluates `scalars` on each row.

@@ -1,11 +1,11 @@
 //! Relational operators.
 
-use std::sync::Arc;
+use std::{collections::HashMap, sync::Arc};
 
 use sqlparser::ast::{SetOperator, WindowFrameUnits};
 
 use super::{ColumnId, ColumnSet, Function, Scalar};
-use crate::{SqlType, TableInfo, TableName, error::Result};
+use crate::{Datum, SqlType, TableInfo, TableName, error::Result};
 
 #[derive(Debug, Clone, PartialEq)]
 pub struct Relation {
@@ -25,6 +25,12 @@ pub enum Node {
     Values {
         columns: Vec<ColumnId>,
         rows: Vec<Vec<Scalar>>,
+    },
+    /// The stored rows for the value of `key`, which reads an enclosing query.
+    Lookup {
+        columns: Vec<ColumnId>,
+        key: Scalar,
+        rows: Arc<HashMap<Datum, Vec<Vec<Datum>>>>,
     },
     /// Keeps the rows for which every conjunct is true.
     Filter(Vec<Scalar>),
@@ -212,7 +218,7 @@ macro_rules! define_list_scalars {
                 Self::Project(outputs) => scalars.extend(outputs.into_iter().map(|(_, scalar)| scalar)),
                 Self::Sort(keys) => scalars.extend(keys.into_iter().map(|SortKey { value, .. }| value)),
                 Self::Limit { offset, limit } => scalars.extend([offset, limit]),
-                Self::Repeat(count) => scalars.push(count),
+                Self::Repeat(scalar) | Self::Lookup { key: scalar, .. } => scalars.push(scalar),
                 Self::Aggregate(Grouping { keys, calls, .. }) => {
                     scalars.extend(keys.into_iter().map(|(_, scalar)| scalar));
                     aggregates.extend(calls.into_iter().map(|(_, call)| call));
@@ -283,7 +289,8 @@ impl Relation {
         match &self.node {
             Node::Scan(Scan { columns, .. })
             | Node::Proved { columns, .. }
-            | Node::Values { columns, .. } => columns.clone(),
+            | Node::Values { columns, .. }
+            | Node::Lookup { columns, .. } => columns.clone(),
             Node::Project(outputs) => list_ids(outputs).collect(),
             Node::Aggregate(grouping) => list_ids(&grouping.keys)
                 .chain(list_ids(&grouping.calls))

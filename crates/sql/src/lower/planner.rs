@@ -89,6 +89,9 @@ impl<'a> Planner<'a> {
                 for input in &mut relation.inputs {
                     is_ready &= self.resolve_relation(input, consumer)?;
                 }
+                if is_ready {
+                    self.evaluator.index_filter_input(relation)?;
+                }
                 Ok(is_ready)
             }
         }

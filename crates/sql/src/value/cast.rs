@@ -18,10 +18,11 @@ impl Datum {
             (datum @ (Self::Null | Self::Withheld), _)
             | (datum @ Self::Text(_), Text | Unknown)
             | (datum @ Self::Boolean(_), Boolean)
-            | (datum @ Self::Numeric(_), Numeric)
-            | (datum @ Self::Double(_), Double)
-            | (datum @ Self::Date(_), Date)
             | (datum @ Self::Interval(_), Interval) => datum,
+            // A caller's parameter can be outside the range of its own type.
+            (Self::Numeric(number), Numeric) => Self::Numeric(numeric::check_size(number)?),
+            (Self::Double(number), Double) => Self::from_double(number)?,
+            (Self::Date(day), Date) => calendar::create_date(day.into())?,
             (Self::Text(text), _) => parse_text(text.trim(), target)?,
             (Self::Boolean(boolean), Text) => boolean.to_string().into(),
             (datum, Text) => datum.to_string().into(),

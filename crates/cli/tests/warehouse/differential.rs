@@ -1,0 +1,47 @@
+//! Random queries through real proofs, against PostgreSQL. `DIFFERENTIAL_SEEDS=0..20` runs more.
+
+use tallyhouse_client::sql::QueryOutput;
+use tallyhouse_testkit::{Failure, Postgres, SqlSystem, User, read_seeds, run_differential_test};
+use tokio::runtime::Runtime;
+
+use crate::fixture::{Fixture, run_sql};
+
+const QUERIES_PER_SEED: usize = 25;
+
+struct Network {
+    fixture: Fixture,
+    runtime: Runtime,
+}
+
+impl SqlSystem for Network {
+    fn run_statement(&mut self, user: User, sql: &str) -> Result<QueryOutput, Failure> {
+        let client = match user {
+            User::Owner => &self.fixture.owner,
+            User::Buyer => &self.fixture.buyer,
+        };
+        match self.runtime.block_on(run_sql(client, sql)) {
+            Ok(response) => Ok(response.output),
+            Err(error) => Err(Failure {
+                sqlstate: error.sqlstate.into(),
+                message: error.to_string(),
+            }),
+        }
+    }
+}
+
+#[test]
+fn proved_answers_match_postgresql() {
+    let runtime = Runtime::new().unwrap();
+    let mut network = Network {
+        fixture: runtime.block_on(Fixture::start()),
+        runtime,
+    };
+    let report = run_differential_test(
+        &mut network,
+        &mut Postgres::start().unwrap(),
+        read_seeds(2..3),
+        QUERIES_PER_SEED,
+    )
+    .unwrap();
+    report.assert_no_mismatch();
+}
