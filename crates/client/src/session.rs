@@ -72,7 +72,7 @@ impl Session {
     pub fn new(genesis: Arc<Genesis>, pool: Pool, key: SigningKey, state_directory: &Path) -> Self {
         let state_directory = state_directory.join(genesis.network_id().to_string());
         Self {
-            failover: Failover::new(genesis.max_faulty_clusters()),
+            failover: Failover::new(genesis.max_faulty_clusters()).with_probes(pool.clone()),
             read_nodes: Mutex::new(choose_read_nodes(&genesis)),
             verified_headers: Mutex::default(),
             marks: Arc::new(HighWaterMarks::new(state_directory.clone())),

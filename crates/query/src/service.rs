@@ -94,20 +94,21 @@ pub fn start_service(
     let cache_bytes = context
         .query_cache_bytes
         .unwrap_or(context.memory_budget_bytes / 8);
-    tallyhouse_field::pool::set_idle_limit((proving_bytes / 4) as usize);
+    tallyhouse_field::pool::set_idle_limit((proving_bytes / 2) as usize);
     let request_lifetime =
         Duration::from_millis(2 * context.genesis.parameters().max_header_age_ms);
     let service = Arc::new(QueryService {
         billing: Billing::start(&context)?,
         node: context.node,
         chain: context.chain,
-        pool: context.pool,
+        pool: context.pool.clone(),
         prover_key: context.prover_key,
         misbehavior: context.misbehavior,
         store,
         materializer,
         scheduler: Scheduler::new(rayon::current_num_threads(), proving_bytes),
-        failover: Failover::new(context.genesis.max_faulty_clusters()),
+        failover: Failover::new(context.genesis.max_faulty_clusters())
+            .with_probes(context.pool.clone()),
         metrics: Metrics::register(&mut context.metrics.lock()),
         proved_pieces: ProofCache::new(cache_bytes / 8 * 3),
         checked_pieces: ProofCache::new(cache_bytes / 2),

@@ -7,12 +7,20 @@ use parking_lot::Mutex;
 use tallyhouse_primitives::NodeId;
 use tokio::time::Instant;
 
-use crate::RpcError;
+use crate::{Pool, RpcError, messages::chain::GetStatus};
 
 /// How long a node is tried last after it failed, or after a later attempt finished before it.
 pub const FAILURE_PENALTY: Duration = Duration::from_secs(15);
 /// How long a node is tried last after its response failed verification.
 pub const FORGERY_PENALTY: Duration = Duration::from_secs(600);
+
+/// A node that fails again soon after a penalty ends gets this many times the previous penalty.
+const PENALTY_GROWTH: u32 = 4;
+/// An attempt that is still pending after this time is accompanied by status probes, which tell a
+/// stopped or partitioned node from a busy one.
+const FIRST_PROBE_DELAY: Duration = Duration::from_millis(80);
+const PROBE_INTERVAL: Duration = Duration::from_millis(400);
+const PROBE_TIMEOUT: Duration = Duration::from_millis(170);
 
 /// The error of one attempt.
 pub trait AttemptError {
@@ -24,7 +32,14 @@ pub trait AttemptError {
 /// This process's opinion of its peers. It affects only the order in which they are tried.
 pub struct Failover {
     max_faulty_clusters: usize,
-    penalized_until: Mutex<HashMap<NodeId, Instant>>,
+    penalties: Mutex<HashMap<NodeId, Penalty>>,
+    probe_pool: Option<Pool>,
+}
+
+#[derive(Clone, Copy)]
+struct Penalty {
+    until: Instant,
+    duration: Duration,
 }
 
 impl AttemptError for RpcError {
@@ -41,43 +56,79 @@ impl Failover {
     pub fn new(max_faulty_clusters: usize) -> Self {
         Self {
             max_faulty_clusters,
-            penalized_until: Mutex::default(),
+            penalties: Mutex::default(),
+            probe_pool: None,
         }
     }
 
-    pub fn penalize_node(&self, node: NodeId, penalty: Duration) {
-        let until = Instant::now() + penalty;
-        let mut penalized_until = self.penalized_until.lock();
-        let entry = penalized_until.entry(node).or_insert(until);
-        *entry = until.max(*entry);
+    /// Also hedges as soon as the node of a pending attempt fails a status probe.
+    pub fn with_probes(self, pool: Pool) -> Self {
+        Self {
+            probe_pool: Some(pool),
+            ..self
+        }
+    }
+
+    pub fn penalize_node(&self, node: NodeId, duration: Duration) {
+        let (now, mut penalties) = (Instant::now(), self.penalties.lock());
+        let duration = match penalties.get(&node) {
+            Some(previous) if previous.until > now => duration.max(previous.duration),
+            Some(previous) => duration
+                .max(PENALTY_GROWTH * previous.duration)
+                .min(FORGERY_PENALTY),
+            None => duration,
+        };
+        penalties.insert(
+            node,
+            Penalty {
+                until: now + duration,
+                duration,
+            },
+        );
     }
 
     /// Moves penalized nodes to the end, and keeps the order of the others.
     fn rank_nodes(&self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
-        let (now, penalized_until) = (Instant::now(), self.penalized_until.lock());
+        let (now, penalties) = (Instant::now(), self.penalties.lock());
         nodes.sort_by_key(|node| {
-            penalized_until
+            penalties
                 .get(node)
-                .filter(|until| **until > now)
-                .copied()
+                .map(|penalty| penalty.until)
+                .filter(|until| *until > now)
         });
         nodes
     }
 
+    /// Returns once `node` fails a probe.
+    async fn wait_until_unresponsive(&self, node: NodeId) {
+        let Some(pool) = &self.probe_pool else {
+            return std::future::pending().await;
+        };
+        tokio::time::sleep(FIRST_PROBE_DELAY).await;
+        while pool
+            .call(node, &GetStatus, PROBE_TIMEOUT)
+            .await
+            .is_ok_and(|status| status.is_ready)
+        {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+        }
+    }
+
     /// Returns the first success of `attempt` on `nodes`, which are in distinct clusters.
     ///
-    /// The next node is tried when an attempt fails, and whenever `hedge_delay` passes without a
-    /// result. The call fails once every node has, or once `f + 1` have refused. In the second case
+    /// The next node is tried when an attempt or a probe fails, or when `hedge_delay` passes without
+    /// a result. The delay then doubles, so that hedges add little to an overload. The call fails once every node has, or once `f + 1` have refused. In the second case
     /// the errors are only the refusals.
     pub async fn call_hedged<T, E: AttemptError, F: Future<Output = Result<T, E>>>(
         &self,
         nodes: Vec<NodeId>,
-        hedge_delay: Duration,
+        mut hedge_delay: Duration,
         attempt: impl Fn(NodeId) -> F,
     ) -> Result<T, Vec<E>> {
         let nodes = self.rank_nodes(nodes);
         let mut attempts = FuturesUnordered::new();
         let mut errors: Vec<E> = Vec::new();
+        let mut refusing_nodes = Vec::new();
         let mut is_pending = Vec::new();
         loop {
             let index = is_pending.len();
@@ -86,9 +137,14 @@ impl Failover {
                 attempts.push(async move { (index, result.await) });
                 is_pending.push(true);
             }
+            let untried_count = nodes.len() - is_pending.len();
             let finished = tokio::select! {
                 finished = attempts.next() => finished,
-                () = tokio::time::sleep(hedge_delay), if is_pending.len() < nodes.len() => continue,
+                () = async { self.wait_until_unresponsive(nodes[index]).await }, if untried_count > 0 => continue,
+                () = tokio::time::sleep(hedge_delay), if untried_count > 0 => {
+                    hedge_delay = hedge_delay.saturating_mul(2);
+                    continue;
+                }
             };
             let Some((index, result)) = finished else {
                 return Err(errors);
@@ -96,17 +152,32 @@ impl Failover {
             is_pending[index] = false;
             match result {
                 Ok(value) => {
-                    for earlier in (0..index).filter(|earlier| is_pending[*earlier]) {
-                        self.penalize_node(nodes[earlier], FAILURE_PENALTY);
+                    let overtaken = (0..index).filter(|earlier| is_pending[*earlier]);
+                    for node in overtaken
+                        .map(|earlier| nodes[earlier])
+                        .chain(refusing_nodes)
+                    {
+                        self.penalize_node(node, FAILURE_PENALTY);
+                    }
+                    let mut penalties = self.penalties.lock();
+                    if penalties
+                        .get(&nodes[index])
+                        .is_some_and(|penalty| penalty.duration < FORGERY_PENALTY)
+                    {
+                        penalties.remove(&nodes[index]);
                     }
                     return Ok(value);
                 }
                 Err(error) => {
-                    self.penalize_node(nodes[index], error.get_penalty());
+                    if error.is_refusal() {
+                        refusing_nodes.push(nodes[index]);
+                    } else {
+                        self.penalize_node(nodes[index], error.get_penalty());
+                    }
                     errors.push(error);
                 }
             }
-            if errors.iter().filter(|error| error.is_refusal()).count() > self.max_faulty_clusters {
+            if refusing_nodes.len() > self.max_faulty_clusters {
                 errors.retain(E::is_refusal);
                 return Err(errors);
             }

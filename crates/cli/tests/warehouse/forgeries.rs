@@ -87,9 +87,10 @@ async fn changed_answers_are_rejected() {
             }
         },
         &|answer| {
-            *answer = Answer {
-                manifest: honest.manifest.clone(),
-                ..older.clone()
+            answer.result = older.result.clone();
+            answer.final_proof = older.final_proof.clone();
+            for (piece, older_piece) in answer.pieces.iter_mut().zip(&older.pieces) {
+                piece.proof = older_piece.proof.clone();
             }
         },
         &|answer| answer.result.rows[0].cells[1] = Cell::Value(I256::ONE),
