@@ -274,6 +274,10 @@ pub fn end_faults(network: &mut LocalNetwork, steps: &[FaultStep]) -> anyhow::Re
 }
 
 impl FaultStep {
+    pub fn begins_fault(&self) -> bool {
+        matches!(self.action, Action::Begin(_))
+    }
+
     pub fn apply_to(&self, network: &mut LocalNetwork) -> anyhow::Result<()> {
         let nodes = network.list_cluster_nodes(self.cluster);
         let directories =

@@ -145,6 +145,9 @@ pub fn supervise_nodes(
             monitor.sample_processes(&nodes);
             next_sample_ms = timeline.now_ms() + SAMPLE_INTERVAL_MS;
         }
+        if step.is_some_and(|(_, step)| step.begins_fault()) {
+            monitor.sample_counters(&nodes);
+        }
         match (step, &mut nodes) {
             (Some((time_ms, step)), LocalNodes::Network(network)) => {
                 eprintln!("at {} s, {step}", (time_ms - start_ms) / 1_000);

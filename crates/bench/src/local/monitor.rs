@@ -20,11 +20,12 @@ const SCRAPE_TIMEOUT: Duration = Duration::from_secs(2);
 type Counters = BTreeMap<String, f64>;
 
 /// Measures from its creation on. A process that starts later counts from its own start, and one
-/// that is killed up to its last sample. The counters of a process that is down at the end are lost.
+/// that is killed up to its last sample.
 pub struct NodeMonitor {
     initial_cpu_seconds: f64,
     initial_counters: HashMap<u32, Counters>,
     cpu_seconds: HashMap<u32, f64>,
+    counters: HashMap<u32, Counters>,
     usage: NodeUsage,
 }
 
@@ -118,6 +119,7 @@ impl NodeMonitor {
             initial_cpu_seconds: 0.0,
             initial_counters: scrape_counters(nodes),
             cpu_seconds: HashMap::new(),
+            counters: HashMap::new(),
             usage: NodeUsage {
                 memory_budget_bytes,
                 ..NodeUsage::default()
@@ -146,9 +148,15 @@ impl NodeMonitor {
         }
     }
 
+    /// Waits for [`SCRAPE_TIMEOUT`] if a node is paused.
+    pub fn sample_counters(&mut self, nodes: &LocalNodes) {
+        self.counters.extend(scrape_counters(nodes));
+    }
+
     pub fn finish(mut self, nodes: &LocalNodes) -> NodeUsage {
         self.sample_processes(nodes);
-        for (pid, counters) in scrape_counters(nodes) {
+        self.sample_counters(nodes);
+        for (pid, counters) in self.counters {
             for (name, value) in counters {
                 let initial = self
                     .initial_counters

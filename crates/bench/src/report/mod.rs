@@ -261,87 +261,46 @@ impl Report {
     }
 
     fn list_targets(&self) -> Vec<Target> {
-        let get_figure = |name: &str, select: fn(&QueryFigures) -> f64| {
-            self.queries.get(name).map_or(f64::NAN, select)
-        };
-        let compute_miss_percent = |figures: &QueryFigures| {
-            100.0 * figures.latency_ms.miss_count as f64 / figures.latency_ms.count as f64
-        };
-        let get_mebibytes = |select: fn(&NodeUsage) -> u64| {
-            self.nodes
-                .as_ref()
-                .map_or(f64::NAN, |nodes| (select(nodes) >> 20) as f64)
-        };
+        let no_figures = QueryFigures::from_events(&[]);
+        let names = [
+            "all",
+            "published",
+            "ad-hoc",
+            "published/warm-client",
+            "idle/scan",
+        ];
+        let [all, published, ad_hoc, warm, scan] =
+            names.map(|name| self.queries.get(name).unwrap_or(&no_figures));
+        let miss_percent = 100.0 * all.latency_ms.miss_count as f64 / all.latency_ms.count as f64;
+        let problem_count = self.verdict.violations.len() + self.verdict.undetermined_count;
+        let [peak_mib, budget_mib] = self.nodes.as_ref().map_or([f64::NAN; 2], |nodes| {
+            [nodes.peak_anonymous_bytes, nodes.memory_budget_bytes]
+                .map(|bytes| (bytes >> 20) as f64)
+        });
         let targets = [
+            ("all queries, p99 ms", all.latency_ms.p99, 2_000.0),
+            ("published, p50 ms", published.latency_ms.p50, 250.0),
+            ("published, p99 ms", published.latency_ms.p99, 1_000.0),
+            ("ad hoc, p99 ms", ad_hoc.latency_ms.p99, 5_000.0),
+            ("missed queries, %", miss_percent, 0.1f64.next_down()),
             (
-                "all queries, p99 ms",
-                get_figure("all", |figures| figures.latency_ms.p99),
-                2_000.0,
-            ),
-            (
-                "published, p50 ms",
-                get_figure("published", |figures| figures.latency_ms.p50),
-                250.0,
-            ),
-            (
-                "published, p99 ms",
-                get_figure("published", |figures| figures.latency_ms.p99),
-                1_000.0,
-            ),
-            (
-                "ad hoc, p99 ms",
-                get_figure("ad-hoc", |figures| figures.latency_ms.p99),
-                5_000.0,
-            ),
-            (
-                "missed queries, %",
-                get_figure("all", compute_miss_percent),
-                0.1f64.next_down(),
-            ),
-            (
-                "violations and undetermined answers",
-                (self.verdict.violations.len() + self.verdict.undetermined_count) as f64,
+                "violations, undetermined answers",
+                problem_count as f64,
                 0.0,
             ),
             ("write saved, p99 ms", self.write_latency_ms.p99, 1_500.0),
             ("state age, p99 ms", self.state_age_ms.p99, 4_000.0),
-            (
-                "state age, maximum ms",
-                self.state_age_ms.max,
-                MAX_STATE_AGE_MS,
-            ),
-            (
-                "published, warm client, p50 KB",
-                get_figure("published/warm-client", |figures| {
-                    figures.proof_kilobytes.p50
-                }),
-                100.0,
-            ),
-            (
-                "published, warm client, p50 verify ms",
-                get_figure("published/warm-client", |figures| figures.verify_ms.p50),
-                30.0,
-            ),
-            (
-                "idle whole-table scan, ms",
-                get_figure("idle/scan", |figures| figures.latency_ms.max),
-                2_000.0,
-            ),
+            ("state age, max ms", self.state_age_ms.max, MAX_STATE_AGE_MS),
+            ("warm published, p50 KB", warm.proof_kilobytes.p50, 100.0),
+            ("warm published, p50 verify ms", warm.verify_ms.p50, 30.0),
+            ("idle whole-table scan, ms", scan.latency_ms.max, 2_000.0),
             (
                 "idle whole-table scan, KB",
-                get_figure("idle/scan", |figures| figures.proof_kilobytes.max),
+                scan.proof_kilobytes.max,
                 1_500.0,
             ),
-            (
-                "idle whole-table scan, verify ms",
-                get_figure("idle/scan", |figures| figures.verify_ms.max),
-                400.0,
-            ),
-            (
-                "peak node memory, MiB",
-                get_mebibytes(|nodes| nodes.peak_anonymous_bytes),
-                get_mebibytes(|nodes| nodes.memory_budget_bytes),
-            ),
+            ("idle scan, verify ms", scan.verify_ms.max, 400.0),
+            ("peak node memory, MiB", peak_mib, budget_mib),
         ];
         let measured = targets
             .into_iter()
