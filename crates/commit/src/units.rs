@@ -168,6 +168,20 @@ impl ProverKey {
     }
 }
 
+impl UnblindedCommitment {
+    /// Returns the commitment to this one's values plus `factor` times those of `other`.
+    pub fn add_multiple(self, other: Self, factor: u32) -> Self {
+        let bits = (0..u32::BITS - factor.leading_zeros()).rev();
+        let product = bits.fold(G1Projective::identity(), |sum, bit| {
+            match factor >> bit & 1 {
+                0 => sum.double(),
+                _ => sum.double() + other.0,
+            }
+        });
+        Self((product + self.0).into())
+    }
+}
+
 impl Sum for UnblindedCommitment {
     fn sum<I: Iterator<Item = Self>>(commitments: I) -> Self {
         Self(

@@ -45,7 +45,10 @@ pub(crate) async fn handle_receipt_request(
     let latest = node.wait_for_fresh(request.min_height).await?;
     let blocks = chain.list_after(request.min_height.saturating_sub(1));
     let first_index = blocks.partition_point(|block| !has_new_batches(block));
-    let block = blocks.get(first_index).unwrap_or(&latest);
+    let block = blocks
+        .get(first_index)
+        .filter(|_| request.wait_ms > 0)
+        .unwrap_or(&latest);
 
     let queries = [
         StateQuery::Session {

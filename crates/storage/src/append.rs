@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    sync::Arc,
+    sync::{Arc, OnceLock},
 };
 
 use rayon::prelude::*;
@@ -208,10 +208,11 @@ impl<'a> Builder<'a> {
     fn build_rows(&mut self, id: UnitId, row_count: u32) -> Result<CommittedObject, StorageError> {
         let pages = self.load_prefix(id, Level::Page)?;
         let slices = self.slice_batches(id.first_row..id.first_row + u64::from(row_count));
+        let ones = OnceLock::new();
         let vectors = (0..self.append.layout.vector_count() as VectorIndex)
             .into_par_iter()
             .with_min_len(MIN_TASK_VALUES.div_ceil(row_count as usize))
-            .map(|vector| self.build_vector(id, &pages, &slices, vector))
+            .map(|vector| self.build_vector(id, &pages, &slices, &ones, vector))
             .collect::<Result<Vec<_>, _>>()?;
         let (mut sections, mut packings, mut unblinded) = (Vec::new(), Vec::new(), Vec::new());
         for (packing, bytes, hints) in vectors {
@@ -285,6 +286,7 @@ impl<'a> Builder<'a> {
         id: UnitId,
         pages: &[Arc<Object>],
         slices: &[BatchSlice<'_>],
+        ones: &OnceLock<Vec<UnblindedCommitment>>,
         vector: VectorIndex,
     ) -> Result<(Packing, Vec<u8>, VectorHints), StorageError> {
         let (mut stored_values, mut hints) = (Vec::new(), VectorHints::default());
@@ -302,6 +304,45 @@ impl<'a> Builder<'a> {
         let values = concatenate_vectors(&parts);
         let values = values.as_slice();
 
+        let commit = |values: IntSlice<'_>| self.commit_values(id, stored_row_count, values);
+        // Zeros cost nothing, and commitments are linear. Validity bits and days are mostly one
+        // other value, so all such vectors share one commitment to ones.
+        let mut points = match find_dominant_value(values) {
+            Some(common) => {
+                let ones = ones.get_or_init(|| commit(IntSlice::U8(&vec![1; values.len()])));
+                let differences = Vec::from_iter(
+                    values
+                        .iter()
+                        .map(|value| value.as_i64() - i64::from(common)),
+                );
+                let points = commit(IntSlice::I64(&differences)).into_iter();
+                points
+                    .zip(ones)
+                    .map(|(point, one)| point.add_multiple(*one, common))
+                    .collect()
+            }
+            None => commit(values),
+        };
+        if id.level == Level::Block {
+            hints.block = points.split_off(points.len() - 2).try_into().ok();
+        }
+        let first_page = stored_row_count / self.key.geometry().row_capacity(Level::Page);
+        if let Some(partial_page) = hints.pages.drain(first_page..).next() {
+            points[0] += partial_page;
+        }
+        hints.pages.extend(points);
+        let (packing, bytes) = pack_vector(values);
+        Ok((packing, bytes, hints))
+    }
+
+    /// Commits to each page's values after the first `stored_row_count`, and for a block also to
+    /// all values as a block and as part of the segment.
+    fn commit_values(
+        &self,
+        id: UnitId,
+        stored_row_count: usize,
+        values: IntSlice<'_>,
+    ) -> Vec<UnblindedCommitment> {
         let geometry = self.key.geometry();
         let page_rows = geometry.row_capacity(Level::Page);
         let first_page = stored_row_count / page_rows;
@@ -313,7 +354,6 @@ impl<'a> Builder<'a> {
                 values: values.slice(start..(page + 1) * page_rows),
             }
         }));
-        let page_run_count = runs.len();
         if id.level == Level::Block {
             let segment_offset = id.first_row % geometry.row_capacity(Level::Segment) as u64;
             let positions = [(Level::Block, 0), (Level::Segment, segment_offset as usize)];
@@ -323,13 +363,25 @@ impl<'a> Builder<'a> {
                 values,
             }));
         }
-        let mut points = self.key.commit_runs(&runs);
-        hints.block = points.split_off(page_run_count).try_into().ok();
-        if let Some(partial_page) = hints.pages.drain(first_page..).next() {
-            points[0] += partial_page;
-        }
-        hints.pages.extend(points);
-        let (packing, bytes) = pack_vector(values);
-        Ok((packing, bytes, hints))
+        self.key.commit_runs(&runs)
+    }
+}
+
+/// Returns the positive value that a vector of small integers has in most rows, if it finds one.
+fn find_dominant_value(values: IntSlice<'_>) -> Option<u32> {
+    fn find<T: Copy + PartialEq + TryInto<u32>>(values: &[T]) -> Option<u32> {
+        let is_dominant =
+            |value: &&T| values.iter().filter(|other| other == value).count() > values.len() / 2;
+        let value = *values
+            .iter()
+            .step_by(values.len() / 3 + 1)
+            .find(is_dominant)?;
+        value.try_into().ok().filter(|value| *value > 0)
+    }
+    match values {
+        IntSlice::U8(values) => find(values),
+        IntSlice::U16(values) => find(values),
+        IntSlice::I32(values) => find(values),
+        IntSlice::I64(_) | IntSlice::Wide(_) => None,
     }
 }

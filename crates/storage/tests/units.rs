@@ -44,6 +44,7 @@ fn build_dictionaries() -> Dictionaries {
 fn generate_rows(rng: &mut StdRng, row_count: usize) -> EncodedRows {
     let mut generate_value = |column| match column {
         _ if rng.random_ratio(1, 10) => Value::Null,
+        0 if rng.random_ratio(9, 10) => Value::Integer(19_050),
         0 => Value::Integer(rng.random_range(19_000..19_100)),
         1 => Value::Integer(rng.random_range(0..5)),
         2 => Value::Integer(rng.random_range(-3..=5_000)),

@@ -101,8 +101,8 @@ impl Rpc for SubmitBatches {
 }
 
 /// Returns the first block from `min_height` on at which the session has more than `saved_count`
-/// batches. If there is none after `wait_ms`, or the lane's epoch exceeds `epoch`, returns the
-/// latest block.
+/// batches. Returns the latest block if there is none after `wait_ms`, if the lane's epoch exceeds
+/// `epoch`, or if `wait_ms` is 0.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct GetReceipt {
     pub table: TableId,
