@@ -54,7 +54,7 @@ pub(crate) struct MemoryBudget {
 
 impl MemoryBudget {
     fn new(node_budget_bytes: u64) -> Self {
-        let share = (node_budget_bytes as usize / 16).max(2 * MAX_BATCH_BYTES);
+        let share = (node_budget_bytes as usize / 10).max(2 * MAX_BATCH_BYTES);
         Self {
             stream: Arc::new(Semaphore::new(share)),
             bulk: Arc::new(Semaphore::new(share)),

@@ -22,17 +22,28 @@ impl Genesis {
         }
     }
 
+    /// Returns the first lane of the group of `lane`. Each `run_length` consecutive bulk lanes are a
+    /// group with common replica sets, so a load can fill the segments of one run in parallel.
+    pub fn get_lane_group(&self, lane: LaneId) -> LaneId {
+        match lane {
+            LaneId::Bulk(index) => {
+                LaneId::Bulk(index - (u32::from(index) % self.parameters().run_length) as u16)
+            }
+            _ => lane,
+        }
+    }
+
     /// Returns one node of every cluster, in the order in which they become holders of `segment`.
     /// The first `2f + 2` are the replica set of its run.
     pub fn list_repair_order(&self, segment: SegmentId) -> Vec<NodeId> {
         let run = segment.index / u64::from(self.parameters().run_length);
         let lane_offset = match segment.lane {
             LaneId::Stream(_) | LaneId::Late => 0,
-            LaneId::Bulk(index) => 1 + usize::from(index),
+            LaneId::Bulk(index) => 1 + usize::from(index) / self.parameters().run_length as usize,
         };
         let run_offset = match run {
             0 => 0,
-            _ => hash_to_integer(&segment.lane) + (run % (1 << 24)) as usize,
+            _ => hash_to_integer(&self.get_lane_group(segment.lane)) + (run % (1 << 24)) as usize,
         };
         let set = hash_to_integer(&segment.table) + lane_offset + run_offset;
         let clusters = &self.config().clusters;

@@ -17,6 +17,8 @@ use crate::admission::AdmittedQuery;
 pub enum UnitGroup {
     /// The full segments of one run of a lane.
     Run { lane: LaneId, run: u64 },
+    /// The segments with one index in a group of bulk lanes, which a load fills in time order.
+    BulkGroup { first_lane: LaneId, index: u64 },
     /// The open segment of a bulk lane, after the lane's first run.
     OpenSegment(LaneId),
     /// The blocks, or the pages, of the open segments of the stream lanes and the late lane.
@@ -49,7 +51,13 @@ fn classify_unit(genesis: &Genesis, unit: UnitId, segment: SegmentId) -> UnitGro
         unit.lane,
         segment.index / u64::from(genesis.parameters().run_length),
     );
+    let first_lane = genesis.get_lane_group(lane);
     match (unit.level, lane) {
+        // Lane 0 takes short loads one after another, so its runs are in time order already.
+        (level, LaneId::Bulk(1..)) if level == Level::Segment || run == 0 => UnitGroup::BulkGroup {
+            first_lane,
+            index: segment.index,
+        },
         (Level::Segment, _) => UnitGroup::Run { lane, run },
         // A lane's candidates are the replica set of its first run.
         (_, LaneId::Bulk(_)) if run == 0 => UnitGroup::Run { lane, run },

@@ -100,6 +100,7 @@ impl TableEncoder {
             lane,
             session,
             max_request_rows: self.max_batch_rows,
+            window: None,
             timeout: self.timeout,
         }
     }

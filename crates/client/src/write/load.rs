@@ -1,7 +1,7 @@
 //! Parallel, resumable loads.
 //!
 //! The input is cut into runs of one segment. Each run goes to its own bulk lane in its own
-//! session, so segments keep the input's time order and different nodes commit them at once.
+//! session, so segments keep the input's time order and are committed in parallel.
 //! Sessions, batches and salts are functions of the load's id and rows. A repeated load therefore
 //! signs identical batches, and the ledger's high-water marks say which are saved.
 
@@ -23,7 +23,8 @@ use tokio::{sync::Semaphore, task::JoinHandle};
 use super::{
     encoder::{BatchCutter, PackedBatch, TableEncoder},
     outcome::{BatchOutcome, WriteError, insert_range},
-    sender::BatchSender,
+    sender::{BatchSender, SenderConfig},
+    window::CongestionWindow,
 };
 use crate::{ClientError, Session};
 
@@ -55,7 +56,7 @@ impl Default for LoadOptions {
             first_segment: 0,
             max_parallel_segments: const { NonZero::new(24).unwrap() },
             max_buffered_bytes: 2 << 30,
-            timeout: Duration::from_secs(180),
+            timeout: Duration::from_secs(300),
         }
     }
 }
@@ -89,6 +90,7 @@ pub struct Load {
     unsaved_counts: BTreeMap<u64, usize>,
     outcomes: FuturesUnordered<BoxFuture<'static, (Range<u64>, BatchOutcome)>>,
     buffer: Arc<Semaphore>,
+    window: Arc<CongestionWindow>,
     report: LoadReport,
     saved_rows: Vec<Range<u64>>,
     unconfirmed_rows: Vec<Range<u64>>,
@@ -114,6 +116,7 @@ impl Load {
             unsaved_counts: BTreeMap::new(),
             outcomes: FuturesUnordered::new(),
             buffer: Arc::new(Semaphore::new(buffer_bytes)),
+            window: CongestionWindow::new(),
             report: LoadReport::default(),
             saved_rows: Vec::new(),
             unconfirmed_rows: Vec::new(),
@@ -249,17 +252,22 @@ impl Load {
         self.options.first_segment.wrapping_add(row >> segment_bits)
     }
 
-    /// Returns the index of the bulk lane of `run`. Consecutive lanes have different replicas.
+    /// Returns the index of the bulk lane of `run`. Consecutive runs fill a group of lanes that
+    /// share their replicas, so that queries prove them as one piece. Group 0 is for short loads.
     fn choose_lane_index(&self, run: u64) -> u16 {
-        let lane_count = u64::from(self.encoder.client.genesis().parameters().bulk_lane_count);
+        let client = &self.encoder.client;
+        let parameters = client.genesis().parameters();
+        let group_size = u64::from(parameters.run_length);
+        let group_count = u64::from(parameters.bulk_lane_count) / group_size;
         let Digest([low, high, ..]) = Digest::hash_value(
             "tallyhouse/load-lane/v1",
-            &(self.encoder.client.key().to_seed(), self.id),
+            &(client.key().to_seed(), self.id),
         );
-        let position = run.wrapping_add(u16::from_le_bytes([low, high]).into());
-        position
-            .checked_rem(lane_count.saturating_sub(1))
-            .map_or(0, |index| index as u16 + 1)
+        let position = (run / group_size).wrapping_add(u16::from_le_bytes([low, high]).into());
+        let group = position.checked_rem(group_count.saturating_sub(1));
+        group.map_or(0, |group| {
+            ((group + 1) * group_size + run % group_size) as u16
+        })
     }
 
     fn start_sender(&self, run: u64, lane_index: u16) -> BatchSender {
@@ -280,7 +288,10 @@ impl Load {
             expires_at_ms,
             std::array::from_fn(|index| digest.0[index]),
         );
-        BatchSender::start(self.encoder.build_sender_config(lane, session))
+        BatchSender::start(SenderConfig {
+            window: Some(self.window.clone()),
+            ..self.encoder.build_sender_config(lane, session)
+        })
     }
 
     async fn send_batch(&mut self, first_row: u64, batch: PackedBatch) -> Result<(), ClientError> {

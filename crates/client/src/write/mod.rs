@@ -8,6 +8,7 @@ mod outcome;
 mod receipt;
 mod sender;
 mod stream;
+mod window;
 
 pub use load::{Load, LoadOptions, LoadReport};
 pub use outcome::{BatchReceipt, WriteError};

@@ -24,13 +24,45 @@ use super::{
     encoder::PackedBatch,
     outcome::{BatchFailure, BatchOutcome, BatchReceipt},
     receipt::{ProvenSession, SessionMark, fetch_receipt},
+    window::{CongestionWindow, WindowSlot},
 };
 use crate::ClientError;
 
 /// The limits on the batches that are sent ahead of the last saved one.
 const MAX_WINDOW_BATCHES: usize = 256;
 const MAX_WINDOW_BYTES: usize = 12 << 20;
+/// Enough to keep a lane's replicas busy while the previous batch is being finalized.
+const MAX_LOAD_WINDOW_BATCHES: usize = 2;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// The timing of a session's calls.
+struct Pacing {
+    /// The time after which an unsaved batch is sent again, to all candidates.
+    resend_interval: Duration,
+    /// The consecutive failures of the sequencer that cause such a resend at once.
+    max_failure_count: u32,
+    /// The delay after the sequencer fails or is overloaded.
+    backoff: Duration,
+    receipt_wait: Duration,
+    receipt_hedge_delay: Duration,
+}
+
+const STREAM_PACING: Pacing = Pacing {
+    resend_interval: Duration::from_secs(1),
+    max_failure_count: 1,
+    backoff: Duration::from_millis(100),
+    receipt_wait: Duration::from_secs(3),
+    receipt_hedge_delay: Duration::from_millis(750),
+};
+
+/// Resending megabytes to all candidates must not be the reaction to a busy network.
+const BULK_PACING: Pacing = Pacing {
+    resend_interval: Duration::from_secs(45),
+    max_failure_count: 4,
+    backoff: Duration::from_secs(1),
+    receipt_wait: Duration::from_secs(10),
+    receipt_hedge_delay: Duration::from_secs(5),
+};
 
 #[derive(Clone)]
 pub(super) struct SenderConfig {
@@ -40,6 +72,8 @@ pub(super) struct SenderConfig {
     pub session: SessionId,
     /// The limit on the rows of one request.
     pub max_request_rows: usize,
+    /// Shared by the sessions of a load.
+    pub window: Option<Arc<CongestionWindow>>,
     /// The session fails if it has unsaved batches and none is saved for this long.
     pub timeout: Duration,
 }
@@ -96,9 +130,12 @@ struct UnsavedBatch {
     batch: Batch,
     reply: oneshot::Sender<BatchOutcome>,
     _permit: OwnedSemaphorePermit,
+    slot: Option<WindowSlot>,
 }
 
 enum Event {
+    /// The congestion window has room for the `waiting` request.
+    Slot(WindowSlot),
     Receipt(Result<Box<ProvenSession>, ClientError>),
     /// The result of sending `sequences` to a node. `epoch` is set if it was that epoch's sequencer
     /// in the normal path, and unset for a broadcast.
@@ -120,6 +157,9 @@ struct SessionTask {
     /// Batches that `proven` counts, while this process has not yet produced all that it counts.
     unverified: Vec<(BatchInfo, oneshot::Sender<BatchOutcome>)>,
     unsaved: VecDeque<UnsavedBatch>,
+    /// The next batch, while it waits for the congestion window.
+    waiting: Option<Request>,
+    sequencer_failure_count: u32,
     /// The height that nodes must have reached to accept the batches.
     min_height: u64,
     /// The sequences up to which batches were accepted by the sequencer, were sent to any node,
@@ -148,6 +188,8 @@ impl SessionTask {
             mark: SessionMark::new(config.lane),
             unverified: Vec::new(),
             unsaved: VecDeque::new(),
+            waiting: None,
+            sequencer_failure_count: 0,
             min_height: 0,
             accepted_end: 0,
             sent_end: 0,
@@ -165,11 +207,10 @@ impl SessionTask {
         }
     }
 
-    /// The time after which an unsaved batch is sent again, to all candidates.
-    fn get_resend_interval(&self) -> Duration {
+    fn get_pacing(&self) -> &'static Pacing {
         match self.config.lane {
-            LaneId::Bulk(_) => Duration::from_secs(10),
-            _ => Duration::from_secs(1),
+            LaneId::Bulk(_) => &BULK_PACING,
+            _ => &STREAM_PACING,
         }
     }
 
@@ -196,6 +237,9 @@ impl SessionTask {
         for UnsavedBatch { batch, reply, .. } in self.unsaved {
             fail(reply, batch.info.sequence < unconfirmed_end);
         }
+        if let Some(request) = self.waiting {
+            fail(request.reply, false);
+        }
         while let Some(request) = requests.recv().await {
             fail(request.reply, false);
         }
@@ -213,12 +257,19 @@ impl SessionTask {
                 .iter()
                 .map(|entry| entry.batch.rows.len())
                 .sum();
-            let has_room = self.unsaved.len() < MAX_WINDOW_BATCHES && byte_count < MAX_WINDOW_BYTES;
+            let max_count = self
+                .config
+                .window
+                .as_ref()
+                .map_or(MAX_WINDOW_BATCHES, |_| MAX_LOAD_WINDOW_BATCHES);
+            let has_room = self.waiting.is_none()
+                && self.unsaved.len() < max_count
+                && byte_count < MAX_WINDOW_BYTES;
             tokio::select! {
                 biased;
                 Some(event) = self.calls.next() => self.handle_event(event)?,
                 request = requests.recv(), if is_open && has_room => match request {
-                    Some(request) => self.sign_batch(request),
+                    Some(request) => self.admit_request(request),
                     None => is_open = false,
                 },
                 () = tokio::time::sleep_until(wake_time), if !self.unsaved.is_empty() => {}
@@ -233,7 +284,16 @@ impl SessionTask {
 
     fn restart_timers(&mut self) {
         self.deadline = Instant::now() + self.config.timeout;
-        self.next_broadcast_time = Instant::now() + self.get_resend_interval();
+        self.next_broadcast_time = Instant::now() + self.get_pacing().resend_interval;
+    }
+
+    fn admit_request(&mut self, request: Request) {
+        let Some(window) = self.config.window.clone() else {
+            return self.sign_batch(request, None);
+        };
+        self.waiting = Some(request);
+        self.calls
+            .push(window.acquire_slot().map(Event::Slot).boxed());
     }
 
     fn sign_batch(
@@ -243,6 +303,7 @@ impl SessionTask {
             reply,
             permit,
         }: Request,
+        slot: Option<WindowSlot>,
     ) {
         if self.unsaved.is_empty() {
             self.restart_timers();
@@ -277,6 +338,7 @@ impl SessionTask {
             batch,
             reply,
             _permit: permit,
+            slot,
         });
     }
 
@@ -289,6 +351,12 @@ impl SessionTask {
             |entry: &mut UnsavedBatch| entry.batch.info.sequence < proven.mark.next_sequence;
         while let Some(entry) = self.unsaved.pop_front_if(is_counted) {
             self.mark.advance(self.config.lane, &entry.batch.info)?;
+            if let Some(slot) = entry
+                .slot
+                .filter(|_| entry.batch.info.sequence < self.sent_end)
+            {
+                slot.record_latency();
+            }
             self.unverified.push((entry.batch.info, entry.reply));
         }
         if self.unverified.is_empty() || self.mark.next_sequence < proven.mark.next_sequence {
@@ -334,7 +402,7 @@ impl SessionTask {
         };
         let saved_count = self.mark.next_sequence;
         if now >= self.next_broadcast_time {
-            self.next_broadcast_time = now + self.get_resend_interval();
+            self.next_broadcast_time = now + self.get_pacing().resend_interval;
             self.last_broadcast_time = Some(now);
             // The sequencer may have restarted, and the other candidates must see any censorship.
             self.accepted_end = saved_count;
@@ -370,8 +438,8 @@ impl SessionTask {
         } = self.config.clone();
         let (hedge_delay, wait) = match &self.proven {
             Some(_) => (
-                self.get_resend_interval() * 3 / 4,
-                self.get_resend_interval() * 3,
+                self.get_pacing().receipt_hedge_delay,
+                self.get_pacing().receipt_wait,
             ),
             None => (crate::session::READ_HEDGE_DELAY, Duration::ZERO),
         };
@@ -424,7 +492,8 @@ impl SessionTask {
             .iter()
             .map(|batch| batch.rows.len() >> 8)
             .sum();
-        let timeout = 2 * self.get_resend_interval() + Duration::from_millis(transfer_ms as u64);
+        let timeout =
+            2 * self.get_pacing().resend_interval + Duration::from_millis(transfer_ms as u64);
         let client = self.config.client.clone();
         self.calls.push(Box::pin(async move {
             let result = client.pool().call(node, &request, timeout).await;
@@ -440,6 +509,11 @@ impl SessionTask {
     fn handle_event(&mut self, event: Event) -> Result<(), ClientError> {
         let current_epoch = self.proven.as_ref().map(|proven| proven.lane.epoch);
         match event {
+            Event::Slot(slot) => {
+                if let Some(request) = self.waiting.take() {
+                    self.sign_batch(request, Some(slot));
+                }
+            }
             Event::Receipt(Err(error)) if !error.is_retryable() => return Err(error),
             Event::Receipt(Err(error)) => {
                 (self.is_fetching, self.last_receipt_error) = (false, Some(error))
@@ -447,9 +521,13 @@ impl SessionTask {
             Event::Receipt(Ok(proven)) => {
                 proven.get_head()?;
                 if current_epoch != Some(proven.lane.epoch) {
-                    (self.accepted_end, self.is_submitting) = (0, false);
+                    (
+                        self.accepted_end,
+                        self.is_submitting,
+                        self.sequencer_failure_count,
+                    ) = (0, false, 0);
                     (self.next_submission_time, self.last_broadcast_time) = (Instant::now(), None);
-                    self.next_broadcast_time = Instant::now() + self.get_resend_interval();
+                    self.next_broadcast_time = Instant::now() + self.get_pacing().resend_interval;
                 }
                 self.min_height = self.min_height.max(proven.header.height);
                 (self.is_fetching, self.proven) = (false, Some(proven));
@@ -482,15 +560,17 @@ impl SessionTask {
         let now = Instant::now();
         self.is_submitting = false;
         let Err(error) = result else {
-            self.accepted_end = sequences.end;
+            (self.accepted_end, self.sequencer_failure_count) = (sequences.end, 0);
             return;
         };
         self.accepted_end = 0;
-        self.next_submission_time = now + self.get_resend_interval() / 10;
-        let is_first_failure = self
+        self.next_submission_time = now + self.get_pacing().backoff;
+        self.sequencer_failure_count += u32::from(error.kind != ErrorKind::Overloaded);
+        let is_broadcast_allowed = self
             .last_broadcast_time
-            .is_none_or(|time| now >= time + self.get_resend_interval());
-        if error.kind != ErrorKind::Overloaded && is_first_failure {
+            .is_none_or(|time| now >= time + self.get_pacing().resend_interval);
+        let is_failing = self.sequencer_failure_count >= self.get_pacing().max_failure_count;
+        if is_broadcast_allowed && (is_failing || !error.is_retryable()) {
             self.next_broadcast_time = now;
         }
     }

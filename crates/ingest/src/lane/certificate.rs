@@ -4,13 +4,17 @@ use std::{sync::Arc, time::Duration};
 
 use tallyhouse_ledger::{Certificate, Lane, LaneId, Record};
 use tallyhouse_primitives::{NodeId, Signature};
-use tallyhouse_rpc::{Misbehavior, RpcError, messages::ingest::ProposeChunk};
-use tokio::sync::mpsc;
+use tallyhouse_rpc::{ErrorKind, Misbehavior, RpcError, messages::ingest::ProposeChunk};
+use tokio::{sync::mpsc, time::Instant};
 
-use super::{ActiveLane, PROPOSAL_TIMEOUT, replica::SignedChunk};
+use super::{ActiveLane, get_proposal_timeout, replica::SignedChunk};
 use crate::node::{Node, wait_until};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
+/// A replica is replaced when it has failed for this long, because its substitute has to download
+/// the open segment. One that reports overload gets the whole proposal timeout.
+const FAILURE_TIMEOUT: Duration = Duration::from_secs(3);
 const RESUBMIT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A replica's signature, or its final refusal.
@@ -70,6 +74,8 @@ pub(super) fn request_signatures(
                     .is_preferred(&replicas, target_count, replica)
                     .then_some(())
             };
+            let (timeout, mut delay, mut first_attempt) =
+                (get_proposal_timeout(active.id), RETRY_DELAY, None);
             while !sender.is_closed() {
                 if wait_until(&active.change, RETRY_DELAY, check_turn)
                     .await
@@ -78,16 +84,22 @@ pub(super) fn request_signatures(
                 {
                     continue;
                 }
-                match owner
-                    .context
-                    .pool
-                    .call(replica, &*proposal, PROPOSAL_TIMEOUT)
-                    .await
-                {
+                let start = *first_attempt.get_or_insert_with(Instant::now);
+                match owner.context.pool.call(replica, &*proposal, timeout).await {
                     Err(error) if error.is_retryable() => {
                         tracing::debug!(%replica, %error, "a replica did not sign a chunk");
-                        active.record_failure(replica);
-                        tokio::time::sleep(RETRY_DELAY).await;
+                        let is_overloaded = error.kind == ErrorKind::Overloaded;
+                        if start.elapsed()
+                            >= if is_overloaded {
+                                timeout
+                            } else {
+                                FAILURE_TIMEOUT
+                            }
+                        {
+                            active.record_failure(replica);
+                        }
+                        tokio::time::sleep(delay).await;
+                        delay = (2 * delay).min(MAX_RETRY_DELAY);
                     }
                     reply => return drop(sender.try_send((replica, reply))),
                 }

@@ -39,13 +39,20 @@ const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// The time in which an honest sequencer is expected to get a batch saved.
 fn get_timeout(lane: LaneId) -> Duration {
     match lane {
-        LaneId::Bulk(_) => Duration::from_secs(20),
+        // Loads keep their latency near 8 s, so a busy network stays far below this.
+        LaneId::Bulk(_) => Duration::from_secs(60),
         _ => Duration::from_secs(2),
     }
 }
 
 /// The time for which a sequencer waits for one replica before it tries again, or another one.
-const PROPOSAL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The transport reports a dead replica sooner.
+fn get_proposal_timeout(lane: LaneId) -> Duration {
+    match lane {
+        LaneId::Bulk(_) => Duration::from_secs(40),
+        _ => Duration::from_secs(10),
+    }
+}
 
 /// A lane with queued batches or undecided chunks. Nothing here outlives the process: after a
 /// restart the lane continues from the finalized state, and writers resend what is not saved.

@@ -10,7 +10,7 @@ use tallyhouse_storage::{Append, BuiltUnits, build_units};
 use tokio::sync::oneshot;
 
 use super::{
-    ActiveLane, PROPOSAL_TIMEOUT, activate_lane, get_assigned_lane,
+    ActiveLane, activate_lane, get_assigned_lane, get_proposal_timeout,
     queue::{PendingSequences, count_saved_batches, get_session_key},
 };
 use crate::{
@@ -20,7 +20,7 @@ use crate::{
 };
 
 /// Bounds how long after a revocation a withheld certificate can still save rows.
-const CHUNK_LIFETIME_BLOCKS: u64 = 300;
+const CHUNK_LIFETIME_BLOCKS: u64 = 600;
 /// Bounds the disk space that a Byzantine sequencer can occupy with forks.
 const MAX_UNDECIDED_CHUNKS: usize = 64;
 /// The delay of [`Misbehavior::Slow`].
@@ -130,7 +130,12 @@ pub(super) async fn sign_chunk(
     proposal: Arc<ProposeChunk>,
 ) -> Result<Arc<SignedChunk>, RpcError> {
     let check_parent = || find_parent(node, active, &proposal).transpose();
-    let parent = wait_until(&active.change, PROPOSAL_TIMEOUT, check_parent).await;
+    let parent = wait_until(
+        &active.change,
+        get_proposal_timeout(active.id),
+        check_parent,
+    )
+    .await;
     let parent = parent.ok_or_else(|| {
         RpcError::unavailable(format!(
             "the replica lacks the chunk's parent {:?}",

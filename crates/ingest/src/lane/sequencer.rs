@@ -18,7 +18,7 @@ use crate::{batch::ChunkCapacity, node::Node};
 /// blinding per vector and an fsync, and a batch that finds the lane idle does not wait.
 const CHUNK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_STREAM_PIPELINE_DEPTH: usize = 16;
-const MAX_BULK_PIPELINE_DEPTH: usize = 4;
+const MAX_BULK_PIPELINE_DEPTH: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Sequencer {

@@ -31,7 +31,17 @@ use crate::{executor::Executor, node::Node};
 pub const BLOCK_INTERVAL: Duration = Duration::from_millis(200);
 
 static PROVER_KEY: LazyLock<Arc<ProverKey>> = LazyLock::new(|| {
-    let trapdoor = Trapdoor::generate(Geometry::SMALLEST, &mut StdRng::seed_from_u64(0));
+    // Key generation uses Rayon, and every thread of the global pool may be waiting for this key.
+    let generate = || {
+        let pool = rayon::ThreadPoolBuilder::new()
+            .num_threads(1)
+            .build()
+            .expect("a thread can be started");
+        pool.install(|| Trapdoor::generate(Geometry::SMALLEST, &mut StdRng::seed_from_u64(0)))
+    };
+    let trapdoor = std::thread::spawn(generate)
+        .join()
+        .expect("key generation does not panic");
     Arc::new(trapdoor.key().clone())
 });
 

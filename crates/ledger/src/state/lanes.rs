@@ -77,7 +77,9 @@ impl Lane {
     pub fn get_sequencer(&self) -> NodeId {
         let offset = match self.id {
             LaneId::Stream(index) => 1 + u64::from(index),
-            LaneId::Late | LaneId::Bulk(_) => 0,
+            LaneId::Late => 0,
+            // Among the first `f + 2` candidates, which are the usual signers of the whole group.
+            LaneId::Bulk(index) => u64::from(index) % (self.candidates.len() as u64 / 2 + 1),
         };
         self.candidates[((self.epoch + offset) % self.candidates.len() as u64) as usize]
     }

@@ -208,8 +208,13 @@ fn replica_sets_have_distinct_clusters_and_spread_evenly() {
         let table = TableId(3);
         let mut set_counts = BTreeMap::new();
         let mut sequencer_clusters = BTreeSet::new();
-        for index in 0..1_000 {
+        let group_size = genesis.parameters().run_length as u16;
+        for index in (0..1_000).map(|group| group * group_size) {
             let order = genesis.list_lane_order(table, LaneId::Bulk(index));
+            assert_eq!(
+                genesis.list_lane_order(table, LaneId::Bulk(index + group_size - 1)),
+                order
+            );
             let clusters = BTreeSet::from_iter(order.iter().map(|node| node.cluster));
             assert_eq!(clusters.len(), genesis.cluster_count());
             let lane = Lane::new(&genesis, table, LaneId::Bulk(index));
