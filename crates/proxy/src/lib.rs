@@ -1,1 +1,10 @@
-//! A PostgreSQL-protocol front end to the verifying client.
+//! A PostgreSQL-protocol server that runs on the user's machine, and sends only verified rows.
+
+mod catalog;
+mod connection;
+mod protocol;
+mod server;
+mod settings;
+mod values;
+
+pub use server::Proxy;

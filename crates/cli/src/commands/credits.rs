@@ -1,0 +1,130 @@
+//! `tallyhouse credits`.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use tallyhouse_client::{Client, parse_table_name};
+use tallyhouse_ledger::Operation;
+use tallyhouse_primitives::Identity;
+use tokio::time::Instant;
+
+use super::client_arguments::{ProfileArguments, parse_timeout};
+use crate::output::{OutputArguments, print_note};
+
+#[derive(clap::Subcommand)]
+pub enum Arguments {
+    /// Show the balance and totals of an identity
+    Show {
+        /// [default: the profile's]
+        #[arg(value_parser = parse_identity)]
+        identity: Option<Identity>,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
+    /// Show a table's settled answers per buyer, and its rows and revenue per writer
+    Audit(TableArguments),
+    /// Send credits to another identity
+    Transfer(PaymentArguments),
+    /// Create credits for an identity. Only the treasury may
+    Issue(PaymentArguments),
+    /// Destroy credits of the treasury's balance. Only the treasury may
+    Redeem {
+        amount: u64,
+        #[command(flatten)]
+        common: CommonArguments,
+    },
+    /// Move your share of a table's revenue to your balance
+    Claim(TableArguments),
+    /// Add to your table's deposit, which raises its quotas
+    Deposit {
+        #[command(flatten)]
+        table: TableArguments,
+        amount: u64,
+    },
+    /// Stop paying for a table's answers, and start the withdrawal delay of your escrows
+    Close(TableArguments),
+    /// Return your closed escrows for a table to your balance
+    Withdraw(TableArguments),
+}
+
+#[derive(clap::Args)]
+pub struct CommonArguments {
+    #[command(flatten)]
+    profile: ProfileArguments,
+    #[command(flatten)]
+    output: OutputArguments,
+    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_timeout)]
+    timeout: Duration,
+}
+
+#[derive(clap::Args)]
+pub struct TableArguments {
+    /// The table's name, as in SQL
+    table: String,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+#[derive(clap::Args)]
+pub struct PaymentArguments {
+    #[arg(value_parser = parse_identity)]
+    recipient: Identity,
+    amount: u64,
+    #[command(flatten)]
+    common: CommonArguments,
+}
+
+fn parse_identity(text: &str) -> anyhow::Result<Identity> {
+    text.parse().ok().context("expected 64 hexadecimal digits, as `tallyhouse whoami` prints them")
+}
+
+impl Arguments {
+    fn get_common_arguments(&self) -> &CommonArguments {
+        match self {
+            Self::Show { common, .. } | Self::Redeem { common, .. } => common,
+            Self::Transfer(payment) | Self::Issue(payment) => &payment.common,
+            Self::Audit(table) | Self::Claim(table) | Self::Deposit { table, .. } | Self::Close(table) | Self::Withdraw(table) => &table.common,
+        }
+    }
+
+    async fn build_operation(&self, client: &Client, deadline: Instant) -> anyhow::Result<Option<Operation>> {
+        let find_table = async |arguments: &TableArguments| {
+            let name = parse_table_name(&arguments.table)?;
+            anyhow::Ok(client.find_table(&name, deadline).await?.id)
+        };
+        Ok(Some(match *self {
+            Self::Show { .. } | Self::Audit(_) => return Ok(None),
+            Self::Transfer(PaymentArguments { recipient, amount, .. }) => Operation::Transfer { recipient, amount },
+            Self::Issue(PaymentArguments { recipient, amount, .. }) => Operation::Issue { recipient, amount },
+            Self::Redeem { amount, .. } => Operation::Redeem { amount },
+            Self::Claim(ref table) => Operation::ClaimRevenue { table: find_table(table).await? },
+            Self::Deposit { ref table, amount } => Operation::AddDeposit { table: find_table(table).await?, amount },
+            Self::Close(ref table) => Operation::CloseEscrows { table: find_table(table).await? },
+            Self::Withdraw(ref table) => Operation::WithdrawEscrows { table: find_table(table).await? },
+        }))
+    }
+
+    /// After a transaction, prints the signer's account.
+    pub async fn run(self) -> anyhow::Result<()> {
+        let common = self.get_common_arguments();
+        let (client, deadline) = (common.profile.open_client()?, Instant::now() + common.timeout);
+        let operation = self.build_operation(&client, deadline).await?;
+        let is_transaction = operation.is_some();
+        if let Some(operation) = operation {
+            let header = client.session().execute_transaction(vec![operation], deadline).await?;
+            print_note(format!("the transaction is final at height {}", header.height));
+        }
+        let deadline = Instant::now() + common.timeout;
+        let response = match &self {
+            Self::Audit(arguments) => client.show_audit(&parse_table_name(&arguments.table)?, deadline).await,
+            Self::Show { identity: Some(identity), .. } => client.show_account(*identity, deadline).await,
+            _ => client.show_account(client.session().identity(), deadline).await,
+        };
+        match response {
+            // A failing exit code would invite a second payment.
+            Err(error) if is_transaction => print_note(format!("cannot show the account: {error}")),
+            response => common.output.print_response(&response?)?,
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,213 @@
+//! The simple and the extended query protocol.
+
+use std::{fmt::Debug, sync::Arc};
+
+use async_trait::async_trait;
+use futures::{Sink, SinkExt, stream};
+use pgwire::{
+    api::{
+        ClientInfo, ClientPortalStore, Type,
+        portal::{Format, Portal},
+        query::{ExtendedQueryHandler, SimpleQueryHandler, send_execution_response, send_query_response},
+        results::{FieldFormat, FieldInfo, QueryResponse, Response, Tag},
+        stmt::QueryParser,
+        store::PortalStore,
+    },
+    error::{ErrorInfo, PgWireError, PgWireResult},
+    messages::{PgWireBackendMessage, extendedquery::Execute, response::TransactionStatus},
+};
+use tallyhouse_client::{
+    ClientError,
+    sql::{Datum, Description, OutputColumn, SqlType, split_statements},
+};
+
+use crate::{
+    connection::{Connection, Outcome, Request},
+    values::{decode_parameter, encode_row, to_sql_type, to_wire_type},
+};
+
+/// The library reserves memory for the requested number of rows, so larger requests fetch all.
+const MAX_FETCH_ROWS: i32 = 1 << 22;
+
+pub(crate) struct QueryHandler(pub Arc<Connection>);
+
+#[derive(Clone)]
+pub(crate) struct PreparedStatement {
+    request: Request,
+    description: Description,
+}
+
+fn build_error_info(severity: &str, sqlstate: &str, message: &str) -> ErrorInfo {
+    ErrorInfo::new(severity.to_owned(), sqlstate.to_owned(), message.replace('\0', "\\0"))
+}
+
+fn convert_error(error: impl Into<ClientError>) -> PgWireError {
+    let error = error.into();
+    PgWireError::UserError(Box::new(build_error_info("ERROR", error.sqlstate, &error.message)))
+}
+
+fn report_protocol_violation(message: String) -> PgWireError {
+    convert_error(ClientError::invalid(message).with_sqlstate("08P01"))
+}
+
+fn list_formats(format: &Format, count: usize) -> PgWireResult<Vec<FieldFormat>> {
+    match format {
+        Format::Individual(codes) if codes.len() != count => Err(report_protocol_violation(format!("the message has {} format codes, expected {count}", codes.len()))),
+        _ => Ok((0..count).map(|index| format.format_for(index)).collect()),
+    }
+}
+
+fn describe_columns(columns: &[OutputColumn], format: &Format) -> PgWireResult<Vec<FieldInfo>> {
+    let describe_column = |(column, format): (&OutputColumn, _)| {
+        let (wire_type, size) = to_wire_type(column.sql_type);
+        FieldInfo::new(column.name.clone(), None, None, wire_type, format).with_type_size(size)
+    };
+    Ok(columns.iter().zip(list_formats(format, columns.len())?).map(describe_column).collect())
+}
+
+fn decode_parameters(portal: &Portal<PreparedStatement>) -> PgWireResult<Vec<Datum>> {
+    let (declared_types, types) = (&portal.statement.parameter_types, &portal.statement.statement.description.parameter_types);
+    let (expected, actual) = (types.len().max(declared_types.len()), portal.parameters.len());
+    if actual != expected {
+        return Err(report_protocol_violation(format!("the message has {actual} parameters, expected {expected}")));
+    }
+    let decode = |(index, format): (usize, FieldFormat)| {
+        let inferred_type = || to_wire_type(types.get(index).copied().unwrap_or(SqlType::Text)).0;
+        let wire_type = declared_types.get(index).cloned().flatten().unwrap_or_else(inferred_type);
+        decode_parameter(portal.parameters[index].as_deref(), &wire_type, format)
+            .map_err(|error| convert_error(ClientError { message: format!("parameter ${}: {error}", index + 1), ..error }))
+    };
+    list_formats(&portal.parameter_format, actual)?.into_iter().enumerate().map(decode).collect()
+}
+
+impl QueryHandler {
+    /// Runs `request`, sends its warning, and returns its response. `prepared` has the description
+    /// that the client has seen.
+    async fn run_request<C>(&self, socket: &mut C, request: &Request, parameters: Vec<Datum>, prepared: Option<&Description>, format: &Format) -> PgWireResult<Response>
+    where
+        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::PortalStore: PortalStore,
+        PgWireError: From<C::Error>,
+    {
+        let types = prepared.map_or(&[][..], |description| &description.parameter_types);
+        let is_in_transaction = socket.transaction_status() != TransactionStatus::Idle;
+        let (outcome, warning) = self.0.execute_request(request, parameters, types, is_in_transaction).await.map_err(convert_error)?;
+        if let Some(warning) = warning {
+            socket.feed(PgWireBackendMessage::NoticeResponse(build_error_info("WARNING", "01000", warning).into())).await?;
+        }
+        Ok(match outcome {
+            Outcome::Rows(output) if prepared.is_some_and(|description| description.columns != output.columns) => {
+                return Err(convert_error(ClientError::invalid("the result's columns changed since the statement was prepared").with_sqlstate("0A000")));
+            }
+            Outcome::Rows(output) => {
+                let fields = Arc::new(describe_columns(&output.columns, format)?);
+                let row_fields = fields.clone();
+                let rows = output.rows.into_iter().map(move |row| Ok(encode_row(&row, &row_fields)));
+                Response::Query(QueryResponse::new(fields, stream::iter(rows)))
+            }
+            Outcome::Command(tag) => Response::Execution(Tag::new(&tag)),
+            Outcome::TransactionStart(tag) => Response::TransactionStart(Tag::new(tag)),
+            Outcome::TransactionEnd(tag) => Response::TransactionEnd(Tag::new(tag)),
+            Outcome::Deallocation(name) => {
+                match name {
+                    Some(name) => socket.portal_store().rm_statement(&name),
+                    None => self.0.take_statement_names().iter().for_each(|name| socket.portal_store().rm_statement(name)),
+                }
+                Response::Execution(Tag::new("DEALLOCATE"))
+            }
+        })
+    }
+}
+
+#[async_trait]
+impl SimpleQueryHandler for QueryHandler {
+    /// Sends each result before the next statement runs, so that a later error does not hide it.
+    async fn do_query<C>(&self, socket: &mut C, script: &str) -> PgWireResult<Vec<Response>>
+    where
+        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::PortalStore: PortalStore,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        let statements = split_statements(script).map_err(convert_error)?;
+        let requests = statements.iter().map(|sql| Request::parse(sql)).collect::<Result<Vec<_>, _>>().map_err(convert_error)?;
+        for request in &requests {
+            let status = socket.transaction_status();
+            let (tag, status) = match self.run_request(socket, request, Vec::new(), None, &Format::UnifiedText).await? {
+                Response::Query(rows) => {
+                    send_query_response(socket, rows, true).await?;
+                    continue;
+                }
+                Response::Execution(tag) => (tag, status),
+                Response::TransactionStart(tag) => (tag, TransactionStatus::Transaction),
+                Response::TransactionEnd(tag) => (tag, TransactionStatus::Idle),
+                _ => continue,
+            };
+            socket.set_transaction_status(status);
+            send_execution_response(socket, tag).await?;
+        }
+        Ok(Vec::from_iter(requests.is_empty().then_some(Response::EmptyQuery)))
+    }
+}
+
+#[async_trait]
+impl QueryParser for Connection {
+    type Statement = PreparedStatement;
+
+    async fn parse_sql<C>(&self, _socket: &C, sql: &str, types: &[Option<Type>]) -> PgWireResult<Option<PreparedStatement>>
+    where
+        C: ClientInfo + Unpin + Send + Sync,
+    {
+        if split_statements(sql).map_err(convert_error)?.is_empty() {
+            return Ok(None);
+        }
+        let request = Request::parse(sql).map_err(convert_error)?;
+        let types = types.iter().map(|wire_type| wire_type.as_ref().map_or(Ok(None), to_sql_type));
+        let types = types.collect::<Result<_, _>>().map_err(convert_error)?;
+        let description = self.describe_request(&request, types).await.map_err(convert_error)?;
+        Ok(Some(PreparedStatement { request, description }))
+    }
+
+    fn get_parameter_types(&self, statement: &PreparedStatement) -> PgWireResult<Vec<Type>> {
+        Ok(statement.description.parameter_types.iter().map(|sql_type| to_wire_type(*sql_type).0).collect())
+    }
+
+    fn get_result_schema(&self, statement: &PreparedStatement, format: Option<&Format>) -> PgWireResult<Vec<FieldInfo>> {
+        describe_columns(&statement.description.columns, format.unwrap_or(&Format::UnifiedText))
+    }
+}
+
+#[async_trait]
+impl ExtendedQueryHandler for QueryHandler {
+    type Statement = PreparedStatement;
+    type QueryParser = Connection;
+
+    fn query_parser(&self) -> Arc<Connection> {
+        self.0.clone()
+    }
+
+    async fn on_execute<C>(&self, socket: &mut C, mut message: Execute) -> PgWireResult<()>
+    where
+        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::PortalStore: PortalStore<Statement = PreparedStatement>,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        if !(0..=MAX_FETCH_ROWS).contains(&message.max_rows) {
+            message.max_rows = 0;
+        }
+        self._on_execute(socket, message).await
+    }
+
+    async fn do_query<C>(&self, socket: &mut C, portal: &Portal<PreparedStatement>, _max_rows: usize) -> PgWireResult<Response>
+    where
+        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::PortalStore: PortalStore<Statement = PreparedStatement>,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        let PreparedStatement { request, description } = &portal.statement.statement;
+        self.0.record_statement_name(&portal.statement.id);
+        self.run_request(socket, request, decode_parameters(portal)?, Some(description), &portal.result_column_format).await
+    }
+}

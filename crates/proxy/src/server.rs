@@ -1,0 +1,160 @@
+//! Accepts and authenticates connections.
+
+use std::{fmt, sync::Arc, time::Duration};
+
+use async_trait::async_trait;
+use futures::Sink;
+use pgwire::{
+    api::{
+        ClientInfo, ConnectionManager, PgWireServerHandlers,
+        auth::{
+            AuthSource, DefaultServerParameterProvider, LoginInfo, Password, StartupHandler,
+            noop::NoopStartupHandler,
+            sasl::{
+                SASLAuthStartupHandler,
+                scram::{SCRAM_ITERATIONS, ScramAuth, gen_salted_password},
+            },
+        },
+        cancel::{CancelHandler, DefaultCancelHandler},
+        query::{ExtendedQueryHandler, SimpleQueryHandler},
+    },
+    error::{PgWireError, PgWireResult},
+    messages::{PgWireBackendMessage, PgWireFrontendMessage},
+    tokio::process_socket,
+};
+use tallyhouse_client::{Client, ClientError};
+use tokio::{net::TcpListener, task::JoinSet};
+
+use crate::{connection::Connection, protocol::QueryHandler, settings::SERVER_VERSION};
+
+/// Further connections wait in the listener's backlog.
+const MAX_CONNECTIONS: usize = 256;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// Serves any number of connections with one client, and so with one key.
+pub struct Proxy {
+    client: Arc<Client>,
+    password: Option<Arc<SaltedPassword>>,
+    timeout: Duration,
+    connections: Arc<ConnectionManager>,
+}
+
+struct SaltedPassword {
+    salt: Vec<u8>,
+    hash: Vec<u8>,
+}
+
+struct Trust(Arc<ConnectionManager>);
+
+enum Authenticator {
+    Password(SASLAuthStartupHandler<DefaultServerParameterProvider>),
+    Trust(Trust),
+}
+
+/// The handlers of one connection.
+struct Handlers {
+    authenticator: Arc<Authenticator>,
+    queries: Arc<QueryHandler>,
+    connections: Arc<ConnectionManager>,
+}
+
+impl Proxy {
+    /// Without a `password`, everyone who can connect acts with the client's key.
+    pub fn new(client: Arc<Client>, password: Option<&str>, timeout: Duration) -> Result<Self, ClientError> {
+        let salt_password = |password| {
+            let salt = rand::random::<[u8; 16]>().to_vec();
+            let hash = gen_salted_password(password, &salt, SCRAM_ITERATIONS);
+            hash.map(|hash| Arc::new(SaltedPassword { salt, hash })).map_err(ClientError::invalid)
+        };
+        Ok(Self { client, password: password.map(salt_password).transpose()?, timeout, connections: Arc::new(ConnectionManager::new()) })
+    }
+
+    /// Never returns. Dropping the future closes every connection.
+    pub async fn serve_connections(&self, listener: TcpListener) {
+        let mut tasks = JoinSet::new();
+        loop {
+            tokio::select! {
+                Some(result) = tasks.join_next() => tracing::debug!(?result, "a connection ended"),
+                accepted = listener.accept(), if tasks.len() < MAX_CONNECTIONS => match accepted {
+                    Ok((socket, _)) => drop(tasks.spawn(process_socket(socket, None, self.build_handlers()))),
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot accept a connection");
+                        tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                    }
+                },
+            }
+        }
+    }
+
+    fn build_handlers(&self) -> Handlers {
+        let mut parameters = DefaultServerParameterProvider::default();
+        parameters.server_version = SERVER_VERSION.to_owned();
+        parameters.time_zone = "UTC".to_owned();
+        parameters.is_superuser = false;
+        let authenticator = match &self.password {
+            Some(password) => Authenticator::Password(
+                SASLAuthStartupHandler::new(Arc::new(parameters))
+                    .with_scram(ScramAuth::new(password.clone()))
+                    .with_connection_manager(self.connections.clone()),
+            ),
+            None => Authenticator::Trust(Trust(self.connections.clone())),
+        };
+        Handlers {
+            authenticator: Arc::new(authenticator),
+            queries: Arc::new(QueryHandler(Arc::new(Connection::new(self.client.clone(), self.timeout)))),
+            connections: self.connections.clone(),
+        }
+    }
+}
+
+impl fmt::Debug for SaltedPassword {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("SaltedPassword")
+    }
+}
+
+#[async_trait]
+impl AuthSource for SaltedPassword {
+    async fn get_password(&self, _login: &LoginInfo) -> PgWireResult<Password> {
+        Ok(Password::new(Some(self.salt.clone()), self.hash.clone()))
+    }
+}
+
+impl NoopStartupHandler for Trust {
+    fn connection_manager(&self) -> Option<Arc<ConnectionManager>> {
+        Some(self.0.clone())
+    }
+}
+
+#[async_trait]
+impl StartupHandler for Authenticator {
+    async fn on_startup<C>(&self, socket: &mut C, message: PgWireFrontendMessage) -> PgWireResult<()>
+    where
+        C: ClientInfo + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::Error: fmt::Debug,
+        PgWireError: From<C::Error>,
+    {
+        match self {
+            Self::Password(handler) => handler.on_startup(socket, message).await,
+            Self::Trust(handler) => handler.on_startup(socket, message).await,
+        }
+    }
+}
+
+impl PgWireServerHandlers for Handlers {
+    fn startup_handler(&self) -> Arc<impl StartupHandler> {
+        self.authenticator.clone()
+    }
+
+    fn simple_query_handler(&self) -> Arc<impl SimpleQueryHandler> {
+        self.queries.clone()
+    }
+
+    fn extended_query_handler(&self) -> Arc<impl ExtendedQueryHandler> {
+        self.queries.clone()
+    }
+
+    fn cancel_handler(&self) -> Arc<impl CancelHandler> {
+        Arc::new(DefaultCancelHandler::new(self.connections.clone()))
+    }
+}

@@ -1,0 +1,87 @@
+//! `SET` and `SHOW`. A value that would change results is refused, not ignored.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tallyhouse_client::ClientError;
+
+pub(crate) const SERVER_VERSION: &str = "15.0";
+const MAX_SETTINGS: usize = 256;
+const MAX_VALUE_BYTES: usize = 1_024;
+
+/// The settings that cannot change: the name, the value, and its other spellings in lower case
+/// without spaces.
+const FIXED_SETTINGS: [(&str, &str, &[&str]); 14] = [
+    ("client_encoding", "UTF8", &["utf-8", "unicode"]),
+    ("datestyle", "ISO, YMD", &["iso", "iso,mdy", "iso,dmy"]),
+    ("default_transaction_isolation", "read committed", &[]),
+    ("default_transaction_read_only", "off", &["false"]),
+    ("integer_datetimes", "on", &[]),
+    ("intervalstyle", "postgres", &[]),
+    ("max_identifier_length", "63", &[]),
+    ("search_path", "public", &["$user,public", "pg_catalog,public", "public,pg_catalog"]),
+    ("server_encoding", "UTF8", &[]),
+    ("server_version", SERVER_VERSION, &[]),
+    ("server_version_num", "150000", &[]),
+    ("standard_conforming_strings", "on", &["true"]),
+    ("timezone", "UTC", &["etc/utc", "gmt", "0", "+00:00"]),
+    ("transaction_isolation", "read committed", &[]),
+];
+
+pub(crate) struct Settings {
+    default_timeout: Duration,
+    values: BTreeMap<String, String>,
+}
+
+/// Parses milliseconds, or a number with the unit `ms`, `s`, `min` or `h`.
+fn parse_timeout(text: &str) -> Option<Duration> {
+    let (number, unit) = text.split_at(text.find(|character: char| !character.is_ascii_digit()).unwrap_or(text.len()));
+    let units = [("", 1), ("ms", 1), ("s", 1_000), ("min", 60_000), ("h", 3_600_000)];
+    let (_, factor) = units.into_iter().find(|(name, _)| *name == unit.trim())?;
+    Some(Duration::from_millis(number.parse::<u32>().ok()?.checked_mul(factor)?.into()))
+}
+
+impl Settings {
+    pub fn new(default_timeout: Duration) -> Self {
+        Self { default_timeout, values: BTreeMap::new() }
+    }
+
+    /// A `statement_timeout` of 0 is the proxy's default.
+    pub fn get_timeout(&self) -> Duration {
+        let timeout = self.values.get("statement_timeout").and_then(|text| parse_timeout(text));
+        timeout.filter(|timeout| !timeout.is_zero()).unwrap_or(self.default_timeout)
+    }
+
+    pub fn get_value(&self, name: &str) -> Result<String, ClientError> {
+        let name = name.to_ascii_lowercase();
+        match FIXED_SETTINGS.iter().find(|(fixed, ..)| *fixed == name) {
+            Some((_, value, _)) => Ok((*value).to_owned()),
+            None if name == "statement_timeout" => Ok(format!("{}ms", self.get_timeout().as_millis())),
+            None => self.values.get(&name).cloned().ok_or_else(|| ClientError::invalid(format!("unrecognized configuration parameter {name:?}")).with_sqlstate("42704")),
+        }
+    }
+
+    /// `None` restores the default, of every setting if `name` is `all`.
+    pub fn set_value(&mut self, name: &str, value: Option<&str>) -> Result<(), ClientError> {
+        let name = name.to_ascii_lowercase();
+        let Some(value) = value else {
+            self.values.retain(|key, _| name != "all" && *key != name);
+            return Ok(());
+        };
+        if value.len().max(name.len()) > MAX_VALUE_BYTES || self.values.len() >= MAX_SETTINGS {
+            let message = format!("a connection has at most {MAX_SETTINGS} settings of {MAX_VALUE_BYTES} bytes");
+            return Err(ClientError::invalid(message).with_sqlstate("54000"));
+        }
+        if let Some((_, fixed, spellings)) = FIXED_SETTINGS.iter().find(|(fixed, ..)| *fixed == name) {
+            let normalize = |text: &str| text.to_ascii_lowercase().replace([' ', '"'], "");
+            return match normalize(value) == normalize(fixed) || spellings.contains(&normalize(value).as_str()) {
+                true => Ok(()),
+                false => Err(ClientError::invalid(format!("{name} cannot be {value:?}; it is always {fixed:?}")).with_sqlstate("0A000")),
+            };
+        }
+        if name == "statement_timeout" && parse_timeout(value).is_none() {
+            return Err(ClientError::invalid(format!("statement_timeout is {value:?}, expected a duration such as 500ms or 30s")));
+        }
+        self.values.insert(name, value.to_owned());
+        Ok(())
+    }
+}
