@@ -67,10 +67,7 @@ pub(crate) fn compute_plan_id(table: &TableSnapshot, plan: &QueryPlan) -> Digest
     Digest::hash_value("tallyhouse/plan-id/v1", &(table.table.id, plan))
 }
 
-pub(crate) fn resolve_name(
-    name: &tallyhouse_sql::TableName,
-    default_namespace: Identity,
-) -> TableName {
+pub fn resolve_name(name: &tallyhouse_sql::TableName, default_namespace: Identity) -> TableName {
     TableName {
         namespace: name.namespace.unwrap_or(default_namespace),
         name: name.name.clone(),

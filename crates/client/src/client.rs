@@ -39,6 +39,16 @@ pub struct Client {
     pub(crate) writers: WriterCache,
 }
 
+/// Parses a table name that is written as in SQL.
+pub fn parse_table_name(text: &str) -> Result<tallyhouse_sql::TableName, ClientError> {
+    match parse_statement(&format!("DESCRIBE {text}")) {
+        Ok(Statement::Describe(name)) => Ok(name),
+        _ => Err(ClientError::invalid(format!(
+            "{text:?} is not a table name; expected name, \"Quoted Name\" or \"<identity>\".name"
+        ))),
+    }
+}
+
 impl Default for StatementOptions {
     fn default() -> Self {
         Self {
@@ -79,21 +89,6 @@ impl Client {
     /// exits; otherwise its next query carries them.
     pub async fn flush_payments(&self) {
         self.wallet.flush_tasks().await;
-    }
-
-    /// Resolves a table name that is written as in SQL.
-    pub fn parse_table_name(
-        &self,
-        text: &str,
-    ) -> Result<tallyhouse_ledger::TableName, ClientError> {
-        match parse_statement(&format!("DESCRIBE {text}")) {
-            Ok(Statement::Describe(name)) if !text.contains(';') => {
-                Ok(crate::catalog::resolve_name(&name, self.namespace))
-            }
-            _ => Err(ClientError::invalid(format!(
-                "{text:?} is not a table name; expected name, \"Quoted Name\" or \"<identity>\".name"
-            ))),
-        }
     }
 
     /// Executes one statement.

@@ -19,7 +19,8 @@ mod views;
 mod wallet;
 mod write;
 
-pub use client::{Client, DEFAULT_TIMEOUT, StatementOptions};
+pub use catalog::resolve_name;
+pub use client::{Client, DEFAULT_TIMEOUT, StatementOptions, parse_table_name};
 pub use error::{ClientError, ErrorKind};
 pub use high_water::Advance;
 pub use response::{QueryResponse, Response, TableCommitment};

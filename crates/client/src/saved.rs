@@ -108,6 +108,11 @@ impl SavedAnswer {
         [FILE_SIGNATURE, &compute_checksum(&body).0, &body].concat()
     }
 
+    /// Exposes each plan's encoded result and proofs. [`Self::verify`] rejects any change to them.
+    pub fn iter_encoded_answers_mut(&mut self) -> impl Iterator<Item = &mut Bytes> {
+        self.answers.values_mut()
+    }
+
     /// Reads the file at `path`, without verifying it.
     pub fn load(path: &Path) -> Result<Self, ClientError> {
         let mut bytes = Vec::new();

@@ -9,7 +9,9 @@ use sqlparser::{
 };
 use tallyhouse_client::{
     Client, ClientError, QueryResponse, Response, StatementOptions,
-    sql::{Datum, Description, OutputColumn, QueryOutput, SqlError, SqlState, SqlType, parse_statement},
+    sql::{
+        Datum, Description, OutputColumn, QueryOutput, SqlError, SqlState, SqlType, parse_statement,
+    },
 };
 use tokio::time::Instant;
 
@@ -28,9 +30,14 @@ pub(crate) enum Request {
     Catalog(Arc<CatalogQuery>),
     Begin,
     Commit,
-    Rollback { is_partial: bool },
+    Rollback {
+        is_partial: bool,
+    },
     /// `None` restores the default.
-    Set { name: String, value: Option<String> },
+    Set {
+        name: String,
+        value: Option<String>,
+    },
     Show(String),
     Deallocate(Option<String>),
     /// A statement without effect, and its command tag.
@@ -65,7 +72,9 @@ impl Request {
             Err(error) if error.state == SqlState::LimitExceeded => return Err(error.into()),
             result => result.err(),
         };
-        let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize().map_err(SqlError::from)?;
+        let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, sql)
+            .tokenize()
+            .map_err(SqlError::from)?;
         tokens.retain(|token| !matches!(token, Token::Whitespace(_) | Token::SemiColon));
         if let Some(query) = CatalogQuery::parse(&tokens)? {
             return Ok(Self::Catalog(Arc::new(query)));
@@ -95,7 +104,9 @@ impl Request {
         Some(match &words[..] {
             ["begin", ..] | ["start", "transaction", ..] => Self::Begin,
             ["commit" | "end"] | ["commit" | "end", "work" | "transaction"] => Self::Commit,
-            ["rollback" | "abort", rest @ ..] => Self::Rollback { is_partial: rest.contains(&"to") },
+            ["rollback" | "abort", rest @ ..] => Self::Rollback {
+                is_partial: rest.contains(&"to"),
+            },
             ["savepoint", _] => Self::Ignored("SAVEPOINT"),
             ["release", ..] => Self::Ignored("RELEASE"),
             ["unlisten", _] => Self::Ignored("UNLISTEN"),
@@ -107,7 +118,9 @@ impl Request {
             ["reset" | "discard", name] => build_setter(name, &["default"]),
             ["deallocate", name] => Self::Deallocate((*name != "all").then(|| (*name).to_owned())),
             ["show", "time", "zone"] => Self::Show("timezone".to_owned()),
-            ["show", "transaction", "isolation", "level"] => Self::Show("transaction_isolation".to_owned()),
+            ["show", "transaction", "isolation", "level"] => {
+                Self::Show("transaction_isolation".to_owned())
+            }
             ["show", name] => Self::Show((*name).to_owned()),
             _ => return None,
         })
@@ -115,13 +128,24 @@ impl Request {
 }
 
 fn describe_setting(name: &str) -> Vec<OutputColumn> {
-    vec![OutputColumn { name: name.to_owned(), sql_type: SqlType::Text }]
+    vec![OutputColumn {
+        name: name.to_owned(),
+        sql_type: SqlType::Text,
+    }]
 }
 
 impl Connection {
     pub fn new(client: Arc<Client>, timeout: Duration) -> Self {
-        let state = State { settings: Settings::new(timeout), last_answer: QueryResponse::default(), has_written_in_transaction: false, statement_names: BTreeSet::new() };
-        Self { client, state: Mutex::new(state) }
+        let state = State {
+            settings: Settings::new(timeout),
+            last_answer: QueryResponse::default(),
+            has_written_in_transaction: false,
+            statement_names: BTreeSet::new(),
+        };
+        Self {
+            client,
+            state: Mutex::new(state),
+        }
     }
 
     /// Remembers `name` for `DEALLOCATE ALL`.
@@ -140,33 +164,65 @@ impl Connection {
         self.state.lock().settings.get_timeout()
     }
 
-    pub async fn describe_request(&self, request: &Request, parameter_types: Vec<Option<SqlType>>) -> Result<Description, ClientError> {
+    pub async fn describe_request(
+        &self,
+        request: &Request,
+        parameter_types: Vec<Option<SqlType>>,
+    ) -> Result<Description, ClientError> {
         let columns = match request {
             Request::Statement(sql) => {
-                let options = StatementOptions { timeout: self.get_timeout(), parameters: Vec::new(), parameter_types };
+                let options = StatementOptions {
+                    timeout: self.get_timeout(),
+                    parameters: Vec::new(),
+                    parameter_types,
+                };
                 return self.client.describe(sql, &options).await;
             }
             Request::Catalog(query) => return Ok(query.description.clone()),
             Request::Show(name) => describe_setting(name),
             _ => Vec::new(),
         };
-        Ok(Description { parameter_types: Vec::new(), columns })
+        Ok(Description {
+            parameter_types: Vec::new(),
+            columns,
+        })
     }
 
     /// Returns the outcome, and a warning for the user.
-    pub async fn execute_request(&self, request: &Request, parameters: Vec<Datum>, types: &[SqlType], is_in_transaction: bool) -> Result<(Outcome, Option<&'static str>), ClientError> {
+    pub async fn execute_request(
+        &self,
+        request: &Request,
+        parameters: Vec<Datum>,
+        types: &[SqlType],
+        is_in_transaction: bool,
+    ) -> Result<(Outcome, Option<&'static str>), ClientError> {
         let outcome = match request {
             Request::Statement(sql) => {
-                let options = StatementOptions { timeout: self.get_timeout(), parameters, parameter_types: types.iter().copied().map(Some).collect() };
-                return self.execute_statement(sql, &options, is_in_transaction).await;
+                let options = StatementOptions {
+                    timeout: self.get_timeout(),
+                    parameters,
+                    parameter_types: types.iter().copied().map(Some).collect(),
+                };
+                return self
+                    .execute_statement(sql, &options, is_in_transaction)
+                    .await;
             }
             Request::Catalog(query) => {
                 let tables = match query.reads_tables() {
-                    true => self.client.list_tables(Instant::now() + self.get_timeout()).await?,
+                    true => {
+                        self.client
+                            .list_tables(Instant::now() + self.get_timeout())
+                            .await?
+                    }
                     false => Vec::new(),
                 };
                 let state = self.state.lock();
-                let catalog = CatalogState { tables: &tables, last_answer: &state.last_answer, settings: &state.settings, parameters: &parameters };
+                let catalog = CatalogState {
+                    tables: &tables,
+                    last_answer: &state.last_answer,
+                    settings: &state.settings,
+                    parameters: &parameters,
+                };
                 Outcome::Rows(query.execute(&catalog)?)
             }
             Request::Begin => Outcome::TransactionStart("BEGIN"),
@@ -176,16 +232,30 @@ impl Connection {
             }
             Request::Rollback { is_partial } => {
                 let has_written = std::mem::take(&mut self.state.lock().has_written_in_transaction);
-                let build_outcome = if *is_partial { Outcome::TransactionStart } else { Outcome::TransactionEnd };
-                return Ok((build_outcome("ROLLBACK"), has_written.then_some(ROLLBACK_WARNING)));
+                let build_outcome = if *is_partial {
+                    Outcome::TransactionStart
+                } else {
+                    Outcome::TransactionEnd
+                };
+                return Ok((
+                    build_outcome("ROLLBACK"),
+                    has_written.then_some(ROLLBACK_WARNING),
+                ));
             }
             Request::Set { name, value } => {
-                self.state.lock().settings.set_value(name, value.as_deref())?;
+                self.state
+                    .lock()
+                    .settings
+                    .set_value(name, value.as_deref())?;
                 Outcome::Command("SET".to_owned())
             }
             Request::Show(name) => {
                 let rows = vec![vec![self.state.lock().settings.get_value(name)?.into()]];
-                Outcome::Rows(QueryOutput { columns: describe_setting(name), rows, ..QueryOutput::default() })
+                Outcome::Rows(QueryOutput {
+                    columns: describe_setting(name),
+                    rows,
+                    ..QueryOutput::default()
+                })
             }
             Request::Deallocate(name) => Outcome::Deallocation(name.clone()),
             Request::Ignored(tag) => Outcome::Command((*tag).to_owned()),
@@ -193,21 +263,37 @@ impl Connection {
         Ok((outcome, None))
     }
 
-    async fn execute_statement(&self, sql: &str, options: &StatementOptions, is_in_transaction: bool) -> Result<(Outcome, Option<&'static str>), ClientError> {
+    async fn execute_statement(
+        &self,
+        sql: &str,
+        options: &StatementOptions,
+        is_in_transaction: bool,
+    ) -> Result<(Outcome, Option<&'static str>), ClientError> {
         let response = self.client.execute(sql, options).await?;
         let mut state = self.state.lock();
         match response {
             Response::Rows(mut response) => {
                 let warning = response.describe_withheld_data();
-                let output = QueryOutput { rows: std::mem::take(&mut response.output.rows), ..response.output.clone() };
+                let output = QueryOutput {
+                    rows: std::mem::take(&mut response.output.rows),
+                    ..response.output.clone()
+                };
                 if !response.commitments.is_empty() {
-                    state.last_answer = QueryResponse { saved_answer: None, ..*response };
+                    state.last_answer = QueryResponse {
+                        saved_answer: None,
+                        ..*response
+                    };
                 }
                 Ok((Outcome::Rows(output), warning))
             }
             Response::Command { tag, row_count } => {
                 state.has_written_in_transaction |= is_in_transaction;
-                Ok((Outcome::Command(row_count.map_or(tag.to_owned(), |count| format!("{tag} 0 {count}"))), None))
+                Ok((
+                    Outcome::Command(
+                        row_count.map_or(tag.to_owned(), |count| format!("{tag} 0 {count}")),
+                    ),
+                    None,
+                ))
             }
         }
     }

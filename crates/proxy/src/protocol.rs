@@ -8,7 +8,9 @@ use pgwire::{
     api::{
         ClientInfo, ClientPortalStore, Type,
         portal::{Format, Portal},
-        query::{ExtendedQueryHandler, SimpleQueryHandler, send_execution_response, send_query_response},
+        query::{
+            ExtendedQueryHandler, SimpleQueryHandler, send_execution_response, send_query_response,
+        },
         results::{FieldFormat, FieldInfo, QueryResponse, Response, Tag},
         stmt::QueryParser,
         store::PortalStore,
@@ -38,12 +40,20 @@ pub(crate) struct PreparedStatement {
 }
 
 fn build_error_info(severity: &str, sqlstate: &str, message: &str) -> ErrorInfo {
-    ErrorInfo::new(severity.to_owned(), sqlstate.to_owned(), message.replace('\0', "\\0"))
+    ErrorInfo::new(
+        severity.to_owned(),
+        sqlstate.to_owned(),
+        message.replace('\0', "\\0"),
+    )
 }
 
 fn convert_error(error: impl Into<ClientError>) -> PgWireError {
     let error = error.into();
-    PgWireError::UserError(Box::new(build_error_info("ERROR", error.sqlstate, &error.message)))
+    PgWireError::UserError(Box::new(build_error_info(
+        "ERROR",
+        error.sqlstate,
+        &error.message,
+    )))
 }
 
 fn report_protocol_violation(message: String) -> PgWireError {
@@ -52,7 +62,12 @@ fn report_protocol_violation(message: String) -> PgWireError {
 
 fn list_formats(format: &Format, count: usize) -> PgWireResult<Vec<FieldFormat>> {
     match format {
-        Format::Individual(codes) if codes.len() != count => Err(report_protocol_violation(format!("the message has {} format codes, expected {count}", codes.len()))),
+        Format::Individual(codes) if codes.len() != count => {
+            Err(report_protocol_violation(format!(
+                "the message has {} format codes, expected {count}",
+                codes.len()
+            )))
+        }
         _ => Ok((0..count).map(|index| format.format_for(index)).collect()),
     }
 }
@@ -62,28 +77,59 @@ fn describe_columns(columns: &[OutputColumn], format: &Format) -> PgWireResult<V
         let (wire_type, size) = to_wire_type(column.sql_type);
         FieldInfo::new(column.name.clone(), None, None, wire_type, format).with_type_size(size)
     };
-    Ok(columns.iter().zip(list_formats(format, columns.len())?).map(describe_column).collect())
+    Ok(columns
+        .iter()
+        .zip(list_formats(format, columns.len())?)
+        .map(describe_column)
+        .collect())
 }
 
 fn decode_parameters(portal: &Portal<PreparedStatement>) -> PgWireResult<Vec<Datum>> {
-    let (declared_types, types) = (&portal.statement.parameter_types, &portal.statement.statement.description.parameter_types);
-    let (expected, actual) = (types.len().max(declared_types.len()), portal.parameters.len());
+    let (declared_types, types) = (
+        &portal.statement.parameter_types,
+        &portal.statement.statement.description.parameter_types,
+    );
+    let (expected, actual) = (
+        types.len().max(declared_types.len()),
+        portal.parameters.len(),
+    );
     if actual != expected {
-        return Err(report_protocol_violation(format!("the message has {actual} parameters, expected {expected}")));
+        return Err(report_protocol_violation(format!(
+            "the message has {actual} parameters, expected {expected}"
+        )));
     }
     let decode = |(index, format): (usize, FieldFormat)| {
         let inferred_type = || to_wire_type(types.get(index).copied().unwrap_or(SqlType::Text)).0;
-        let wire_type = declared_types.get(index).cloned().flatten().unwrap_or_else(inferred_type);
-        decode_parameter(portal.parameters[index].as_deref(), &wire_type, format)
-            .map_err(|error| convert_error(ClientError { message: format!("parameter ${}: {error}", index + 1), ..error }))
+        let wire_type = declared_types
+            .get(index)
+            .cloned()
+            .flatten()
+            .unwrap_or_else(inferred_type);
+        decode_parameter(portal.parameters[index].as_deref(), &wire_type, format).map_err(|error| {
+            convert_error(ClientError {
+                message: format!("parameter ${}: {error}", index + 1),
+                ..error
+            })
+        })
     };
-    list_formats(&portal.parameter_format, actual)?.into_iter().enumerate().map(decode).collect()
+    list_formats(&portal.parameter_format, actual)?
+        .into_iter()
+        .enumerate()
+        .map(decode)
+        .collect()
 }
 
 impl QueryHandler {
     /// Runs `request`, sends its warning, and returns its response. `prepared` has the description
     /// that the client has seen.
-    async fn run_request<C>(&self, socket: &mut C, request: &Request, parameters: Vec<Datum>, prepared: Option<&Description>, format: &Format) -> PgWireResult<Response>
+    async fn run_request<C>(
+        &self,
+        socket: &mut C,
+        request: &Request,
+        parameters: Vec<Datum>,
+        prepared: Option<&Description>,
+        format: &Format,
+    ) -> PgWireResult<Response>
     where
         C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
         C::PortalStore: PortalStore,
@@ -91,18 +137,36 @@ impl QueryHandler {
     {
         let types = prepared.map_or(&[][..], |description| &description.parameter_types);
         let is_in_transaction = socket.transaction_status() != TransactionStatus::Idle;
-        let (outcome, warning) = self.0.execute_request(request, parameters, types, is_in_transaction).await.map_err(convert_error)?;
+        let (outcome, warning) = self
+            .0
+            .execute_request(request, parameters, types, is_in_transaction)
+            .await
+            .map_err(convert_error)?;
         if let Some(warning) = warning {
-            socket.feed(PgWireBackendMessage::NoticeResponse(build_error_info("WARNING", "01000", warning).into())).await?;
+            socket
+                .feed(PgWireBackendMessage::NoticeResponse(
+                    build_error_info("WARNING", "01000", warning).into(),
+                ))
+                .await?;
         }
         Ok(match outcome {
-            Outcome::Rows(output) if prepared.is_some_and(|description| description.columns != output.columns) => {
-                return Err(convert_error(ClientError::invalid("the result's columns changed since the statement was prepared").with_sqlstate("0A000")));
+            Outcome::Rows(output)
+                if prepared.is_some_and(|description| description.columns != output.columns) =>
+            {
+                return Err(convert_error(
+                    ClientError::invalid(
+                        "the result's columns changed since the statement was prepared",
+                    )
+                    .with_sqlstate("0A000"),
+                ));
             }
             Outcome::Rows(output) => {
                 let fields = Arc::new(describe_columns(&output.columns, format)?);
                 let row_fields = fields.clone();
-                let rows = output.rows.into_iter().map(move |row| Ok(encode_row(&row, &row_fields)));
+                let rows = output
+                    .rows
+                    .into_iter()
+                    .map(move |row| Ok(encode_row(&row, &row_fields)));
                 Response::Query(QueryResponse::new(fields, stream::iter(rows)))
             }
             Outcome::Command(tag) => Response::Execution(Tag::new(&tag)),
@@ -111,7 +175,11 @@ impl QueryHandler {
             Outcome::Deallocation(name) => {
                 match name {
                     Some(name) => socket.portal_store().rm_statement(&name),
-                    None => self.0.take_statement_names().iter().for_each(|name| socket.portal_store().rm_statement(name)),
+                    None => self
+                        .0
+                        .take_statement_names()
+                        .iter()
+                        .for_each(|name| socket.portal_store().rm_statement(name)),
                 }
                 Response::Execution(Tag::new("DEALLOCATE"))
             }
@@ -130,10 +198,17 @@ impl SimpleQueryHandler for QueryHandler {
         PgWireError: From<C::Error>,
     {
         let statements = split_statements(script).map_err(convert_error)?;
-        let requests = statements.iter().map(|sql| Request::parse(sql)).collect::<Result<Vec<_>, _>>().map_err(convert_error)?;
+        let requests = statements
+            .iter()
+            .map(|sql| Request::parse(sql))
+            .collect::<Result<Vec<_>, _>>()
+            .map_err(convert_error)?;
         for request in &requests {
             let status = socket.transaction_status();
-            let (tag, status) = match self.run_request(socket, request, Vec::new(), None, &Format::UnifiedText).await? {
+            let (tag, status) = match self
+                .run_request(socket, request, Vec::new(), None, &Format::UnifiedText)
+                .await?
+            {
                 Response::Query(rows) => {
                     send_query_response(socket, rows, true).await?;
                     continue;
@@ -146,7 +221,9 @@ impl SimpleQueryHandler for QueryHandler {
             socket.set_transaction_status(status);
             send_execution_response(socket, tag).await?;
         }
-        Ok(Vec::from_iter(requests.is_empty().then_some(Response::EmptyQuery)))
+        Ok(Vec::from_iter(
+            requests.is_empty().then_some(Response::EmptyQuery),
+        ))
     }
 }
 
@@ -154,7 +231,12 @@ impl SimpleQueryHandler for QueryHandler {
 impl QueryParser for Connection {
     type Statement = PreparedStatement;
 
-    async fn parse_sql<C>(&self, _socket: &C, sql: &str, types: &[Option<Type>]) -> PgWireResult<Option<PreparedStatement>>
+    async fn parse_sql<C>(
+        &self,
+        _socket: &C,
+        sql: &str,
+        types: &[Option<Type>],
+    ) -> PgWireResult<Option<PreparedStatement>>
     where
         C: ClientInfo + Unpin + Send + Sync,
     {
@@ -162,18 +244,38 @@ impl QueryParser for Connection {
             return Ok(None);
         }
         let request = Request::parse(sql).map_err(convert_error)?;
-        let types = types.iter().map(|wire_type| wire_type.as_ref().map_or(Ok(None), to_sql_type));
+        let types = types
+            .iter()
+            .map(|wire_type| wire_type.as_ref().map_or(Ok(None), to_sql_type));
         let types = types.collect::<Result<_, _>>().map_err(convert_error)?;
-        let description = self.describe_request(&request, types).await.map_err(convert_error)?;
-        Ok(Some(PreparedStatement { request, description }))
+        let description = self
+            .describe_request(&request, types)
+            .await
+            .map_err(convert_error)?;
+        Ok(Some(PreparedStatement {
+            request,
+            description,
+        }))
     }
 
     fn get_parameter_types(&self, statement: &PreparedStatement) -> PgWireResult<Vec<Type>> {
-        Ok(statement.description.parameter_types.iter().map(|sql_type| to_wire_type(*sql_type).0).collect())
+        Ok(statement
+            .description
+            .parameter_types
+            .iter()
+            .map(|sql_type| to_wire_type(*sql_type).0)
+            .collect())
     }
 
-    fn get_result_schema(&self, statement: &PreparedStatement, format: Option<&Format>) -> PgWireResult<Vec<FieldInfo>> {
-        describe_columns(&statement.description.columns, format.unwrap_or(&Format::UnifiedText))
+    fn get_result_schema(
+        &self,
+        statement: &PreparedStatement,
+        format: Option<&Format>,
+    ) -> PgWireResult<Vec<FieldInfo>> {
+        describe_columns(
+            &statement.description.columns,
+            format.unwrap_or(&Format::UnifiedText),
+        )
     }
 }
 
@@ -199,15 +301,30 @@ impl ExtendedQueryHandler for QueryHandler {
         self._on_execute(socket, message).await
     }
 
-    async fn do_query<C>(&self, socket: &mut C, portal: &Portal<PreparedStatement>, _max_rows: usize) -> PgWireResult<Response>
+    async fn do_query<C>(
+        &self,
+        socket: &mut C,
+        portal: &Portal<PreparedStatement>,
+        _max_rows: usize,
+    ) -> PgWireResult<Response>
     where
         C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
         C::PortalStore: PortalStore<Statement = PreparedStatement>,
         C::Error: Debug,
         PgWireError: From<C::Error>,
     {
-        let PreparedStatement { request, description } = &portal.statement.statement;
+        let PreparedStatement {
+            request,
+            description,
+        } = &portal.statement.statement;
         self.0.record_statement_name(&portal.statement.id);
-        self.run_request(socket, request, decode_parameters(portal)?, Some(description), &portal.result_column_format).await
+        self.run_request(
+            socket,
+            request,
+            decode_parameters(portal)?,
+            Some(description),
+            &portal.result_column_format,
+        )
+        .await
     }
 }

@@ -60,13 +60,23 @@ struct Handlers {
 
 impl Proxy {
     /// Without a `password`, everyone who can connect acts with the client's key.
-    pub fn new(client: Arc<Client>, password: Option<&str>, timeout: Duration) -> Result<Self, ClientError> {
+    pub fn new(
+        client: Arc<Client>,
+        password: Option<&str>,
+        timeout: Duration,
+    ) -> Result<Self, ClientError> {
         let salt_password = |password| {
             let salt = rand::random::<[u8; 16]>().to_vec();
             let hash = gen_salted_password(password, &salt, SCRAM_ITERATIONS);
-            hash.map(|hash| Arc::new(SaltedPassword { salt, hash })).map_err(ClientError::invalid)
+            hash.map(|hash| Arc::new(SaltedPassword { salt, hash }))
+                .map_err(ClientError::invalid)
         };
-        Ok(Self { client, password: password.map(salt_password).transpose()?, timeout, connections: Arc::new(ConnectionManager::new()) })
+        Ok(Self {
+            client,
+            password: password.map(salt_password).transpose()?,
+            timeout,
+            connections: Arc::new(ConnectionManager::new()),
+        })
     }
 
     /// Never returns. Dropping the future closes every connection.
@@ -101,7 +111,10 @@ impl Proxy {
         };
         Handlers {
             authenticator: Arc::new(authenticator),
-            queries: Arc::new(QueryHandler(Arc::new(Connection::new(self.client.clone(), self.timeout)))),
+            queries: Arc::new(QueryHandler(Arc::new(Connection::new(
+                self.client.clone(),
+                self.timeout,
+            )))),
             connections: self.connections.clone(),
         }
     }
@@ -128,7 +141,11 @@ impl NoopStartupHandler for Trust {
 
 #[async_trait]
 impl StartupHandler for Authenticator {
-    async fn on_startup<C>(&self, socket: &mut C, message: PgWireFrontendMessage) -> PgWireResult<()>
+    async fn on_startup<C>(
+        &self,
+        socket: &mut C,
+        message: PgWireFrontendMessage,
+    ) -> PgWireResult<()>
     where
         C: ClientInfo + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
         C::Error: fmt::Debug,

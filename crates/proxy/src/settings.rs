@@ -18,7 +18,11 @@ const FIXED_SETTINGS: [(&str, &str, &[&str]); 14] = [
     ("integer_datetimes", "on", &[]),
     ("intervalstyle", "postgres", &[]),
     ("max_identifier_length", "63", &[]),
-    ("search_path", "public", &["$user,public", "pg_catalog,public", "public,pg_catalog"]),
+    (
+        "search_path",
+        "public",
+        &["$user,public", "pg_catalog,public", "public,pg_catalog"],
+    ),
     ("server_encoding", "UTF8", &[]),
     ("server_version", SERVER_VERSION, &[]),
     ("server_version_num", "150000", &[]),
@@ -34,29 +38,53 @@ pub(crate) struct Settings {
 
 /// Parses milliseconds, or a number with the unit `ms`, `s`, `min` or `h`.
 fn parse_timeout(text: &str) -> Option<Duration> {
-    let (number, unit) = text.split_at(text.find(|character: char| !character.is_ascii_digit()).unwrap_or(text.len()));
-    let units = [("", 1), ("ms", 1), ("s", 1_000), ("min", 60_000), ("h", 3_600_000)];
+    let (number, unit) = text.split_at(
+        text.find(|character: char| !character.is_ascii_digit())
+            .unwrap_or(text.len()),
+    );
+    let units = [
+        ("", 1),
+        ("ms", 1),
+        ("s", 1_000),
+        ("min", 60_000),
+        ("h", 3_600_000),
+    ];
     let (_, factor) = units.into_iter().find(|(name, _)| *name == unit.trim())?;
-    Some(Duration::from_millis(number.parse::<u32>().ok()?.checked_mul(factor)?.into()))
+    Some(Duration::from_millis(
+        number.parse::<u32>().ok()?.checked_mul(factor)?.into(),
+    ))
 }
 
 impl Settings {
     pub fn new(default_timeout: Duration) -> Self {
-        Self { default_timeout, values: BTreeMap::new() }
+        Self {
+            default_timeout,
+            values: BTreeMap::new(),
+        }
     }
 
     /// A `statement_timeout` of 0 is the proxy's default.
     pub fn get_timeout(&self) -> Duration {
-        let timeout = self.values.get("statement_timeout").and_then(|text| parse_timeout(text));
-        timeout.filter(|timeout| !timeout.is_zero()).unwrap_or(self.default_timeout)
+        let timeout = self
+            .values
+            .get("statement_timeout")
+            .and_then(|text| parse_timeout(text));
+        timeout
+            .filter(|timeout| !timeout.is_zero())
+            .unwrap_or(self.default_timeout)
     }
 
     pub fn get_value(&self, name: &str) -> Result<String, ClientError> {
         let name = name.to_ascii_lowercase();
         match FIXED_SETTINGS.iter().find(|(fixed, ..)| *fixed == name) {
             Some((_, value, _)) => Ok((*value).to_owned()),
-            None if name == "statement_timeout" => Ok(format!("{}ms", self.get_timeout().as_millis())),
-            None => self.values.get(&name).cloned().ok_or_else(|| ClientError::invalid(format!("unrecognized configuration parameter {name:?}")).with_sqlstate("42704")),
+            None if name == "statement_timeout" => {
+                Ok(format!("{}ms", self.get_timeout().as_millis()))
+            }
+            None => self.values.get(&name).cloned().ok_or_else(|| {
+                ClientError::invalid(format!("unrecognized configuration parameter {name:?}"))
+                    .with_sqlstate("42704")
+            }),
         }
     }
 
@@ -68,18 +96,29 @@ impl Settings {
             return Ok(());
         };
         if value.len().max(name.len()) > MAX_VALUE_BYTES || self.values.len() >= MAX_SETTINGS {
-            let message = format!("a connection has at most {MAX_SETTINGS} settings of {MAX_VALUE_BYTES} bytes");
+            let message = format!(
+                "a connection has at most {MAX_SETTINGS} settings of {MAX_VALUE_BYTES} bytes"
+            );
             return Err(ClientError::invalid(message).with_sqlstate("54000"));
         }
-        if let Some((_, fixed, spellings)) = FIXED_SETTINGS.iter().find(|(fixed, ..)| *fixed == name) {
+        if let Some((_, fixed, spellings)) =
+            FIXED_SETTINGS.iter().find(|(fixed, ..)| *fixed == name)
+        {
             let normalize = |text: &str| text.to_ascii_lowercase().replace([' ', '"'], "");
-            return match normalize(value) == normalize(fixed) || spellings.contains(&normalize(value).as_str()) {
+            return match normalize(value) == normalize(fixed)
+                || spellings.contains(&normalize(value).as_str())
+            {
                 true => Ok(()),
-                false => Err(ClientError::invalid(format!("{name} cannot be {value:?}; it is always {fixed:?}")).with_sqlstate("0A000")),
+                false => Err(ClientError::invalid(format!(
+                    "{name} cannot be {value:?}; it is always {fixed:?}"
+                ))
+                .with_sqlstate("0A000")),
             };
         }
         if name == "statement_timeout" && parse_timeout(value).is_none() {
-            return Err(ClientError::invalid(format!("statement_timeout is {value:?}, expected a duration such as 500ms or 30s")));
+            return Err(ClientError::invalid(format!(
+                "statement_timeout is {value:?}, expected a duration such as 500ms or 30s"
+            )));
         }
         self.values.insert(name, value.to_owned());
         Ok(())

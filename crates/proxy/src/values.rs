@@ -39,14 +39,22 @@ const WIRE_TYPES: [(SqlType, Type, i16); 15] = [
 ];
 
 pub(crate) fn to_wire_type(sql_type: SqlType) -> (Type, i16) {
-    let entry = WIRE_TYPES.into_iter().find(|(candidate, ..)| *candidate == sql_type);
+    let entry = WIRE_TYPES
+        .into_iter()
+        .find(|(candidate, ..)| *candidate == sql_type);
     entry.map_or((Type::TEXT, -1), |(_, wire_type, size)| (wire_type, size))
 }
 
 /// Returns `None` for a type that is left to be inferred.
 pub(crate) fn to_sql_type(wire_type: &Type) -> Result<Option<SqlType>, ClientError> {
-    match WIRE_TYPES.iter().find(|(_, candidate, _)| candidate == wire_type) {
-        None if *wire_type != Type::UNKNOWN => Err(ClientError::invalid(format!("parameters of type {wire_type} are not supported")).with_sqlstate("0A000")),
+    match WIRE_TYPES
+        .iter()
+        .find(|(_, candidate, _)| candidate == wire_type)
+    {
+        None if *wire_type != Type::UNKNOWN => Err(ClientError::invalid(format!(
+            "parameters of type {wire_type} are not supported"
+        ))
+        .with_sqlstate("0A000")),
         entry => Ok(entry.map(|(sql_type, ..)| *sql_type)),
     }
 }
@@ -71,12 +79,23 @@ pub(crate) fn encode_row(row: &[Datum], fields: &[FieldInfo]) -> DataRow {
 fn encode_binary(datum: &Datum, field: &FieldInfo) -> Vec<u8> {
     match datum {
         Datum::Boolean(boolean) => vec![u8::from(*boolean)],
-        Datum::Integer(_) | Datum::Numeric(_) if *field.datatype() == Type::NUMERIC => encode_numeric(&datum.to_string()),
-        Datum::Integer(integer) => integer.to_be_bytes()[8 - field.type_size().clamp(2, 8) as usize..].to_vec(),
+        Datum::Integer(_) | Datum::Numeric(_) if *field.datatype() == Type::NUMERIC => {
+            encode_numeric(&datum.to_string())
+        }
+        Datum::Integer(integer) => {
+            integer.to_be_bytes()[8 - field.type_size().clamp(2, 8) as usize..].to_vec()
+        }
         Datum::Double(number) => number.to_be_bytes().to_vec(),
         Datum::Date(day) => (day - EPOCH_DAY).to_be_bytes().to_vec(),
-        Datum::Timestamp(time) | Datum::TimestampTz(time) => (time - EPOCH_MICROSECONDS).to_be_bytes().to_vec(),
-        Datum::Interval(interval) => [&interval.microseconds.to_be_bytes()[..], &interval.days.to_be_bytes(), &interval.months.to_be_bytes()].concat(),
+        Datum::Timestamp(time) | Datum::TimestampTz(time) => {
+            (time - EPOCH_MICROSECONDS).to_be_bytes().to_vec()
+        }
+        Datum::Interval(interval) => [
+            &interval.microseconds.to_be_bytes()[..],
+            &interval.days.to_be_bytes(),
+            &interval.months.to_be_bytes(),
+        ]
+        .concat(),
         _ => datum.to_string().into_bytes(),
     }
 }
@@ -87,51 +106,127 @@ fn encode_numeric(text: &str) -> Vec<u8> {
     let unsigned = text.trim_start_matches('-');
     let (whole, fraction) = unsigned.split_once('.').unwrap_or((unsigned, ""));
     let (whole_count, fraction_count) = (whole.len().div_ceil(4), fraction.len().div_ceil(4));
-    let padded = format!("{whole:0>0$}{fraction:0<1$}", 4 * whole_count, 4 * fraction_count);
-    let digits = padded.as_bytes().chunks(4).map(|group| group.iter().fold(0, |digit, byte| digit * 10 + i16::from(byte - b'0')));
+    let padded = format!(
+        "{whole:0>0$}{fraction:0<1$}",
+        4 * whole_count,
+        4 * fraction_count
+    );
+    let digits = padded.as_bytes().chunks(4).map(|group| {
+        group
+            .iter()
+            .fold(0, |digit, byte| digit * 10 + i16::from(byte - b'0'))
+    });
     let mut digits = Vec::from_iter(digits.skip_while(|digit| *digit == 0));
-    let weight = if digits.is_empty() { 0 } else { digits.len() as i16 - fraction_count as i16 - 1 };
-    digits.truncate(digits.iter().rposition(|digit| *digit != 0).map_or(0, |index| index + 1));
-    let sign = if text.starts_with('-') { NEGATIVE_SIGN } else { 0 };
-    [digits.len() as i16, weight, sign, fraction.len() as i16].iter().chain(&digits).flat_map(|word| word.to_be_bytes()).collect()
+    let weight = if digits.is_empty() {
+        0
+    } else {
+        digits.len() as i16 - fraction_count as i16 - 1
+    };
+    digits.truncate(
+        digits
+            .iter()
+            .rposition(|digit| *digit != 0)
+            .map_or(0, |index| index + 1),
+    );
+    let sign = if text.starts_with('-') {
+        NEGATIVE_SIGN
+    } else {
+        0
+    };
+    [digits.len() as i16, weight, sign, fraction.len() as i16]
+        .iter()
+        .chain(&digits)
+        .flat_map(|word| word.to_be_bytes())
+        .collect()
 }
 
 /// Returns the text of a finite number.
 fn decode_numeric(bytes: &[u8]) -> Option<String> {
-    let words = Vec::from_iter(bytes.as_chunks().0.iter().map(|word| i16::from_be_bytes(*word)));
-    let [count, weight, sign @ (0 | NEGATIVE_SIGN), scale @ 0.., ref digits @ ..] = words[..] else {
+    let words = Vec::from_iter(
+        bytes
+            .as_chunks()
+            .0
+            .iter()
+            .map(|word| i16::from_be_bytes(*word)),
+    );
+    let [
+        count,
+        weight,
+        sign @ (0 | NEGATIVE_SIGN),
+        scale @ 0..=i16::MAX,
+        ref digits @ ..,
+    ] = words[..]
+    else {
         return None;
     };
-    if usize::try_from(count) != Ok(digits.len()) || digits.iter().any(|digit| !(0..10_000).contains(digit)) {
+    if usize::try_from(count) != Ok(digits.len())
+        || digits.iter().any(|digit| !(0..10_000).contains(digit))
+    {
         return None;
     }
     let (weight, scale) = (i32::from(weight), scale as usize);
-    let format_digit = |power: i32| format!("{:04}", usize::try_from(weight - power).ok().and_then(|index| digits.get(index)).unwrap_or(&0));
+    let format_digit = |power: i32| {
+        format!(
+            "{:04}",
+            usize::try_from(weight - power)
+                .ok()
+                .and_then(|index| digits.get(index))
+                .unwrap_or(&0)
+        )
+    };
     let whole = String::from_iter((0..=weight.max(0)).rev().map(format_digit));
-    let fraction = String::from_iter((1..=scale.div_ceil(4) as i32).map(|power| format_digit(-power)));
+    let fraction =
+        String::from_iter((1..=scale.div_ceil(4) as i32).map(|power| format_digit(-power)));
     let point = if scale > 0 { "." } else { "" };
-    Some(format!("{}{whole}{point}{}", if sign == 0 { "" } else { "-" }, &fraction[..scale]))
+    Some(format!(
+        "{}{whole}{point}{}",
+        if sign == 0 { "" } else { "-" },
+        &fraction[..scale]
+    ))
 }
 
 /// A value in text format stays text, which the statement casts to the parameter's type.
-pub(crate) fn decode_parameter(bytes: Option<&[u8]>, wire_type: &Type, format: FieldFormat) -> Result<Datum, ClientError> {
-    let Some(bytes) = bytes else { return Ok(Datum::Null) };
+pub(crate) fn decode_parameter(
+    bytes: Option<&[u8]>,
+    wire_type: &Type,
+    format: FieldFormat,
+) -> Result<Datum, ClientError> {
+    let Some(bytes) = bytes else {
+        return Ok(Datum::Null);
+    };
     let datum = match (format, to_sql_type(wire_type)?) {
-        (FieldFormat::Text, _) | (_, None | Some(SqlType::Text)) => str::from_utf8(bytes).ok().map(Datum::from),
+        (FieldFormat::Text, _) | (_, None | Some(SqlType::Text)) => {
+            str::from_utf8(bytes).ok().map(Datum::from)
+        }
         (_, Some(sql_type)) => decode_binary(bytes, sql_type),
     };
-    datum.ok_or_else(|| ClientError::invalid(format!("the value is not a valid, finite {wire_type}")).with_sqlstate("22P03"))
+    datum.ok_or_else(|| {
+        ClientError::invalid(format!("the value is not a valid, finite {wire_type}"))
+            .with_sqlstate("22P03")
+    })
 }
 
 fn decode_binary(bytes: &[u8], sql_type: SqlType) -> Option<Datum> {
-    let read_integer = |bytes: &[u8]| bytes.iter().fold(i64::from(bytes[0] as i8 >> 7), |integer, byte| integer << 8 | i64::from(*byte));
+    let read_integer = |bytes: &[u8]| {
+        bytes
+            .iter()
+            .fold(i64::from(bytes[0] as i8 >> 7), |integer, byte| {
+                integer << 8 | i64::from(*byte)
+            })
+    };
     let build_datetime = |epoch: i64, data_type: DataType| {
-        Datum::from_value(&Value::Integer(i128::from(read_integer(bytes)) + i128::from(epoch)), data_type).ok()
+        Datum::from_value(
+            &Value::Integer(i128::from(read_integer(bytes)) + i128::from(epoch)),
+            data_type,
+        )
+        .ok()
     };
     let build_double = |number: f64| number.is_finite().then_some(Datum::Double(number + 0.0));
     match (sql_type, bytes.len()) {
         (SqlType::Boolean, 1) => Some(Datum::Boolean(bytes != [0])),
-        (SqlType::SmallInt, 2) | (SqlType::Integer, 4) | (SqlType::BigInt, 8) => Some(Datum::Integer(read_integer(bytes))),
+        (SqlType::SmallInt, 2) | (SqlType::Integer, 4) | (SqlType::BigInt, 8) => {
+            Some(Datum::Integer(read_integer(bytes)))
+        }
         (SqlType::Numeric, _) => Datum::from(decode_numeric(bytes)?).cast(sql_type).ok(),
         (SqlType::Double, 4) => build_double(f32::from_be_bytes(bytes.try_into().ok()?).into()),
         (SqlType::Double, _) => build_double(f64::from_be_bytes(bytes.try_into().ok()?)),

@@ -75,7 +75,9 @@ pub struct PaymentArguments {
 }
 
 fn parse_identity(text: &str) -> anyhow::Result<Identity> {
-    text.parse().ok().context("expected 64 hexadecimal digits, as `tallyhouse whoami` prints them")
+    text.parse()
+        .ok()
+        .context("expected 64 hexadecimal digits, as `tallyhouse whoami` prints them")
 }
 
 impl Arguments {
@@ -83,42 +85,83 @@ impl Arguments {
         match self {
             Self::Show { common, .. } | Self::Redeem { common, .. } => common,
             Self::Transfer(payment) | Self::Issue(payment) => &payment.common,
-            Self::Audit(table) | Self::Claim(table) | Self::Deposit { table, .. } | Self::Close(table) | Self::Withdraw(table) => &table.common,
+            Self::Audit(table)
+            | Self::Claim(table)
+            | Self::Deposit { table, .. }
+            | Self::Close(table)
+            | Self::Withdraw(table) => &table.common,
         }
     }
 
-    async fn build_operation(&self, client: &Client, deadline: Instant) -> anyhow::Result<Option<Operation>> {
+    async fn build_operation(
+        &self,
+        client: &Client,
+        deadline: Instant,
+    ) -> anyhow::Result<Option<Operation>> {
         let find_table = async |arguments: &TableArguments| {
             let name = parse_table_name(&arguments.table)?;
             anyhow::Ok(client.find_table(&name, deadline).await?.id)
         };
         Ok(Some(match *self {
             Self::Show { .. } | Self::Audit(_) => return Ok(None),
-            Self::Transfer(PaymentArguments { recipient, amount, .. }) => Operation::Transfer { recipient, amount },
-            Self::Issue(PaymentArguments { recipient, amount, .. }) => Operation::Issue { recipient, amount },
+            Self::Transfer(PaymentArguments {
+                recipient, amount, ..
+            }) => Operation::Transfer { recipient, amount },
+            Self::Issue(PaymentArguments {
+                recipient, amount, ..
+            }) => Operation::Issue { recipient, amount },
             Self::Redeem { amount, .. } => Operation::Redeem { amount },
-            Self::Claim(ref table) => Operation::ClaimRevenue { table: find_table(table).await? },
-            Self::Deposit { ref table, amount } => Operation::AddDeposit { table: find_table(table).await?, amount },
-            Self::Close(ref table) => Operation::CloseEscrows { table: find_table(table).await? },
-            Self::Withdraw(ref table) => Operation::WithdrawEscrows { table: find_table(table).await? },
+            Self::Claim(ref table) => Operation::ClaimRevenue {
+                table: find_table(table).await?,
+            },
+            Self::Deposit { ref table, amount } => Operation::AddDeposit {
+                table: find_table(table).await?,
+                amount,
+            },
+            Self::Close(ref table) => Operation::CloseEscrows {
+                table: find_table(table).await?,
+            },
+            Self::Withdraw(ref table) => Operation::WithdrawEscrows {
+                table: find_table(table).await?,
+            },
         }))
     }
 
     /// After a transaction, prints the signer's account.
     pub async fn run(self) -> anyhow::Result<()> {
         let common = self.get_common_arguments();
-        let (client, deadline) = (common.profile.open_client()?, Instant::now() + common.timeout);
+        let (client, deadline) = (
+            common.profile.open_client()?,
+            Instant::now() + common.timeout,
+        );
         let operation = self.build_operation(&client, deadline).await?;
         let is_transaction = operation.is_some();
         if let Some(operation) = operation {
-            let header = client.session().execute_transaction(vec![operation], deadline).await?;
-            print_note(format!("the transaction is final at height {}", header.height));
+            let header = client
+                .session()
+                .execute_transaction(vec![operation], deadline)
+                .await?;
+            print_note(format!(
+                "the transaction is final at height {}",
+                header.height
+            ));
         }
         let deadline = Instant::now() + common.timeout;
         let response = match &self {
-            Self::Audit(arguments) => client.show_audit(&parse_table_name(&arguments.table)?, deadline).await,
-            Self::Show { identity: Some(identity), .. } => client.show_account(*identity, deadline).await,
-            _ => client.show_account(client.session().identity(), deadline).await,
+            Self::Audit(arguments) => {
+                client
+                    .show_audit(&parse_table_name(&arguments.table)?, deadline)
+                    .await
+            }
+            Self::Show {
+                identity: Some(identity),
+                ..
+            } => client.show_account(*identity, deadline).await,
+            _ => {
+                client
+                    .show_account(client.session().identity(), deadline)
+                    .await
+            }
         };
         match response {
             // A failing exit code would invite a second payment.

@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tallyhouse_client::{
     Client, ClientError, ErrorKind, LoadReport, StatementOptions, UNKNOWN_TABLE_SQLSTATE,
-    WriteError, sql::TableName,
+    WriteError, parse_table_name, resolve_name,
 };
 use tallyhouse_loader::{CheckedFile, Loader, ReadOptions, Source};
 use tallyhouse_schema::TableSchema;
@@ -135,11 +135,7 @@ fn describe_report(report: &LoadReport, is_stream: bool) -> String {
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let (client, options) = (self.profile.open_client()?, self.read.to_options());
-        let name = client.parse_table_name(&self.table)?;
-        let name = TableName {
-            namespace: Some(name.namespace),
-            name: name.name,
-        };
+        let name = parse_table_name(&self.table)?;
         let existing_schema = match client
             .find_table(&name, Instant::now() + self.timeout)
             .await
@@ -259,7 +255,7 @@ impl Arguments {
     ) -> anyhow::Result<()> {
         let loader = Loader {
             session: client.session().clone(),
-            table: client.parse_table_name(&self.table)?,
+            table: resolve_name(&parse_table_name(&self.table)?, client.namespace()),
             timeout: self.timeout,
             allows_duplicates: self.allow_duplicates,
             interrupt: handle_interrupts()?,

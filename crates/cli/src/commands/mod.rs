@@ -4,6 +4,8 @@ mod bench;
 mod ceremony;
 mod client_arguments;
 mod completions;
+mod credits;
+mod demo;
 mod deploy;
 mod genesis;
 mod keygen;
@@ -11,6 +13,7 @@ mod load;
 mod localnet;
 mod network_arguments;
 mod node;
+mod proxy;
 mod read_arguments;
 mod shell;
 mod sql;
@@ -21,12 +24,19 @@ mod whoami;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Show verified queries and a rejected forgery on a temporary local network
+    Demo,
     /// Run SQL and print the verified results. Without SQL, start an interactive shell
     Sql(sql::Arguments),
     /// Add the rows of CSV, Parquet or JSON Lines files, or of standard input, to a table
     Load(load::Arguments),
     /// Check a saved answer offline, and print its SQL, rows and state
     Verify(verify::Arguments),
+    /// Serve the PostgreSQL protocol on this machine, and verify every answer
+    Proxy(proxy::Arguments),
+    /// Show, transfer and claim credits
+    #[command(subcommand)]
+    Credits(credits::Arguments),
     /// Print the profile's identity, as GRANT takes it
     Whoami(whoami::Arguments),
     /// Print the completion script for a shell
@@ -54,6 +64,9 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         match self {
+            Self::Demo => block_on(demo::run_demo()),
+            Self::Proxy(arguments) => block_on(arguments.run()),
+            Self::Credits(arguments) => block_on(arguments.run()),
             Self::Sql(arguments) => block_on(arguments.run()),
             Self::Load(arguments) => block_on(arguments.run()),
             Self::Verify(arguments) => block_on(arguments.run()),

@@ -56,21 +56,33 @@ impl Arguments {
 
     pub async fn run(self) -> anyhow::Result<()> {
         let address = self.listen;
-        ensure!(address.ip().is_loopback() || self.allow_remote, "--listen is {address}, expected a loopback address or --allow-remote");
+        ensure!(
+            address.ip().is_loopback() || self.allow_remote,
+            "--listen is {address}, expected a loopback address or --allow-remote"
+        );
         let (password, credentials) = match self.read_password()? {
             _ if self.no_password => (None, String::new()),
             Some(password) => (Some(password), String::new()),
             None => {
-                let password = Alphanumeric.sample_string(&mut rand::rng(), GENERATED_PASSWORD_LENGTH);
+                let password =
+                    Alphanumeric.sample_string(&mut rand::rng(), GENERATED_PASSWORD_LENGTH);
                 (Some(password.clone()), format!(":{password}"))
             }
         };
         let client = Arc::new(self.profile.open_client()?);
         let proxy = Proxy::new(client.clone(), password.as_deref(), self.timeout)?;
-        let listener = TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
+        let listener = TcpListener::bind(address)
+            .await
+            .with_context(|| format!("cannot listen on {address}"))?;
         let termination = listen_for_termination()?;
-        writeln!(io::stdout(), "postgresql://tallyhouse{credentials}@{}/tallyhouse", listener.local_addr()?)?;
-        print_note("the proxy is ready; it verifies every answer before it sends a row. Stop it with Ctrl-C");
+        writeln!(
+            io::stdout(),
+            "postgresql://tallyhouse{credentials}@{}/tallyhouse",
+            listener.local_addr()?
+        )?;
+        print_note(
+            "the proxy is ready; it verifies every answer before it sends a row. Stop it with Ctrl-C",
+        );
         tokio::select! {
             () = proxy.serve_connections(listener) => {}
             () = termination => {}

@@ -3,8 +3,14 @@
 use std::{cell::Cell, cmp::Ordering};
 
 use regex::RegexBuilder;
-use sqlparser::ast::{self, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName, UnaryOperator};
-use tallyhouse_client::{ClientError, sql::{Datum, SqlType}};
+use sqlparser::ast::{
+    self, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName,
+    UnaryOperator,
+};
+use tallyhouse_client::{
+    ClientError,
+    sql::{Datum, SqlType},
+};
 
 use super::{
     CatalogState, Source,
@@ -14,7 +20,15 @@ use super::{
 use crate::settings::SERVER_VERSION;
 
 /// A query without `FROM` that names one of these is a catalog query.
-pub(super) const SESSION_FUNCTIONS: [&str; 7] = ["current_catalog", "current_database", "current_schema", "current_setting", "current_user", "session_user", "version"];
+pub(super) const SESSION_FUNCTIONS: [&str; 7] = [
+    "current_catalog",
+    "current_database",
+    "current_schema",
+    "current_setting",
+    "current_user",
+    "session_user",
+    "version",
+];
 const MAX_DEPTH: usize = 64;
 const MAX_PATTERN_BYTES: usize = 1 << 20;
 
@@ -29,7 +43,8 @@ pub(super) struct Row<'a> {
 
 pub(super) fn get_last_name(name: &ObjectName) -> String {
     let last = name.0.last().and_then(|part| part.as_ident());
-    last.map(|name| name.value.to_ascii_lowercase()).unwrap_or_default()
+    last.map(|name| name.value.to_ascii_lowercase())
+        .unwrap_or_default()
 }
 
 /// Literals and parameters are text until they meet a value of another type.
@@ -49,15 +64,26 @@ fn to_datum(truth: Option<bool>) -> Datum {
 }
 
 fn match_pattern(text: &Datum, pattern: &str, is_negated: bool) -> Result<Datum, ClientError> {
-    let regex = RegexBuilder::new(pattern).size_limit(MAX_PATTERN_BYTES).build().map_err(ClientError::invalid)?;
-    Ok(to_datum((!text.is_null()).then(|| regex.is_match(&text.to_string()) != is_negated)))
+    let regex = RegexBuilder::new(pattern)
+        .size_limit(MAX_PATTERN_BYTES)
+        .build()
+        .map_err(ClientError::invalid)?;
+    Ok(to_datum(
+        (!text.is_null()).then(|| regex.is_match(&text.to_string()) != is_negated),
+    ))
 }
 
-fn apply_operator(left: &Datum, operator: &BinaryOperator, right: &Datum) -> Result<Datum, ClientError> {
+fn apply_operator(
+    left: &Datum,
+    operator: &BinaryOperator,
+    right: &Datum,
+) -> Result<Datum, ClientError> {
     use BinaryOperator::*;
     let compare = |test: fn(Ordering) -> bool| to_datum(compare_values(left, right).map(test));
     Ok(match operator {
-        And | Or if [left, right].contains(&&Datum::Boolean(*operator == Or)) => Datum::Boolean(*operator == Or),
+        And | Or if [left, right].contains(&&Datum::Boolean(*operator == Or)) => {
+            Datum::Boolean(*operator == Or)
+        }
         _ if left.is_null() || right.is_null() => Datum::Null,
         And | Or => left.clone(),
         Eq => compare(Ordering::is_eq),
@@ -67,21 +93,42 @@ fn apply_operator(left: &Datum, operator: &BinaryOperator, right: &Datum) -> Res
         Gt => compare(Ordering::is_gt),
         GtEq => compare(Ordering::is_ge),
         StringConcat => format!("{left}{right}").into(),
-        PGRegexMatch | PGRegexNotMatch => match_pattern(left, &right.to_string(), *operator == PGRegexNotMatch)?,
-        PGCustomBinaryOperator(names) if names.last().is_some_and(|name| name == "~") => match_pattern(left, &right.to_string(), false)?,
+        PGRegexMatch | PGRegexNotMatch => {
+            match_pattern(left, &right.to_string(), *operator == PGRegexNotMatch)?
+        }
+        PGCustomBinaryOperator(names) if names.last().is_some_and(|name| name == "~") => {
+            match_pattern(left, &right.to_string(), false)?
+        }
         _ => return Err(report_unsupported(operator)),
     })
 }
 
 impl<'a> Row<'a> {
     pub fn new(sources: &'a [Source], subject: Subject<'a>, state: &'a CatalogState<'a>) -> Self {
-        let build_record = |source: &'a Source| (source.alias.as_str(), source.relation.as_ref().map(|relation| subject.build_record(relation)));
-        Self { records: sources.iter().map(build_record).collect(), subject, state, depth: Cell::new(0) }
+        let build_record = |source: &'a Source| {
+            (
+                source.alias.as_str(),
+                source
+                    .relation
+                    .as_ref()
+                    .map(|relation| subject.build_record(relation)),
+            )
+        };
+        Self {
+            records: sources.iter().map(build_record).collect(),
+            subject,
+            state,
+            depth: Cell::new(0),
+        }
     }
 
     pub fn evaluate(&self, expression: &Expr) -> Result<Datum, ClientError> {
         let depth = self.depth.replace(self.depth.get() + 1);
-        let result = if depth < MAX_DEPTH { self.evaluate_node(expression) } else { Err(report_unsupported("expressions that are nested so deeply")) };
+        let result = if depth < MAX_DEPTH {
+            self.evaluate_node(expression)
+        } else {
+            Err(report_unsupported("expressions that are nested so deeply"))
+        };
         self.depth.set(depth);
         result
     }
@@ -89,45 +136,92 @@ impl<'a> Row<'a> {
     fn evaluate_node(&self, expression: &Expr) -> Result<Datum, ClientError> {
         Ok(match expression {
             Expr::Identifier(name) => self.read_column(None, name)?,
-            Expr::CompoundIdentifier(names) if let [.., alias, name] = &names[..] => self.read_column(Some(alias), name)?,
+            Expr::CompoundIdentifier(names) if let [.., alias, name] = &names[..] => {
+                self.read_column(Some(alias), name)?
+            }
             Expr::Value(value) => self.read_literal(&value.value)?,
-            Expr::Nested(expr) | Expr::Cast { expr, .. } | Expr::Collate { expr, .. } => self.evaluate(expr)?,
+            Expr::Nested(expr) | Expr::Cast { expr, .. } | Expr::Collate { expr, .. } => {
+                self.evaluate(expr)?
+            }
             // Clients use subqueries for defaults, collations, comments and sequences.
             Expr::Subquery(query) if query.to_string().contains("pg_") => Datum::Null,
             Expr::IsNull(operand) => Datum::Boolean(self.evaluate(operand)?.is_null()),
             Expr::IsNotNull(operand) => Datum::Boolean(!self.evaluate(operand)?.is_null()),
             Expr::UnaryOp { op, expr } => match (op, self.evaluate(expr)?) {
                 (UnaryOperator::Not, Datum::Boolean(truth)) => Datum::Boolean(!truth),
-                (UnaryOperator::Minus, Datum::Integer(integer)) => Datum::Integer(integer.wrapping_neg()),
+                (UnaryOperator::Minus, Datum::Integer(integer)) => {
+                    Datum::Integer(integer.wrapping_neg())
+                }
                 _ => Datum::Null,
             },
-            Expr::BinaryOp { left, op, right } => apply_operator(&self.evaluate(left)?, op, &self.evaluate(right)?)?,
-            Expr::InList { expr, list, negated } => self.test_membership(expr, list, *negated)?,
-            Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } if let Expr::Array(array) = right.as_ref() => self.test_membership(left, &array.elem, false)?,
-            Expr::Like { negated, expr, pattern, .. } => {
-                let pattern = regex::escape(&self.evaluate(pattern)?.to_string()).replace('%', ".*").replace('_', ".").replace(r"\\.", "_");
+            Expr::BinaryOp { left, op, right } => {
+                apply_operator(&self.evaluate(left)?, op, &self.evaluate(right)?)?
+            }
+            Expr::InList {
+                expr,
+                list,
+                negated,
+            } => self.test_membership(expr, list, *negated)?,
+            Expr::AnyOp {
+                left,
+                compare_op: BinaryOperator::Eq,
+                right,
+                ..
+            } if let Expr::Array(array) = right.as_ref() => {
+                self.test_membership(left, &array.elem, false)?
+            }
+            Expr::Like {
+                negated,
+                expr,
+                pattern,
+                ..
+            } => {
+                let pattern = regex::escape(&self.evaluate(pattern)?.to_string())
+                    .replace('%', ".*")
+                    .replace('_', ".")
+                    .replace(r"\\.", "_");
                 match_pattern(&self.evaluate(expr)?, &format!("^{pattern}$"), *negated)?
             }
-            Expr::Case { operand, conditions, else_result, .. } => {
-                let expected = operand.as_ref().map_or(Ok(Datum::Boolean(true)), |operand| self.evaluate(operand))?;
+            Expr::Case {
+                operand,
+                conditions,
+                else_result,
+                ..
+            } => {
+                let expected = operand
+                    .as_ref()
+                    .map_or(Ok(Datum::Boolean(true)), |operand| self.evaluate(operand))?;
                 for branch in conditions {
-                    if compare_values(&expected, &self.evaluate(&branch.condition)?) == Some(Ordering::Equal) {
+                    if compare_values(&expected, &self.evaluate(&branch.condition)?)
+                        == Some(Ordering::Equal)
+                    {
                         return self.evaluate(&branch.result);
                     }
                 }
-                else_result.as_ref().map_or(Ok(Datum::Null), |result| self.evaluate(result))?
+                else_result
+                    .as_ref()
+                    .map_or(Ok(Datum::Null), |result| self.evaluate(result))?
             }
-            Expr::Function(function) => self.call_function(&get_last_name(&function.name), &function.args)?,
+            Expr::Function(function) => {
+                self.call_function(&get_last_name(&function.name), &function.args)?
+            }
             _ => return Err(report_unsupported(expression)),
         })
     }
 
-    fn test_membership(&self, operand: &Expr, list: &[Expr], is_negated: bool) -> Result<Datum, ClientError> {
+    fn test_membership(
+        &self,
+        operand: &Expr,
+        list: &[Expr],
+        is_negated: bool,
+    ) -> Result<Datum, ClientError> {
         let (value, mut is_member) = (self.evaluate(operand)?, false);
         for item in list {
             is_member |= compare_values(&value, &self.evaluate(item)?) == Some(Ordering::Equal);
         }
-        Ok(to_datum((!value.is_null()).then_some(is_member != is_negated)))
+        Ok(to_datum(
+            (!value.is_null()).then_some(is_member != is_negated),
+        ))
     }
 
     fn read_literal(&self, literal: &ast::Value) -> Result<Datum, ClientError> {
@@ -136,38 +230,77 @@ impl<'a> Row<'a> {
             ast::Value::Boolean(boolean) => Datum::Boolean(*boolean),
             ast::Value::Number(text, _) => Datum::from(text.as_str()).cast(SqlType::BigInt)?,
             ast::Value::Placeholder(name) => {
-                let index = name.get(1..).and_then(|number| number.parse::<usize>().ok()?.checked_sub(1));
-                index.and_then(|index| self.state.parameters.get(index)).cloned().unwrap_or(Datum::Null)
+                let index = name
+                    .get(1..)
+                    .and_then(|number| number.parse::<usize>().ok()?.checked_sub(1));
+                index
+                    .and_then(|index| self.state.parameters.get(index))
+                    .cloned()
+                    .unwrap_or(Datum::Null)
             }
-            _ => literal.clone().into_string().ok_or_else(|| report_unsupported(literal))?.into(),
+            _ => literal
+                .clone()
+                .into_string()
+                .ok_or_else(|| report_unsupported(literal))?
+                .into(),
         })
     }
 
     fn read_column(&self, alias: Option<&Ident>, name: &Ident) -> Result<Datum, ClientError> {
         let name = name.value.to_ascii_lowercase();
-        let records = self.records.iter().filter(|(candidate, _)| alias.is_none_or(|alias| alias.value.eq_ignore_ascii_case(candidate)));
-        let mut columns = records.clone().filter_map(|(_, record)| record.as_ref()).flatten();
+        let records = self.records.iter().filter(|(candidate, _)| {
+            alias.is_none_or(|alias| alias.value.eq_ignore_ascii_case(candidate))
+        });
+        let mut columns = records
+            .clone()
+            .filter_map(|(_, record)| record.as_ref())
+            .flatten();
         match columns.find(|(candidate, _)| *candidate == name) {
             Some((_, value)) => Ok(value.clone()),
-            None if name.starts_with("current_") => self.call_function(&name, &FunctionArguments::None),
+            None if name.starts_with("current_") => {
+                self.call_function(&name, &FunctionArguments::None)
+            }
             None if records.clone().any(|(_, record)| record.is_none()) => Ok(Datum::Null),
-            None => Err(ClientError::invalid(format!("column {name:?} does not exist")).with_sqlstate("42703")),
+            None => Err(
+                ClientError::invalid(format!("column {name:?} does not exist"))
+                    .with_sqlstate("42703"),
+            ),
         }
     }
 
-    fn call_function(&self, name: &str, arguments: &FunctionArguments) -> Result<Datum, ClientError> {
+    fn call_function(
+        &self,
+        name: &str,
+        arguments: &FunctionArguments,
+    ) -> Result<Datum, ClientError> {
         let get_first_argument = || match arguments {
-            FunctionArguments::List(list) if let Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(first))) = list.args.first() => self.evaluate(first),
+            FunctionArguments::List(list)
+                if let Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(first))) =
+                    list.args.first() =>
+            {
+                self.evaluate(first)
+            }
             _ => Err(report_unsupported(format!("{name}{arguments}"))),
         };
         Ok(match name {
-            "version" => format!("PostgreSQL {SERVER_VERSION} (Tallyhouse {})", env!("CARGO_PKG_VERSION")).into(),
+            "version" => format!(
+                "PostgreSQL {SERVER_VERSION} (Tallyhouse {})",
+                env!("CARGO_PKG_VERSION")
+            )
+            .into(),
             "current_schema" => SCHEMA_NAME.into(),
-            "current_catalog" | "current_database" | "current_user" | "session_user" | "pg_get_userbyid" => DATABASE_NAME.into(),
-            "current_setting" => self.state.settings.get_value(&get_first_argument()?.to_string())?.into(),
+            "current_catalog" | "current_database" | "current_user" | "session_user"
+            | "pg_get_userbyid" => DATABASE_NAME.into(),
+            "current_setting" => self
+                .state
+                .settings
+                .get_value(&get_first_argument()?.to_string())?
+                .into(),
             "pg_table_is_visible" => Datum::Boolean(true),
             "format_type" => format_type(self.subject.data_type()).into(),
-            "array_to_string" | "col_description" | "obj_description" | "pg_size_pretty" => Datum::Null,
+            "array_to_string" | "col_description" | "obj_description" | "pg_size_pretty" => {
+                Datum::Null
+            }
             _ if name.starts_with("pg_get_") => Datum::Null,
             _ => return Err(report_unsupported(format!("the function {name}"))),
         })

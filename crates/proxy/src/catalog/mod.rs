@@ -30,7 +30,16 @@ use crate::settings::Settings;
 const MAX_TOKENS: usize = 3_000;
 const SYSTEM_SCHEMAS: [&str; 3] = ["pg_catalog", "information_schema", "tallyhouse"];
 /// The relations that clients name without a schema.
-const UNQUALIFIED_RELATIONS: [&str; 8] = ["pg_attribute", "pg_class", "pg_enum", "pg_extension", "pg_namespace", "pg_range", "pg_tables", "pg_type"];
+const UNQUALIFIED_RELATIONS: [&str; 8] = [
+    "pg_attribute",
+    "pg_class",
+    "pg_enum",
+    "pg_extension",
+    "pg_namespace",
+    "pg_range",
+    "pg_tables",
+    "pg_type",
+];
 
 /// What a catalog query can read.
 pub(crate) struct CatalogState<'a> {
@@ -59,16 +68,27 @@ pub(crate) struct CatalogQuery {
 }
 
 fn report_unsupported(syntax: impl std::fmt::Display) -> ClientError {
-    let message = format!("a query on the system catalogs cannot use {:.80}", syntax.to_string());
+    let message = format!(
+        "a query on the system catalogs cannot use {:.80}",
+        syntax.to_string()
+    );
     ClientError::invalid(message).with_sqlstate("0A000")
 }
 
 fn mentions_catalog(tokens: &[Token]) -> bool {
-    let get_word = |token: &Token| if let Token::Word(word) = token { word.value.to_ascii_lowercase() } else { String::new() };
+    let get_word = |token: &Token| {
+        if let Token::Word(word) = token {
+            word.value.to_ascii_lowercase()
+        } else {
+            String::new()
+        }
+    };
     let words = Vec::from_iter(tokens.iter().map(get_word));
     let has_from = words.iter().any(|word| word == "from");
     let is_system_name = |index: usize| match (words[index - 1].as_str(), words[index].as_str()) {
-        ("from" | "join", name) if tokens.get(index + 1) == Some(&Token::Period) => SYSTEM_SCHEMAS.contains(&name),
+        ("from" | "join", name) if tokens.get(index + 1) == Some(&Token::Period) => {
+            SYSTEM_SCHEMAS.contains(&name)
+        }
         ("from" | "join", name) => UNQUALIFIED_RELATIONS.contains(&name),
         (previous, name) => !has_from && previous != "as" && SESSION_FUNCTIONS.contains(&name),
     };
@@ -78,24 +98,43 @@ fn mentions_catalog(tokens: &[Token]) -> bool {
 fn list_sources(select: &ast::Select) -> Result<Vec<Source>, ClientError> {
     let mut sources = Vec::<Source>::new();
     for from in &select.from {
-        let is_outer = |join: &ast::Join| matches!(join.join_operator, JoinOperator::Left(_) | JoinOperator::LeftOuter(_));
-        let joins = from.joins.iter().map(|join| (&join.relation, is_outer(join)));
+        let is_outer = |join: &ast::Join| {
+            matches!(
+                join.join_operator,
+                JoinOperator::Left(_) | JoinOperator::LeftOuter(_)
+            )
+        };
+        let joins = from
+            .joins
+            .iter()
+            .map(|join| (&join.relation, is_outer(join)));
         for (factor, is_outer) in [(&from.relation, false)].into_iter().chain(joins) {
             let (name, alias) = match factor {
                 TableFactor::Table { name, alias, .. } => {
-                    let (relation, schema) = (get_last_name(name), name.0[0].to_string().to_ascii_lowercase());
+                    let (relation, schema) = (
+                        get_last_name(name),
+                        name.0[0].to_string().to_ascii_lowercase(),
+                    );
                     let is_known = find_level(&relation).is_some() || schema != "tallyhouse";
-                    if !(is_known && SYSTEM_SCHEMAS.contains(&schema.as_str()) || relation.starts_with("pg_")) {
+                    if !(is_known && SYSTEM_SCHEMAS.contains(&schema.as_str())
+                        || relation.starts_with("pg_"))
+                    {
                         return Err(report_unsupported(name));
                     }
                     (relation, alias)
                 }
-                TableFactor::Derived { alias, .. } if factor.to_string().contains("pg_") => (String::new(), alias),
+                TableFactor::Derived { alias, .. } if factor.to_string().contains("pg_") => {
+                    (String::new(), alias)
+                }
                 _ => return Err(report_unsupported(factor)),
             };
-            let is_first_use = sources.iter().all(|source| source.relation.as_ref() != Some(&name));
+            let is_first_use = sources
+                .iter()
+                .all(|source| source.relation.as_ref() != Some(&name));
             sources.push(Source {
-                alias: alias.as_ref().map_or(name.clone(), |alias| alias.name.value.to_ascii_lowercase()),
+                alias: alias
+                    .as_ref()
+                    .map_or(name.clone(), |alias| alias.name.value.to_ascii_lowercase()),
                 relation: (is_first_use && find_level(&name).is_some()).then_some(name),
                 is_outer,
             });
@@ -107,22 +146,42 @@ fn list_sources(select: &ast::Select) -> Result<Vec<Source>, ClientError> {
 fn name_column(expression: &Expr) -> String {
     match expression {
         Expr::Identifier(name) => name.value.to_ascii_lowercase(),
-        Expr::CompoundIdentifier(names) if let Some(name) = names.last() => name.value.to_ascii_lowercase(),
+        Expr::CompoundIdentifier(names) if let Some(name) = names.last() => {
+            name.value.to_ascii_lowercase()
+        }
         Expr::Function(function) => get_last_name(&function.name),
         Expr::Cast { expr, .. } => name_column(expr),
         _ => "?column?".to_owned(),
     }
 }
 
-fn list_outputs(select: &ast::Select, sources: &[Source]) -> Result<Vec<(String, Expr)>, ClientError> {
+fn list_outputs(
+    select: &ast::Select,
+    sources: &[Source],
+) -> Result<Vec<(String, Expr)>, ClientError> {
     let mut outputs = Vec::new();
     for item in &select.projection {
         match item {
-            SelectItem::UnnamedExpr(expression) => outputs.push((name_column(expression), expression.clone())),
-            SelectItem::ExprWithAlias { expr, alias } => outputs.push((alias.value.clone(), expr.clone())),
-            SelectItem::Wildcard(_) if let [Source { relation: Some(relation), .. }] = sources => {
+            SelectItem::UnnamedExpr(expression) => {
+                outputs.push((name_column(expression), expression.clone()))
+            }
+            SelectItem::ExprWithAlias { expr, alias } => {
+                outputs.push((alias.value.clone(), expr.clone()))
+            }
+            SelectItem::Wildcard(_)
+                if let [
+                    Source {
+                        relation: Some(relation),
+                        ..
+                    },
+                ] = sources =>
+            {
                 let record = Subject::build_sample().build_record(relation);
-                outputs.extend(record.into_iter().map(|(name, _)| (name.to_owned(), Expr::Identifier(name.into()))));
+                outputs.extend(
+                    record
+                        .into_iter()
+                        .map(|(name, _)| (name.to_owned(), Expr::Identifier(name.into()))),
+                );
             }
             _ => return Err(report_unsupported(item)),
         }
@@ -146,12 +205,30 @@ impl CatalogQuery {
         while let SetExpr::SetOperation { left, .. } = body {
             body = left;
         }
-        let SetExpr::Select(select) = body else { return Err(report_unsupported(body)) };
+        let SetExpr::Select(select) = body else {
+            return Err(report_unsupported(body));
+        };
         let sources = list_sources(select)?;
         let (names, outputs): (Vec<_>, _) = list_outputs(select, &sources)?.into_iter().unzip();
-        let parameter_numbers = tokens.iter().filter_map(|token| if let Token::Placeholder(name) = token { name.get(1..)?.parse::<u16>().ok() } else { None });
-        let description = Description { parameter_types: vec![SqlType::Text; parameter_numbers.max().unwrap_or(0).into()], columns: Vec::new() };
-        let mut query = Self { sources, outputs, filter: select.selection.clone(), sort_keys: Vec::new(), limit: usize::MAX, description };
+        let parameter_numbers = tokens.iter().filter_map(|token| {
+            if let Token::Placeholder(name) = token {
+                name.get(1..)?.parse::<u16>().ok()
+            } else {
+                None
+            }
+        });
+        let description = Description {
+            parameter_types: vec![SqlType::Text; parameter_numbers.max().unwrap_or(0).into()],
+            columns: Vec::new(),
+        };
+        let mut query = Self {
+            sources,
+            outputs,
+            filter: select.selection.clone(),
+            sort_keys: Vec::new(),
+            limit: usize::MAX,
+            description,
+        };
         if !query.is_empty() {
             query.apply_clauses(&syntax, &names)?;
         }
@@ -160,11 +237,17 @@ impl CatalogQuery {
     }
 
     fn is_empty(&self) -> bool {
-        self.sources.iter().any(|source| source.relation.is_none() && !source.is_outer)
+        self.sources
+            .iter()
+            .any(|source| source.relation.is_none() && !source.is_outer)
     }
 
     fn get_level(&self) -> Level {
-        self.sources.iter().filter_map(|source| find_level(source.relation.as_ref()?)).max().unwrap_or(Level::Schema)
+        self.sources
+            .iter()
+            .filter_map(|source| find_level(source.relation.as_ref()?))
+            .max()
+            .unwrap_or(Level::Schema)
     }
 
     pub fn reads_tables(&self) -> bool {
@@ -172,20 +255,32 @@ impl CatalogQuery {
     }
 
     fn apply_clauses(&mut self, syntax: &ast::Query, names: &[String]) -> Result<(), ClientError> {
-        let is_ungrouped = |select: &ast::Select| select.distinct.is_none() && matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty());
+        let is_ungrouped = |select: &ast::Select| {
+            select.distinct.is_none()
+                && matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty())
+        };
         if !syntax.body.as_select().is_some_and(is_ungrouped) {
             return Err(report_unsupported("DISTINCT, GROUP BY or UNION"));
         }
         if let Some(clause) = &syntax.limit_clause {
-            let limit = clause.to_string().trim().strip_prefix("LIMIT ").and_then(|count| count.parse().ok());
+            let limit = clause
+                .to_string()
+                .trim()
+                .strip_prefix("LIMIT ")
+                .and_then(|count| count.parse().ok());
             self.limit = limit.ok_or_else(|| report_unsupported(clause))?;
         }
-        if let Some(OrderByKind::Expressions(keys)) = syntax.order_by.as_ref().map(|order| &order.kind) {
+        if let Some(OrderByKind::Expressions(keys)) =
+            syntax.order_by.as_ref().map(|order| &order.kind)
+        {
             for key in keys {
                 let text = key.expr.to_string();
-                let output = (1..).zip(names).position(|(number, name)| *name == text || number.to_string() == text);
+                let output = (1..)
+                    .zip(names)
+                    .position(|(number, name)| *name == text || number.to_string() == text);
                 let expression = output.map_or(&key.expr, |index| &self.outputs[index]);
-                self.sort_keys.push((expression.clone(), key.to_string().contains(" DESC")));
+                self.sort_keys
+                    .push((expression.clone(), key.to_string().contains(" DESC")));
             }
         }
         Ok(())
@@ -193,7 +288,12 @@ impl CatalogQuery {
 
     /// Takes the types from a sample row.
     fn infer_column_types(&mut self, names: Vec<String>) -> Result<(), ClientError> {
-        let state = CatalogState { tables: &[], last_answer: &QueryResponse::default(), settings: &Settings::new(Duration::ZERO), parameters: &[] };
+        let state = CatalogState {
+            tables: &[],
+            last_answer: &QueryResponse::default(),
+            settings: &Settings::new(Duration::ZERO),
+            parameters: &[],
+        };
         let row = Row::new(&self.sources, Subject::build_sample(), &state);
         for (name, expression) in names.into_iter().zip(&self.outputs) {
             let sql_type = match row.evaluate(expression) {
@@ -203,27 +303,63 @@ impl CatalogQuery {
                 Err(error) if !self.is_empty() && error.sqlstate != "42704" => return Err(error),
                 _ => SqlType::Text,
             };
-            self.description.columns.push(OutputColumn { name, sql_type });
+            self.description
+                .columns
+                .push(OutputColumn { name, sql_type });
         }
         Ok(())
     }
 
     pub fn execute(&self, state: &CatalogState<'_>) -> Result<QueryOutput, ClientError> {
         let columns = self.description.columns.clone();
-        let subjects = if self.is_empty() { Vec::new() } else { list_subjects(self.get_level(), state.tables, state.last_answer) };
+        let subjects = if self.is_empty() {
+            Vec::new()
+        } else {
+            list_subjects(self.get_level(), state.tables, state.last_answer)
+        };
         let mut rows = Vec::new();
         for subject in subjects {
             let row = Row::new(&self.sources, subject, state);
-            if self.filter.as_ref().map_or(Ok(true), |filter| row.evaluate(filter).map(|value| value == Datum::Boolean(true)))? {
-                let keys = self.sort_keys.iter().map(|(key, _)| row.evaluate(key)).collect::<Result<Vec<_>, _>>()?;
-                let evaluate_output = |(output, column): (_, &OutputColumn)| Ok(row.evaluate(output)?.cast(column.sql_type)?);
-                rows.push((keys, self.outputs.iter().zip(&columns).map(evaluate_output).collect::<Result<Vec<_>, ClientError>>()?));
+            if self.filter.as_ref().map_or(Ok(true), |filter| {
+                row.evaluate(filter)
+                    .map(|value| value == Datum::Boolean(true))
+            })? {
+                let keys = self
+                    .sort_keys
+                    .iter()
+                    .map(|(key, _)| row.evaluate(key))
+                    .collect::<Result<Vec<_>, _>>()?;
+                let evaluate_output = |(output, column): (_, &OutputColumn)| {
+                    Ok(row.evaluate(output)?.cast(column.sql_type)?)
+                };
+                rows.push((
+                    keys,
+                    self.outputs
+                        .iter()
+                        .zip(&columns)
+                        .map(evaluate_output)
+                        .collect::<Result<Vec<_>, ClientError>>()?,
+                ));
             }
         }
         for (index, (_, is_descending)) in self.sort_keys.iter().enumerate().rev() {
-            rows.sort_by(|(left, _), (right, _)| if *is_descending { right[index].cmp(&left[index]) } else { left[index].cmp(&right[index]) });
+            rows.sort_by(|(left, _), (right, _)| {
+                if *is_descending {
+                    right[index].cmp(&left[index])
+                } else {
+                    left[index].cmp(&right[index])
+                }
+            });
         }
-        let rows = rows.into_iter().take(self.limit).map(|(_, row)| row).collect();
-        Ok(QueryOutput { columns, rows, ..QueryOutput::default() })
+        let rows = rows
+            .into_iter()
+            .take(self.limit)
+            .map(|(_, row)| row)
+            .collect();
+        Ok(QueryOutput {
+            columns,
+            rows,
+            ..QueryOutput::default()
+        })
     }
 }

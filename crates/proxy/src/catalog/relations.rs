@@ -1,6 +1,9 @@
 //! The rows of the system relations.
 
-use tallyhouse_client::{QueryResponse, TableCommitment, sql::{Datum, SqlType}};
+use tallyhouse_client::{
+    QueryResponse, TableCommitment,
+    sql::{Datum, SqlType},
+};
 use tallyhouse_ledger::Table;
 use tallyhouse_schema::{Column, DataType, Role};
 
@@ -45,7 +48,11 @@ pub(super) fn find_level(relation: &str) -> Option<Level> {
     })
 }
 
-pub(super) fn list_subjects<'a>(level: Level, tables: &'a [Table], last_answer: &'a QueryResponse) -> Vec<Subject<'a>> {
+pub(super) fn list_subjects<'a>(
+    level: Level,
+    tables: &'a [Table],
+    last_answer: &'a QueryResponse,
+) -> Vec<Subject<'a>> {
     let describe_table = |table: &'a Table| Subject {
         table_oid: FIRST_TABLE_OID + table.id.0 as i64,
         table_name: &table.definition.name.name,
@@ -54,14 +61,25 @@ pub(super) fn list_subjects<'a>(level: Level, tables: &'a [Table], last_answer: 
     };
     let describe_columns = |table: &'a Table| {
         let columns = (1..).zip(table.definition.schema.columns().iter().cloned());
-        columns.map(move |(column_number, column)| Subject { column_number, column, ..describe_table(table) })
+        columns.map(move |(column_number, column)| Subject {
+            column_number,
+            column,
+            ..describe_table(table)
+        })
     };
-    let describe_commitment = |commitment| Subject { answer: Some((last_answer, commitment)), ..Subject::build_sample() };
+    let describe_commitment = |commitment| Subject {
+        answer: Some((last_answer, commitment)),
+        ..Subject::build_sample()
+    };
     match level {
         Level::Schema => vec![Subject::build_sample()],
         Level::Table => tables.iter().map(describe_table).collect(),
         Level::Column => tables.iter().flat_map(describe_columns).collect(),
-        Level::Commitment => last_answer.commitments.iter().map(describe_commitment).collect(),
+        Level::Commitment => last_answer
+            .commitments
+            .iter()
+            .map(describe_commitment)
+            .collect(),
     }
 }
 
@@ -69,7 +87,9 @@ pub(super) fn list_subjects<'a>(level: Level, tables: &'a [Table], last_answer: 
 pub(super) fn format_type(data_type: DataType) -> String {
     match data_type {
         DataType::Decimal { precision, scale } => format!("numeric({precision},{scale})"),
-        DataType::Varchar { max_length: Some(length) } => format!("character varying({length})"),
+        DataType::Varchar {
+            max_length: Some(length),
+        } => format!("character varying({length})"),
         DataType::Varchar { max_length: None } => "character varying".to_owned(),
         _ => SqlType::from(data_type).to_string(),
     }
@@ -79,7 +99,14 @@ impl Subject<'_> {
     /// Returns a subject whose records have a value of the right type in each typed column.
     pub fn build_sample() -> Self {
         let column = Column::new("", DataType::Integer, Role::Plain);
-        Self { table_oid: 0, table_name: "", row_count: 0, column_number: 1, column, answer: None }
+        Self {
+            table_oid: 0,
+            table_name: "",
+            row_count: 0,
+            column_number: 1,
+            column,
+            answer: None,
+        }
     }
 
     pub fn data_type(&self) -> DataType {
@@ -89,8 +116,16 @@ impl Subject<'_> {
     pub fn build_record(&self, relation: &str) -> Record {
         use Datum::{Boolean, Integer, Null};
         let (table_name, column) = (Datum::from(self.table_name), &self.column);
-        let table_record = || vec![("table_catalog", DATABASE_NAME.into()), ("table_schema", SCHEMA_NAME.into()), ("table_name", table_name.clone())];
-        let fill = |names: &'static str, value: Datum| Vec::from_iter(names.split(' ').map(|name| (name, value.clone())));
+        let table_record = || {
+            vec![
+                ("table_catalog", DATABASE_NAME.into()),
+                ("table_schema", SCHEMA_NAME.into()),
+                ("table_name", table_name.clone()),
+            ]
+        };
+        let fill = |names: &'static str, value: Datum| {
+            Vec::from_iter(names.split(' ').map(|name| (name, value.clone())))
+        };
         match relation {
             "pg_namespace" => vec![("oid", Integer(SCHEMA_OID)), ("nspname", SCHEMA_NAME.into()), ("nspowner", Integer(0)), ("nspacl", Null)],
             "schemata" => vec![("catalog_name", DATABASE_NAME.into()), ("schema_name", SCHEMA_NAME.into())],
@@ -125,21 +160,61 @@ impl Subject<'_> {
     }
 
     fn build_answer_record(&self) -> Record {
-        let get_text = |get: fn(&TableCommitment) -> String| self.answer.map_or(String::new(), |(_, commitment)| get(commitment)).into();
-        let get_number = |get: fn(&QueryResponse, &TableCommitment) -> u64| self.answer.map_or(0, |(response, commitment)| get(response, commitment) as i64);
+        let get_text = |get: fn(&TableCommitment) -> String| {
+            self.answer
+                .map_or(String::new(), |(_, commitment)| get(commitment))
+                .into()
+        };
+        let get_number = |get: fn(&QueryResponse, &TableCommitment) -> u64| {
+            self.answer
+                .map_or(0, |(response, commitment)| get(response, commitment) as i64)
+        };
         let output = self.answer.map(|(response, _)| &response.output);
         vec![
-            ("table_name", get_text(|commitment| commitment.table.name.clone())),
-            ("namespace", get_text(|commitment| commitment.table.namespace.to_string())),
-            ("version", Datum::Integer(get_number(|_, commitment| commitment.version))),
-            ("row_count", Datum::Integer(get_number(|_, commitment| commitment.row_count))),
-            ("digest", get_text(|commitment| commitment.digest.to_string())),
-            ("height", Datum::Integer(get_number(|_, commitment| commitment.height))),
-            ("signed_at", Datum::TimestampTz(get_number(|_, commitment| commitment.signed_at_ms) * 1_000)),
-            ("has_suppressed_groups", Datum::Boolean(output.is_some_and(|output| output.has_suppressed_groups))),
-            ("has_withheld_values", Datum::Boolean(output.is_some_and(|output| output.has_withheld_values))),
-            ("price", Datum::Integer(get_number(|response, _| response.price))),
-            ("proof_bytes", Datum::Integer(get_number(|response, _| response.proof_bytes as u64))),
+            (
+                "table_name",
+                get_text(|commitment| commitment.table.name.clone()),
+            ),
+            (
+                "namespace",
+                get_text(|commitment| commitment.table.namespace.to_string()),
+            ),
+            (
+                "version",
+                Datum::Integer(get_number(|_, commitment| commitment.version)),
+            ),
+            (
+                "row_count",
+                Datum::Integer(get_number(|_, commitment| commitment.row_count)),
+            ),
+            (
+                "digest",
+                get_text(|commitment| commitment.digest.to_string()),
+            ),
+            (
+                "height",
+                Datum::Integer(get_number(|_, commitment| commitment.height)),
+            ),
+            (
+                "signed_at",
+                Datum::TimestampTz(get_number(|_, commitment| commitment.signed_at_ms) * 1_000),
+            ),
+            (
+                "has_suppressed_groups",
+                Datum::Boolean(output.is_some_and(|output| output.has_suppressed_groups)),
+            ),
+            (
+                "has_withheld_values",
+                Datum::Boolean(output.is_some_and(|output| output.has_withheld_values)),
+            ),
+            (
+                "price",
+                Datum::Integer(get_number(|response, _| response.price)),
+            ),
+            (
+                "proof_bytes",
+                Datum::Integer(get_number(|response, _| response.proof_bytes as u64)),
+            ),
         ]
     }
 }

@@ -1,0 +1,337 @@
+//! Each spelling of a file gives the rows of the clean file, or an error with its position.
+
+use std::{fs, io::Write, sync::Arc};
+
+use arrow::array::*;
+use flate2::{Compression, write::GzEncoder};
+use parquet::arrow::ArrowWriter;
+use tallyhouse_loader::{
+    CheckedFile, DateOrder, InputError, ReadOptions, Source, propose_schema, read_file,
+};
+use tallyhouse_schema::{Column, DataType, Role, TableSchema, Value};
+use tempfile::NamedTempFile;
+
+const TEXT: DataType = DataType::Varchar { max_length: None };
+const MONEY: DataType = DataType::Decimal {
+    precision: 12,
+    scale: 2,
+};
+const CLEAN: &str =
+    "id,port_name,cost,day\n1,NA,1234.5,2024-01-05\n2,\"a,\"\"b\"\"\nç\",,1969-12-31\n";
+const DAY: i128 = 19_727;
+const DAY_MICROSECONDS: i128 = DAY * 86_400_000_000;
+
+fn build_schema(columns: &[(&str, DataType)]) -> TableSchema {
+    let columns = columns
+        .iter()
+        .map(|(name, data_type)| Column::new(*name, *data_type, Role::Plain));
+    TableSchema::new(columns.collect()).unwrap()
+}
+
+fn build_shipment_schema() -> TableSchema {
+    build_schema(&[
+        ("id", DataType::Integer),
+        ("port_name", TEXT),
+        ("cost", MONEY),
+        ("day", DataType::Date),
+    ])
+}
+
+fn write_file(content: impl AsRef<[u8]>) -> NamedTempFile {
+    let file = NamedTempFile::new().unwrap();
+    fs::write(&file, content).unwrap();
+    file
+}
+
+fn read_rows(
+    content: impl AsRef<[u8]>,
+    schema: &TableSchema,
+    options: &ReadOptions,
+) -> Result<Vec<Vec<Value>>, InputError> {
+    let (file, mut rows) = (write_file(content), Vec::new());
+    for batch in read_file(file.path(), schema, options)? {
+        let batch = batch?;
+        rows.extend(
+            (0..batch.row_count())
+                .map(|row| Vec::from_iter(batch.columns.iter().map(|values| values[row].clone()))),
+        );
+    }
+    Ok(rows)
+}
+
+fn read_shipments(content: impl AsRef<[u8]>) -> Result<Vec<Vec<Value>>, InputError> {
+    read_rows(content, &build_shipment_schema(), &ReadOptions::default())
+}
+
+fn parse_field(text: &str, data_type: DataType, options: &ReadOptions) -> Result<Value, String> {
+    let rows = read_rows(
+        format!("value\n\"{text}\"\n"),
+        &build_schema(&[("value", data_type)]),
+        options,
+    );
+    rows.map(|rows| rows[0][0].clone())
+        .map_err(|error| error.cause)
+}
+
+fn compress(bytes: &[u8]) -> Vec<u8> {
+    let mut encoder = GzEncoder::new(Vec::new(), Compression::fast());
+    encoder.write_all(bytes).unwrap();
+    encoder.finish().unwrap()
+}
+
+fn build_parquet() -> Vec<u8> {
+    let columns: [(&str, ArrayRef); 4] = [
+        (
+            "Day",
+            Arc::new(TimestampNanosecondArray::from(vec![
+                DAY_MICROSECONDS as i64 * 1_000,
+                -86_400_000_000_000,
+            ])),
+        ),
+        ("id", Arc::new(UInt8Array::from(vec![1, 2]))),
+        (
+            "port_name",
+            Arc::new(LargeStringArray::from(vec!["NA", "a,\"b\"\nç"])),
+        ),
+        ("cost", Arc::new(Float64Array::from(vec![1234.5, f64::NAN]))),
+    ];
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+    writer.write(&batch).unwrap();
+    writer.into_inner().unwrap()
+}
+
+#[test]
+fn spellings_give_the_same_rows() {
+    use Value::{Integer, Null, Text};
+    let expected = vec![
+        vec![
+            Integer(1),
+            Text("NA".into()),
+            Integer(123_450),
+            Integer(DAY),
+        ],
+        vec![Integer(2), Text("a,\"b\"\nç".into()), Null, Integer(-1)],
+    ];
+    let texts = [
+        CLEAN,
+        CLEAN.trim_end(),
+        "\u{feff}ID;Port Name;COST;Day\r\n1;NA;1.234,50;05 Jan 2024\r\n;;;\r\n\r\n2;\"a,\"\"b\"\"\nç\";NA;1969/12/31\r\n",
+        "Costs of the \"north\n\nday\tcost\tportName\tid\t\n20240105\t 1,234.5\tNA\t1.0\t\rDec 31, 1969\t\\N\t\"a,\"\"b\"\"\nç\"\t+2",
+        "\n{\"id\":1,\"port_name\":\"NA\",\"cost\":1.2345e3,\"day\":\"2024-01-05\"}\r\n\n{\"day\":\"1969-12-31\",\"ID\":\"2\",\"port_name\":\"a,\\\"b\\\"\\nç\"}",
+    ];
+    let utf16 = Vec::from_iter(
+        format!("\u{feff}{CLEAN}")
+            .encode_utf16()
+            .flat_map(u16::to_le_bytes),
+    );
+    let binaries = [
+        utf16,
+        compress(CLEAN.as_bytes()),
+        build_parquet(),
+        compress(&build_parquet()),
+    ];
+    for (index, content) in texts.map(Vec::from).into_iter().chain(binaries).enumerate() {
+        assert_eq!(
+            read_shipments(content),
+            Ok(expected.clone()),
+            "input {index}"
+        );
+    }
+}
+
+#[test]
+fn errors_name_line_column_and_cause() {
+    let cases = [
+        (
+            "3,x,1.005,\n",
+            "line 5, column \"cost\": \"1.005\" has a decimal or a thousands",
+        ),
+        (
+            "\r\n3,x,0.005,\n",
+            "line 6, column \"cost\": \"0.005\" has more than 2 fractional",
+        ),
+        (
+            "3,x,1,01/02/2024\n",
+            "line 5, column \"day\": \"01/02/2024\" may start with the day or",
+        ),
+        (
+            "3,x,1,2023-02-29\n",
+            "line 5, column \"day\": \"2023-02-29\" is not a valid date",
+        ),
+        (
+            "3000000000,x,1,\n",
+            "line 5, column \"id\": the value is out of range for INTEGER",
+        ),
+        ("3,x,1\n", "line 5: the row has 3 fields, expected 4"),
+        ("3,x,1,,5\n", "line 5: the row has 5 fields, expected 4"),
+        (
+            "3,\"x,1,\n4,y,1,\n",
+            "line 5: a quoted field has no closing quote",
+        ),
+        (
+            "3,\"x,1,\n4,\"y\",1,\n",
+            "line 5: text follows the closing quote",
+        ),
+    ];
+    for (suffix, expected) in cases {
+        let error = read_shipments(format!("{CLEAN}{suffix}"))
+            .unwrap_err()
+            .to_string();
+        assert!(error.starts_with(expected), "{error}");
+    }
+    let cases: [(&[u8], &str); 7] = [
+        (
+            b"id,port_name,cost,day\n1,\"a\n\xe7\",1,\n",
+            "line 3: the text is not UTF-8",
+        ),
+        (
+            b"id,port_name,cost,dya\n",
+            "line 1, column \"dya\": the table has no such column",
+        ),
+        (
+            b"id,port_name,cost\n",
+            "line 1: the input lacks the column \"day\"",
+        ),
+        (
+            b"1,x,1,2024-01-05\n",
+            "line 1: \"1,x,1,2024-01-05\" is not a header",
+        ),
+        (
+            b"{\"id\":1}\n{\"id\":1,\"id\":2}",
+            "line 2, column \"id\": the object has this key twice",
+        ),
+        (
+            b"{\"id\":1}\n{\"id\":",
+            "line 2: the line is not one JSON object",
+        ),
+        (b"[{\"id\":1}]", "the input is a JSON array"),
+    ];
+    for (content, expected) in cases {
+        let error = read_shipments(content).unwrap_err().to_string();
+        assert!(error.starts_with(expected), "{error}");
+    }
+}
+
+#[test]
+fn truncated_binary_files_are_errors() {
+    for content in [compress(CLEAN.as_bytes()), build_parquet()] {
+        for length in (4..content.len()).step_by(7) {
+            assert!(
+                read_shipments(&content[..length]).is_err(),
+                "{length} bytes"
+            );
+        }
+    }
+}
+
+#[test]
+fn rows_keep_their_order_and_lines_across_blocks() {
+    let row_count = 120_000;
+    let rows =
+        String::from_iter((0..row_count).map(|id| format!("{id},\"line\r\n\"\"{id}\"\"\",,\r\n")));
+    let content = format!("id,port_name,cost,day\r\n{rows}");
+    let rows = read_shipments(&content).unwrap();
+    assert_eq!(rows.len(), row_count);
+    for (id, row) in (0..).zip(rows) {
+        assert_eq!(
+            row[..2],
+            [Value::Integer(id), Value::Text(format!("line\r\n\"{id}\""))]
+        );
+    }
+    let error = read_shipments(content + "x,,,").unwrap_err().to_string();
+    assert!(
+        error.starts_with(&format!("line {}, ", 2 * row_count + 2)),
+        "{error}"
+    );
+}
+
+#[test]
+fn options_resolve_ambiguous_values() {
+    let default = ReadOptions::default();
+    let european = ReadOptions {
+        date_order: Some(DateOrder::DayFirst),
+        decimal_separator: Some(b','),
+        rounds_numbers: true,
+        ..default.clone()
+    };
+    let american = ReadOptions {
+        date_order: Some(DateOrder::MonthFirst),
+        decimal_separator: Some(b'.'),
+        ..default.clone()
+    };
+    let hour = 3_600_000_000;
+    let cases = [
+        ("1,234", MONEY, [None, Some(123), Some(123_400)]),
+        ("1.000", DataType::Integer, [None, Some(1_000), Some(1)]),
+        ("-0,005", MONEY, [None, Some(-1), None]),
+        ("12,5", MONEY, [Some(1_250), Some(1_250), None]),
+        ("1 234 567", DataType::BigInt, [Some(1_234_567); 3]),
+        ("1,23,4", DataType::BigInt, [None; 3]),
+        ("1e400", MONEY, [None; 3]),
+        (
+            "05/01/2024",
+            DataType::Date,
+            [None, Some(DAY), Some(DAY + 117)],
+        ),
+        ("05/01/24", DataType::Date, [None; 3]),
+        ("2024-01-05 10:00", DataType::Date, [None; 3]),
+        (
+            "Jan 5, 2024 1:00 PM",
+            DataType::Timestamp,
+            [Some(DAY_MICROSECONDS + 13 * hour); 3],
+        ),
+        (
+            "2024-01-05T03:00:00.25+02:00",
+            DataType::TimestampTz,
+            [Some(DAY_MICROSECONDS + hour + 250_000); 3],
+        ),
+        ("Yes", DataType::Boolean, [Some(1); 3]),
+    ];
+    for (text, data_type, expected) in cases {
+        let actual = [&default, &european, &american]
+            .map(|options| parse_field(text, data_type, options).ok());
+        assert_eq!(
+            actual,
+            expected.map(|integer| integer.map(Value::Integer)),
+            "{text}"
+        );
+    }
+    let options = ReadOptions {
+        null_texts: vec!["NA".into()],
+        keeps_empty_text: true,
+        ..default
+    };
+    assert_eq!(parse_field("NA", TEXT, &options), Ok(Value::Null));
+    assert_eq!(
+        parse_field("", TEXT, &options),
+        Ok(Value::Text(String::new()))
+    );
+}
+
+#[test]
+fn proposal_fits_every_row() {
+    let rows = "7;01234;2;true;2024-01-05;2024-01-05 10:00:00\n".repeat(30_000);
+    let file = write_file(format!(
+        "Report\n\nOrder ID;Zip;Weight (kg);Late;Day;Seen\n{rows}12345678901;99;2.25;NA;;2024-01-05T10:00:00Z\n"
+    ));
+    let (source, options) = (
+        Source::from_path(file.path()).unwrap(),
+        ReadOptions::default(),
+    );
+    let proposal = propose_schema(std::slice::from_ref(&source), &options).unwrap();
+    let expected = [
+        Column::new("order_id", DataType::BigInt, Role::Plain),
+        Column::new("zip", TEXT, Role::Plain),
+        Column::new("weight_kg", MONEY, Role::Measure),
+        Column::new("late", DataType::Boolean, Role::Plain),
+        Column::new("day", DataType::Date, Role::Time),
+        Column::new("seen", DataType::TimestampTz, Role::Plain),
+    ];
+    assert_eq!(proposal.columns, expected);
+    assert_eq!(proposal.dimension_candidates, ["zip", "late"]);
+    let schema = TableSchema::new(proposal.columns).unwrap();
+    let checked =
+        futures::executor::block_on(CheckedFile::check(source, &schema, &options, |_| {}));
+    assert_eq!(checked.unwrap().row_count, 30_001);
+}

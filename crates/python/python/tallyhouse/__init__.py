@@ -1,0 +1,27 @@
+"""A client for Tallyhouse that verifies every answer on this machine."""
+
+from .answer import Answer, Commitment
+from .connection import Connection, Receipt, connect, verify
+from .errors import (
+    DeniedError,
+    Error,
+    InvalidRequestError,
+    UnavailableError,
+    VerificationError,
+    WithheldDataWarning,
+)
+
+__all__ = [
+    "Answer",
+    "Commitment",
+    "Connection",
+    "DeniedError",
+    "Error",
+    "InvalidRequestError",
+    "Receipt",
+    "UnavailableError",
+    "VerificationError",
+    "WithheldDataWarning",
+    "connect",
+    "verify",
+]

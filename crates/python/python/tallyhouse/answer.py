@@ -1,0 +1,127 @@
+"""Verified results."""
+
+from __future__ import annotations
+
+import warnings
+from dataclasses import dataclass, field
+from datetime import datetime, timedelta, timezone
+from os import PathLike
+from pathlib import Path
+from typing import TYPE_CHECKING, Any
+
+import pyarrow as pa
+
+from .errors import InvalidRequestError, WithheldDataWarning
+
+if TYPE_CHECKING:
+    import pandas as pd
+    import polars as pl
+
+_EPOCH = datetime(1970, 1, 1, tzinfo=timezone.utc)
+
+
+@dataclass(frozen=True)
+class Commitment:
+    """A version of a table that a validator quorum signed."""
+
+    table: str
+    namespace: str
+    version: int
+    row_count: int
+    digest: str
+    height: int
+    signed_at: datetime
+
+
+@dataclass(frozen=True)
+class Answer:
+    """The rows of a statement, and the signed state against which they were verified."""
+
+    sql: str
+    parameters: tuple[str | None, ...]
+    commitments: tuple[Commitment, ...]
+    has_suppressed_groups: bool
+    has_withheld_values: bool
+    price: int
+    proof_bytes: int
+    verify_ms: float
+    _table: pa.Table = field(repr=False)
+    _saved_answer: bytes | None = field(repr=False)
+
+    @property
+    def columns(self) -> list[str]:
+        return list(self._table.column_names)
+
+    @property
+    def rows(self) -> list[tuple[Any, ...]]:
+        return list(zip(*(column.to_pylist() for column in self._table.columns), strict=True))
+
+    def to_arrow(self) -> pa.Table:
+        return self._table
+
+    def to_pandas(self, *, coerce_float: bool = False) -> pd.DataFrame:
+        """Return a data frame with nullable integers, and the commitments in its `attrs`.
+
+        A `numeric` column holds exact `Decimal` objects, or floats if `coerce_float` is true.
+        """
+        import pandas as pd
+
+        nullable_types = {
+            pa.bool_(): pd.BooleanDtype(),
+            pa.int16(): pd.Int16Dtype(),
+            pa.int32(): pd.Int32Dtype(),
+            pa.int64(): pd.Int64Dtype(),
+        }
+        columns = [
+            column.cast(pa.string()).cast(pa.float64())
+            if coerce_float and pa.types.is_decimal(column.type)
+            else column
+            for column in self._table.columns
+        ]
+        table = pa.table(columns, names=self.columns)
+        frame: pd.DataFrame = table.to_pandas(types_mapper=nullable_types.get)
+        frame.attrs["commitments"] = self.commitments
+        return frame
+
+    def to_polars(self) -> pl.DataFrame:
+        import polars as pl
+
+        return pl.DataFrame(self._table)
+
+    def save(self, path: str | PathLike[str]) -> None:
+        """Write the query and its proofs, for `verify` or `tallyhouse verify`."""
+        if self._saved_answer is None:
+            raise InvalidRequestError("the statement read no table, so it has no proof to save")
+        Path(path).write_bytes(self._saved_answer)
+
+
+def build_answer(fields: dict[str, Any]) -> Answer:
+    """Convert the native module's `fields`, and warn the user's code about withheld data."""
+    if fields["warning"] is not None:
+        warnings.warn(fields["warning"], WithheldDataWarning, stacklevel=3)
+    commitments = tuple(
+        Commitment(
+            table,
+            namespace,
+            version,
+            row_count,
+            digest,
+            height,
+            _EPOCH + timedelta(milliseconds=signed_at_ms),
+        )
+        for table, namespace, version, row_count, digest, height, signed_at_ms in fields[
+            "commitments"
+        ]
+    )
+    return Answer(
+        sql=fields["sql"],
+        parameters=tuple(fields["parameters"]),
+        commitments=commitments,
+        has_suppressed_groups=fields["has_suppressed_groups"],
+        has_withheld_values=fields["has_withheld_values"],
+        price=fields["price"],
+        proof_bytes=fields["proof_bytes"],
+        verify_ms=fields["verify_ms"],
+        _table=pa.ipc.open_stream(fields["rows"]).read_all(),
+        _saved_answer=fields["saved_answer"],
+    )

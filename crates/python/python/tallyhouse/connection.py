@@ -1,0 +1,154 @@
+"""Queries, appends and offline verification."""
+
+from __future__ import annotations
+
+import os
+import sys
+import tempfile
+import weakref
+from collections.abc import Sequence
+from dataclasses import dataclass
+from datetime import date, datetime, timedelta
+from decimal import Decimal
+from numbers import Integral, Real
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from . import _native
+from .answer import Answer, build_answer
+from .errors import InvalidRequestError
+
+PathArgument = str | os.PathLike[str]
+Parameter = None | bool | int | float | Decimal | str | date | datetime | timedelta
+
+_PROFILE_VARIABLE = "TALLYHOUSE_PROFILE"
+
+
+@dataclass(frozen=True)
+class Receipt:
+    """The verified fact that the table's signed `version` contains the appended rows."""
+
+    added_row_count: int
+    skipped_row_count: int
+    version: int
+
+
+def _resolve_profile(profile: PathArgument | None) -> PathArgument:
+    resolved = profile or os.environ.get(_PROFILE_VARIABLE)
+    if not resolved:
+        raise InvalidRequestError(f"profile is missing, and {_PROFILE_VARIABLE} is not set")
+    return resolved
+
+
+def _encode_parameter(value: object) -> tuple[str | None, str]:
+    """Return the text of `value` and its SQL type. The statement decides the type `unknown`."""
+    match value:
+        case None | str():
+            return value, "unknown"
+        case bool():
+            return str(value), "boolean"
+        case Integral():
+            bit_count = int(value).bit_length()
+            return str(
+                value
+            ), "integer" if bit_count < 32 else "bigint" if bit_count < 64 else "numeric"
+        case Decimal() | Real():
+            return str(value), "numeric"
+        case datetime():
+            zone = "without" if value.utcoffset() is None else "with"
+            return value.isoformat(), f"timestamp {zone} time zone"
+        case date():
+            return value.isoformat(), "date"
+        case timedelta():
+            return f"{value.days} days {value.seconds}.{value.microseconds:06} seconds", "interval"
+    raise InvalidRequestError(f"a parameter of type {type(value).__name__} is not supported")
+
+
+def _convert_to_arrow(data: Any) -> pa.Table:
+    pandas = sys.modules.get("pandas")
+    try:
+        if pandas is not None and isinstance(data, pandas.DataFrame):
+            return pa.Table.from_pandas(data, preserve_index=any(data.index.names))
+        return pa.table(data)
+    except (pa.ArrowException, TypeError, ValueError) as error:
+        raise InvalidRequestError(f"data cannot be converted to Arrow: {error}") from error
+
+
+class Connection:
+    """A client for one profile. Threads may share it."""
+
+    def __init__(self, profile: PathArgument | None = None) -> None:
+        self._native = _native.Connection(_resolve_profile(profile))
+        self._finalizer = weakref.finalize(self, self._native.flush_payments)
+
+    def __enter__(self) -> Connection:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    @property
+    def identity(self) -> str:
+        """The profile's identity, as GRANT takes it."""
+        return self._native.get_identity()
+
+    def _get_open_native(self) -> _native.Connection:
+        if not self._finalizer.alive:
+            raise InvalidRequestError("the connection is closed", "08003")
+        return self._native
+
+    def query(
+        self, sql: str, parameters: Sequence[Parameter] = (), *, timeout: float = 30
+    ) -> Answer:
+        """Run one statement of any kind, with `parameters` as `$1`, `$2` and so on."""
+        if isinstance(parameters, str | dict):
+            raise InvalidRequestError("parameters must be a list or a tuple of values")
+        encoded = [_encode_parameter(value) for value in parameters]
+        fields = self._get_open_native().execute(sql, encoded, timeout)
+        return build_answer(fields | {"sql": sql, "parameters": [text for text, _ in encoded]})
+
+    def append(
+        self,
+        table: str,
+        data: Any,
+        *,
+        allow_duplicates: bool = True,
+        round_numbers: bool = False,
+        ignore_extra_columns: bool = False,
+        allow_missing_columns: bool = False,
+        timeout: float = 120,
+    ) -> Receipt:
+        """Add the rows of a pandas, Polars or Arrow table, whose columns match by name.
+
+        An invalid value saves nothing. If `allow_duplicates` is false, repeating the call with the
+        same rows adds only those that are still missing.
+        """
+        options = {
+            "allows_duplicates": allow_duplicates,
+            "rounds_numbers": round_numbers,
+            "ignores_extra_columns": ignore_extra_columns,
+            "allows_missing_columns": allow_missing_columns,
+        }
+        with tempfile.TemporaryDirectory(prefix="tallyhouse-") as directory:
+            path = os.path.join(directory, "rows.parquet")
+            pq.write_table(_convert_to_arrow(data), path)
+            return Receipt(*self._get_open_native().append_file(table, path, options, timeout))
+
+    def close(self) -> None:
+        """Deliver outstanding payments. This also happens when the interpreter exits."""
+        self._finalizer()
+
+
+def connect(profile: PathArgument | None = None) -> Connection:
+    """Open the profile file `profile`, by default `$TALLYHOUSE_PROFILE`."""
+    return Connection(profile)
+
+
+def verify(path: PathArgument, profile: PathArgument | None = None) -> Answer:
+    """Check a saved answer offline, against the network of `profile`.
+
+    The file chooses the query and the state: check the answer's `sql` and `commitments`.
+    """
+    return build_answer(_native.verify_file(_resolve_profile(profile), path))

@@ -1,0 +1,344 @@
+//! `tallyhouse._native`. The package `tallyhouse` wraps it in typed classes.
+//!
+//! Every call that waits or verifies releases the GIL. Rows cross over in Arrow's IPC format.
+
+use std::{path::PathBuf, pin::pin, process, sync::Arc, time::Duration};
+
+use arrow::ipc::writer::StreamWriter;
+use pyo3::{
+    prelude::*,
+    types::{PyBytes, PyDict},
+};
+use tallyhouse_client::{
+    Client, ClientError, ErrorKind, Profile, QueryResponse, Response, SavedAnswer,
+    StatementOptions, parse_table_name, resolve_name,
+    sql::{Datum, SqlType},
+};
+use tallyhouse_loader::{CheckedFile, Loader, ReadOptions, Source};
+use tokio::{runtime::Runtime, time::Instant};
+use tokio_util::sync::CancellationToken;
+
+const SIGNAL_POLL_INTERVAL: Duration = Duration::from_millis(100);
+const MAX_TIMEOUT: Duration = Duration::from_secs(604_800);
+
+pyo3::import_exception!(tallyhouse.errors, DeniedError);
+pyo3::import_exception!(tallyhouse.errors, InvalidRequestError);
+pyo3::import_exception!(tallyhouse.errors, UnavailableError);
+pyo3::import_exception!(tallyhouse.errors, VerificationError);
+
+#[pyclass(frozen)]
+struct Connection {
+    client: Arc<Client>,
+    runtime: Runtime,
+    process_id: u32,
+}
+
+#[derive(FromPyObject)]
+#[pyo3(from_item_all)]
+struct AppendOptions {
+    allows_duplicates: bool,
+    rounds_numbers: bool,
+    ignores_extra_columns: bool,
+    allows_missing_columns: bool,
+}
+
+fn convert_error(error: impl Into<ClientError>) -> PyErr {
+    let ClientError {
+        kind,
+        sqlstate,
+        message,
+    } = error.into();
+    match kind {
+        ErrorKind::Invalid => InvalidRequestError::new_err((message, sqlstate)),
+        ErrorKind::Denied => DeniedError::new_err((message, sqlstate)),
+        ErrorKind::Unavailable => UnavailableError::new_err((message, sqlstate)),
+        ErrorKind::Verification => VerificationError::new_err((message, sqlstate)),
+    }
+}
+
+fn report_invalid(message: impl std::fmt::Display) -> PyErr {
+    convert_error(ClientError::invalid(message))
+}
+
+fn convert_timeout(seconds: f64) -> PyResult<Duration> {
+    let timeout = Duration::try_from_secs_f64(seconds)
+        .ok()
+        .filter(|timeout| !timeout.is_zero() && *timeout <= MAX_TIMEOUT);
+    timeout.ok_or_else(|| {
+        report_invalid(format!(
+            "timeout is {seconds}, expected seconds above 0 and at most {}",
+            MAX_TIMEOUT.as_secs()
+        ))
+    })
+}
+
+/// Returns `None` for a parameter whose type the statement decides.
+fn parse_type_name(name: &str) -> Option<SqlType> {
+    use SqlType::*;
+    [
+        Boolean,
+        Integer,
+        BigInt,
+        Numeric,
+        Double,
+        Date,
+        Timestamp,
+        TimestampTz,
+        Interval,
+    ]
+    .into_iter()
+    .find(|sql_type| sql_type.to_string() == name)
+}
+
+/// Runs `operation` without the GIL, and drops it if a signal handler raises an exception.
+fn run_interruptibly<T: Send>(
+    python: Python<'_>,
+    runtime: &Runtime,
+    operation: impl Future<Output = T> + Send,
+) -> PyResult<T> {
+    let mut operation = pin!(operation);
+    loop {
+        let wait = async { tokio::time::timeout(SIGNAL_POLL_INTERVAL, &mut operation).await };
+        match python.detach(|| runtime.block_on(wait)) {
+            Ok(output) => return Ok(output),
+            Err(_) => python.check_signals()?,
+        }
+    }
+}
+
+fn encode_rows(response: &QueryResponse) -> Result<Vec<u8>, ClientError> {
+    let batch = response.output.to_record_batch()?;
+    let mut writer =
+        StreamWriter::try_new(Vec::new(), &batch.schema()).map_err(ClientError::invalid)?;
+    writer
+        .write(&batch)
+        .and_then(|()| writer.into_inner())
+        .map_err(ClientError::invalid)
+}
+
+fn convert_response<'py>(
+    python: Python<'py>,
+    response: &QueryResponse,
+) -> PyResult<Bound<'py, PyDict>> {
+    let (rows, saved_answer) = python.detach(|| {
+        (
+            encode_rows(response),
+            response.saved_answer.as_ref().map(SavedAnswer::to_bytes),
+        )
+    });
+    let commitments = response.commitments.iter().map(|commitment| {
+        let (table, digest) = (&commitment.table, commitment.digest.to_string());
+        (
+            &table.name,
+            table.namespace.to_string(),
+            commitment.version,
+            commitment.row_count,
+            digest,
+            commitment.height,
+            commitment.signed_at_ms,
+        )
+    });
+    let fields = PyDict::new(python);
+    fields.set_item("rows", PyBytes::new(python, &rows.map_err(convert_error)?))?;
+    fields.set_item(
+        "saved_answer",
+        saved_answer.map(|bytes| PyBytes::new(python, &bytes)),
+    )?;
+    fields.set_item("commitments", Vec::from_iter(commitments))?;
+    fields.set_item(
+        "has_suppressed_groups",
+        response.output.has_suppressed_groups,
+    )?;
+    fields.set_item("has_withheld_values", response.output.has_withheld_values)?;
+    fields.set_item("warning", response.describe_withheld_data())?;
+    fields.set_item("price", response.price)?;
+    fields.set_item("proof_bytes", response.proof_bytes)?;
+    fields.set_item("verify_ms", response.verify_time.as_secs_f64() * 1e3)?;
+    Ok(fields)
+}
+
+impl Connection {
+    fn run_operation<T: Send>(
+        &self,
+        python: Python<'_>,
+        operation: impl Future<Output = T> + Send,
+    ) -> PyResult<T> {
+        if process::id() != self.process_id {
+            return Err(report_invalid(
+                "a connection does not survive a fork; use the \"spawn\" start method",
+            ));
+        }
+        run_interruptibly(python, &self.runtime, operation)
+    }
+}
+
+#[pymethods]
+impl Connection {
+    #[new]
+    fn new(python: Python<'_>, profile: PathBuf) -> PyResult<Self> {
+        python.detach(|| {
+            let runtime = Runtime::new()?;
+            let profile = Profile::load(&profile).map_err(report_invalid)?;
+            let client = runtime
+                .block_on(async { Client::from_profile(&profile) })
+                .map_err(convert_error)?;
+            Ok(Self {
+                client: Arc::new(client),
+                runtime,
+                process_id: process::id(),
+            })
+        })
+    }
+
+    fn get_identity(&self) -> String {
+        self.client.session().identity().to_string()
+    }
+
+    /// `parameters` has the text and the type name of each value.
+    fn execute<'py>(
+        &self,
+        python: Python<'py>,
+        sql: &str,
+        parameters: Vec<(Option<String>, String)>,
+        timeout: f64,
+    ) -> PyResult<Bound<'py, PyDict>> {
+        let convert = |(text, type_name): (Option<String>, String)| {
+            (
+                text.map_or(Datum::Null, Datum::from),
+                parse_type_name(&type_name),
+            )
+        };
+        let (parameters, parameter_types) = parameters.into_iter().map(convert).unzip();
+        let options = StatementOptions {
+            timeout: convert_timeout(timeout)?,
+            parameters,
+            parameter_types,
+        };
+        // A task has the stack of a worker thread, and lets verification use the runtime's threads.
+        let (client, sql, stop) = (
+            self.client.clone(),
+            sql.to_owned(),
+            CancellationToken::new(),
+        );
+        let _stop_guard = stop.clone().drop_guard();
+        let execute =
+            stop.run_until_cancelled_owned(async move { client.execute(&sql, &options).await });
+        let response = self.run_operation(python, async { tokio::spawn(execute).await })?;
+        match response
+            .ok()
+            .flatten()
+            .unwrap_or_else(|| Err(ClientError::unavailable("the statement's task failed")))
+            .map_err(convert_error)?
+        {
+            Response::Rows(response) => convert_response(python, &response),
+            Response::Command { .. } => convert_response(python, &QueryResponse::default()),
+        }
+    }
+
+    /// Returns the numbers of rows that were added and skipped, and a version that has them all.
+    fn append_file(
+        &self,
+        python: Python<'_>,
+        table: &str,
+        path: PathBuf,
+        options: AppendOptions,
+        timeout: f64,
+    ) -> PyResult<(u64, u64, u64)> {
+        let (name, timeout) = (
+            parse_table_name(table).map_err(convert_error)?,
+            convert_timeout(timeout)?,
+        );
+        let AppendOptions {
+            allows_duplicates,
+            rounds_numbers,
+            ignores_extra_columns,
+            allows_missing_columns,
+        } = options;
+        let options = ReadOptions {
+            rounds_numbers,
+            ignores_extra_columns,
+            allows_missing_columns,
+            ..ReadOptions::default()
+        };
+        let check = async {
+            let table = self
+                .client
+                .find_table(&name, Instant::now() + timeout)
+                .await?;
+            let file = CheckedFile::check(
+                Source::from_path(&path)?,
+                &table.definition.schema,
+                &options,
+                |_| {},
+            )
+            .await?;
+            Ok::<_, ClientError>((table.head.version, file))
+        };
+        let (version, file) = self.run_operation(python, check)?.map_err(convert_error)?;
+        let (session, table) = (
+            self.client.session().clone(),
+            resolve_name(&name, self.client.namespace()),
+        );
+        let loader = Loader {
+            session,
+            table,
+            timeout,
+            allows_duplicates,
+            interrupt: CancellationToken::new(),
+        };
+        let mut load = pin!(loader.load_file(&file, |_| {}));
+        let report = self.run_operation(python, &mut load).or_else(|interrupt| {
+            loader.interrupt.cancel();
+            let outcome = self.run_operation(python, &mut load)?;
+            let note = outcome.map_or_else(
+                |error| error.to_string(),
+                |report| format!("all {} rows were saved", report.row_count),
+            );
+            Err(PyErr::from_type(interrupt.get_type(python), note))
+        });
+        let report = report?.map_err(convert_error)?;
+        Ok((
+            report.row_count - report.skipped_row_count,
+            report.skipped_row_count,
+            report.state.map_or(version, |(_, head)| head.version),
+        ))
+    }
+
+    fn flush_payments(&self, python: Python<'_>) -> PyResult<()> {
+        match process::id() == self.process_id {
+            true => self.run_operation(python, self.client.flush_payments()),
+            false => Ok(()),
+        }
+    }
+}
+
+/// Returns the fields of a response, with the file's SQL and parameters.
+#[pyfunction]
+fn verify_file(python: Python<'_>, profile: PathBuf, path: PathBuf) -> PyResult<Bound<'_, PyDict>> {
+    let verify = async {
+        let (profile, answer) = (
+            Profile::load(&profile).map_err(ClientError::invalid)?,
+            SavedAnswer::load(&path)?,
+        );
+        let response = answer.verify(&profile.genesis).await?;
+        Ok::<_, ClientError>((answer, response))
+    };
+    let (answer, response) =
+        run_interruptibly(python, &Runtime::new()?, verify)?.map_err(convert_error)?;
+    let fields = convert_response(
+        python,
+        &QueryResponse {
+            saved_answer: Some(answer.clone()),
+            ..response
+        },
+    )?;
+    fields.set_item("sql", answer.sql)?;
+    fields.set_item("parameters", answer.parameters)?;
+    Ok(fields)
+}
+
+#[pymodule(name = "_native")]
+mod native {
+    #[pymodule_export]
+    use super::{Connection, verify_file};
+}

@@ -1,0 +1,40 @@
+"""One network of 4 clusters of 2 nodes, which the tests share."""
+
+import shutil
+from collections.abc import Iterator
+
+import pytest
+
+from network import Network, User, run_network
+
+
+@pytest.fixture(scope="session")
+def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    directory = tmp_path_factory.mktemp("network") / "network"
+    with run_network(directory, "--clusters=4", "--nodes-per-cluster=2") as running_network:
+        yield running_network
+    shutil.rmtree(directory)
+
+
+@pytest.fixture(scope="session")
+def owner(network: Network) -> User:
+    return network.owner
+
+
+@pytest.fixture(scope="session")
+def buyer(network: Network) -> User:
+    """The holder of a priced aggregate grant on `shipments`, in which ISREY is too rare to show."""
+    ports = ["NLRTM"] * 20 + ["SGSIN"] * 12 + ["ISREY"] * 2
+    rows = [
+        f"({index}, '{port}', '2026-01-0{1 + index % 3} 10:00', {index}, {index}.25)"
+        for index, port in enumerate(ports)
+    ]
+    network.owner.run_sql(f"""
+        CREATE TABLE shipments (
+            id BIGINT NOT NULL, port VARCHAR, arrived_at TIMESTAMP, dwell_minutes INTEGER,
+            cost DECIMAL(12, 2)
+        ) WITH (dimensions = 'port', measures = 'dwell_minutes, cost', time_column = 'arrived_at');
+        INSERT INTO shipments VALUES {", ".join(rows)};
+        GRANT AGGREGATE ON shipments TO '{network.buyer.get_identity()}'
+            WITH (min_group_size = 10, price = 5)""")
+    return network.buyer

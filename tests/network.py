@@ -1,0 +1,93 @@
+"""Runs the `tallyhouse` command against a local network."""
+
+import json
+import os
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+REPOSITORY = Path(__file__).resolve().parent.parent
+TARGET_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target")).resolve()
+EXECUTABLE = Path(os.environ.get("TALLYHOUSE_EXECUTABLE", TARGET_DIRECTORY / "debug/tallyhouse"))
+# Generous, because the machine may be small or busy.
+TIMEOUT_SECONDS = 300
+
+Result = subprocess.CompletedProcess[str]
+
+
+def run_command(*arguments: object, stdin: str = "", expected_code: int = 0) -> Result:
+    result = subprocess.run(
+        [EXECUTABLE, *map(str, arguments)],
+        input=stdin,
+        capture_output=True,
+        text=True,
+        timeout=2 * TIMEOUT_SECONDS,
+    )
+    assert result.returncode == expected_code, result.stderr
+    return result
+
+
+@dataclass
+class User:
+    profile: Path
+
+    def run_command(self, *arguments: object, stdin: str = "", expected_code: int = 0) -> Result:
+        return run_command(
+            *arguments, "--profile", self.profile, stdin=stdin, expected_code=expected_code
+        )
+
+    def start_command(self, *arguments: object) -> subprocess.Popen[str]:
+        command = [str(EXECUTABLE), *map(str, arguments), "--profile", str(self.profile)]
+        pipe = subprocess.PIPE
+        return subprocess.Popen(command, stdin=pipe, stdout=pipe, stderr=pipe, text=True)
+
+    def run_sql(self, sql: str, *flags: object, expected_code: int = 0) -> Result:
+        return self.run_command(
+            "sql", "--timeout", TIMEOUT_SECONDS, *flags, sql, expected_code=expected_code
+        )
+
+    def query_json(self, sql: str) -> Any:
+        return json.loads(self.run_sql(sql, "--format", "json").stdout)
+
+    def query_rows(self, sql: str) -> Any:
+        return self.query_json(sql)["rows"]
+
+    def get_identity(self) -> str:
+        return self.run_command("whoami").stdout.strip()
+
+    @contextmanager
+    def run_proxy(self, *flags: object) -> Iterator[str]:
+        """Yield the connection URI of a proxy on a free loopback port."""
+        with self.start_command("proxy", "--listen", "127.0.0.1:0", *flags) as process:
+            try:
+                assert process.stdout is not None
+                yield process.stdout.readline().strip()
+            finally:
+                process.terminate()
+        assert process.returncode == 0
+
+
+@dataclass
+class Network:
+    directory: Path
+    owner: User
+    writer: User
+    buyer: User
+
+    def set_misbehavior(self, mode: str) -> None:
+        """Apply `mode` to all four clusters."""
+        flags = [f"--misbehave={cluster}={mode}" for cluster in range(4)]
+        run_command("localnet", "up", "--dir", self.directory, *flags)
+
+
+@contextmanager
+def run_network(directory: Path, *flags: str) -> Iterator[Network]:
+    try:
+        run_command("localnet", "up", "--dir", directory, "--timeout", TIMEOUT_SECONDS, *flags)
+        users = (User(directory / f"profiles/{name}.toml") for name in ("owner", "writer", "buyer"))
+        yield Network(directory, *users)
+    finally:
+        run_command("localnet", "down", "--dir", directory)

@@ -1,0 +1,91 @@
+"""`load` on a running network. The readers' own tests are in crates/loader."""
+
+import gzip
+import signal
+from pathlib import Path
+
+import duckdb
+
+from network import User, run_network
+
+HEADER = "id,port\n"
+
+
+def format_rows(ids: range) -> str:
+    return "".join(f"{index},P{index % 7}\n" for index in ids)
+
+
+def create_table(owner: User, name: str) -> None:
+    owner.run_sql(f"CREATE TABLE {name} (id INTEGER, port VARCHAR) WITH (dimensions = 'port')")
+
+
+def assert_has_ids(owner: User, table: str, ids: range) -> None:
+    rows = owner.query_rows(f"SELECT count(*), coalesce(sum(id), 0) FROM {table}")
+    assert rows == [[len(ids), sum(ids)]]
+
+
+def test_bad_line_saves_nothing_and_repeats_add_nothing(owner: User, tmp_path: Path) -> None:
+    create_table(owner, "fixed")
+    path = tmp_path / "rows.csv"
+    path.write_text(HEADER + format_rows(range(50)) + "x50,P1\n")
+    error = owner.run_command("load", "fixed", path, expected_code=2).stderr
+    assert 'line 52, column "id": "x50" is not a number; no rows were saved' in error
+    path.write_text(HEADER + format_rows(range(51)))
+    assert "51 rows saved" in owner.run_command("load", "fixed", path).stderr
+    compressed = tmp_path / "rows.gz"
+    compressed.write_bytes(gzip.compress(path.read_bytes().replace(b",", b";")))
+    assert "0 rows saved, 51 skipped" in owner.run_command("load", "fixed", compressed).stderr
+    assert_has_ids(owner, "fixed", range(51))
+    assert "51 rows saved" in owner.run_command("load", "--allow-duplicates", "fixed", path).stderr
+
+
+def test_stream_resumes_after_a_bad_line(owner: User) -> None:
+    create_table(owner, "streamed")
+    broken = HEADER + format_rows(range(30)) + "30\n" + format_rows(range(31, 40))
+    error = owner.run_command("load", "streamed", "-", stdin=broken, expected_code=2).stderr
+    assert "line 32" in error and "30 rows (1-30) were saved" in error and "--skip-rows 30" in error
+    owner.run_command(
+        "load", "--skip-rows", 30, "streamed", "-", stdin=HEADER + format_rows(range(40))
+    )
+    assert_has_ids(owner, "streamed", range(40))
+
+
+def test_interrupted_load_resumes_without_duplicates(tmp_path: Path) -> None:
+    ids, path = range(60_000), tmp_path / "rows.csv"
+    path.write_text(HEADER + format_rows(ids))
+    # With segments of 1,024 rows, the load takes many blocks.
+    with run_network(tmp_path / "network", "--small-geometry", "--nodes-per-cluster=1") as network:
+        owner = network.owner
+        create_table(owner, "resumed")
+        with owner.start_command("load", "resumed", path) as process:
+            while process.poll() is None and owner.query_rows("SHOW TABLES")[0][2] == 0:
+                pass
+            process.send_signal(signal.SIGINT)
+            report = process.communicate()[1]
+        saved_count = owner.query_rows("SHOW TABLES")[0][2]
+        assert saved_count > 0 and f"{saved_count} rows" in report
+        assert f"{saved_count} skipped" in owner.run_command("load", "resumed", path).stderr
+        assert_has_ids(owner, "resumed", ids)
+
+
+def test_created_tables_equal_duckdb_in_every_format(owner: User, tmp_path: Path) -> None:
+    database = duckdb.connect()
+    database.execute("""
+        CREATE TABLE source AS SELECT
+            range::INTEGER AS "Row ID", nullif('0' || range % 5, '00') AS zip,
+            range % 2 = 0 AS late,
+            (range * 1.25 - 9)::DECIMAL(9, 2) AS cost, DATE '2024-02-27' + range::INTEGER AS day,
+            TIMESTAMP '1969-12-31 23:59:58.5' + to_seconds(range) AS seen_at
+        FROM range(20)""")
+    expected = database.execute("SELECT COLUMNS(*)::VARCHAR FROM source").fetchall()
+    names = ["row_id", "zip", "late", "cost", "day", "seen_at"]
+    for extension in ("csv", "jsonl", "parquet"):
+        path, table = tmp_path / f"rows.{extension}", f"created_{extension}"
+        database.execute(f"COPY source TO '{path}'")
+        proposal = owner.run_command("load", "--create", "--dry-run", table, path).stdout
+        assert '"zip" VARCHAR' in proposal and "dimensions" not in proposal
+        owner.run_sql(f"DESCRIBE {table}", expected_code=2)
+        owner.run_command("load", "--create", "--dimensions=zip,late", table, path)
+        texts = ", ".join(f"{name}::text" for name in names)
+        rows = owner.query_rows(f"SELECT {texts} FROM {table} AS t ORDER BY t.row_id")
+        assert rows == [list(row) for row in expected]

@@ -1,0 +1,148 @@
+"""psql, psycopg, SQLAlchemy and pandas through `tallyhouse proxy`."""
+
+import subprocess
+from collections.abc import Iterator
+from datetime import date, datetime, timedelta, timezone
+from decimal import Decimal
+from typing import Any
+
+import pandas as pd
+import psycopg
+import pytest
+import sqlalchemy
+
+from network import TIMEOUT_SECONDS, User
+
+Connection = psycopg.Connection[tuple[Any, ...]]
+
+
+@pytest.fixture(scope="module")
+def uri(owner: User, buyer: User) -> Iterator[str]:
+    with owner.run_proxy("--timeout", TIMEOUT_SECONDS) as proxy_uri:
+        yield proxy_uri
+
+
+@pytest.fixture
+def connection(uri: str) -> Iterator[Connection]:
+    with psycopg.connect(uri) as open_connection:
+        yield open_connection
+
+
+def run_psql(uri: str, command: str) -> list[str]:
+    arguments = ["psql", "--no-psqlrc", "--no-align", "--tuples-only", uri, "--command", command]
+    result = subprocess.run(arguments, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+    assert (result.returncode, result.stderr) == (0, "")
+    return result.stdout.splitlines()
+
+
+def test_psql_lists_describes_and_queries(uri: str) -> None:
+    assert "public|shipments|table|tallyhouse" in run_psql(uri, r"\dt")
+    assert run_psql(uri, r"\dt shipm*") == ["public|shipments|table|tallyhouse"]
+    assert run_psql(uri, r"\d") == run_psql(uri, r"\dt")
+    assert run_psql(uri, r"\d shipments") == [
+        "id|bigint||not null|",
+        "port|character varying|||",
+        "arrived_at|timestamp without time zone|||",
+        "dwell_minutes|integer|||",
+        "cost|numeric(12,2)|||",
+    ]
+    assert len(run_psql(uri, r"\d+ public.shipments")) == 5
+    script = "BEGIN; SELECT count(*), avg(cost) FROM shipments; COMMIT"
+    assert run_psql(uri, script) == ["BEGIN", "34|16.7500000000000000", "COMMIT"]
+
+
+def test_password_is_required_by_default(owner: User, uri: str) -> None:
+    with pytest.raises(psycopg.OperationalError, match="authentication failed"):
+        psycopg.connect(uri, password="wrong")
+    with owner.run_proxy("--no-password") as open_uri:
+        assert run_psql(open_uri, "SELECT 1") == ["1"]
+
+
+@pytest.mark.parametrize("is_binary", [False, True])
+def test_values_survive_a_round_trip(connection: Connection, is_binary: bool) -> None:
+    decimals = ["0", "0.00", "-12345.6789", "0.00001", "100000000", "9" * 38, "1.50"]
+    values = [
+        *(True, -3, 70_000, -(2**63), 2**70, 1.5, "żó;'\n", date(1969, 12, 31)),
+        *(datetime(2024, 2, 29, 1, 2, 3, 456), datetime(1999, 1, 1, tzinfo=timezone.utc)),
+        *(timedelta(days=2, microseconds=7), None, *map(Decimal, decimals)),
+    ]
+    placeholders = ", ".join(["%b" if is_binary else "%t"] * len(values))
+    row = connection.execute(f"SELECT {placeholders}", values, binary=is_binary).fetchone()
+    assert row == tuple(values)
+    assert [str(value) for value in row[-len(decimals) :]] == decimals
+
+
+def test_prepared_statement_takes_new_parameters(connection: Connection) -> None:
+    query = "SELECT count(*), sum(cost) FROM shipments WHERE port = %s AND arrived_at >= %s"
+    for port, expected in [("NLRTM", (20, 195)), ("SGSIN", (12, 309)), ("x'; --", (0, None))]:
+        cursor = connection.execute(query, [port, date(2026, 1, 1)], prepare=True)
+        assert cursor.fetchall() == [expected]
+        assert [column.type_display for column in cursor.description or []] == ["int8", "numeric"]
+    connection.rollback()
+    assert connection.execute("SELECT 1").fetchall() == [(1,)]
+
+
+def test_rollback_warns_that_writes_stay(connection: Connection) -> None:
+    notices: list[str | None] = []
+    connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    connection.execute("CREATE TABLE notes (id INTEGER, body VARCHAR)")
+    assert connection.execute("INSERT INTO notes VALUES (%s, %s)", [1, "a"]).rowcount == 1
+    connection.rollback()
+    assert notices == ["ROLLBACK undoes nothing: every write was final when it returned"]
+    assert connection.execute("SELECT * FROM notes").fetchall() == [(1, "a")]
+
+
+@pytest.mark.parametrize(
+    ("sql", "sqlstate"),
+    [
+        ("SELEC 1", "42601"),
+        ("SELECT * FROM missing", "42P01"),
+        ("SELECT missing FROM shipments", "42703"),
+        ("SELECT 1 / 0", "22012"),
+        ("DELETE FROM shipments", "0A000"),
+        ("SET TIME ZONE 'Europe/Amsterdam'", "0A000"),
+        ("SELECT count(*) FROM pg_catalog.pg_class", "0A000"),
+    ],
+)
+def test_errors_have_sqlstates(connection: Connection, sql: str, sqlstate: str) -> None:
+    with pytest.raises(psycopg.Error) as raised:
+        connection.execute(sql)
+    assert raised.value.sqlstate == sqlstate
+    connection.rollback()
+    connection.execute("SET application_name = 'report'")
+    assert connection.execute("SHOW application_name").fetchall() == [("report",)]
+
+
+def test_buyer_sees_a_warning_and_the_commitment(buyer: User) -> None:
+    with buyer.run_proxy("--timeout", TIMEOUT_SECONDS) as uri, psycopg.connect(uri) as connection:
+        notices: list[str | None] = []
+        connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+        query = "SELECT port, count(*) FROM shipments GROUP BY 1 ORDER BY 1"
+        assert connection.execute(query).fetchall() == [("NLRTM", 20), ("SGSIN", 12)]
+        assert notices == ["the grant withheld groups that cover too few rows"]
+        last_answer = """SELECT table_name, row_count, digest, has_suppressed_groups, price
+            FROM tallyhouse.last_answer"""
+        digest = buyer.query_json(query)["commitments"][0]["digest"]
+        assert connection.execute(last_answer).fetchall() == [("shipments", 34, digest, True, 5)]
+        with pytest.raises(psycopg.errors.InsufficientPrivilege):
+            connection.execute("SELECT * FROM shipments")
+
+
+def test_sqlalchemy_reflects_and_pandas_reads(uri: str) -> None:
+    engine = sqlalchemy.create_engine(uri.replace("postgresql:", "postgresql+psycopg:"))
+    assert "shipments" in sqlalchemy.inspect(engine).get_table_names()
+    table = sqlalchemy.Table("shipments", sqlalchemy.MetaData(), autoload_with=engine)
+    assert [str(column.type) for column in table.columns] == [
+        "BIGINT",
+        "VARCHAR",
+        "TIMESTAMP",
+        "INTEGER",
+        "NUMERIC(12, 2)",
+    ]
+    count = sqlalchemy.select(sqlalchemy.func.count()).where(table.c.port == "SGSIN")
+    assert pd.read_sql(count, engine).iloc[0, 0] == 12
+    frame = pd.read_sql(
+        "SELECT port, avg(dwell_minutes) FROM shipments GROUP BY 1 ORDER BY 1", engine
+    )
+    assert frame.to_dict("list") == {"port": ["ISREY", "NLRTM", "SGSIN"], "avg": [32.5, 9.5, 25.5]}
+    engine.dispose()
