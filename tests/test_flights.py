@@ -85,5 +85,6 @@ def test_average_delays_equal_duckdb_during_a_stream(network: Network, tmp_path:
             COPY flights FROM '{streamed_path}' (HEADER false)""")
         expected = database.execute(query).fetchall()
         assert [row[:3] for row in answer["rows"]] == [list(row[:3]) for row in expected]
-        averages = [row[3] and float(row[3]) for row in answer["rows"]]
-        assert averages == pytest.approx([row[3] for row in expected], rel=1e-12)
+        for (*_, average), (*_, expected_average) in zip(answer["rows"], expected, strict=True):
+            assert (average is None) == (expected_average is None)
+            assert float(average or 0) == pytest.approx(expected_average or 0, rel=1e-12)

@@ -51,6 +51,16 @@ def test_psql_lists_describes_and_queries(uri: str) -> None:
     assert run_psql(uri, script) == ["BEGIN", "34|16.7500000000000000", "COMMIT"]
 
 
+def test_catalogs_describe_columns(connection: Connection) -> None:
+    types = """SELECT attname, t.typname FROM pg_attribute a JOIN pg_type t ON t.oid = a.atttypid
+        JOIN pg_class c ON c.oid = a.attrelid AND c.relname = %s ORDER BY attnum DESC LIMIT 2"""
+    rows = connection.execute(types, ["shipments"]).fetchall()
+    assert rows == [("cost", "numeric"), ("dwell_minutes", "int4")]
+    required = """SELECT column_name, data_type FROM information_schema.columns
+        WHERE table_name LIKE 'ship%' AND is_nullable = 'NO'"""
+    assert connection.execute(required).fetchall() == [("id", "bigint")]
+
+
 def test_password_is_required_by_default(owner: User, uri: str) -> None:
     with pytest.raises(psycopg.OperationalError, match="authentication failed"):
         psycopg.connect(uri, password="wrong")

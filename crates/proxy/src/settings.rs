@@ -10,9 +10,10 @@ const MAX_VALUE_BYTES: usize = 1_024;
 
 /// The settings that cannot change: the name, the value, and its other spellings in lower case
 /// without spaces.
-const FIXED_SETTINGS: [(&str, &str, &[&str]); 14] = [
+const FIXED_SETTINGS: [(&str, &str, &[&str]); 15] = [
     ("client_encoding", "UTF8", &["utf-8", "unicode"]),
     ("datestyle", "ISO, YMD", &["iso", "iso,mdy", "iso,dmy"]),
+    ("default_table_access_method", "heap", &[]),
     ("default_transaction_isolation", "read committed", &[]),
     ("default_transaction_read_only", "off", &["false"]),
     ("integer_datetimes", "on", &[]),

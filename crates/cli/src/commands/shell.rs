@@ -46,14 +46,14 @@ async fn run_entry(runner: &mut StatementRunner, entry: &str) -> anyhow::Result<
     };
     for statement in split_statements(&script)? {
         tokio::select! {
-            response = runner.execute_statement(statement) => runner.print_response(&response?)?,
+            response = runner.client.execute(statement, &runner.options) => runner.print_response(&response?)?,
             _ = tokio::signal::ctrl_c() => bail!("interrupted; a write that was already sent may still take effect"),
         }
     }
     Ok(())
 }
 
-pub async fn run_shell(mut runner: StatementRunner, history_path: &Path) -> anyhow::Result<()> {
+pub async fn run_shell(runner: &mut StatementRunner, history_path: &Path) -> anyhow::Result<()> {
     let mut editor = DefaultEditor::with_config(
         Config::builder()
             .max_history_size(MAX_HISTORY_ENTRIES)?
@@ -84,7 +84,7 @@ pub async fn run_shell(mut runner: StatementRunner, history_path: &Path) -> anyh
             {
                 editor.add_history_entry(text)?;
                 editor.append_history(history_path)?;
-                run_entry(&mut runner, text)
+                run_entry(runner, text)
                     .await
                     .unwrap_or_else(|error| print_error(&error));
                 entry.clear();

@@ -80,7 +80,7 @@ impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         let parameters = self.parameters.into_iter().map(Datum::from).collect();
         let profile = self.profile.load_profile()?;
-        let runner = StatementRunner {
+        let mut runner = StatementRunner {
             client: Client::from_profile(&profile)?,
             options: StatementOptions {
                 timeout: self.timeout,
@@ -89,15 +89,23 @@ impl Arguments {
             },
             output: self.output,
         };
-        let script = match self.sql {
-            None if io::stdin().is_terminal() && self.save_answer.is_none() => {
+        let answer_path = self.save_answer.as_deref();
+        let result = match self.sql.as_deref() {
+            None if io::stdin().is_terminal() && answer_path.is_none() => {
                 fs::create_dir_all(&profile.state_dir)?;
-                return run_shell(runner, &profile.state_dir.join("history")).await;
+                run_shell(&mut runner, &profile.state_dir.join("history")).await
             }
-            Some(script) if script != "-" => script,
-            _ => read_standard_input()?,
+            None | Some("-") => runner.run_script(&read_standard_input()?, answer_path).await,
+            Some(script) => runner.run_script(script, answer_path).await,
         };
-        let statements = split_statements(&script).map_err(ClientError::from)?;
+        runner.client.flush_payments().await;
+        result
+    }
+}
+
+impl StatementRunner {
+    async fn run_script(&self, script: &str, answer_path: Option<&Path>) -> anyhow::Result<()> {
+        let statements = split_statements(script).map_err(ClientError::from)?;
         ensure!(!statements.is_empty(), "the SQL has no statement");
         // A syntax error in any statement runs none of them.
         let mut query_count = 0;
@@ -109,26 +117,24 @@ impl Arguments {
             ));
         }
         ensure!(
-            self.save_answer.is_none() || query_count == 1,
+            answer_path.is_none() || query_count == 1,
             "--save-answer needs one query, but the SQL has {query_count}"
         );
-        let mut answer_file = self
-            .save_answer
-            .as_deref()
+        let mut answer_file = answer_path
             .map(create_answer_file)
             .transpose()?;
         // Later statements still run if standard output is closed.
         let mut print_result = Ok(());
         for (index, statement) in statements.iter().enumerate() {
             let response = locate_error(
-                runner.execute_statement(statement).await,
+                self.client.execute(statement, &self.options).await,
                 index,
                 &statements,
             )?;
-            print_result = print_result.and(runner.print_response(&response));
+            print_result = print_result.and(self.print_response(&response));
             if let Response::Rows(rows) = &response
                 && let Some((answer, path)) =
-                    rows.saved_answer.as_ref().zip(self.save_answer.as_ref())
+                    rows.saved_answer.as_ref().zip(answer_path)
                 && let Some(mut file) = answer_file.take()
             {
                 let written = file
@@ -144,26 +150,6 @@ impl Arguments {
             "--save-answer has nothing to save, because the query reads no table"
         );
         Ok(print_result?)
-    }
-}
-
-fn locate_error<T>(
-    result: Result<T, ClientError>,
-    index: usize,
-    statements: &[&str],
-) -> anyhow::Result<T> {
-    match statements.len() {
-        1 => Ok(result?),
-        count => result.with_context(|| format!("statement {} of {count}", index + 1)),
-    }
-}
-
-impl StatementRunner {
-    /// Executes `sql`, and delivers its payment before the process can exit.
-    pub async fn execute_statement(&self, sql: &str) -> Result<Response, ClientError> {
-        let response = self.client.execute(sql, &self.options).await;
-        self.client.flush_payments().await;
-        response
     }
 
     pub fn print_response(&self, response: &Response) -> io::Result<()> {
@@ -188,3 +174,15 @@ impl StatementRunner {
         Ok(())
     }
 }
+
+fn locate_error<T>(
+    result: Result<T, ClientError>,
+    index: usize,
+    statements: &[&str],
+) -> anyhow::Result<T> {
+    match statements.len() {
+        1 => Ok(result?),
+        count => result.with_context(|| format!("statement {} of {count}", index + 1)),
+    }
+}
+

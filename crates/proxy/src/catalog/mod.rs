@@ -10,7 +10,7 @@ mod relations;
 use std::time::Duration;
 
 use sqlparser::{
-    ast::{self, Expr, JoinOperator, OrderByKind, SelectItem, SetExpr, TableFactor},
+    ast::{self, Expr, JoinConstraint, JoinOperator, OrderByKind, SelectItem, SetExpr, TableFactor},
     dialect::PostgreSqlDialect,
     parser::Parser,
     tokenizer::Token,
@@ -60,7 +60,8 @@ struct Source {
 pub(crate) struct CatalogQuery {
     sources: Vec<Source>,
     outputs: Vec<Expr>,
-    filter: Option<Expr>,
+    /// The `WHERE` clause, and the conditions of inner joins.
+    filters: Vec<Expr>,
     /// Each key, and whether it is descending.
     sort_keys: Vec<(Expr, bool)>,
     limit: usize,
@@ -140,7 +141,21 @@ fn list_sources(select: &ast::Select) -> Result<Vec<Source>, ClientError> {
             });
         }
     }
+    // `pg_type` only describes the types of columns, so lookups of other types find nothing.
+    let is_relation = |source: &Source, name| source.relation.as_deref() == Some(name);
+    if !sources.iter().any(|source| is_relation(source, "pg_attribute")) {
+        sources.iter_mut().filter(|source| is_relation(source, "pg_type")).for_each(|source| source.relation = None);
+    }
     Ok(sources)
+}
+
+fn list_filters(select: &ast::Select) -> Vec<Expr> {
+    let joins = select.from.iter().flat_map(|from| &from.joins);
+    let conditions = joins.filter_map(|join| match &join.join_operator {
+        JoinOperator::Join(JoinConstraint::On(condition)) | JoinOperator::Inner(JoinConstraint::On(condition)) => Some(condition),
+        _ => None,
+    });
+    conditions.chain(&select.selection).cloned().collect()
 }
 
 fn name_column(expression: &Expr) -> String {
@@ -224,7 +239,7 @@ impl CatalogQuery {
         let mut query = Self {
             sources,
             outputs,
-            filter: select.selection.clone(),
+            filters: list_filters(select),
             sort_keys: Vec::new(),
             limit: usize::MAX,
             description,
@@ -300,7 +315,8 @@ impl CatalogQuery {
                 Ok(Datum::Boolean(_)) => SqlType::Boolean,
                 Ok(Datum::Integer(_)) => SqlType::BigInt,
                 Ok(Datum::TimestampTz(_)) => SqlType::TimestampTz,
-                Err(error) if !self.is_empty() && error.sqlstate != "42704" => return Err(error),
+                // A count has a row even if the relation has none.
+Err(error) if (!self.is_empty() || name_column(expression) == "count") && error.sqlstate != "42704" => return Err(error),
                 _ => SqlType::Text,
             };
             self.description
@@ -320,10 +336,9 @@ impl CatalogQuery {
         let mut rows = Vec::new();
         for subject in subjects {
             let row = Row::new(&self.sources, subject, state);
-            if self.filter.as_ref().map_or(Ok(true), |filter| {
-                row.evaluate(filter)
-                    .map(|value| value == Datum::Boolean(true))
-            })? {
+            let mut is_selected = true;
+ for filter in &self.filters { is_selected &= row.evaluate(filter)? == Datum::Boolean(true); }
+ if is_selected {
                 let keys = self
                     .sort_keys
                     .iter()

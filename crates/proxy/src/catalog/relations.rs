@@ -42,7 +42,7 @@ pub(super) fn find_level(relation: &str) -> Option<Level> {
     Some(match relation {
         "pg_namespace" | "schemata" => Level::Schema,
         "pg_class" | "pg_tables" | "tables" => Level::Table,
-        "pg_attribute" | "columns" => Level::Column,
+        "pg_attribute" | "pg_type" | "columns" => Level::Column,
         "last_answer" => Level::Commitment,
         _ => return None,
     })
@@ -126,7 +126,9 @@ impl Subject<'_> {
         let fill = |names: &'static str, value: Datum| {
             Vec::from_iter(names.split(' ').map(|name| (name, value.clone())))
         };
+        let (wire_type, _) = to_wire_type(column.data_type.into());
         match relation {
+            "pg_type" => vec![("oid", Integer(wire_type.oid().into())), ("typname", wire_type.name().into()), ("typtype", "b".into()), ("typcollation", Integer(0))],
             "pg_namespace" => vec![("oid", Integer(SCHEMA_OID)), ("nspname", SCHEMA_NAME.into()), ("nspowner", Integer(0)), ("nspacl", Null)],
             "schemata" => vec![("catalog_name", DATABASE_NAME.into()), ("schema_name", SCHEMA_NAME.into())],
             "pg_tables" => vec![("schemaname", SCHEMA_NAME.into()), ("tablename", table_name), ("tableowner", DATABASE_NAME.into())],
@@ -141,7 +143,7 @@ impl Subject<'_> {
             .concat(),
             "pg_attribute" => [
                 vec![("attrelid", Integer(self.table_oid)), ("attname", column.name.as_str().into()), ("attnum", Integer(self.column_number))],
-                vec![("atttypid", Integer(to_wire_type(column.data_type.into()).0.oid().into())), ("attnotnull", Boolean(!column.is_nullable))],
+                vec![("atttypid", Integer(wire_type.oid().into())), ("attnotnull", Boolean(!column.is_nullable))],
                 vec![("attstorage", "p".into()), ("attcollation", Integer(0))],
                 fill("atttypmod attstattarget", Integer(-1)),
                 fill("attisdropped atthasdef", Boolean(false)),
