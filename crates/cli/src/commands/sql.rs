@@ -95,7 +95,11 @@ impl Arguments {
                 fs::create_dir_all(&profile.state_dir)?;
                 run_shell(&mut runner, &profile.state_dir.join("history")).await
             }
-            None | Some("-") => runner.run_script(&read_standard_input()?, answer_path).await,
+            None | Some("-") => {
+                runner
+                    .run_script(&read_standard_input()?, answer_path)
+                    .await
+            }
             Some(script) => runner.run_script(script, answer_path).await,
         };
         runner.client.flush_payments().await;
@@ -120,9 +124,7 @@ impl StatementRunner {
             answer_path.is_none() || query_count == 1,
             "--save-answer needs one query, but the SQL has {query_count}"
         );
-        let mut answer_file = answer_path
-            .map(create_answer_file)
-            .transpose()?;
+        let mut answer_file = answer_path.map(create_answer_file).transpose()?;
         // Later statements still run if standard output is closed.
         let mut print_result = Ok(());
         for (index, statement) in statements.iter().enumerate() {
@@ -133,8 +135,7 @@ impl StatementRunner {
             )?;
             print_result = print_result.and(self.print_response(&response));
             if let Response::Rows(rows) = &response
-                && let Some((answer, path)) =
-                    rows.saved_answer.as_ref().zip(answer_path)
+                && let Some((answer, path)) = rows.saved_answer.as_ref().zip(answer_path)
                 && let Some(mut file) = answer_file.take()
             {
                 let written = file
@@ -185,4 +186,3 @@ fn locate_error<T>(
         count => result.with_context(|| format!("statement {} of {count}", index + 1)),
     }
 }
-

@@ -10,7 +10,9 @@ mod relations;
 use std::time::Duration;
 
 use sqlparser::{
-    ast::{self, Expr, JoinConstraint, JoinOperator, OrderByKind, SelectItem, SetExpr, TableFactor},
+    ast::{
+        self, Expr, JoinConstraint, JoinOperator, OrderByKind, SelectItem, SetExpr, TableFactor,
+    },
     dialect::PostgreSqlDialect,
     parser::Parser,
     tokenizer::Token,
@@ -143,8 +145,14 @@ fn list_sources(select: &ast::Select) -> Result<Vec<Source>, ClientError> {
     }
     // `pg_type` only describes the types of columns, so lookups of other types find nothing.
     let is_relation = |source: &Source, name| source.relation.as_deref() == Some(name);
-    if !sources.iter().any(|source| is_relation(source, "pg_attribute")) {
-        sources.iter_mut().filter(|source| is_relation(source, "pg_type")).for_each(|source| source.relation = None);
+    if !sources
+        .iter()
+        .any(|source| is_relation(source, "pg_attribute"))
+    {
+        sources
+            .iter_mut()
+            .filter(|source| is_relation(source, "pg_type"))
+            .for_each(|source| source.relation = None);
     }
     Ok(sources)
 }
@@ -152,7 +160,8 @@ fn list_sources(select: &ast::Select) -> Result<Vec<Source>, ClientError> {
 fn list_filters(select: &ast::Select) -> Vec<Expr> {
     let joins = select.from.iter().flat_map(|from| &from.joins);
     let conditions = joins.filter_map(|join| match &join.join_operator {
-        JoinOperator::Join(JoinConstraint::On(condition)) | JoinOperator::Inner(JoinConstraint::On(condition)) => Some(condition),
+        JoinOperator::Join(JoinConstraint::On(condition))
+        | JoinOperator::Inner(JoinConstraint::On(condition)) => Some(condition),
         _ => None,
     });
     conditions.chain(&select.selection).cloned().collect()
@@ -316,7 +325,12 @@ impl CatalogQuery {
                 Ok(Datum::Integer(_)) => SqlType::BigInt,
                 Ok(Datum::TimestampTz(_)) => SqlType::TimestampTz,
                 // A count has a row even if the relation has none.
-Err(error) if (!self.is_empty() || name_column(expression) == "count") && error.sqlstate != "42704" => return Err(error),
+                Err(error)
+                    if (!self.is_empty() || name_column(expression) == "count")
+                        && error.sqlstate != "42704" =>
+                {
+                    return Err(error);
+                }
                 _ => SqlType::Text,
             };
             self.description
@@ -337,8 +351,10 @@ Err(error) if (!self.is_empty() || name_column(expression) == "count") && error.
         for subject in subjects {
             let row = Row::new(&self.sources, subject, state);
             let mut is_selected = true;
- for filter in &self.filters { is_selected &= row.evaluate(filter)? == Datum::Boolean(true); }
- if is_selected {
+            for filter in &self.filters {
+                is_selected &= row.evaluate(filter)? == Datum::Boolean(true);
+            }
+            if is_selected {
                 let keys = self
                     .sort_keys
                     .iter()
