@@ -45,10 +45,14 @@ The differential test compares names, types and ordered rows with PostgreSQL 15,
 | Next 6,000 | 0 | |
 | Next 30,000 | 5 | 3: a real wrong answer, below. 2: PostgreSQL's own order, below |
 | 50,000, including those 30,000 | 0 | 4,579 of them were also answered under the grant |
+| 20,000 more, after indexing correlated subqueries | 0 | 2,043 also under the grant |
+| 600 through real proofs, on a local network with the smallest geometry | 0 | 60 also under the grant |
 
 The wrong answer needed `small LEFT JOIN large` and a subquery on a small table. The large table was aggregated in the first round, and a second round then overwrote the weights of its partial counts. Weights now multiply. It occurred once in 10,000 queries, so the 1,200 in CI would not have found it; it has its own sqllogictest case.
 
 PostgreSQL 15 drops a sort key that `WHERE` equates with a constant, even if a grouping set makes it NULL, and returns rows that violate the `ORDER BY`. The generator now sorts such queries outside an `OFFSET 0` subquery.
+
+TPC-H Q1, Q6, Q14 and Q19 at scale factor 1 equal PostgreSQL through the reference executor, with no extra group keys. Their plans on `lineitem` have 80, 50, 274,916 and 9,716 bytes: Q14 embeds a look-up table over all 200,000 parts. They have not been proved at that size.
 
 The generator's values are small, and no query failed in PostgreSQL, so it says nothing about errors. Overflow and division by zero are covered by the sqllogictest files only.
 
