@@ -12,6 +12,9 @@ use tallyhouse_rpc::RpcError;
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
+/// How long freed memory is kept. A proof that has to fault its memory in again is much slower.
+const PURGE_DELAY_MS: std::ffi::c_long = 5_000;
+
 /// The exit code of bad usage or input, and of every error without a code of its own.
 const INVALID_INPUT_CODE: u8 = 2;
 
@@ -33,6 +36,7 @@ fn find_exit_code(error: &anyhow::Error) -> u8 {
 }
 
 fn main() -> ExitCode {
+    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
     match Arguments::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if output::is_closed_pipe(&error) => ExitCode::SUCCESS,

@@ -26,7 +26,7 @@ use crate::{
 
 /// A plan is also sent to the next coordinator after this delay. Workers merge equal requests, so a
 /// needless hedge repeats only the short pieces and the final step.
-const COORDINATOR_HEDGE_DELAY: Duration = Duration::from_millis(900);
+const COORDINATOR_HEDGE_DELAY: Duration = Duration::from_millis(700);
 const MAX_CACHED_PIECES: u64 = 1_024;
 const MAX_CACHED_TABLES: u64 = 1_024;
 const RELEASE_TABLE_TIMEOUT: Duration = Duration::from_secs(3_600);

@@ -66,7 +66,7 @@ impl LocalNetwork {
         let nodes = options.list_nodes()?;
         let core_count = std::thread::available_parallelism()?.get();
         // Only a few nodes work on one query, so the threads oversubscribe the cores.
-        let thread_count = (4 * core_count)
+        let thread_count = (8 * core_count)
             .div_ceil(nodes.len())
             .min(core_count)
             .max(2);

@@ -29,8 +29,9 @@ use crate::{
     worker::PieceTask,
 };
 
-/// A piece is also sent to a second worker after this delay plus its estimated CPU time.
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(300);
+/// A piece is also sent to a second worker after this delay plus twice its estimated CPU time.
+/// Probes detect a stopped worker sooner, and a shorter delay repeats long pieces under load.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(600);
 const MIN_PIECE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The CPU time of verifying a piece.
 const CHECK_TIME: Duration = Duration::from_millis(10);
@@ -193,7 +194,7 @@ impl QueryService {
             // A short piece costs less to prove here than to transfer and verify.
             workers.sort_by_key(|worker| *worker != self.node);
         }
-        let hedge_delay = MIN_HEDGE_DELAY + cost.cpu_time;
+        let hedge_delay = MIN_HEDGE_DELAY + 2 * cost.cpu_time;
         let attempt = |worker| {
             self.clone().request_piece_from(
                 worker,
