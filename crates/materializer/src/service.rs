@@ -11,8 +11,10 @@ use std::{
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use tallyhouse_ledger::{State, StateReader, Table, TableId, Unit, ViewAttestation};
-use tallyhouse_primitives::Digest;
+use tallyhouse_ledger::{
+    LaneId, State, StateReader, Table, TableId, Unit, UnitId, ViewAttestation,
+};
+use tallyhouse_primitives::{Digest, Level};
 use tallyhouse_rpc::ServiceContext;
 use tallyhouse_storage::{LocalDisk, StorageError, Store};
 use tallyhouse_views::is_attestable;
@@ -24,8 +26,12 @@ use crate::{
     store::{ViewStore, compute_file_id},
 };
 
-/// Added to the nice value of the deriving threads, which puts them below all proving.
-const NICENESS: i32 = 15;
+/// Backfill runs below all proving.
+const BACKFILL_NICENESS: i32 = 15;
+/// Every query scans a streamed unit in full until its views are attested, so deriving them saves
+/// more than it costs. It runs in short bursts, at the priority of long proofs.
+const STREAM_NICENESS: i32 = 10;
+const MIN_STREAM_THREADS: usize = 4;
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(50);
 /// Scans of the state take at most the reciprocal of this share of one core.
 const SCAN_IDLE_FACTOR: u32 = 200;
@@ -49,6 +55,8 @@ pub(crate) struct LocalView {
     pub unit: Arc<Unit>,
     pub view: Arc<PreparedView>,
     pub file_id: Digest,
+    /// Whether the unit is in the open or the last full segment of a stream lane or the late lane.
+    is_recent: bool,
 }
 
 pub(crate) type LocalViews = watch::Receiver<Arc<[LocalView]>>;
@@ -70,12 +78,17 @@ struct Metrics {
 /// Derives and attests the views of the units in `units`.
 pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<Arc<Materializer>> {
     let disk = LocalDisk::open(&context.data_dir.join("views"))?;
-    let pool = ThreadPoolBuilder::new()
-        .num_threads(rayon::current_num_threads())
-        .thread_name(|index| format!("views-{index}"))
-        .start_handler(|_| _ = rustix::process::nice(NICENESS))
-        .build()
-        .map_err(io::Error::other)?;
+    let build_pool = |thread_count, niceness| {
+        ThreadPoolBuilder::new()
+            .num_threads(thread_count)
+            .thread_name(|index| format!("views-{index}"))
+            .start_handler(move |_| _ = rustix::process::nice(niceness))
+            .build()
+            .map_err(io::Error::other)
+    };
+    let thread_count = rayon::current_num_threads();
+    let backfill_pool = build_pool(thread_count, BACKFILL_NICENESS)?;
+    let stream_pool = build_pool(thread_count.max(MIN_STREAM_THREADS), STREAM_NICENESS)?;
     let metrics = Metrics::default();
     {
         let mut registry = context.metrics.lock();
@@ -98,9 +111,22 @@ pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<A
     let (sender, receiver) = watch::channel(Arc::default());
     (service.context.router).register_method(&service, Materializer::sign_views);
     tokio::spawn(service.clone().follow_state(sender));
-    tokio::spawn(service.clone().derive_views(pool, receiver.clone()));
+    for (pool, is_recent) in [(backfill_pool, false), (stream_pool, true)] {
+        tokio::spawn(
+            service
+                .clone()
+                .derive_views(pool, is_recent, receiver.clone()),
+        );
+    }
     tokio::spawn(service.clone().attest_views(receiver));
     Ok(service)
+}
+
+fn is_recent(state: &State, table: TableId, unit: UnitId) -> bool {
+    let segment_rows = state.genesis().geometry().row_capacity(Level::Segment) as u64;
+    !matches!(unit.lane, LaneId::Bulk(_))
+        && (state.find_lane(table, unit.lane))
+            .is_some_and(|lane| lane.row_count < unit.first_row + 2 * segment_rows)
 }
 
 impl Materializer {
@@ -160,11 +186,13 @@ impl Materializer {
             for stored in state.list_units(table.id, None).unwrap_or_default() {
                 let unit = stored.unit;
                 if is_attestable(unit.info()) && self.units.get_summary(unit.content).is_some() {
+                    let is_recent = is_recent(state, table.id, unit.id);
                     local_views.extend(views.iter().map(|view| LocalView {
                         table: table.id,
                         unit: unit.clone(),
                         view: view.clone(),
                         file_id: compute_file_id(unit, view),
+                        is_recent,
                     }));
                 }
             }
@@ -179,11 +207,20 @@ impl Materializer {
         local_views
     }
 
-    async fn derive_views(self: Arc<Self>, pool: ThreadPool, mut views: LocalViews) {
+    async fn derive_views(
+        self: Arc<Self>,
+        pool: ThreadPool,
+        is_recent: bool,
+        mut views: LocalViews,
+    ) {
         let pool = Arc::new(pool);
         loop {
             let candidates = views.borrow_and_update().clone();
-            let Some(local) = candidates.iter().find(|local| self.is_due(local)).cloned() else {
+            let Some(local) = candidates
+                .iter()
+                .find(|local| local.is_recent == is_recent && self.is_due(local))
+                .cloned()
+            else {
                 match views.changed().await {
                     Ok(()) => continue,
                     Err(_) => return,

@@ -25,6 +25,8 @@ const RETENTION: Duration = Duration::from_secs(30);
 pub(crate) struct ViewStore {
     disk: Box<dyn Disk>,
     files: Mutex<HashMap<Digest, FileEntry>>,
+    /// Held while the temporary file is in use.
+    write_lock: Mutex<()>,
     /// Decoded files with their sizes.
     cache: Cache<Digest, (Arc<ViewData>, u32)>,
 }
@@ -60,6 +62,7 @@ impl ViewStore {
         Ok(Self {
             disk,
             files: Mutex::new(files),
+            write_lock: Mutex::default(),
             cache: cache.weigher(|_, (_, byte_count)| *byte_count).build(),
         })
     }
@@ -96,10 +99,10 @@ impl ViewStore {
         Some(entry.0)
     }
 
-    /// Only one thread may write at a time.
     pub fn write_view(&self, id: Digest, data: &ViewData) -> io::Result<()> {
         let content = codec::encode(data);
         let bytes = [&compute_checksum(id, &content).0[..], &content].concat();
+        let _guard = self.write_lock.lock();
         // An earlier write may have been interrupted. If this fails, so does the creation.
         let _ = self.disk.remove_file(TEMPORARY_NAME);
         self.disk.create_file(TEMPORARY_NAME, &bytes)?;

@@ -17,6 +17,7 @@ use tallyhouse_rpc::{
     ErrorKind, FORGERY_PENALTY, RpcError,
     messages::query::{AnswerQuery, QueryReply},
 };
+use tallyhouse_schema::VectorIndex;
 use tallyhouse_verifier::{ANSWER_FORMAT_VERSION, Answer, Piece};
 
 use crate::{
@@ -41,6 +42,8 @@ pub(crate) struct CheckedPiece {
     proved: Arc<ProvedPiece>,
     verified: VerifiedPiece,
     proof_digest: Digest,
+    /// The vectors that are read from units without a cover.
+    unit_vectors: BTreeSet<VectorIndex>,
 }
 
 pub(crate) struct ProvedResult {
@@ -123,12 +126,13 @@ impl QueryService {
             .bound
             .iter()
             .filter(|(id, _)| view_ids.contains(id));
+        let vectors = pieces.iter().flat_map(|(_, piece)| &piece.unit_vectors);
+        let manifest_query =
+            (query.compiled).build_manifest_query(vectors.copied().collect(), !view_ids.is_empty());
         Ok(Answer {
             format_version: ANSWER_FORMAT_VERSION,
-            manifest: query
-                .block
-                .state
-                .prove_manifest(&query.compiled.build_manifest_query(!view_ids.is_empty()))?,
+            manifest: query.block.state.prove_manifest(&manifest_query)?,
+            vectors: manifest_query.vectors,
             views: views
                 .map(|(id, view)| (*id, view.layout().clone()))
                 .collect(),
@@ -267,7 +271,7 @@ impl QueryService {
     ) -> Result<CheckedPiece, String> {
         let (start, key) = (Instant::now(), self.prover_key.verifier_key());
         let mut batch = BatchVerifier::new(key);
-        let (statement, _) =
+        let (statement, sources) =
             (task.build_covered_statement(&proved.covers)).map_err(|error| error.to_string())?;
         let verified = verify_piece(&statement, &proved.proof, &mut batch)
             .map_err(|error| error.to_string())?;
@@ -280,7 +284,10 @@ impl QueryService {
         self.metrics
             .check_seconds
             .inc_by(start.elapsed().as_secs_f64());
+        let inputs = statement.list_inputs().iter();
+        let uncovered = inputs.filter(|input| proved.covers[sources[input.unit].unit].is_none());
         Ok(CheckedPiece {
+            unit_vectors: uncovered.map(|input| input.vector).collect(),
             proof_digest: Digest::hash_value("tallyhouse/piece-proof/v1", &proved.proof),
             proved,
             verified,

@@ -1,6 +1,6 @@
 //! The canonical division of a query's units into pieces.
 //!
-//! Boundaries depend only on unit ids. They stay stable as the table grows and as segments move,
+//! Boundaries depend on unit ids, and near the tail on the attested views. They stay stable as the table grows and as segments move,
 //! so cached pieces remain useful, and a coordinator cannot choose smaller ones.
 
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
@@ -11,6 +11,9 @@ use tallyhouse_primitives::{Digest, Level, NodeId};
 use tallyhouse_rpc::RpcError;
 
 use crate::admission::AdmittedQuery;
+
+/// Proving this many blocks takes about as long as proving, checking and merging one more piece.
+const MAX_MERGED_BLOCKS: usize = 4;
 
 /// Units that are proved together, because they share a replica set and change at a similar rate.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -82,6 +85,7 @@ pub fn partition_units(query: &AdmittedQuery) -> Result<Vec<PieceUnits>, RpcErro
             unit: stored.unit.clone(),
         });
     }
+    merge_short_groups(query, &mut groups);
     let to_piece = |(group, units)| PieceUnits {
         id: PieceId {
             group,
@@ -90,6 +94,42 @@ pub fn partition_units(query: &AdmittedQuery) -> Result<Vec<PieceUnits>, RpcErro
         units,
     };
     Ok(groups.into_iter().map(to_piece).collect())
+}
+
+/// Moves the other groups that the stream lanes' candidates hold into the group of their pages, as
+/// long as views make them cheaper to prove again at every version than to send as pieces.
+fn merge_short_groups(query: &AdmittedQuery, groups: &mut BTreeMap<UnitGroup, Vec<PieceUnit>>) {
+    let (geometry, tail) = (
+        query.compiled.circuit().geometry(),
+        UnitGroup::Tail(Level::Page),
+    );
+    let mut remaining_rows = (MAX_MERGED_BLOCKS * geometry.row_capacity(Level::Block)) as f64;
+    let mut merged = Vec::new();
+    groups.retain(|group, units| {
+        let is_colocated = matches!(
+            group,
+            UnitGroup::Tail(Level::Block)
+                | UnitGroup::Run {
+                    lane: LaneId::Stream(_) | LaneId::Late,
+                    run: 0
+                }
+        );
+        if !is_colocated {
+            return true;
+        }
+        let row_count = query.views.estimate_row_count(geometry, units);
+        let is_merged = row_count <= remaining_rows;
+        if is_merged {
+            remaining_rows -= row_count;
+            merged.append(units);
+        }
+        !is_merged
+    });
+    if !merged.is_empty() {
+        let units = groups.entry(tail).or_default();
+        units.append(&mut merged);
+        units.sort_by_key(|unit| unit.index);
+    }
 }
 
 /// Returns the piece that a coordinator names, if it is canonical.
@@ -125,7 +165,8 @@ impl PieceUnits {
     }
 
     pub fn project_units(&self, query: &AdmittedQuery) -> Vec<ManifestUnit> {
-        let manifest = query.compiled.build_manifest_query(true);
+        let vectors = query.compiled.manifest_query().vectors.clone();
+        let manifest = query.compiled.build_manifest_query(vectors, true);
         self.units
             .iter()
             .map(|unit| manifest.project_unit(&unit.unit))

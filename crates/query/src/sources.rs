@@ -16,7 +16,10 @@ use tallyhouse_verifier::{BoundView, CompiledQuery, Source};
 use tallyhouse_views::{Cover, PartFilter};
 
 use crate::{
-    messages::ProvedPiece, partition::PieceUnits, service::QueryService, worker::PieceTask,
+    messages::ProvedPiece,
+    partition::{PieceUnit, PieceUnits},
+    service::QueryService,
+    worker::PieceTask,
 };
 
 /// The share of a view's pages that a coordinator expects a filter on its dimension to select.
@@ -82,8 +85,8 @@ impl UsableViews {
         Digest::hash_value("tallyhouse/piece-cache-key/v1", &content)
     }
 
-    /// Estimates, from the state alone, the share of the piece's rows that its worker will prove.
-    pub fn estimate_row_share(&self, geometry: Geometry, piece: &PieceUnits) -> f64 {
+    /// Estimates, from the state alone, the rows that a worker will prove for `units`.
+    pub fn estimate_row_count(&self, geometry: Geometry, units: &[PieceUnit]) -> f64 {
         let estimate_rows = |unit: &Unit| {
             let row_counts = self.list_candidates(unit).map(|(_, filter, attestation)| {
                 let share = filter.get_codes().map_or(1.0, |_| ASSUMED_SELECTIVITY);
@@ -92,8 +95,7 @@ impl UsableViews {
             });
             row_counts.fold(f64::from(unit.row_count), f64::min)
         };
-        let row_count: f64 = piece.units.iter().map(|x| estimate_rows(&x.unit)).sum();
-        row_count / piece.count_rows() as f64
+        units.iter().map(|x| estimate_rows(&x.unit)).sum()
     }
 }
 

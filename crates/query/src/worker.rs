@@ -42,8 +42,9 @@ impl PieceTask {
     pub fn new(query: &Arc<AdmittedQuery>, piece: PieceUnits) -> Result<Arc<Self>, RpcError> {
         let units = piece.project_units(query);
         let (covers, views) = (vec![None; units.len()], BTreeMap::new());
+        let vectors = &query.compiled.manifest_query().vectors;
         let (statement, _) = (query.compiled)
-            .build_covered_statement(&Vec::from_iter(&units), &covers, &views)
+            .build_covered_statement(&Vec::from_iter(&units), vectors, &covers, &views)
             .map_err(RpcError::invalid)?;
         Ok(Arc::new(Self {
             cache_key: query.views.compute_cache_key(&piece, statement.digest()),
@@ -60,7 +61,8 @@ impl PieceTask {
         covers: &[Option<Cover>],
     ) -> Result<(PieceStatement, Vec<Source>), AnswerError> {
         let (units, views) = (Vec::from_iter(&self.units), &self.query.views.bound);
-        (self.query.compiled).build_covered_statement(&units, covers, views)
+        let compiled = &self.query.compiled;
+        compiled.build_covered_statement(&units, &compiled.manifest_query().vectors, covers, views)
     }
 
     /// Estimates the cost before a worker has chosen the piece's views.
@@ -68,7 +70,11 @@ impl PieceTask {
         let estimate = || {
             let cost = JobCost::from(self.statement.estimate_cost().map_err(RpcError::invalid)?);
             let geometry = self.query.compiled.circuit().geometry();
-            let share = self.query.views.estimate_row_share(geometry, &self.piece);
+            let row_count = self
+                .query
+                .views
+                .estimate_row_count(geometry, &self.piece.units);
+            let share = row_count / self.piece.count_rows() as f64;
             Ok(JobCost {
                 cpu_time: (cost.cpu_time).min(FIXED_PIECE_TIME + cost.cpu_time.mul_f64(share)),
                 memory_bytes: (cost.memory_bytes as f64 * share) as u64,

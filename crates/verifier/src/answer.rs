@@ -1,11 +1,12 @@
 //! The format of an answer to one plan.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_circuit::{FinalProof, PieceProof};
 use tallyhouse_ledger::{ManifestProof, ViewId};
 use tallyhouse_plan::QueryResult;
+use tallyhouse_schema::VectorIndex;
 use tallyhouse_views::{Cover, ViewLayout};
 
 pub const ANSWER_FORMAT_VERSION: u8 = 1;
@@ -15,6 +16,8 @@ pub struct Answer {
     pub format_version: u8,
     /// The units that the plan reads, with their commitments.
     pub manifest: ManifestProof,
+    /// The vectors whose commitments the manifest has.
+    pub vectors: BTreeSet<VectorIndex>,
     /// The views that the pieces read. The manifest has attestations exactly if there are any.
     pub views: BTreeMap<ViewId, ViewLayout>,
     pub pieces: Vec<Piece>,

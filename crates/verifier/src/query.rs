@@ -6,7 +6,7 @@ use tallyhouse_circuit::{CircuitError, QueryCircuit};
 use tallyhouse_ledger::{Genesis, ManifestQuery, Table};
 use tallyhouse_plan::{Expr, QueryPlan, QueryResult};
 use tallyhouse_primitives::{Digest, I256};
-use tallyhouse_schema::{Encoding, Layout, decode_short_text};
+use tallyhouse_schema::{Encoding, Layout, VectorIndex, decode_short_text};
 
 /// A validated plan, bound to one version of a table.
 pub struct CompiledQuery {
@@ -90,11 +90,16 @@ impl CompiledQuery {
         self.context
     }
 
-    /// As [`Self::manifest_query`], with or without the attestations of views.
-    pub fn build_manifest_query(&self, includes_views: bool) -> ManifestQuery {
+    /// As [`Self::manifest_query`], for other columns. A statement that lacks one is refused.
+    pub fn build_manifest_query(
+        &self,
+        vectors: BTreeSet<VectorIndex>,
+        includes_views: bool,
+    ) -> ManifestQuery {
         ManifestQuery {
+            vectors,
             includes_views,
-            ..self.manifest_query.clone()
+            ..self.manifest_query
         }
     }
 

@@ -1,11 +1,11 @@
 //! The statement of a piece in which views stand in for some units.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tallyhouse_circuit::PieceStatement;
 use tallyhouse_ledger::{ManifestUnit, ViewId};
 use tallyhouse_primitives::Digest;
-use tallyhouse_schema::{DayRange, UnitInfo};
+use tallyhouse_schema::{DayRange, UnitInfo, VectorIndex};
 use tallyhouse_views::{Cover, PartFilter, ViewLayout};
 
 use crate::{AnswerError, CompiledQuery};
@@ -68,8 +68,8 @@ impl CompiledQuery {
         (layout.get_rollup().is_some() || view.filter.get_codes().is_some()).then_some((view, days))
     }
 
-    /// Returns the statement of the piece over `units`, which come from this query's manifest, and
-    /// the source of each of its units. A unit is replaced by the parts of its cover, if it has one.
+    /// Returns the statement of the piece over `units`, which come from this query's manifest with
+    /// `vectors`, and the source of each of its units. The parts of a cover replace its unit.
     ///
     /// # Soundness
     ///
@@ -77,6 +77,7 @@ impl CompiledQuery {
     pub fn build_covered_statement(
         &self,
         units: &[&ManifestUnit],
+        vectors: &BTreeSet<VectorIndex>,
         covers: &[Option<Cover>],
         views: &BTreeMap<ViewId, BoundView>,
     ) -> Result<(PieceStatement, Vec<Source>), AnswerError> {
@@ -112,7 +113,7 @@ impl CompiledQuery {
                 origins.push((unit, Some((view, part))));
             }
         }
-        let vectors = Vec::from_iter(self.manifest_query().vectors.iter().copied());
+        let vectors = Vec::from_iter(vectors.iter().copied());
         let statement = self.circuit().build_rollup_statement(
             &infos,
             |index| origins.get(index)?.1?.0.layout.get_rollup(),

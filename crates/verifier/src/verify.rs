@@ -56,7 +56,7 @@ pub fn verify_answer(
         return Err(AnswerError::UnsupportedVersion(*version));
     }
     let answer: Answer = codec::decode(encoded_answer)?;
-    let manifest_query = query.build_manifest_query(!answer.views.is_empty());
+    let manifest_query = query.build_manifest_query(answer.vectors, !answer.views.is_empty());
     let manifest = answer.manifest.verify(header, &manifest_query)?;
     let (expected, actual) = (query.head_digest(), manifest.head.compute_digest());
     if actual != expected {
@@ -77,7 +77,12 @@ pub fn verify_answer(
         .iter()
         .zip(resolve_cover(&answer.pieces, &manifest.units)?)
     {
-        let (statement, _) = query.build_covered_statement(&units, &piece.covers, &views)?;
+        let (statement, _) = query.build_covered_statement(
+            &units,
+            &manifest_query.vectors,
+            &piece.covers,
+            &views,
+        )?;
         let cache_key = Digest::hash_value(
             "tallyhouse/verified-piece/v1",
             &(statement.digest(), &piece.proof),

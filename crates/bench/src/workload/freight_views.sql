@@ -23,3 +23,5 @@ CREATE INDEX ON shipments (port);
 CREATE INDEX ON shipments (firm);
 CREATE INDEX ON shipments (commodity);
 CREATE INDEX ON shipments (origin_port);
+CREATE INDEX ON shipments (container_type);
+CREATE INDEX ON shipments (customs_hold);

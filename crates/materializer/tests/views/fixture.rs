@@ -265,7 +265,8 @@ impl Fixture {
         mut choose_view: impl FnMut(&[usize]) -> Option<usize>,
     ) -> Answer {
         let query = self.compile_query(plan);
-        let manifest_query = query.build_manifest_query(true);
+        let vectors = &query.manifest_query().vectors;
+        let manifest_query = query.build_manifest_query(vectors.clone(), true);
         let useful = Vec::from_iter(
             self.views
                 .iter()
@@ -301,7 +302,8 @@ impl Fixture {
             choices.push((self.store.open_unit(unit.content).unwrap(), choice));
         }
         let (statement, sources) =
-            (query.build_covered_statement(&Vec::from_iter(&units), &covers, &views)).unwrap();
+            (query.build_covered_statement(&Vec::from_iter(&units), vectors, &covers, &views))
+                .unwrap();
         let read_input = |&InputId { unit, vector }| match &choices[sources[unit].unit] {
             (reader, None) => (
                 reader.read_vector(vector).unwrap(),
@@ -336,10 +338,11 @@ impl Fixture {
         let manifest = self
             .chain
             .state
-            .prove_manifest(&query.build_manifest_query(!views.is_empty()));
+            .prove_manifest(&query.build_manifest_query(vectors.clone(), !views.is_empty()));
         Answer {
             format_version: ANSWER_FORMAT_VERSION,
             manifest: manifest.unwrap(),
+            vectors: vectors.clone(),
             views: views
                 .iter()
                 .map(|(id, view)| (*id, view.layout().clone()))
