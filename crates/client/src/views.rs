@@ -112,10 +112,11 @@ impl Client {
         let describe_view = |view: &Arc<View>| {
             let layout = ViewLayout::new(geometry, schema, &view.definition).ok()?;
             let (bound, days) = query.bind_useful_view(&layout)?;
-            let page_counts = list_page_counts(
+            let mut page_counts = list_page_counts(
                 view,
                 units.iter().filter(|x| days.contains_range(x.info.days)),
             );
+            page_counts.retain(|count| *count > 0);
             let mut line = format!(
                 "  Can use {} {} for {} units: {} rows",
                 get_kind_name(view.definition.kind),

@@ -17,7 +17,7 @@ use crate::{
 };
 
 /// As secret as the unit's rows, except for `tree`. An index keeps no rows of its own.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct ViewData {
     pub tree: PartTree,
     /// One for each part.

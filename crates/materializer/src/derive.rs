@@ -25,7 +25,8 @@ enum SortedRows {
 type PartCommitment = (Commitment, Vec<UnblindedCommitment>);
 
 impl ViewData {
-    /// Derives `view` from a full `unit`, on the current Rayon pool.
+    /// Derives `view` from a full `unit`, on the current Rayon pool. A view that would be larger
+    /// than the unit has no parts, and no cover of it is valid.
     pub fn derive(
         key: &ProverKey,
         unit: &UnitReader,
@@ -45,7 +46,10 @@ impl ViewData {
             }
             ViewRows::Grouped(rollup) => {
                 let page_rows = geometry.row_capacity(Level::Page);
-                SortedRows::Groups(group_rows(unit, table, rollup, page_rows)?)
+                let Some(groups) = group_rows(unit, table, rollup, page_rows)? else {
+                    return Ok(Self::default());
+                };
+                SortedRows::Groups(groups)
             }
         };
         let read_vector = |index: usize| match &rows {

@@ -75,12 +75,14 @@ pub(crate) fn find_rows(
 
 /// Returns the key vectors and then the sums of the groups, in order of their keys. The last group
 /// is repeated with sums of 0 up to a multiple of `page_rows`, which hides the number of groups.
+///
+/// Returns `None` if the groups would have more values than the unit.
 pub(crate) fn group_rows(
     unit: &UnitReader,
     table: &Layout,
     rollup: &Rollup,
     page_rows: usize,
-) -> Result<Vec<IntVector>, StorageError> {
+) -> Result<Option<Vec<IntVector>>, StorageError> {
     let mut rows = Vec::from_iter(0..unit.info().row_count);
     let mut vectors = rollup.key_vectors.clone();
     for summand in &rollup.summands {
@@ -115,6 +117,10 @@ pub(crate) fn group_rows(
     }
     let last_row = first_rows.last().copied().unwrap_or_default();
     first_rows.resize(first_rows.len().next_multiple_of(page_rows), last_row);
+    let vector_count = keys.len() + rollup.summands.len();
+    if first_rows.len() * vector_count > rows.len() * table.vector_count() {
+        return Ok(None);
+    }
 
     let select_key = |key: &IntSlice| Vec::from_iter(first_rows.iter().map(|x| key.get_padded(*x)));
     let compute_sums = |summand: &Expr| {
@@ -127,7 +133,9 @@ pub(crate) fn group_rows(
     };
     let columns =
         (keys.par_iter().map(select_key)).chain(rollup.summands.par_iter().map(compute_sums));
-    Ok(columns
-        .map(|values| IntVector::from_values(&values))
-        .collect())
+    Ok(Some(
+        columns
+            .map(|values| IntVector::from_values(&values))
+            .collect(),
+    ))
 }

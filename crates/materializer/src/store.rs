@@ -144,7 +144,6 @@ impl FileEntry {
 #[cfg(test)]
 mod tests {
     use tallyhouse_storage::LocalDisk;
-    use tallyhouse_views::PartTree;
 
     use super::*;
 
@@ -158,10 +157,7 @@ mod tests {
             )
             .unwrap()
         };
-        let data = ViewData {
-            tree: PartTree::new(Vec::new()),
-            secrets: Vec::new(),
-        };
+        let data = ViewData::default();
         let [intact, misplaced] = [1, 2].map(|byte| Digest([byte; 32]));
         let get_path = |name: &dyn ToString| directory.path().join(name.to_string());
         std::fs::write(get_path(&TEMPORARY_NAME), b"interrupted").unwrap();

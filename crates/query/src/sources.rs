@@ -66,7 +66,7 @@ impl UsableViews {
         let views = (self.prepared.iter()).filter(|(_, days)| days.contains_range(unit.days));
         views.filter_map(|(view, _)| {
             let attestation = unit.views.iter().find(|other| other.view == view.id)?;
-            Some((view, self.bound[&view.id].filter(), attestation))
+            (attestation.page_count > 0).then(|| (view, self.bound[&view.id].filter(), attestation))
         })
     }
 

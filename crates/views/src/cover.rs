@@ -34,7 +34,7 @@ pub struct Part {
 }
 
 /// All parts of one view of one unit.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PartTree {
     parts: Vec<Part>,
     leaves: Vec<PartSummary>,
@@ -267,6 +267,22 @@ mod tests {
                 assert!(part.find_commitment(3).is_some() && part.find_commitment(2).is_none());
             }
         }
+    }
+
+    #[test]
+    fn a_view_without_parts_covers_nothing() {
+        let (tree, filter) = (
+            PartTree::default(),
+            PartFilter {
+                codes: None,
+                days: None,
+            },
+        );
+        let cover = tree.prove_cover(ViewId(0), &filter, |_, _| true);
+        assert_eq!(
+            verify_cover(&tree, &cover, &filter),
+            Err(CoverError::Malformed)
+        );
     }
 
     #[test]

@@ -76,6 +76,7 @@ pub struct ViewAttestation {
     pub view: ViewId,
     /// The Merkle root over the view's pages. Opaque to the ledger.
     pub root: Digest,
+    /// 0 if the view would be larger than the unit, and is not stored.
     pub page_count: u32,
 }
 

@@ -142,3 +142,21 @@ fn a_view_is_useful_exactly_if_it_has_the_keys_and_sums() {
     assert_eq!(list_useful(unaligned, &[Expr::Value(PORT)], &sum), [2, 3]);
     assert!(list_useful(at_port(), &[Expr::Value(ID)], &sum).is_empty());
 }
+
+#[test]
+fn a_view_that_is_larger_than_its_unit_is_not_stored() {
+    let fixture = Fixture::new(false);
+    let count_parts = |sum_count: i64| {
+        let count_above = |minimum| Aggregate {
+            filter: test_minimum(DWELL, minimum),
+            ..Aggregate::COUNT_ROWS
+        };
+        let plan = build_plan(
+            Expr::TRUE,
+            vec![Expr::Value(ID)],
+            (0..sum_count).map(count_above).collect(),
+        );
+        fixture.derive_view(plan).tree.parts().len()
+    };
+    assert_eq!((count_parts(2), count_parts(20)), (4, 0));
+}

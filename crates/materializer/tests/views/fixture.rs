@@ -85,12 +85,18 @@ pub fn build_plan(filter: Expr, group_keys: Vec<Expr>, aggregates: Vec<Aggregate
     }
 }
 
-/// The index of a definition is its view's id.
-fn list_definitions() -> Vec<ViewDefinition> {
-    let define = |filter, keys: &[Expr], aggregates: &[Aggregate]| ViewDefinition {
+fn define_view(plan: QueryPlan) -> ViewDefinition {
+    ViewDefinition {
         kind: ViewKind::Materialized,
         sql: String::new(),
-        plan: build_plan(filter, keys.to_vec(), aggregates.to_vec()),
+        plan,
+    }
+}
+
+/// The index of a definition is its view's id.
+fn list_definitions() -> Vec<ViewDefinition> {
+    let define = |filter, keys: &[Expr], aggregates: &[Aggregate]| {
+        define_view(build_plan(filter, keys.to_vec(), aggregates.to_vec()))
     };
     let [port, firm, hold, dwell] = [PORT, FIRM, HOLD, DWELL].map(Expr::Value);
     let sums = [
@@ -247,6 +253,19 @@ impl Fixture {
             views,
             _directory: directory,
         }
+    }
+
+    /// Derives a view, without attesting it, from the first segment.
+    pub fn derive_view(&self, plan: QueryPlan) -> ViewData {
+        let schema = &self.table.definition.schema;
+        let layout = ViewLayout::new(GEOMETRY, schema, &define_view(plan)).unwrap();
+        let view = PreparedView::new(ViewId(0), layout, Layout::new(schema));
+        ViewData::derive(
+            &KEY,
+            &self.store.open_unit(self.units[0].content).unwrap(),
+            &view,
+        )
+        .unwrap()
     }
 
     pub fn compile_query(&self, plan: &QueryPlan) -> CompiledQuery {
