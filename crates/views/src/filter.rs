@@ -3,7 +3,7 @@
 use tallyhouse_ledger::Table;
 use tallyhouse_plan::{Expr, QueryPlan};
 use tallyhouse_primitives::I256;
-use tallyhouse_schema::{ColumnIndex, DayRange};
+use tallyhouse_schema::{ColumnIndex, DayRange, Role};
 
 use crate::PartBounds;
 
@@ -50,8 +50,15 @@ impl PartFilter {
 }
 
 /// Evaluates the conjuncts that read only `column` for each of its codes.
+///
+/// `column` may come from a forged layout. A plan is validated only for values that its columns can
+/// hold, so any other value could make a divisor 0.
 fn list_passing_codes(table: &Table, filter: &Expr, column: ColumnIndex) -> Option<Vec<u32>> {
-    let has_dictionary = table.definition.schema.get_column(column)?.has_dictionary();
+    let definition = table.definition.schema.get_column(column)?;
+    if definition.role != Role::Dimension {
+        return None;
+    }
+    let has_dictionary = definition.has_dictionary();
     let mut conjuncts = filter.clone().into_conjuncts();
     conjuncts.retain(|conjunct| {
         let mut reads_other = false;
@@ -73,7 +80,7 @@ fn list_passing_codes(table: &Table, filter: &Expr, column: ColumnIndex) -> Opti
     };
     // The code 0 is NULL, and for a Boolean also false.
     let is_passing = |code: &u32| match code {
-        0 => passes(None) || !has_dictionary && passes(Some(0)),
+        0 if definition.is_nullable => passes(None) || !has_dictionary && passes(Some(0)),
         _ => passes(Some(*code)),
     };
     let codes = Vec::from_iter((0..=max_code).filter(is_passing));

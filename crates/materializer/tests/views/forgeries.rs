@@ -2,7 +2,7 @@
 
 use tallyhouse_circuit::CircuitError;
 use tallyhouse_ledger::ViewId;
-use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan};
+use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan, StepFunction};
 use tallyhouse_verifier::{Answer, AnswerError};
 use tallyhouse_views::{CoverError, ViewRows};
 
@@ -105,5 +105,26 @@ fn forged_answers_are_rejected() {
             ),
             "{error}"
         );
+    }
+}
+
+#[test]
+fn a_forged_sort_column_cannot_make_the_verifier_divide_by_zero() {
+    let fixture = Fixture::new(false);
+    let mut answer = fixture
+        .prove_answer(&aggregate_dwell(AggregateFunction::Sum, &[3]), |views| {
+            views.contains(&INDEX).then_some(INDEX)
+        });
+    // Each divisor is positive on every row, but 0 for a NULL, which these columns cannot hold.
+    for (column, divisor) in [(TIME, get_day()), (PORT, Expr::IsValid(PORT))] {
+        let quotient = Expr::Constant(1_000_000).floor_divide(divisor);
+        let plan = QueryPlan {
+            filter: quotient.apply_step(StepFunction::at_least(52.into())),
+            ..aggregate_dwell(AggregateFunction::Sum, &[3])
+        };
+        for layout in answer.views.values_mut() {
+            layout.sort_column = Some(column);
+        }
+        assert!(fixture.verify_answer(&plan, &answer).is_err());
     }
 }
