@@ -114,7 +114,8 @@ impl Failover {
         }
     }
 
-    /// Returns the first success of `attempt` on `nodes`, which are in distinct clusters.
+    /// Returns the first success of `attempt` on `nodes`. Only the first refusal of each cluster
+    /// is counted and returned.
     ///
     /// The next node is tried when an attempt or a probe fails, or when `hedge_delay` passes without
     /// a result. The delay then doubles, so that hedges add little to an overload. The call fails once every node has, or once `f + 1` have refused. In the second case
@@ -128,7 +129,7 @@ impl Failover {
         let nodes = self.rank_nodes(nodes);
         let mut attempts = FuturesUnordered::new();
         let mut errors: Vec<E> = Vec::new();
-        let mut refusing_nodes = Vec::new();
+        let mut refusing_nodes = Vec::<NodeId>::new();
         let mut is_pending = Vec::new();
         loop {
             let index = is_pending.len();
@@ -169,10 +170,13 @@ impl Failover {
                     return Ok(value);
                 }
                 Err(error) => {
-                    if error.is_refusal() {
-                        refusing_nodes.push(nodes[index]);
+                    let node = nodes[index];
+                    if !error.is_refusal() {
+                        self.penalize_node(node, error.get_penalty());
+                    } else if refusing_nodes.iter().any(|x| x.cluster == node.cluster) {
+                        continue;
                     } else {
-                        self.penalize_node(nodes[index], error.get_penalty());
+                        refusing_nodes.push(node);
                     }
                     errors.push(error);
                 }
@@ -233,5 +237,22 @@ mod tests {
             .call_hedged(list_nodes(), HEDGE_DELAY, attempt)
             .await;
         assert_eq!(result, Err(vec![RpcError::denied("no grant"); 2]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn refusals_of_one_cluster_count_once() {
+        let mut nodes = list_nodes();
+        nodes[1] = NodeId {
+            index: 1,
+            ..nodes[0]
+        };
+        let attempt = async |node: NodeId| match node.cluster.0 {
+            0 => Err(RpcError::denied("a lie")),
+            cluster => Ok(cluster),
+        };
+        let result = Failover::new(1)
+            .call_hedged(nodes, HEDGE_DELAY, attempt)
+            .await;
+        assert_eq!(result, Ok(2));
     }
 }
