@@ -11,7 +11,7 @@ use tallyhouse_primitives::{Digest, Identity, codec};
 use tallyhouse_rpc::{credentials::decode_verifier_key, messages::state::StateEvidence};
 use tallyhouse_schema::{Dictionaries, Dictionary};
 use tallyhouse_sql::{Bindings, Datum, Query, SqlType, Statement, parse_statement};
-use tallyhouse_verifier::NoCache;
+use tallyhouse_verifier::{Answer, NoCache};
 
 use crate::{
     Client, ClientError, QueryResponse, TableSnapshot,
@@ -246,12 +246,15 @@ impl AnswerSource for SavedSource<'_> {
         let encoded = encoded.ok_or_else(|| {
             ClientError::verification("the file has no proof for the query's plan")
         })?;
+        // A cached answer was made at an earlier header, for the same version of the table.
+        let mut answer: Answer = codec::decode(encoded).map_err(ClientError::verification)?;
+        answer.manifest.replace_head(table.evidence.proof.clone());
         let query = compile_query(self.genesis, table, plan)?;
         PlanAnswer::verify(
             &self.verifier_key,
             table.header(),
             &query,
-            encoded.clone(),
+            codec::encode(&answer).into(),
             &NoCache,
         )
     }

@@ -65,6 +65,10 @@ async fn time_ranges_and_raw_rows_with_long_texts_are_exact() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_saved_answer_verifies_offline_only_for_its_own_query() {
     let mut fixture = Fixture::start_with_rows().await;
+    run_sql(&fixture.owner, SUM_BY_PORT).await.unwrap();
+    // The second answer comes from the client's cache, at a header with another state root.
+    fixture.grant_aggregate("price = 5").await;
+    fixture.read_table(&fixture.owner).await;
     let response = run_sql(&fixture.owner, SUM_BY_PORT).await.unwrap();
     fixture.network.stop_nodes().unwrap();
     let mut saved = SavedAnswer::from_bytes(&response.saved_answer.unwrap().to_bytes()).unwrap();

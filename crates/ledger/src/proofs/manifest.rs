@@ -188,6 +188,12 @@ impl State {
 }
 
 impl ManifestProof {
+    /// Moves the proof to another header at which the table has the same head. `head` must prove
+    /// the table's head at that header.
+    pub fn replace_head(&mut self, head: StateProof) {
+        self.head = head;
+    }
+
     /// Returns exactly the units that `query` selects in the state of `header`.
     ///
     /// # Soundness
