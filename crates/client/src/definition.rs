@@ -84,10 +84,9 @@ impl Client {
         operations: Vec<Operation>,
         deadline: Instant,
     ) -> Result<(), ClientError> {
-        self.session()
-            .execute_transaction(operations, deadline)
-            .await
-            .map(drop)
+        let session = self.session();
+        let header = session.execute_transaction(operations, deadline).await?;
+        session.advance_catalog_mark(header.height).await
     }
 
     /// Returns the unqualified name, if it is in the signer's own namespace.

@@ -1,5 +1,8 @@
 //! The newest version of each table that this client has reported to its user.
 //!
+//! A dropped table's name can pass to a new table, which has its own mark. So one more mark holds
+//! the height of the newest change of definitions that was reported, and no query may precede it.
+//!
 //! Marks are files, so that they hold across restarts and across concurrent processes.
 
 use std::path::PathBuf;
@@ -46,12 +49,34 @@ impl HighWaterMarks {
         StateFile::lock(&self.directory, &format!("table-{}.mark", head.table))
     }
 
-    /// Returns the height of a reported version that is newer than `head`. Blocks on a file lock.
-    pub fn find_newer_height(&self, head: &TableHead) -> Result<Option<u64>, ClientError> {
+    fn lock_catalog_mark(&self) -> Result<StateFile<u64>, ClientError> {
+        StateFile::lock(&self.directory, "catalog.mark")
+    }
+
+    fn find_newer_catalog_height(&self, height: u64) -> Result<Option<u64>, ClientError> {
+        Ok(self.lock_catalog_mark()?.value.filter(|x| *x > height))
+    }
+
+    /// Records that a change of tables, views or grants at `height` was reported.
+    pub fn advance_catalog_mark(&self, height: u64) -> Result<(), ClientError> {
+        let mut file = self.lock_catalog_mark()?;
+        match file.value {
+            Some(stored) if stored >= height => Ok(()),
+            _ => file.write_value(&height).and_then(|()| file.sync_value()),
+        }
+    }
+
+    /// Returns the height of a reported state that is newer than `head` at `height`. Blocks on file
+    /// locks.
+    pub fn find_newer_height(
+        &self,
+        height: u64,
+        head: &TableHead,
+    ) -> Result<Option<u64>, ClientError> {
         let stored = self.lock_mark(head)?.value;
-        Ok(stored
-            .filter(|mark| mark.version > head.version)
-            .map(|mark| mark.height))
+        let newer_mark = stored.filter(|mark| mark.version > head.version);
+        let catalog_height = self.find_newer_catalog_height(height)?;
+        Ok(newer_mark.map(|mark| mark.height).max(catalog_height))
     }
 
     /// Records `heads`, which were verified at `height`, unless one of them has been overtaken.
@@ -78,8 +103,16 @@ impl HighWaterMarks {
                     )));
                 }
                 Some(stored) if stored.version == mark.version => {}
-                _ => file.write_value(&mark).and_then(|()| file.sync_value())?,
+                stored => {
+                    if stored.is_none() {
+                        self.advance_catalog_mark(height)?;
+                    }
+                    file.write_value(&mark).and_then(|()| file.sync_value())?
+                }
             }
+        }
+        if let Some(height) = self.find_newer_catalog_height(height)? {
+            return Ok(Advance::Overtaken { height });
         }
         *last_sequence += 1;
         Ok(Advance::Current {
@@ -107,6 +140,23 @@ mod tests {
             vector_count: 1,
             manifest_root: Digest::default(),
         }]
+    }
+
+    #[test]
+    fn a_dropped_table_is_not_reported_after_its_drop_or_its_replacement() {
+        let directory = tempfile::tempdir().unwrap();
+        let marks = HighWaterMarks::new(directory.path().into());
+        let (dropped, mut replacement) = (build_head(5, 100), build_head(1, 0));
+        replacement[0].table = TableId(4);
+        marks.advance_marks(10, &dropped).unwrap();
+        marks.advance_catalog_mark(20).unwrap();
+        assert_eq!(marks.find_newer_height(19, &dropped[0]), Ok(Some(20)));
+        marks.advance_marks(30, &replacement).unwrap();
+        assert_eq!(
+            marks.advance_marks(25, &dropped),
+            Ok(Advance::Overtaken { height: 30 })
+        );
+        assert_eq!(marks.find_newer_height(30, &replacement[0]), Ok(None));
     }
 
     #[test]

@@ -132,7 +132,7 @@ impl<'a> RemoteSource<'a> {
                 self.caches.release_tables.insert(name.clone(), ());
             } else if let Some(height) = self
                 .session
-                .find_newer_height(table.table.head.clone())
+                .find_newer_height(table.header().height, table.table.head.clone())
                 .await?
             {
                 min_height = height;

@@ -224,10 +224,21 @@ impl Session {
         task.await.map_err(ClientError::unavailable)?
     }
 
-    /// Returns the height of a version of the table that is newer than `head` and has been reported.
-    pub async fn find_newer_height(&self, head: TableHead) -> Result<Option<u64>, ClientError> {
+    /// Keeps later queries from reading the definitions as they were before `height`.
+    pub(crate) async fn advance_catalog_mark(&self, height: u64) -> Result<(), ClientError> {
         let marks = self.marks.clone();
-        let task = tokio::task::spawn_blocking(move || marks.find_newer_height(&head));
+        let task = tokio::task::spawn_blocking(move || marks.advance_catalog_mark(height));
+        task.await.map_err(ClientError::unavailable)?
+    }
+
+    /// Returns the height of a reported state that is newer than `head` at `height`.
+    pub async fn find_newer_height(
+        &self,
+        height: u64,
+        head: TableHead,
+    ) -> Result<Option<u64>, ClientError> {
+        let marks = self.marks.clone();
+        let task = tokio::task::spawn_blocking(move || marks.find_newer_height(height, &head));
         task.await.map_err(ClientError::unavailable)?
     }
 
