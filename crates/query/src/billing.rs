@@ -20,6 +20,9 @@ const CREDIT_WINDOW_PERIOD: Duration = Duration::from_secs(86_400);
 /// that is overtaken or too old at delivery has to be repeated at a newer header.
 const MAX_DELIVERIES_PER_CHARGE: u8 = 3;
 const REPEAT_PERIOD: Duration = Duration::from_secs(30);
+/// Each time this many answers are paid for, one unpaid answer is written off. Otherwise the answers
+/// that lose a hedge would fill the window of an honest buyer.
+const PAID_ANSWERS_PER_WRITE_OFF: u64 = 4;
 const MAX_TRACKED_BUYERS: usize = 1 << 20;
 
 pub(crate) struct Billing {
@@ -37,6 +40,11 @@ struct BuyerState {
     /// The delivered answers that no voucher covers, and the price of the latest.
     unpaid_count: u64,
     unpaid_price: u64,
+    /// The buyer's cumulative answer count and amount when `unpaid_count` was last reduced.
+    applied_totals: (u64, u64),
+    paid_count_since_write_off: u64,
+    /// Under a query budget every delivered answer counts, so none is written off.
+    has_budget: bool,
     in_progress_count: u64,
     window_start: Instant,
 }
@@ -56,8 +64,39 @@ impl Default for BuyerState {
             is_voucher_stored: false,
             unpaid_count: 0,
             unpaid_price: 0,
+            applied_totals: (0, 0),
+            paid_count_since_write_off: 0,
+            has_budget: false,
             in_progress_count: 0,
             window_start: Instant::now(),
+        }
+    }
+}
+
+impl BuyerState {
+    /// Deducts the answers that the growth of the buyer's totals pays for.
+    fn apply_payments(&mut self, paid: &Voucher) {
+        let (answer_count, amount) = self.applied_totals;
+        self.applied_totals = (paid.answer_count.max(answer_count), paid.amount.max(amount));
+        let funded_count = (paid.amount.saturating_sub(amount))
+            .checked_div(self.unpaid_price)
+            .unwrap_or(u64::MAX);
+        let paid_count = (paid.answer_count.saturating_sub(answer_count))
+            .min(funded_count)
+            .min(self.unpaid_count);
+        self.unpaid_count -= paid_count;
+        if !self.has_budget {
+            let total = self.paid_count_since_write_off + paid_count;
+            self.paid_count_since_write_off = total % PAID_ANSWERS_PER_WRITE_OFF;
+            self.unpaid_count =
+                (self.unpaid_count).saturating_sub(total / PAID_ANSWERS_PER_WRITE_OFF);
+        }
+    }
+
+    /// Forgets the unpaid answers once [`CREDIT_WINDOW_PERIOD`] has passed.
+    fn reopen_expired_window(&mut self) {
+        if !self.has_budget && self.window_start.elapsed() > CREDIT_WINDOW_PERIOD {
+            (self.unpaid_count, self.window_start) = (0, Instant::now());
         }
     }
 }
@@ -156,13 +195,8 @@ impl Billing {
                     tracing::warn!(%error, "a voucher is held in memory only until it is settled");
                 }
                 buyer.is_voucher_stored = true;
-                let funded_count = (voucher.amount - paid.amount)
-                    .checked_div(buyer.unpaid_price)
-                    .unwrap_or(u64::MAX);
-                buyer.unpaid_count = buyer
-                    .unpaid_count
-                    .saturating_sub(funded_count.min(voucher.answer_count - paid.answer_count));
                 buyer.voucher = Some(signed);
+                buyer.apply_payments(&voucher);
             }
             Ok(())
         })
@@ -195,15 +229,16 @@ impl Billing {
             .and_then(|access| access.aggregate);
         let price = named_terms.map_or(terms.price, |terms| terms.price);
         self.update_buyer(id, |buyer| {
-            if buyer.window_start.elapsed() > CREDIT_WINDOW_PERIOD && terms.query_budget.is_none() {
-                (buyer.unpaid_count, buyer.window_start) = (0, Instant::now());
-            }
-            let unpaid_count =
-                buyer.unpaid_count.saturating_sub(is_repeat.into()) + buyer.in_progress_count;
             let (escrow, paid) = (
                 self.chain.get_latest().state.get_escrow(id),
                 self.get_paid_totals(id, buyer),
             );
+            buyer.has_budget = terms.query_budget.is_some();
+            // The buyer may have sent a voucher straight to the validators.
+            buyer.apply_payments(&paid);
+            buyer.reopen_expired_window();
+            let unpaid_count =
+                buyer.unpaid_count.saturating_sub(is_repeat.into()) + buyer.in_progress_count;
             let check_admission = |count| {
                 escrow.check_admission(self.chain.genesis().parameters(), terms, &paid, count)
             };
@@ -257,14 +292,15 @@ impl Billing {
                 .filter(is_unsettled)
                 .cloned()
                 .map(Record::Settlement);
+            let is_recent = buyer.window_start.elapsed() < CREDIT_WINDOW_PERIOD;
+            buyer.reopen_expired_window();
             let is_active = record.is_some() || buyer.unpaid_count + buyer.in_progress_count > 0;
             if record.is_none() && std::mem::take(&mut buyer.is_voucher_stored) {
                 // A file that remains is discarded at the next start.
                 let _ = fs::remove_file(self.get_voucher_path(*id));
             }
             records.extend(record);
-            is_active
-                || buyer.voucher.is_some() && buyer.window_start.elapsed() < CREDIT_WINDOW_PERIOD
+            is_active || buyer.voucher.is_some() && is_recent
         });
         records
     }
@@ -291,5 +327,45 @@ impl Drop for Reservation {
         if let Some(buyer) = self.billing.buyers.lock().get_mut(&self.escrow) {
             buyer.in_progress_count -= 1;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyhouse_ledger::TableId;
+
+    use super::*;
+
+    /// Delivers 1,000 answers at a price of 5, and returns how many remain unpaid. The buyer pays
+    /// `amount_per_answer` for each, except for one in `discard_interval`.
+    fn count_unpaid(discard_interval: u64, amount_per_answer: u64, has_budget: bool) -> u64 {
+        let mut buyer = BuyerState {
+            unpaid_price: 5,
+            has_budget,
+            ..BuyerState::default()
+        };
+        for delivered_count in 1..=1_000 {
+            buyer.unpaid_count += 1;
+            let answer_count = delivered_count - delivered_count / discard_interval;
+            buyer.apply_payments(&Voucher {
+                table: TableId(0),
+                cluster: ClusterId(0),
+                answer_count,
+                amount: answer_count * amount_per_answer,
+            });
+        }
+        buyer.unpaid_count
+    }
+
+    #[test]
+    fn lost_hedges_do_not_fill_the_credit_window() {
+        assert_eq!(count_unpaid(5, 5, false), 1);
+    }
+
+    #[test]
+    fn write_offs_are_bounded_by_the_answers_that_are_paid_in_full() {
+        assert_eq!(count_unpaid(2, 5, false), 500 - 500 / 4);
+        assert_eq!(count_unpaid(1_001, 4, false), 1_000);
+        assert_eq!(count_unpaid(5, 5, true), 200);
     }
 }
