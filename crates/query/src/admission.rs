@@ -6,7 +6,7 @@ use tallyhouse_ledger::{AggregateTerms, LaneId, Privilege, Rejection, State, Sta
 use tallyhouse_materializer::Materializer;
 use tallyhouse_primitives::Signed;
 use tallyhouse_rpc::{Chain, Finalized, RpcError, messages::query::QueryRequest};
-use tallyhouse_verifier::CompiledQuery;
+use tallyhouse_verifier::{CompiledQuery, check_freshness};
 
 use crate::sources::UsableViews;
 
@@ -35,16 +35,8 @@ pub async fn admit_query(
         .map_err(RpcError::denied)?;
     let message = &request.message;
     let block = chain.wait_for_block(message.height, HEADER_TIMEOUT).await?;
-    let age_ms = chain
-        .clock()
-        .now_ms()
-        .saturating_sub(block.header().timestamp_ms);
-    let limit_ms = genesis.parameters().max_header_age_ms;
-    if age_ms > limit_ms {
-        return Err(RpcError::unavailable(format!(
-            "the request names a header that is {age_ms} ms old, expected at most {limit_ms} ms"
-        )));
-    }
+    check_freshness(genesis.parameters(), block.header(), chain.clock().now_ms())
+        .map_err(RpcError::unavailable)?;
     let table = block
         .state
         .get_table(message.table)
@@ -85,6 +77,16 @@ pub async fn admit_query(
         compiled,
         terms,
     }))
+}
+
+impl AdmittedQuery {
+    /// Checks the grant again, since proving can outlast a revocation.
+    pub fn check_delivery(&self, chain: &Chain) -> Result<(), RpcError> {
+        let (latest, now_ms) = (chain.get_latest(), chain.clock().now_ms());
+        check_freshness(chain.genesis().parameters(), latest.header(), now_ms)
+            .map_err(RpcError::unavailable)?;
+        check_policy(&latest.state, self.compiled.table(), &self.request).map(drop)
+    }
 }
 
 /// Checks a validated plan against the requester's grant in `state`, and returns its terms.

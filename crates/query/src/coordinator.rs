@@ -86,6 +86,7 @@ impl QueryService {
         self.metrics.answer_requests.inc();
         let query = self.corrupt_query(query).await;
         let answer = self.corrupt_answer(self.prove_answer(&query).await?);
+        query.check_delivery(&self.chain)?;
         Ok(QueryReply {
             answer: codec::encode(&answer).into(),
             voucher: reservation.and_then(Reservation::record_delivery),
@@ -270,6 +271,9 @@ impl QueryService {
         proved: Arc<ProvedPiece>,
     ) -> Result<CheckedPiece, String> {
         let (start, key) = (Instant::now(), self.prover_key.verifier_key());
+        if !(task.query.views).are_candidates(&task.piece, &proved.covers) {
+            return Err("it reads a view that its cache key does not name".into());
+        }
         let mut batch = BatchVerifier::new(key);
         let (statement, sources) =
             (task.build_covered_statement(&proved.covers)).map_err(|error| error.to_string())?;

@@ -7,7 +7,7 @@
 mod admission;
 mod billing;
 mod coordinator;
-mod messages;
+pub mod messages;
 mod metrics;
 mod misbehavior;
 mod partition;

@@ -11,7 +11,7 @@ use tallyhouse_rpc::{
 };
 use tallyhouse_views::Cover;
 
-use crate::partition::PieceId;
+pub use crate::partition::{PieceId, UnitGroup};
 
 /// Proves one piece of a request that the buyer signed for the calling coordinator.
 #[derive(Serialize, Deserialize)]

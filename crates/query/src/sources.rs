@@ -70,6 +70,15 @@ impl UsableViews {
         })
     }
 
+    /// Returns whether each cover is of a view that a worker may choose for its unit. Any other
+    /// could be valid for this query, and invalid for the next one with the same cache key.
+    pub fn are_candidates(&self, piece: &PieceUnits, covers: &[Option<Cover>]) -> bool {
+        piece.units.iter().zip(covers).all(|(unit, cover)| {
+            let mut candidates = self.list_candidates(&unit.unit);
+            (cover.as_ref()).is_none_or(|cover| candidates.any(|(view, ..)| view.id == cover.view))
+        })
+    }
+
     /// Returns a digest of everything that the validity of a proved piece depends on, given the
     /// digest of its statement without views.
     pub fn compute_cache_key(&self, piece: &PieceUnits, statement_digest: Digest) -> Digest {

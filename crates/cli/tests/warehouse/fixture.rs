@@ -142,6 +142,36 @@ impl Fixture {
         writer.write_rows(RowBatch { columns }).await.unwrap();
     }
 
+    pub fn open_client(&self, profile: &str) -> Client {
+        let profile = Profile::load(&self.network.get_profile_path(profile)).unwrap();
+        Client::from_profile(&profile).unwrap()
+    }
+
+    /// Sets the mode of `nodes`, and waits until each has applied it.
+    #[cfg(feature = "byzantine")]
+    pub async fn set_misbehavior(&self, nodes: &[NodeId], mode: tallyhouse_rpc::Misbehavior) {
+        let count_changes = |node: &NodeId| {
+            let log = std::fs::read_to_string(self.network.get_log_path(*node)).unwrap();
+            log.matches(&format!("misbehavior: Some({mode:?})")).count()
+        };
+        let faults = tallyhouse_deploy::Faults {
+            misbehavior: Some(mode),
+            ..Default::default()
+        };
+        self.network.set_faults(nodes, &faults).unwrap();
+        let deadline = Instant::now() + TIMEOUT;
+        while nodes.iter().any(|node| count_changes(node) == 0) {
+            assert!(Instant::now() < deadline, "a node did not apply {mode}");
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
+
+    pub async fn revoke_aggregate(&self) {
+        let buyer = self.buyer.session().identity();
+        let statement = format!("REVOKE AGGREGATE ON calls FROM '{buyer}'");
+        run_sql(&self.owner, &statement).await.unwrap();
+    }
+
     pub async fn grant_aggregate(&self, options: &str) {
         let buyer = self.buyer.session().identity();
         run_sql(

@@ -141,3 +141,60 @@ async fn a_query_budget_and_a_low_balance_deny_answers() {
     }
     assert!(answer_count >= 1);
 }
+
+#[cfg(feature = "byzantine")]
+#[tokio::test(flavor = "multi_thread")]
+async fn lying_coordinators_are_never_paid() {
+    use tallyhouse_client::StatementOptions;
+    use tallyhouse_rpc::Misbehavior;
+
+    let fixture = Fixture::start_with_rows().await;
+    fixture.grant_aggregate("price = 5").await;
+    let table = fixture.read_table(&fixture.buyer).await;
+    let coordinators = fixture.list_coordinators(&table);
+    let mut answer_count = 0;
+    for mode in [Misbehavior::OmitSegment, Misbehavior::WrongResult] {
+        fixture.set_misbehavior(&coordinators[1..], mode).await;
+        // Each plan has its own order of coordinators, and a new client has penalized none.
+        for day in 2..6 {
+            let client = fixture.open_client("buyer");
+            let sql = format!("{COUNT_ROWS} WHERE arrived_at >= '2024-01-0{day}'");
+            let response = run_sql(&client, &sql).await.unwrap();
+            let expected = (ROW_COUNT - 100 * (day - 1)).to_string();
+            assert_eq!(
+                (format_rows(&response), response.price),
+                (vec![expected], 5)
+            );
+            client.flush_payments().await;
+            answer_count += 1;
+        }
+    }
+    fixture
+        .set_misbehavior(&coordinators, Misbehavior::WrongResult)
+        .await;
+    let options = StatementOptions {
+        timeout: TIMEOUT / 24,
+        ..StatementOptions::default()
+    };
+    fixture.buyer.query(COUNT_ROWS, &options).await.unwrap_err();
+    fixture.buyer.flush_payments().await;
+
+    let account = wait_until_spent(&fixture.buyer, answer_count * 5).await;
+    assert_eq!(account.spent, answer_count * 5);
+    let session = fixture.buyer.session();
+    let (table, buyer) = (table.table.id, session.identity());
+    let read_escrows = || {
+        session.read_state(
+            session.choose_recent_header(false, 0),
+            vec![StateQuery::Escrows { table, buyer }],
+            |state| state.list_escrows(table, buyer),
+        )
+    };
+    let escrows = tallyhouse_client::retry_until(Instant::now() + TIMEOUT, read_escrows).await;
+    for (cluster, escrow) in escrows.unwrap().value {
+        assert!(
+            cluster == coordinators[0].cluster || escrow.settled_amount == 0,
+            "cluster {cluster} was paid: {escrow:?}"
+        );
+    }
+}

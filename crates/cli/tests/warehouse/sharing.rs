@@ -48,13 +48,7 @@ async fn a_grant_shows_large_groups_until_it_is_revoked() {
         .send_plan(&fixture.buyer, &build_allowed_plan())
         .await
         .unwrap();
-    let buyer = fixture.buyer.session().identity();
-    run_sql(
-        &fixture.owner,
-        &format!("REVOKE AGGREGATE ON calls FROM '{buyer}'"),
-    )
-    .await
-    .unwrap();
+    fixture.revoke_aggregate().await;
     assert_eq!(
         fixture
             .send_plan(&fixture.buyer, &build_allowed_plan())
@@ -83,7 +77,7 @@ async fn nodes_deny_plans_that_reveal_rows() {
         Expr::Value(column).apply_step(StepFunction::from_points(0, [(I256::from(value), 1)]))
     };
     let dwell = || Expr::Value(3);
-    let changes: [&dyn Fn(&mut QueryPlan); 10] = [
+    let changes: [&dyn Fn(&mut QueryPlan); 12] = [
         &|plan| plan.suppression = None,
         &|plan| plan.suppression.as_mut().unwrap().min_group_size = 1,
         &|plan| plan.group_keys = vec![Expr::Value(0)],
@@ -97,6 +91,8 @@ async fn nodes_deny_plans_that_reveal_rows() {
         },
         &|plan| plan.aggregates[0].argument = dwell() * dwell() * dwell(),
         &|plan| plan.aggregates[0].function = AggregateFunction::Max,
+        &|plan| plan.aggregates[0].is_valid = Expr::TRUE,
+        &|plan| plan.group_keys = vec![Expr::Value(4)],
     ];
     for (index, change) in changes.into_iter().enumerate() {
         let mut plan = build_allowed_plan();

@@ -23,7 +23,7 @@ async fn run_queries(client: &Client) -> Vec<Vec<String>> {
     futures::future::join_all(QUERIES.map(|sql| query_lines(client, sql))).await
 }
 
-async fn create_views(fixture: &Fixture) {
+pub async fn create_views(fixture: &Fixture) {
     run_sql(&fixture.owner, "CREATE INDEX ON calls (port)")
         .await
         .unwrap();
@@ -31,7 +31,7 @@ async fn create_views(fixture: &Fixture) {
     run_sql(&fixture.owner, &statement).await.unwrap();
 }
 
-async fn wait_for_views(fixture: &Fixture) {
+pub async fn wait_for_views(fixture: &Fixture) {
     let (table, deadline) = (
         fixture.read_table(&fixture.owner).await,
         Instant::now() + TIMEOUT,
