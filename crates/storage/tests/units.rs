@@ -7,6 +7,7 @@ use std::{
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyhouse_commit::ProverKey;
+use tallyhouse_curve::{CompressedPoint, G1Projective};
 use tallyhouse_ledger::{LaneId, TableId, Unit};
 use tallyhouse_primitives::{Geometry, I256, Identity, IntVector, Level};
 use tallyhouse_schema::{
@@ -171,6 +172,43 @@ fn every_version_of_every_unit_is_readable_after_reopening() {
         BTreeSet::from_iter(commitments.iter().map(|point| point.0)).len(),
         commitments.len()
     );
+}
+
+#[test]
+fn successive_commitments_do_not_confirm_a_guess_of_one_appended_row() {
+    let store = open_memory_store(&MemoryDisk::default());
+    let (batches, first) = build_first_chunk(5);
+    store.insert_objects(&first.objects).unwrap();
+    let row = generate_rows(&mut StdRng::seed_from_u64(3), 1);
+    // Both chunks have one seed here, which is the worst case: a sequencer draws one for each.
+    let units = [Arc::new(first.units[0].clone())];
+    let second = build_chunk(&store, &units, &[(batches[0].0, row.clone())]);
+    let subtract = |after: CompressedPoint, before: CompressedPoint| {
+        G1Projective::from(after.decompress().unwrap()) - before.decompress().unwrap()
+    };
+    let versions = (first.units[0].commitments.iter()).zip(&second.units[0].commitments);
+    for (vector, (before, after)) in (0..).zip(versions) {
+        let blinder = (store.open_unit(first.units[0].content).unwrap())
+            .read_hint(vector)
+            .unwrap()
+            .blinder();
+        let commit = |values: &IntVector, blinder| {
+            KEY.commit_unit(Level::Page, values.as_slice(), blinder).0
+        };
+        // The guess is right, and needs neither the earlier rows nor a blinder.
+        let zeros = IntVector::U8(vec![0; 5]);
+        let guess = concatenate_vectors(&[zeros.as_slice(), row.get_vector(vector)]);
+        let guessed_change = subtract(
+            commit(&guess, Default::default()),
+            CompressedPoint::IDENTITY,
+        );
+        assert_ne!(subtract(*after, *before), guessed_change);
+
+        // The same comparison would succeed if the append kept the blinder.
+        let all_rows = [batches[0].1.get_vector(vector), row.get_vector(vector)];
+        let with_old_blinder = commit(&concatenate_vectors(&all_rows), blinder);
+        assert_eq!(subtract(with_old_blinder, *before), guessed_change);
+    }
 }
 
 fn open_memory_store(disk: &MemoryDisk) -> Store {
