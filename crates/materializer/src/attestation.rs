@@ -13,9 +13,9 @@ use std::{
 use futures::{StreamExt, stream::FuturesUnordered};
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{
-    Certificate, Record, State, StateReader, TableId, UnitId, ViewBackfill, ViewId,
+    Certificate, Record, State, StateReader, TableId, Unit, UnitId, ViewBackfill, ViewId,
 };
-use tallyhouse_primitives::{Digest, NodeId, Signature};
+use tallyhouse_primitives::{Digest, Level, NodeId, Signature};
 use tallyhouse_rpc::{Rpc, RpcError};
 
 use crate::{
@@ -30,10 +30,11 @@ const RANK_DELAY: Duration = Duration::from_millis(700);
 const RESUBMIT_DELAY: Duration = Duration::from_secs(3);
 const MAX_VIEWS_PER_ROUND: usize = 128;
 
-type ViewKey = (TableId, UnitId, ViewId);
+/// Some views of one unit, in order of id.
+type ViewKey = (TableId, UnitId, Vec<ViewId>);
 
-/// Returns for each key the node's signature on a [`ViewBackfill`] of that view alone, if the node
-/// has derived it.
+/// Returns for each key the node's signature on a [`ViewBackfill`] of exactly those views, if the
+/// node has derived them.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct SignViews(Vec<ViewKey>);
 
@@ -64,18 +65,26 @@ impl Materializer {
             )));
         }
         let state = &self.context.chain.get_latest().state;
-        let sign_view = |(table, unit, view): ViewKey| {
-            let views = self.list_views(state, &state.get_table(table)?);
-            let view = views.iter().find(|other| other.id == view)?;
-            let (attestation, _) = self.find_attestation(state.get_unit(table, unit)?, view)?;
-            let message = ViewBackfill {
-                table,
-                unit,
-                views: vec![attestation],
-            };
+        let sign_views = |key: &ViewKey| {
+            let (message, _) = self.build_backfill(state, key)?;
             Some((self.context.key).sign_detached(state.genesis().network_id(), &message))
         };
-        Ok(keys.into_iter().map(sign_view).collect())
+        Ok(keys.iter().map(sign_views).collect())
+    }
+
+    /// Returns what this node derived for `key`, and when it finished.
+    fn build_backfill(&self, state: &State, key: &ViewKey) -> Option<(ViewBackfill, Instant)> {
+        let (table, unit) = (state.get_table(key.0)?, state.get_unit(key.0, key.1)?);
+        let mut views = self.list_views(state, &table);
+        views.retain(|view| key.2.contains(&view.id));
+        let outcomes = views.iter().map(|view| self.find_attestation(unit, view));
+        let (views, times): (_, Vec<_>) = outcomes.collect::<Option<_>>()?;
+        let message = ViewBackfill {
+            table: table.id,
+            unit: unit.id,
+            views,
+        };
+        Some((message, times.into_iter().max()?))
     }
 
     pub(crate) async fn attest_views(self: Arc<Self>, mut views: LocalViews) {
@@ -87,9 +96,9 @@ impl Materializer {
             };
             submission_times.retain(|_, time| time.elapsed() < RESUBMIT_DELAY);
             let block = self.context.chain.get_latest();
-            let drafts = (candidates.iter().filter(|local| is_unattested(local)))
-                .filter_map(|local| self.begin_draft(&block.state, local))
-                .filter(|draft| !submission_times.contains_key(&draft.key))
+            let drafts = list_batches(&block.state, &candidates)
+                .filter(|key| !submission_times.contains_key(key))
+                .filter_map(|key| self.begin_draft(&block.state, key))
                 .take(MAX_VIEWS_PER_ROUND);
             for key in self.submit_certificates(drafts.collect()).await {
                 submission_times.insert(key, Instant::now());
@@ -98,14 +107,10 @@ impl Materializer {
         }
     }
 
-    /// Returns a draft if `state` lacks the attestation and it is this node's turn to collect it.
-    fn begin_draft(&self, state: &State, local: &LocalView) -> Option<Draft> {
-        let (attestation, derived_at) = self.find_attestation(&local.unit, &local.view)?;
-        let unit = state.get_unit(local.table, local.unit.id)?;
-        if unit.views.iter().any(|other| other.view == local.view.id) {
-            return None;
-        }
-        let segment = unit.id.get_segment(state.genesis().geometry(), local.table);
+    /// Returns a draft if it is this node's turn to collect the signatures for `key`.
+    fn begin_draft(&self, state: &State, key: ViewKey) -> Option<Draft> {
+        let (message, derived_at) = self.build_backfill(state, &key)?;
+        let segment = (message.unit).get_segment(state.genesis().geometry(), message.table);
         let mut signers = state.list_replica_set(segment).ok()?;
         signers.extend(&state.get_holders(segment)?.nodes);
         signers.sort_by_cached_key(|node| {
@@ -113,13 +118,8 @@ impl Materializer {
         });
         signers.dedup();
         let rank = signers.iter().position(|node| *node == self.context.node)?;
-        let message = ViewBackfill {
-            table: local.table,
-            unit: unit.id,
-            views: vec![attestation],
-        };
         (derived_at.elapsed() >= RANK_DELAY * rank as u32).then(|| Draft {
-            key: (local.table, unit.id, local.view.id),
+            key,
             signers,
             certificate: Certificate {
                 message,
@@ -136,7 +136,7 @@ impl Materializer {
                 requests
                     .entry(*signer)
                     .or_default()
-                    .extend([(index, draft.key)]);
+                    .extend([(index, draft.key.clone())]);
             }
         }
         let mut responses = FuturesUnordered::from_iter(requests.into_iter().map(
@@ -181,7 +181,7 @@ impl Materializer {
                     );
                     // A submission that fails is repeated like one that is lost.
                     tokio::spawn(async move { chain.submit_record(record).await });
-                    submitted.push(*key);
+                    submitted.push(key.clone());
                 }
             }
         }
@@ -189,6 +189,34 @@ impl Materializer {
     }
 }
 
+fn lacks_view(unit: &Unit, view: ViewId) -> bool {
+    unit.views
+        .iter()
+        .all(|attestation| attestation.view != view)
+}
+
 fn is_unattested(local: &LocalView) -> bool {
-    (local.unit.views.iter()).all(|attestation| attestation.view != local.view.id)
+    lacks_view(&local.unit, local.view.id)
+}
+
+/// Returns the records that `state` lacks. Validators check `f + 2` signatures for each, so a block
+/// takes one for its materialized views and one for its indexes. A segment takes seconds to derive,
+/// so each of its views is attested as soon as it is ready.
+fn list_batches(state: &State, views: &[LocalView]) -> impl Iterator<Item = ViewKey> {
+    let mut batches = BTreeMap::<_, Vec<ViewId>>::new();
+    for local in views.iter().filter(|local| is_unattested(local)) {
+        let (unit, view) = (local.unit.id, local.view.id);
+        if state
+            .get_unit(local.table, unit)
+            .is_some_and(|x| lacks_view(x, view))
+        {
+            let is_index = local.view.layout.get_rollup().is_none();
+            let own_batch = (unit.level == Level::Segment).then_some(view);
+            batches
+                .entry((local.table, unit, is_index, own_batch))
+                .or_default()
+                .push(view);
+        }
+    }
+    (batches.into_iter()).map(|((table, unit, ..), views)| (table, unit, views))
 }

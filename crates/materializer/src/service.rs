@@ -11,9 +11,7 @@ use std::{
 use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use rayon::{ThreadPool, ThreadPoolBuilder};
-use tallyhouse_ledger::{
-    LaneId, State, StateReader, Table, TableId, Unit, UnitId, ViewAttestation,
-};
+use tallyhouse_ledger::{LaneId, State, StateReader, Table, TableId, Unit, ViewAttestation};
 use tallyhouse_primitives::{Digest, Level};
 use tallyhouse_rpc::ServiceContext;
 use tallyhouse_storage::{LocalDisk, StorageError, Store};
@@ -35,6 +33,9 @@ const MIN_STREAM_THREADS: usize = 4;
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(50);
 /// Scans of the state take at most the reciprocal of this share of one core.
 const SCAN_IDLE_FACTOR: u32 = 200;
+/// The blocks of bulk lanes wait until no bulk lane of the table has grown for this long, since a
+/// load soon replaces them by segments.
+const BULK_SETTLE_DELAY: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_secs(5);
 
 /// The views that this node has derived.
@@ -57,6 +58,8 @@ pub(crate) struct LocalView {
     pub file_id: Digest,
     /// Whether the unit is in the open or the last full segment of a stream lane or the late lane.
     is_recent: bool,
+    /// The rows in all bulk lanes of the table, if the unit is a block of a bulk lane.
+    bulk_row_count: Option<u64>,
 }
 
 pub(crate) type LocalViews = watch::Receiver<Arc<[LocalView]>>;
@@ -122,13 +125,6 @@ pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<A
     Ok(service)
 }
 
-fn is_recent(state: &State, table: TableId, unit: UnitId) -> bool {
-    let segment_rows = state.genesis().geometry().row_capacity(Level::Segment) as u64;
-    !matches!(unit.lane, LaneId::Bulk(_))
-        && (state.find_lane(table, unit.lane))
-            .is_some_and(|lane| lane.row_count < unit.first_row + 2 * segment_rows)
-}
-
 impl Materializer {
     /// Returns the views of `table` in order of id.
     pub fn list_views(&self, state: &State, table: &Table) -> Vec<Arc<PreparedView>> {
@@ -156,9 +152,10 @@ impl Materializer {
 
     async fn follow_state(self: Arc<Self>, sender: watch::Sender<Arc<[LocalView]>>) {
         let mut blocks = self.context.chain.subscribe();
+        let mut growth_times = HashMap::new();
         while blocks.changed().await.is_ok() {
             let (start, block) = (Instant::now(), blocks.borrow_and_update().clone());
-            let views = self.list_local_views(&block.state);
+            let mut views = self.list_local_views(&block.state);
             let needed = HashSet::from_iter(views.iter().map(|local| local.file_id));
             let interval = MIN_SCAN_INTERVAL.max(start.elapsed() * SCAN_IDLE_FACTOR);
             self.outcomes.lock().retain(|id, _| needed.contains(id));
@@ -169,6 +166,15 @@ impl Materializer {
                 .count();
             self.metrics.backlog.set(missing_count as i64);
             (self.metrics.stored_bytes).set(self.files.count_bytes() as i64);
+            let earlier_times = std::mem::take(&mut growth_times);
+            views.retain(|local| {
+                local.bulk_row_count.is_none_or(|row_count| {
+                    let key = (local.table, row_count);
+                    let time = earlier_times.get(&key).copied().unwrap_or(start);
+                    growth_times.insert(key, time);
+                    time.elapsed() > BULK_SETTLE_DELAY
+                })
+            });
             sender.send_replace(views.into());
             tokio::time::sleep(interval).await;
         }
@@ -177,22 +183,33 @@ impl Materializer {
     /// Returns them in order of urgency, which is the same on every holder: materialized views,
     /// which are cheap, before indexes, and recent days first.
     fn list_local_views(&self, state: &State) -> Vec<LocalView> {
+        let segment_rows = state.genesis().geometry().row_capacity(Level::Segment) as u64;
         let mut local_views = Vec::new();
         for table in state.list_table_ids().filter_map(|id| state.get_table(id)) {
             let views = self.list_views(state, &table);
             if views.is_empty() {
                 continue;
             }
-            for stored in state.list_units(table.id, None).unwrap_or_default() {
+            let units = state.list_units(table.id, None).unwrap_or_default();
+            let bulk_units = units
+                .iter()
+                .filter(|x| matches!(x.unit.id.lane, LaneId::Bulk(_)));
+            let bulk_row_count = bulk_units.map(|x| u64::from(x.unit.row_count)).sum();
+            for stored in &units {
                 let unit = stored.unit;
                 if is_attestable(unit.info()) && self.units.get_summary(unit.content).is_some() {
-                    let is_recent = is_recent(state, table.id, unit.id);
+                    let lane = state.find_lane(table.id, unit.id.lane);
+                    let lane_row_count = lane.map_or(0, |lane| lane.row_count);
+                    let is_bulk = matches!(unit.id.lane, LaneId::Bulk(_));
+                    let is_open = is_bulk && unit.id.level == Level::Block;
                     local_views.extend(views.iter().map(|view| LocalView {
                         table: table.id,
                         unit: unit.clone(),
                         view: view.clone(),
                         file_id: compute_file_id(unit, view),
-                        is_recent,
+                        is_recent: !is_bulk
+                            && lane_row_count < unit.id.first_row + 2 * segment_rows,
+                        bulk_row_count: is_open.then_some(bulk_row_count),
                     }));
                 }
             }
