@@ -22,8 +22,6 @@ pub(crate) const PUBLIC_CELL_NS: u64 = 100;
 /// fraction tree's share of the proof, 6 to 13 KB.
 const LOOKUP_PHASE_NS_PER_PAGE_ROW: u64 = 2_000;
 
-/// The capacity class of a sparse table with a few thousand groups.
-const TYPICAL_CAPACITY_CLASS: u8 = 2;
 /// The prover's integer copies and temporary values for one witness cell.
 const WITNESS_CELL_BYTES: u64 = 24;
 
@@ -53,20 +51,19 @@ pub(crate) fn estimate_cost(
     geometry: Geometry,
     build: impl for<'a> Fn(&'a Builder<'a>) -> Result<(), CircuitError>,
 ) -> Result<Cost, CircuitError> {
-    let build_circuit = |class: u8| -> Result<Circuit, CircuitError> {
-        let capacity_classes = &[class];
-        let builder = Builder::new(geometry, Role::Verifier { capacity_classes });
+    let build_circuit = |is_worst_case: bool| -> Result<Circuit, CircuitError> {
+        let builder = Builder::new(geometry, Role::Estimator { is_worst_case });
         build(&builder)?;
         Ok(builder.finish())
     };
-    let typical = build_circuit(TYPICAL_CAPACITY_CLASS)?;
+    let typical = build_circuit(false)?;
     if typical.program.tables.is_empty() {
         return Ok(Cost::default());
     }
     let typical_cost = tallyhouse_proof::estimate_cost(geometry, &typical.program)?;
     let largest = match typical.capacity_classes[..] {
         [] => typical,
-        _ => build_circuit(u8::MAX)?,
+        _ => build_circuit(true)?,
     };
     // A worst case beyond the program limits does not make the typical case unprovable.
     let largest_cost = tallyhouse_proof::estimate_cost(geometry, &largest.program);

@@ -49,6 +49,7 @@ macro_rules! implement_lane {
 }
 
 implement_lane!(i64, I256::as_i64, |value| value as usize);
+implement_lane!(i128, I256::as_i128, |value| value as usize);
 implement_lane!(I256, std::convert::identity, I256::as_usize);
 
 /// One node. Operands are indexes of earlier operations.
@@ -89,7 +90,7 @@ impl<'a> Evaluator<'a> {
             (VectorId::Witness(index), Role::Prover { .. }) => {
                 Operation::Witness(circuit.witnesses[index].clone())
             }
-            (_, Role::Verifier { .. }) => unreachable!("only the prover evaluates wires"),
+            _ => unreachable!("only the prover evaluates wires"),
         };
 
         let roots = wires.iter().map(|wire| wire.expression);

@@ -24,13 +24,20 @@ pub(crate) use wire::Wire;
 
 use crate::interval::IntervalExt;
 
+/// log2 of the most pages of a table that is not large.
+const MAX_SMALL_TABLE_PAGE_BITS: u32 = 4;
+/// The capacity class of a sparse table with a few thousand groups.
+const TYPICAL_CAPACITY_CLASS: u8 = 2;
+
 /// Which side builds the program.
 #[derive(Clone, Copy)]
 pub(crate) enum Role<'a> {
     /// `parts` holds the rows of every unit that [`Builder::add_input`] refers to.
     Prover { parts: &'a [IntSlice<'a>] },
-    /// The last of `capacity_classes` repeats as often as needed.
+    /// `capacity_classes` holds every class that the prover named, in order.
     Verifier { capacity_classes: &'a [u8] },
+    /// Assumes typical classes, or else the most expensive ones.
+    Estimator { is_worst_case: bool },
 }
 
 /// Changes a witness, given its label, before anything else is derived from it.
@@ -121,19 +128,42 @@ impl<'a> Builder<'a> {
         if max_count <= get_capacity(0) {
             return get_capacity(0);
         }
+        get_capacity(self.exchange_class(TYPICAL_CAPACITY_CLASS, || {
+            let count = get_count().min(max_count);
+            let class = (0..u8::MAX).find(|class| get_capacity(*class) >= count);
+            class.unwrap_or(u8::MAX)
+        }))
+    }
+
+    /// Returns the number in `0..=max_class` that the prover names, and that the proof reveals.
+    /// Higher classes must cost more, and the circuit must be sound for each of them.
+    pub fn choose_class(
+        &self,
+        label: &'static str,
+        max_class: usize,
+        get_class: impl FnOnce() -> usize,
+    ) -> usize {
+        let class = self.exchange_class(0, || {
+            let class = self.intercept_values(label, IntVector::U8(vec![get_class() as u8]));
+            class.as_slice().get_padded(0).as_u8()
+        });
+        usize::from(class).min(max_class)
+    }
+
+    fn exchange_class(&self, typical_class: u8, get_class: impl FnOnce() -> u8) -> u8 {
         let class = match self.role {
-            Role::Prover { .. } => {
-                let count = get_count().min(max_count);
-                (0..u8::MAX).find(|class| get_capacity(*class) >= count)
-            }
+            Role::Prover { .. } => get_class(),
             Role::Verifier { capacity_classes } => {
                 let index = self.state.borrow().circuit.capacity_classes.len();
-                (capacity_classes.get(index).or(capacity_classes.last())).copied()
+                capacity_classes.get(index).copied().unwrap_or_default()
             }
+            Role::Estimator {
+                is_worst_case: true,
+            } => u8::MAX,
+            Role::Estimator { .. } => typical_class,
         };
-        let class = class.unwrap_or_default();
         self.state.borrow_mut().circuit.capacity_classes.push(class);
-        get_capacity(class)
+        class
     }
 
     /// Adds the range tables and returns everything that was built.
@@ -163,6 +193,11 @@ impl<'a> Builder<'a> {
 impl<'a> TableRef<'a> {
     pub fn row_count(self) -> usize {
         1 << self.row_bits
+    }
+
+    /// Returns whether the cost per row outweighs the fixed cost of virtual look-ups.
+    pub fn is_large(self) -> bool {
+        self.row_bits > u32::from(self.builder.geometry.page_bits) + MAX_SMALL_TABLE_PAGE_BITS
     }
 
     pub fn add_constant(self, value: impl Into<I256>) -> Wire<'a> {

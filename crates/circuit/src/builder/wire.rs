@@ -3,10 +3,10 @@
 use std::ops::{Add, Mul, Neg, Not, Sub};
 
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::{I256, IntVector, match_int_slice};
+use tallyhouse_primitives::{I256, IntVector};
 use tallyhouse_proof::{Column, Expr, Table, VectorId, program::Node};
 
-use super::{Evaluator, TableRef};
+use super::{Evaluator, Lane, TableRef};
 use crate::interval::IntervalExt;
 
 /// A value on every row of a table.
@@ -56,14 +56,16 @@ impl<'a> Wire<'a> {
     /// Constrains the value to `0..2^bits`, by a look-up in a shared range table.
     pub fn assert_limb(self, bits: u32) {
         let builder = self.table.builder;
-        let values = builder.is_prover().then(|| self.evaluate());
+        let new_counts = builder
+            .is_prover()
+            .then(|| self.count_occurrences(1 << bits));
         let new_bus = builder.add_bus();
         let bus = {
             let mut state = builder.state.borrow_mut();
             let (bus, counts) = (state.range_tables.entry(bits)).or_insert((new_bus, Vec::new()));
-            if let Some(values) = values {
+            if let Some(new_counts) = new_counts {
                 counts.resize(1 << bits, 0);
-                count_indexes(&values, counts);
+                (counts.iter_mut().zip(new_counts)).for_each(|(count, added)| *count += added);
             }
             *bus
         };
@@ -83,8 +85,32 @@ impl<'a> Wire<'a> {
     /// Returns how many rows hold each value of `0..length`. Only the prover may call it.
     pub fn count_occurrences(self, length: usize) -> Vec<i64> {
         let mut counts = vec![0; length];
-        count_indexes(&self.evaluate(), &mut counts);
+        self.visit_values(|index: i64| {
+            if let Some(count) = counts.get_mut(index as usize) {
+                *count += 1;
+            }
+        });
         counts
+    }
+
+    /// Returns the least and the greatest value. Only the prover may call it.
+    pub fn compute_range(self) -> Interval {
+        fn find_range<L: Lane>(wire: Wire) -> Interval {
+            let [mut min, mut max] = [wire.bounds.max, wire.bounds.min].map(L::from_wide);
+            wire.visit_values(|value: L| (min, max) = (min.min(value), max.max(value)));
+            Interval::new(min.into(), max.into())
+        }
+        match self.bounds.fits_bits(63) {
+            true => find_range::<i64>(self),
+            false => find_range::<I256>(self),
+        }
+    }
+
+    fn visit_values<L: Lane>(self, mut visit: impl FnMut(L)) {
+        let evaluator = Evaluator::new(self.table, &[self]);
+        evaluator.visit_blocks(0..self.table.row_count(), |values: &[&[L]]| {
+            values[0].iter().copied().for_each(&mut visit);
+        });
     }
 
     /// Returns the value on the next row, which is 0 for the last. `self` must be a witness.
@@ -140,18 +166,6 @@ impl<'a> Wire<'a> {
             }
         })
     }
-}
-
-/// Increments `counts[index]` for each of `indexes` that is in range.
-fn count_indexes(indexes: &IntVector, counts: &mut [i64]) {
-    match_int_slice!(indexes.as_slice(), indexes => {
-        for index in indexes {
-            #[allow(clippy::unnecessary_fallible_conversions, reason = "one body for all widths")]
-            if let Some(count) = usize::try_from(*index).ok().and_then(|x| counts.get_mut(x)) {
-                *count += 1;
-            }
-        }
-    });
 }
 
 impl<'a> IntoWire<'a> for Wire<'a> {

@@ -1,6 +1,6 @@
 //! The prover's computation of groups. Nothing here adds a constraint.
 
-use std::ops::Range;
+use std::{hash::Hash, ops::Range};
 
 use foldhash::HashMap;
 use rayon::prelude::*;
@@ -77,7 +77,8 @@ pub(super) fn compute_groups(
     max_count: usize,
 ) -> Option<Groups> {
     let key_bits = Packing::new(shape.key_bounds.iter().copied()).count_bits();
-    let is_narrow = key_bits < 63 && shape.sum_bounds.iter().all(|sum| sum.fits_bits(63));
+    let fits_lane = |bits| key_bits < 63 && shape.sum_bounds.iter().all(|sum| sum.fits_bits(bits));
+    let (fits_i64, fits_i128) = (fits_lane(63), fits_lane(127));
     let word_count = Packing::split_words(&shape.key_bounds).len();
     let mut values = Vec::new();
     for source in sources {
@@ -96,8 +97,10 @@ pub(super) fn compute_groups(
         let starts = (0..row_count).into_par_iter().step_by(task_rows);
         let parts = starts.map(|start| {
             let rows = start..row_count.min(start + task_rows);
-            if is_narrow {
+            if fits_i64 {
                 task.sum_rows::<i64>(rows)
+            } else if fits_i128 {
+                task.sum_rows::<i128>(rows)
             } else {
                 task.sum_rows::<I256>(rows)
             }
@@ -224,29 +227,39 @@ impl SlotMap {
 /// Finds the row of a table of groups that has a given key.
 pub(crate) struct RowLocator<'a> {
     key_bounds: &'a [Interval],
-    row_by_words: HashMap<Vec<I256>, u32>,
+    rows: RowMap,
+}
+
+enum RowMap {
+    Narrow(HashMap<i64, u32>),
+    Wide(HashMap<Vec<I256>, u32>),
 }
 
 impl<'a> RowLocator<'a> {
     /// Indexes the rows of `target` on which `count` is not zero.
     pub fn new<'w>(key_bounds: &'a [Interval], target: &[Wire<'w>], count: Wire<'w>) -> Self {
-        let keys = map_keys::<I256, _>(key_bounds, target, count, |words| Some(words.to_vec()));
-        let entries = (0..)
-            .zip(keys)
-            .filter_map(|(row, words)| Some((words?, row)));
-        Self {
-            key_bounds,
-            row_by_words: entries.collect(),
+        fn index_keys<K: Eq + Hash>(keys: Vec<Option<K>>) -> HashMap<K, u32> {
+            let entries = keys.into_iter().zip(0..);
+            entries.filter_map(|(key, row)| Some((key?, row))).collect()
         }
+        let rows = if Packing::new(key_bounds.iter().copied()).count_bits() < 63 {
+            RowMap::Narrow(index_keys(map_keys(key_bounds, target, count, |x| {
+                Some(x[0])
+            })))
+        } else {
+            RowMap::Wide(index_keys(map_keys(key_bounds, target, count, |x| {
+                Some(x.to_vec())
+            })))
+        };
+        Self { key_bounds, rows }
     }
 
     /// Returns the target row of each row of `weight`'s table on which `weight` is not zero.
     pub fn locate_rows<'w>(&self, keys: &[Wire<'w>], weight: Wire<'w>) -> Vec<Option<u32>> {
-        let find_row = |words: &[I256]| self.row_by_words.get(words).copied();
-        if Packing::new(self.key_bounds.iter().copied()).count_bits() < 63 {
-            map_keys::<i64, _>(self.key_bounds, keys, weight, find_row)
-        } else {
-            map_keys::<I256, _>(self.key_bounds, keys, weight, find_row)
+        let bounds = self.key_bounds;
+        match &self.rows {
+            RowMap::Narrow(rows) => map_keys(bounds, keys, weight, |x| rows.get(&x[0]).copied()),
+            RowMap::Wide(rows) => map_keys(bounds, keys, weight, |x| rows.get(x).copied()),
         }
     }
 }
@@ -256,7 +269,7 @@ fn map_keys<'a, L: Lane, T: Clone + Send>(
     key_bounds: &[Interval],
     keys: &[Wire<'a>],
     count: Wire<'a>,
-    map: impl Fn(&[I256]) -> Option<T> + Sync,
+    map: impl Fn(&[L]) -> Option<T> + Sync,
 ) -> Vec<Option<T>> {
     let mut evaluator = Evaluator::new(count.table, &[keys, &[count]].concat());
     let word_count = evaluator.pack_keys(key_bounds);
@@ -265,7 +278,7 @@ fn map_keys<'a, L: Lane, T: Clone + Send>(
         for (row, result) in results.iter_mut().enumerate() {
             if values[word_count][row] != L::default() {
                 words.clear();
-                words.extend(values[..word_count].iter().map(|column| column[row].into()));
+                words.extend(values[..word_count].iter().map(|column| column[row]));
                 *result = map(&words);
             }
         }

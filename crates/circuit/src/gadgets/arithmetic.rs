@@ -4,9 +4,10 @@ use std::cell::LazyCell;
 
 use tallyhouse_field::{Scalar, ScalarExt, invert_batch};
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::{I256, IntVector};
+use tallyhouse_primitives::{I256, IntSlice, IntVector};
 use tallyhouse_proof::ValueVector;
 
+use super::functions::find_bounds;
 use crate::{
     builder::{TableRef, Wire},
     interval::{IntervalExt, count_bits, divide_floor},
@@ -17,6 +18,8 @@ use crate::{
 const LIMB_BITS: u32 = 12;
 /// Used from 2^18 rows on, where the larger range table costs less than another limb.
 const WIDE_LIMB_BITS: u32 = 16;
+/// The widths that a prover can name for a witness, besides that of its bound.
+const NAMED_WIDTHS: [u32; 4] = [16, 24, 32, 48];
 /// A product of this many bits, plus the slack of whole limbs, cannot wrap in the field.
 const MAX_PRODUCT_BITS: u32 = 230;
 
@@ -30,15 +33,28 @@ impl<'a> TableRef<'a> {
         }
     }
 
-    /// Adds a witness that is proved non-negative and below `2^16 * (max + 1)`.
+    /// Adds a witness that is proved non-negative and below `2^16 * (max + 1)`. In a large table
+    /// the prover names its width, and so saves the limbs that are zero on every row.
     pub fn add_small_witness(
         self,
         label: &'static str,
         max: I256,
         compute_values: impl FnOnce() -> IntVector,
     ) -> Wire<'a> {
-        let compute = || self.builder.intercept_values(label, compute_values());
-        (self.add_limbs(0, count_bits(max), compute)).with_bounds(Interval::new(0, max))
+        let values = LazyCell::new(|| self.builder.intercept_values(label, compute_values()));
+        let mut widths = Vec::from_iter(NAMED_WIDTHS.into_iter().filter(|x| *x < count_bits(max)));
+        widths.push(count_bits(max));
+        let bits = if self.is_large() && widths.len() > 1 {
+            widths[self
+                .builder
+                .choose_class("width class", widths.len() - 1, || {
+                    let bits = count_bits(find_bounds(values.as_slice()).max);
+                    widths.partition_point(|width| *width < bits)
+                })]
+        } else {
+            count_bits(max)
+        };
+        (self.add_limbs(0, bits, &values)).with_bounds(Interval::new(0, max))
     }
 
     /// Commits to the range-checked limbs from index `first_limb` on, and returns their weighted
@@ -47,15 +63,22 @@ impl<'a> TableRef<'a> {
         self,
         first_limb: u32,
         value_bits: u32,
-        compute_values: impl FnOnce() -> IntVector,
+        values: &LazyCell<IntVector, impl FnOnce() -> IntVector>,
     ) -> Wire<'a> {
         let limb_bits = self.choose_limb_bits(value_bits);
         let mask = u16::MAX >> (u16::BITS - limb_bits);
-        let values = LazyCell::new(compute_values);
         let add_limb = |sum: Wire<'a>, shift: u32| {
             let limb = self.add_witness("limb", Interval::new(0, mask), || {
-                let values = values.as_slice().iter();
-                IntVector::U16(values.map(|x| (x >> shift).as_u16() & mask).collect())
+                IntVector::U16(match values.as_slice() {
+                    IntSlice::I64(values) => {
+                        let shift = shift.min(i64::BITS - 1);
+                        values.iter().map(|x| (x >> shift) as u16 & mask).collect()
+                    }
+                    values => values
+                        .iter()
+                        .map(|x| (x >> shift).as_u16() & mask)
+                        .collect(),
+                })
             });
             limb.assert_limb(limb_bits);
             sum + limb * (I256::ONE << shift)
@@ -73,7 +96,8 @@ impl<'a> Wire<'a> {
             return self.assert_zero("range");
         }
         let value = self.with_bounds(Interval::new(0, max));
-        let upper_limbs = (self.table).add_limbs(1, count_bits(max), || value.evaluate());
+        let values = LazyCell::new(|| value.evaluate());
+        let upper_limbs = (self.table).add_limbs(1, count_bits(max), &values);
         let limb_bits = self.table.choose_limb_bits(count_bits(max));
         let lowest_limb = (value - upper_limbs).with_bounds(Interval::new(0, u16::MAX));
         lowest_limb.assert_limb(limb_bits);

@@ -7,7 +7,10 @@ use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{I256, IntVector};
 
 use super::{GroupShape, RowLocator, Rows};
-use crate::{builder::Wire, interval::IntervalExt};
+use crate::{
+    builder::{Evaluator, Lane, Wire},
+    interval::IntervalExt,
+};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 pub(crate) enum Direction {
@@ -22,11 +25,11 @@ pub(crate) struct ExtremeSource<'a> {
 }
 
 /// The prover's solution.
-struct Extremes {
+struct Extremes<L> {
     /// The extreme of each target row, and the source and row that attain it.
-    winners: Vec<Option<(I256, usize, usize)>>,
+    winners: Vec<Option<(L, usize, usize)>>,
     /// The values and the target rows of each source.
-    sources: Vec<(IntVector, Vec<Option<u32>>)>,
+    sources: Vec<(Vec<L>, Vec<Option<u32>>)>,
 }
 
 /// Returns the extreme value of each row of `target`, whose first sum is the number of occurrences
@@ -36,6 +39,8 @@ struct Extremes {
 /// non-negative distance of its choice, and each target row takes its count from `(keys, extreme)`.
 /// All counts are proved non-negative, so nothing cancels and every value is bounded by an extreme
 /// of its group. A second weight requires one occupied source row at distance 0.
+///
+/// Any further sums travel with the counts, which proves them as a GROUP BY would.
 pub(crate) fn prove_extreme<'a>(
     direction: Direction,
     sources: &[ExtremeSource<'a>],
@@ -43,30 +48,44 @@ pub(crate) fn prove_extreme<'a>(
     shape: &GroupShape,
     bounds: Interval,
 ) -> Wire<'a> {
-    let count = target.sums[0];
-    let solution = LazyCell::new(|| find_extremes(direction, sources, target, shape));
+    match bounds.fits_bits(62) {
+        true => build_extreme(direction, sources, target, shape, bounds, IntVector::I64),
+        false => build_extreme(direction, sources, target, shape, bounds, IntVector::Wide),
+    }
+}
+
+/// Computes the witnesses in the lane type that `to_vector` takes.
+fn build_extreme<'a, L: Lane>(
+    direction: Direction,
+    sources: &[ExtremeSource<'a>],
+    target: &Rows<'a>,
+    shape: &GroupShape,
+    bounds: Interval,
+    to_vector: fn(Vec<L>) -> IntVector,
+) -> Wire<'a> {
+    let solution = LazyCell::new(|| find_extremes::<L>(direction, sources, target, shape));
     let (table, row_count) = (target.table, target.row_count);
     let extreme = table.add_short_witness("extreme", row_count, bounds.include_zero(), || {
         let winners = solution.winners.iter().take(row_count);
-        let values = winners.map(|winner| winner.map_or(I256::ZERO, |(value, ..)| value));
+        let values = winners.map(|winner| winner.map_or(I256::ZERO, |(value, ..)| value.into()));
         IntVector::from_values(&Vec::from_iter(values))
     });
     let bus = table.builder.add_bus();
     let key = [&target.keys[..], &[extreme]].concat();
-    table.add_interaction(bus, &key, &[-count, -count.is_positive()]);
+    let weights = [&target.sums[..], &[target.sums[0].is_positive()]].concat();
+    table.add_interaction(bus, &key, &Vec::from_iter(weights.into_iter().map(|x| -x)));
 
     let sign = I256::new(if direction == Direction::Min { 1 } else { -1 });
     for (index, ExtremeSource { rows, value }) in sources.iter().enumerate() {
         let (table, weight) = (rows.table, rows.sums[0]);
         let distance = table.add_small_witness("distance", bounds.get_span(), || {
-            let extremes = extreme.evaluate();
+            let extremes = evaluate_lanes::<L>(extreme);
             let (values, target_rows) = &solution.sources[index];
-            let measure = |(value, row): (I256, &Option<u32>)| {
-                let extreme = row.map_or(value, |x| extremes.as_slice().get_padded(x as usize));
-                value.wrapping_sub(extreme).wrapping_mul(sign)
+            let measure = |(value, row): (&L, &Option<u32>)| {
+                let extreme = row.map_or(*value, |row| extremes[row as usize]);
+                value.subtract(extreme).multiply(L::from_wide(sign))
             };
-            let distances = values.as_slice().iter().zip(target_rows).map(measure);
-            IntVector::collect_in_range(distances, I256::ZERO, bounds.get_span())
+            to_vector(values.iter().zip(target_rows).map(measure).collect())
         });
         let is_attained = table.add_witness("is_attained", Interval::BOOLEAN, || {
             let mut bits = vec![0; table.row_count()];
@@ -80,31 +99,35 @@ pub(crate) fn prove_extreme<'a>(
         } else {
             weight.is_positive()
         };
-        // Both summands are non-negative, so the sum is zero only if both are.
-        (is_attained * (distance + !is_occupied)).assert_zero("the extreme is attained");
+        (is_attained * distance).assert_zero("the extreme is attained");
         let key = [&rows.keys[..], &[*value - distance * sign]].concat();
-        table.add_interaction(bus, &key, &[weight, is_attained]);
+        let weights = [&rows.sums[..], &[is_occupied * is_attained]].concat();
+        table.add_interaction(bus, &key, &weights);
     }
     extreme
 }
 
-fn find_extremes<'a>(
+fn evaluate_lanes<L: Lane>(wire: Wire) -> Vec<L> {
+    Evaluator::new(wire.table, &[wire]).collect_column(wire.table.row_count())
+}
+
+fn find_extremes<'a, L: Lane>(
     direction: Direction,
     sources: &[ExtremeSource<'a>],
     target: &Rows<'a>,
     shape: &GroupShape,
-) -> Extremes {
+) -> Extremes<L> {
     let locator = RowLocator::new(&shape.key_bounds, &target.keys, target.sums[0]);
     let evaluate_source = |ExtremeSource { rows, value }: &ExtremeSource<'a>| {
         (
-            value.evaluate(),
+            evaluate_lanes::<L>(*value),
             locator.locate_rows(&rows.keys, rows.sums[0]),
         )
     };
     let sources = Vec::from_iter(sources.iter().map(evaluate_source));
-    let mut winners: Vec<Option<(I256, usize, usize)>> = vec![None; target.table.row_count()];
+    let mut winners: Vec<Option<(L, usize, usize)>> = vec![None; target.table.row_count()];
     for (source, (values, target_rows)) in sources.iter().enumerate() {
-        for (row, (value, target_row)) in values.as_slice().iter().zip(target_rows).enumerate() {
+        for (row, (value, target_row)) in values.iter().copied().zip(target_rows).enumerate() {
             let Some(winner) = target_row.map(|row| &mut winners[row as usize]) else {
                 continue;
             };

@@ -30,7 +30,7 @@ pub(crate) fn pack_wires<'a>(
 }
 
 #[allow(clippy::useless_conversion, reason = "one body for all widths")]
-fn find_bounds(values: IntSlice) -> Interval {
+pub(super) fn find_bounds(values: IntSlice) -> Interval {
     match_int_slice!(values, values => {
         let [min, max] = [values.iter().min(), values.iter().max()];
         let [min, max] = [min, max].map(|end| I256::from(end.copied().unwrap_or_default()));

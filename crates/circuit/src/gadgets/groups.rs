@@ -151,12 +151,22 @@ impl<'a, 's> Grouping<'a, 's> {
 
     /// Commits to the groups. See [`GroupLayout::Sparse`] for what that proves.
     pub fn commit_groups(&self, layout: GroupLayout) -> GroupTable<'a> {
+        let groups = self.commit_unproved_groups(layout);
+        self.connect_sources(groups, layout == GroupLayout::Dense)
+    }
+
+    /// Commits to the groups, and leaves it to the caller to prove their sums.
+    pub fn commit_unproved_groups(&self, layout: GroupLayout) -> GroupTable<'a> {
         self.commit_layout(layout, false)
     }
 
     /// Commits to the groups with distinct keys in increasing order, so that every sum is exact.
     pub fn commit_sorted_groups(&self) -> GroupTable<'a> {
-        self.commit_layout(self.choose_layout(), true)
+        let layout = self.choose_layout();
+        self.connect_sources(
+            self.commit_layout(layout, true),
+            layout == GroupLayout::Dense,
+        )
     }
 
     /// Commits to the sums of the first `row_count` groups, whose keys are public columns.
@@ -171,9 +181,8 @@ impl<'a, 's> Grouping<'a, 's> {
             .map(|(values, bounds)| table.read_public(values, *bounds))
             .collect();
         let is_active = table.read_prefix_indicator(row_count);
-        let mut groups = self.commit_sums(row_count.max(1), keys, is_active, None);
-        groups.rows.has_unproved_sums = false;
-        groups
+        let groups = self.commit_sums(row_count.max(1), keys, is_active, false);
+        self.connect_sources(groups, false)
     }
 
     /// Returns the number of groups. Only the prover may call it.
@@ -211,7 +220,7 @@ impl<'a, 's> Grouping<'a, 's> {
         let mut is_active = table.add_constant(1);
         if layout == GroupLayout::Dense {
             let keys = self.shape.read_dense_keys(table);
-            return self.commit_sums(row_count, keys, is_active, Some(self.shape.pack_keys()));
+            return self.commit_sums(row_count, keys, is_active, true);
         }
         let columns = self.builder.is_prover().then(|| self.compute_keys());
         let mut columns = columns.into_iter().flatten();
@@ -226,18 +235,18 @@ impl<'a, 's> Grouping<'a, 's> {
             });
             assert_increasing(&self.shape.key_bounds, &keys, is_active);
         }
-        let mut groups = self.commit_sums(row_count, keys, is_active, None);
+        let mut groups = self.commit_sums(row_count, keys, is_active, false);
         groups.rows.has_unproved_sums = !is_sorted;
         groups
     }
 
-    /// Commits to the sums and adds the bus. A dense table passes its `packing`.
+    /// Commits to the sums.
     fn commit_sums(
         &self,
         row_count: usize,
         keys: Vec<Wire<'a>>,
         is_active: Wire<'a>,
-        packing: Option<Packing>,
+        is_dense: bool,
     ) -> GroupTable<'a> {
         let table = is_active.table;
         let rows = Rows {
@@ -251,7 +260,7 @@ impl<'a, 's> Grouping<'a, 's> {
         for (index, bounds) in self.shape.sum_bounds.iter().enumerate() {
             let sum = groups.add_sum("group sum", *bounds, |sums| {
                 for (rank, (words, totals)) in self.iter_groups().enumerate() {
-                    let row = packing.as_ref().map_or(rank, |_| words[0].as_usize());
+                    let row = if is_dense { words[0].as_usize() } else { rank };
                     if let Some(sum) = sums.get_mut(row) {
                         *sum = totals[index];
                     }
@@ -259,6 +268,12 @@ impl<'a, 's> Grouping<'a, 's> {
             });
             groups.rows.sums.push(sum);
         }
+        groups
+    }
+
+    /// Adds the bus that proves the sums of `groups`.
+    fn connect_sources(&self, groups: GroupTable<'a>, is_dense: bool) -> GroupTable<'a> {
+        let (table, packing) = (groups.rows.table, is_dense.then(|| self.shape.pack_keys()));
         let bus = self.builder.add_bus();
         for source in self.sources {
             let key = match &packing {

@@ -14,8 +14,8 @@ use crate::{
 
 /// Operands of a product above this degree are committed to first.
 const MAX_DEGREE: u32 = 7;
-/// Every digit fits in one look-up.
-const MIN_INDEX_BITS: u32 = 11;
+/// Every digit fits in one look-up, as does the narrowest range of upper digits.
+pub(super) const MIN_INDEX_BITS: u32 = 12;
 /// Bounds the verifier's work for a look-up over several variables.
 const MAX_JOINT_INDEX_BITS: u32 = 15;
 /// The same for one variable, whose alternative is the far slower general path.

@@ -2,6 +2,7 @@
 
 mod emitter;
 mod input;
+mod narrowing;
 pub(crate) mod outputs;
 mod rollup;
 mod scan;

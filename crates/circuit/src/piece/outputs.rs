@@ -10,8 +10,8 @@ use crate::{
     query::Partials,
 };
 
-/// The least ratio of rows to distinct tuples at which a compaction pays off with extremes, whose
-/// cost per row is high, and without them.
+/// The least ratio of rows to distinct tuples at which a compaction pays off with extremes in
+/// small tables, whose cost per row is high, and otherwise.
 const COMPACTION_RATIO_WITH_EXTREMES: usize = 4;
 const COMPACTION_RATIO: usize = 16;
 
@@ -62,13 +62,16 @@ pub(crate) fn build_outputs<'a>(
         sources = vec![rows];
     }
 
-    let commit_output = |keys: &[usize], sums: &[usize]| {
+    let commit_output = |keys: &[usize], sums: &[usize], needs_bus: bool| {
         let sources = Vec::from_iter(sources.iter().map(|x| x.select_columns(keys, sums)));
         let scan_shapes = Vec::from_iter(scans.iter().map(|x| x.select_shape(keys, sums)));
         let shape = GroupShape::merge(scan_shapes.iter());
         let grouping = Grouping::new(builder, &sources, &shape);
         let layout = grouping.choose_layout();
-        let rows = grouping.commit_groups(layout).rows;
+        let rows = match needs_bus {
+            true => grouping.commit_groups(layout).rows,
+            false => grouping.commit_unproved_groups(layout).rows,
+        };
         let committed_keys = rows.keys.iter().filter(|_| layout != GroupLayout::Dense);
         committed_keys
             .chain(&rows.sums)
@@ -85,21 +88,28 @@ pub(crate) fn build_outputs<'a>(
         (table, rows)
     };
     let group_keys = partials.list_group_keys();
-    let (mut totals, rows) = commit_output(&group_keys, &Vec::from_iter(0..partials.sum_count));
-    for (direction, sample) in &partials.extremes {
+    let all_sums = Vec::from_iter(0..partials.sum_count);
+    // The bus of an extreme over all rows can carry every sum, which saves one leaf a row.
+    let carrier = partials.extremes.iter().position(|x| x.1.count == 0);
+    let (mut totals, rows) = commit_output(&group_keys, &all_sums, carrier.is_none());
+    for (index, (direction, sample)) in partials.extremes.iter().enumerate() {
+        let sums = match carrier == Some(index) {
+            true => &all_sums[..],
+            false => &[sample.count],
+        };
         let to_source = |rows: &Rows<'a>| ExtremeSource {
-            rows: rows.select_columns(&group_keys, &[sample.count]),
+            rows: rows.select_columns(&group_keys, sums),
             value: rows.keys[sample.argument],
         };
         let sources = Vec::from_iter(sources.iter().map(to_source));
-        let target = rows.select_columns(&group_keys, &[sample.count]);
+        let target = rows.select_columns(&group_keys, sums);
         let bounds = shape.key_bounds[sample.argument];
         prove_extreme(*direction, &sources, &target, &totals.shape, bounds).mark_output();
         totals.extreme_bounds.push(bounds);
     }
     let histograms = partials.histograms.iter().map(|sample| {
         let keys = [&group_keys[..], &[sample.argument]].concat();
-        commit_output(&keys, &[sample.count]).0
+        commit_output(&keys, &[sample.count], true).0
     });
     std::iter::once(totals).chain(histograms).collect()
 }
@@ -114,6 +124,7 @@ fn compact_rows<'a>(
 ) -> Option<Rows<'a>> {
     let ratio = match partials.extremes[..] {
         [] => COMPACTION_RATIO,
+        _ if sources.iter().any(|rows| rows.table.is_large()) => COMPACTION_RATIO,
         _ => COMPACTION_RATIO_WITH_EXTREMES,
     };
     let max_row_count = sources.iter().map(|x| x.row_count).sum::<usize>() / ratio;

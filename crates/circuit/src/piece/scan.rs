@@ -10,23 +10,21 @@ use tallyhouse_schema::VectorIndex;
 
 use super::{
     emitter::{Emitter, choose_index_bits},
+    narrowing::narrow_comparisons,
     staging::choose_stages,
 };
 use crate::{
     builder::{Builder, Wire},
     gadgets::{GroupLayout, GroupShape, Grouping, Rows},
     interval::IntervalExt,
-    term::{Term, Variable, VariableSet, VectorFill},
+    term::{DigitColumn, Kind, Lowering, Term, Variable, VariableSet, VectorFill},
 };
-
-/// log2 of the most pages for which comparisons of wide integers use the general path.
-const MAX_SMALL_TABLE_PAGE_BITS: u32 = 4;
 
 /// Each row adds `filter * sums` to the group `keys`.
 ///
 /// Nothing assumes that a row stands for one table row: a source of pre-aggregated rows uses its
 /// count vector as the first sum, and its stored sums as the others.
-#[derive(Debug, Clone, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
 pub(crate) struct RowTerms {
     pub filter: Term,
     pub keys: Vec<Term>,
@@ -40,11 +38,31 @@ pub(crate) struct Scan {
     /// In non-increasing order of level.
     units: Vec<UnitShape>,
     fills: Vec<VectorFill>,
+    /// See [`DigitColumn::upper_part`].
+    upper_parts: Vec<Term>,
     /// The vectors that are read, in increasing order.
     pub vectors: Vec<VectorIndex>,
 }
 
+/// The table of a scan under construction.
+pub(super) struct ScanTable<'a> {
+    /// The end of the last unit's rows.
+    row_count: usize,
+    pub presence: Wire<'a>,
+    pub variables: BTreeMap<VectorIndex, Wire<'a>>,
+    /// The variables' values on padding rows, unless they are zero.
+    pub padding: BTreeMap<VectorIndex, I256>,
+}
+
 impl RowTerms {
+    pub(super) fn map_terms(&self, map: impl Fn(&Term) -> Term) -> Self {
+        Self {
+            filter: map(&self.filter),
+            keys: self.keys.iter().map(&map).collect(),
+            sums: self.sums.iter().map(&map).collect(),
+        }
+    }
+
     fn iter_terms(&self) -> impl Iterator<Item = &Term> {
         (self.keys.iter().chain(&self.sums)).chain([&self.filter])
     }
@@ -70,15 +88,21 @@ impl RowTerms {
 }
 
 impl Scan {
-    /// `fills` must give every variable a value within its bounds on padding rows.
-    pub fn new(terms: RowTerms, units: Vec<UnitShape>, mut fills: Vec<VectorFill>) -> Self {
-        let mut vectors = BTreeSet::from_iter(terms.list_variables().iter().map(|x| x.vector));
+    pub fn new(terms: RowTerms, units: Vec<UnitShape>, lowering: &Lowering) -> Self {
+        let (mut fills, columns) = (lowering.list_fills(), lowering.list_digit_columns());
+        let terms = terms.map_terms(|term| absorb_validity(term, &columns, &fills));
+        let variables = terms.list_variables();
+        let upper_parts = (columns.into_iter().filter_map(|column| column.upper_part))
+            .filter(|part| variables.is_superset(part.variables()))
+            .collect();
+        let mut vectors = BTreeSet::from_iter(variables.iter().map(|x| x.vector));
         fills.retain(|fill| vectors.contains(&fill.vector));
         vectors.extend(fills.iter().filter_map(|fill| fill.validity));
         Self {
             terms,
             units,
             fills,
+            upper_parts,
             vectors: vectors.into_iter().collect(),
         }
     }
@@ -113,10 +137,15 @@ impl Scan {
         if self.vectors.is_empty() {
             return self.emit_constant_row(builder);
         }
-        let Some(stages) = choose_stages(builder.geometry, &self.terms, self.count_rows()) else {
-            return self.emit_terms(builder, first_part, &self.terms);
+        let mut table = self.read_variables(builder, first_part);
+        let terms = match table.presence.table.is_large() {
+            true => narrow_comparisons(&mut table, &self.terms, &self.upper_parts),
+            false => self.terms.clone(),
         };
-        let inner_rows = [self.emit_terms(builder, first_part, &stages.inner)];
+        let Some(stages) = choose_stages(builder.geometry, &terms, self.count_rows()) else {
+            return table.emit_terms(&terms);
+        };
+        let inner_rows = [table.emit_terms(&stages.inner)];
         let shape = stages.inner.compute_shape(self.count_rows());
         let grouping = Grouping::new(builder, &inner_rows, &shape);
         let cells = grouping.commit_groups(GroupLayout::Dense).rows;
@@ -133,7 +162,7 @@ impl Scan {
     /// All rows are equal, so one row stands for them.
     fn emit_constant_row<'a>(&self, builder: &'a Builder<'a>) -> Rows<'a> {
         let table = builder.add_table("constant scan", 1);
-        let read_constant = |term: &Term| table.add_constant(self.evaluate_padding(term));
+        let read_constant = |term: &Term| table.add_constant(evaluate_fills(term, &self.fills));
         let weight = table.read_prefix_indicator(1)
             * self.count_rows() as u64
             * read_constant(&self.terms.filter);
@@ -151,51 +180,8 @@ impl Scan {
         }
     }
 
-    fn emit_terms<'a>(
-        &self,
-        builder: &'a Builder<'a>,
-        first_part: usize,
-        terms: &RowTerms,
-    ) -> Rows<'a> {
-        let (row_count, presence, variables) = self.read_variables(builder, first_part);
-        let table = presence.table;
-        // In a table of a few pages look-ups are committed, and cost more than a range check.
-        let is_large =
-            table.row_bits > u32::from(builder.geometry.page_bits) + MAX_SMALL_TABLE_PAGE_BITS;
-        let expand = |term: &Term| match is_large {
-            true => term.expand_steps(choose_index_bits(table.row_bits)),
-            false => term.clone(),
-        };
-        let terms = RowTerms {
-            filter: expand(&terms.filter),
-            keys: terms.keys.iter().map(expand).collect(),
-            sums: terms.sums.iter().map(expand).collect(),
-        };
-        let mut emitter = Emitter::for_committed(table, variables, terms.iter_terms());
-        let filter = emitter.emit_term(&terms.filter);
-        let padding_filter = self.evaluate_padding(&terms.filter);
-        let mut emit_weight = |sum: &Term| {
-            // Subtracting the public weight of a padding row keeps an affine weight affine.
-            let padding_weight = padding_filter.wrapping_mul(self.evaluate_padding(sum));
-            let weight = filter * emitter.emit_term(sum) - !presence * padding_weight;
-            weight.with_bounds(sum.bounds().include_zero())
-        };
-        let sums = terms.sums.iter().map(&mut emit_weight).collect();
-        Rows {
-            table,
-            row_count,
-            sums,
-            keys: terms.keys.iter().map(|x| emitter.emit_term(x)).collect(),
-            has_unproved_sums: false,
-        }
-    }
-
-    /// Adds the table. Returns the end of its rows, its presence column and its variables.
-    fn read_variables<'a>(
-        &self,
-        builder: &'a Builder<'a>,
-        first_part: usize,
-    ) -> (usize, Wire<'a>, BTreeMap<VectorIndex, Wire<'a>>) {
+    /// Adds the table.
+    fn read_variables<'a>(&self, builder: &'a Builder<'a>, first_part: usize) -> ScanTable<'a> {
         let ranges = UnitShape::list_row_ranges(builder.geometry, &self.units);
         let row_count = ranges.last().map_or(0, |range| range.end);
         let table = builder.add_table("scan", row_count);
@@ -218,13 +204,78 @@ impl Scan {
                 committed[&fill.vector] + !is_stored * fill.value,
             );
         }
-        (row_count, presence, variables)
+        ScanTable {
+            row_count,
+            presence,
+            variables,
+            padding: (self.fills.iter().map(|x| (x.vector, x.value.into()))).collect(),
+        }
+    }
+}
+
+impl<'a> ScanTable<'a> {
+    pub fn evaluate_padding(&self, term: &Term) -> I256 {
+        term.evaluate_point(|x| self.padding.get(&x.vector).copied().unwrap_or_default())
     }
 
-    fn evaluate_padding(&self, term: &Term) -> I256 {
-        term.evaluate_point(|variable: &Variable| {
-            let fill = self.fills.iter().find(|x| x.vector == variable.vector);
-            fill.map_or(I256::ZERO, |fill| fill.value.into())
-        })
+    fn emit_terms(&self, terms: &RowTerms) -> Rows<'a> {
+        let table = self.presence.table;
+        // In a table of a few pages look-ups are committed, and cost more than a range check.
+        let terms = terms.map_terms(|term| match table.is_large() {
+            true => term.expand_steps(choose_index_bits(table.row_bits)),
+            false => term.clone(),
+        });
+        let mut emitter = Emitter::for_committed(table, self.variables.clone(), terms.iter_terms());
+        let filter = emitter.emit_term(&terms.filter);
+        let padding_filter = self.evaluate_padding(&terms.filter);
+        let mut emit_weight = |sum: &Term| {
+            // Subtracting the public weight of a padding row keeps an affine weight affine.
+            let padding_weight = padding_filter.wrapping_mul(self.evaluate_padding(sum));
+            let weight = filter * emitter.emit_term(sum) - !self.presence * padding_weight;
+            weight.with_bounds(sum.bounds().include_zero())
+        };
+        let sums = terms.sums.iter().map(&mut emit_weight).collect();
+        Rows {
+            table,
+            row_count: self.row_count,
+            sums,
+            keys: terms.keys.iter().map(|x| emitter.emit_term(x)).collect(),
+            has_unproved_sums: false,
+        }
+    }
+}
+
+/// Returns the value of `term` on a row whose committed vectors are all zero.
+fn evaluate_fills(term: &Term, fills: &[VectorFill]) -> I256 {
+    term.evaluate_point(|variable: &Variable| {
+        let fill = fills.iter().find(|x| x.vector == variable.vector);
+        fill.map_or(I256::ZERO, |fill| fill.value.into())
+    })
+}
+
+/// Lowers the degree of a product of a column's validity and a function `f` of its digits. They are
+/// constant under NULL, so `validity * f = f - (1 - validity) * f(NULL)`.
+fn absorb_validity(product: &Term, columns: &[DigitColumn], fills: &[VectorFill]) -> Term {
+    let mut factors = product.list_factors();
+    for column in columns {
+        let is_validity = |factor: &Term| matches!(factor.kind(), Kind::Variable(x) if Some(x.vector) == column.validity);
+        let is_function = |factor: &Term| {
+            let mut vectors = factor.variables().iter().map(|x| &x.vector);
+            factor.has_function() && vectors.all(|x| column.digits.contains(x))
+        };
+        if let Some(validity) = factors.iter().position(is_validity)
+            && let Some(index) = factors.iter().position(is_function)
+        {
+            let function = factors[index].clone();
+            let (bounds, if_null) = (function.bounds(), evaluate_fills(&function, fills));
+            let summands = [(I256::ONE, function), (if_null, factors[validity].clone())];
+            factors[index] =
+                Term::from_sum(-if_null, summands).narrow_bounds(bounds.include_zero());
+            factors.remove(validity);
+        }
+    }
+    match factors.len() < product.list_factors().len() {
+        true => Term::from_product(factors).narrow_bounds(product.bounds()),
+        false => product.clone(),
     }
 }

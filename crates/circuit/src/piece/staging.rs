@@ -36,6 +36,8 @@ struct Choice {
     /// Whether it holds the number of remaining filter factors that a row passes. The weights then
     /// need no product, which often saves the whole row sumcheck.
     counts_passes: bool,
+    /// Whether it holds the remaining conditions of the sums, such as FILTER clauses, to that end.
+    holds_conditions: bool,
 }
 
 /// Returns the cheapest two-stage grouping, if it is cheaper than a direct one.
@@ -53,12 +55,13 @@ pub(super) fn choose_stages(
         .filter(|(bits, _)| (1..=MAX_DENSE_BITS).contains(bits));
     let mut candidates = Vec::from_iter(BTreeSet::from_iter(candidates));
     candidates.truncate(MAX_CANDIDATES);
-    let choices = (0..2usize << candidates.len()).map(|mask| {
+    let choices = (0..4usize << candidates.len()).map(|mask| {
         let selected =
-            (candidates.iter().enumerate()).filter(|(bit, _)| mask >> (bit + 1) & 1 == 1);
+            (candidates.iter().enumerate()).filter(|(bit, _)| mask >> (bit + 2) & 1 == 1);
         Choice {
             variables: selected.flat_map(|(_, (_, x))| x.iter().copied()).collect(),
             counts_passes: mask & 1 == 1,
+            holds_conditions: mask & 2 == 2,
         }
     });
     let (cost, choice) = choices
@@ -67,6 +70,7 @@ pub(super) fn choose_stages(
     let direct = Choice {
         variables: VariableSet::new(),
         counts_passes: false,
+        holds_conditions: false,
     };
     (cost < model.estimate_scan(&direct)).then(|| build_stages(terms, &choice))
 }
@@ -76,6 +80,7 @@ struct CostModel<'a> {
     /// For each factor and key: its cost on the large table, and the part of that cost
     /// that counting passes saves.
     factors: BTreeMap<Term, (u64, u64)>,
+    factor_cost: u64,
 }
 
 impl<'a> CostModel<'a> {
@@ -101,7 +106,11 @@ impl<'a> CostModel<'a> {
             let cost = get_cost(&factor, true);
             factors.insert(factor, (cost, factor_cost));
         }
-        Self { terms, factors }
+        Self {
+            terms,
+            factors,
+            factor_cost,
+        }
     }
 
     /// Returns the part of the large table's cost that depends on the choice.
@@ -109,7 +118,13 @@ impl<'a> CostModel<'a> {
         let remaining = self.factors.iter().filter(|x| !choice.covers(x.0));
         let costs =
             remaining.map(|(_, (cost, saving))| cost - saving * u64::from(choice.counts_passes));
-        costs.sum()
+        let is_multiplied = |condition: &&Term| {
+            let mut products = self.terms.sums.iter().map(Term::list_factors);
+            products.any(|factors| factors.len() > 1 && factors.contains(condition))
+        };
+        let conditions = choice.list_conditions(self.terms);
+        let saving = conditions.iter().filter(is_multiplied).count() as u64 * self.factor_cost;
+        costs.sum::<u64>().saturating_sub(saving)
     }
 
     /// Returns the cost of both stages, or `None` if the dense result is too large.
@@ -117,6 +132,7 @@ impl<'a> CostModel<'a> {
         let remaining_keys = self.terms.keys.iter().filter(|key| !choice.covers(key));
         let mut bits = count_domain_bits(&choice.variables);
         bits += remaining_keys.map(|x| x.bounds().count_bits()).sum::<u32>();
+        bits += choice.list_conditions(self.terms).len() as u32;
         if choice.counts_passes {
             let (_, remaining) = choice.split_factors(&self.terms.filter);
             if !remaining.iter().all(|factor| factor.bounds().is_boolean()) {
@@ -138,6 +154,15 @@ impl Choice {
         self.variables.is_superset(term.variables())
     }
 
+    /// Returns the factors of the sums that become inner keys although they are not covered.
+    fn list_conditions(&self, terms: &RowTerms) -> BTreeSet<Term> {
+        let sums = terms.sums.iter().filter(|_| self.holds_conditions);
+        let factors = sums.flat_map(|sum| self.split_factors(sum).1);
+        factors
+            .filter(|x| x.bounds().is_boolean() && x.has_function())
+            .collect()
+    }
+
     /// Returns the factors of `term` that are covered, and the others.
     fn split_factors(&self, term: &Term) -> (Vec<Term>, Vec<Term>) {
         (term.list_factors().into_iter()).partition(|factor| self.covers(factor))
@@ -147,7 +172,10 @@ impl Choice {
 fn build_stages(terms: &RowTerms, choice: &Choice) -> Stages {
     let mut inner_keys = Vec::from_iter(choice.variables.iter().copied().map(Term::from));
     let remaining_keys = terms.keys.iter().filter(|key| !choice.covers(key));
-    inner_keys.extend(BTreeSet::from_iter(remaining_keys.cloned()));
+    let conditions = choice.list_conditions(terms);
+    inner_keys.extend(BTreeSet::from_iter(
+        remaining_keys.chain(&conditions).cloned(),
+    ));
     let (mut outer_filter, mut inner_filter) = choice.split_factors(&terms.filter);
     let mut pass_count = None;
     if choice.counts_passes && !inner_filter.is_empty() {
@@ -167,7 +195,9 @@ fn build_stages(terms: &RowTerms, choice: &Choice) -> Stages {
 
     let mut inner_sums = Vec::new();
     let mut split_sum = |sum: &Term| {
-        let (outer_factors, inner_factors) = choice.split_factors(sum);
+        let is_outer = |factor: &Term| choice.covers(factor) || conditions.contains(factor);
+        let (outer_factors, inner_factors): (Vec<_>, _) =
+            sum.list_factors().into_iter().partition(is_outer);
         let inner_sum = Term::from_product(inner_factors);
         let existing = inner_sums.iter().position(|other| *other == inner_sum);
         if existing.is_none() {

@@ -152,7 +152,7 @@ impl QueryCircuit {
             row_count: unit.row_count as usize,
         };
         let shapes = units.iter().map(to_shape).collect();
-        Ok(Some(Scan::new(terms, shapes, lowering.list_fills())))
+        Ok(Some(Scan::new(terms, shapes, &lowering)))
     }
 
     /// Returns `None` if no row can pass the filter.

@@ -64,7 +64,7 @@ impl Term {
     /// Rewrites step functions of wide integers as polynomials in step functions whose inputs have
     /// at most `max_index_bits` bits: a lexicographic comparison, most significant digit first.
     pub fn expand_steps(&self, max_index_bits: u32) -> Self {
-        if !self.has_function() || count_domain_bits(self.variables()) <= max_index_bits {
+        if !self.has_function() || fits_index(self, max_index_bits) {
             return self.clone();
         }
         let term = self.map_operands(|operand| operand.expand_steps(max_index_bits));
@@ -77,13 +77,13 @@ impl Term {
         }
         let split = (input.list_weights().into_iter())
             .filter_map(|weight| Some((weight, input.split_digits(weight)?)))
-            .find(|(_, (high, _))| count_domain_bits(high.variables()) <= max_index_bits);
+            .find(|(_, (high, _))| fits_index(high, max_index_bits));
         let Some((weight, (high, low))) = split else {
             return term;
         };
         let inner_starts = function.iter_steps().filter(|step| step.0 % weight != 0);
         let blocks = Vec::from_iter(inner_starts.map(|step| divide_floor(step.0, weight)));
-        let is_last_split = count_domain_bits(low.variables()) <= max_index_bits;
+        let is_last_split = fits_index(&low, max_index_bits);
         let has_many_thresholds = !is_last_split && blocks.len() > 2 * MAX_SPLIT_BLOCKS;
         let blocks = BTreeSet::from_iter(blocks);
         if has_many_thresholds || blocks.len() > MAX_SPLIT_BLOCKS {
@@ -106,6 +106,16 @@ impl Term {
         };
         let expansion = blocks.into_iter().fold(block_starts, add_block);
         expansion.narrow_bounds(term.bounds())
+    }
+
+    /// Returns `(factor, rest)` with `self = factor * part + rest`, if the variables of `part` do
+    /// not occur in `rest`.
+    pub fn extract_multiple(&self, part: &Self) -> Option<(I256, Self)> {
+        let (unit, first) = part.to_linear().1.into_iter().next()?;
+        let (coefficient, _) = (self.to_linear().1.into_iter()).find(|entry| entry.1 == first)?;
+        let factor = coefficient / unit;
+        let rest = Self::from_sum(0, [(I256::ONE, self.clone()), (-factor, part.clone())]);
+        (rest.variables().is_disjoint(part.variables())).then_some((factor, rest))
     }
 
     /// Returns the magnitudes above 1 of the coefficients, in increasing order.
@@ -140,6 +150,11 @@ impl Term {
         let high_bounds = self.bounds().divide(Interval::from_point(weight));
         (low.bounds().max < weight).then(|| (high.narrow_bounds(high_bounds), low))
     }
+}
+
+/// Returns whether one look-up can read all variables of `term`.
+fn fits_index(term: &Term, max_index_bits: u32) -> bool {
+    count_domain_bits(term.variables()) <= max_index_bits
 }
 
 /// Returns the function `block -> function(block * weight)`.

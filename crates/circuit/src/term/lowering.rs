@@ -3,7 +3,9 @@
 use serde::Serialize;
 use tallyhouse_plan::{Expr, Interval, StepFunction, TableBounds};
 use tallyhouse_primitives::I256;
-use tallyhouse_schema::{ColumnIndex, DayRange, Digit, Encoding, Layout, TableSchema, VectorIndex};
+use tallyhouse_schema::{
+    ColumnIndex, ColumnLayout, DayRange, Digit, Encoding, Layout, TableSchema, VectorIndex,
+};
 
 use super::Term;
 use crate::interval::IntervalExt;
@@ -18,6 +20,14 @@ pub(crate) struct VectorFill {
     pub value: i128,
     /// The vector that is 0 on the filled rows. Without one, only padding is filled.
     pub validity: Option<VectorIndex>,
+}
+
+/// The vectors of an integer column.
+pub(crate) struct DigitColumn {
+    pub digits: Vec<VectorIndex>,
+    pub validity: Option<VectorIndex>,
+    /// The value without its lowest digit, if that spans several digits. Absent for the time.
+    pub upper_part: Option<Term>,
 }
 
 /// What is known about the validity of the time column.
@@ -134,6 +144,31 @@ impl<'a> Lowering<'a> {
         }
         fills.retain(|fill| fill.value != 0);
         fills
+    }
+
+    /// Returns every column that is stored as digits.
+    pub fn list_digit_columns(&self) -> Vec<DigitColumn> {
+        let describe = |(column, layout): (ColumnIndex, &ColumnLayout)| {
+            let Encoding::Digits(digits) = &layout.encoding else {
+                return None;
+            };
+            let has_upper_part = digits.len() > 2 && self.get_time_bounds(column).is_none();
+            let extract_upper_part = || {
+                let weight = Term::from_constant(digits[1].weight);
+                self.lower_value(column).divide(weight)
+            };
+            Some(DigitColumn {
+                digits: digits.iter().map(|digit| digit.vector).collect(),
+                validity: layout.validity,
+                upper_part: has_upper_part
+                    .then(extract_upper_part)
+                    .filter(Term::is_affine),
+            })
+        };
+        (0..)
+            .zip(self.layout.columns())
+            .filter_map(describe)
+            .collect()
     }
 
     fn assume_time(self, time_validity: TimeValidity) -> Self {

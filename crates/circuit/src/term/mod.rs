@@ -14,7 +14,7 @@ use std::{
     sync::Arc,
 };
 
-pub(crate) use lowering::{Lowering, VectorFill};
+pub(crate) use lowering::{DigitColumn, Lowering, VectorFill};
 use serde::{Serialize, Serializer};
 use tallyhouse_plan::{Interval, StepFunction};
 use tallyhouse_primitives::{Digest, I256, codec};

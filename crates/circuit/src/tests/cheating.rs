@@ -221,7 +221,7 @@ fn a_minimum_must_be_attained_and_least() {
         ("extreme", 0, &[-9, 0, 100]),
         ("is_attained", 0, &[0, 0, 0, 1, 0, 1, 1]),
     ];
-    assert_rejected(&plan, Stage::Piece, null_row, "the extreme is attained");
+    assert_rejected(&plan, Stage::Piece, null_row, "on bus");
 }
 
 #[test]

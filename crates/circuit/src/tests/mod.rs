@@ -4,5 +4,6 @@ mod cheating;
 mod completeness;
 mod fixture;
 mod generator;
+mod large_scans;
 mod protocol;
 mod shipments;

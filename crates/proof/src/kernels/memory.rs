@@ -9,7 +9,7 @@ const ELEMENT_BYTES: usize = 40;
 /// A tree of this size stays in the processor's caches, so recomputing gains nothing.
 const CACHED_TREE_BYTES: usize = 8 << 20;
 /// Above this size, a tree recomputes a further level even if that takes longer.
-const LARGE_TREE_BYTES: usize = 1 << 30;
+const LARGE_TREE_BYTES: usize = 256 << 20;
 const MAX_FIRST_STORED_LEVEL: usize = 3;
 /// A row sumcheck recomputes its inputs until they fit the larger of these two sizes.
 const ROW_SUMCHECK_BYTES_PER_ROW: usize = 48;

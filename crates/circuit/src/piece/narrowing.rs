@@ -1,0 +1,110 @@
+//! Cheaper comparisons of multi-digit columns whose values are far below their type's limits.
+//!
+//! The prover names a range for all upper digits of a column together. One look-up then proves that
+//! range and compares, in place of one look-up for each upper digit.
+
+use std::collections::BTreeMap;
+
+use tallyhouse_plan::Interval;
+use tallyhouse_primitives::{I256, IntVector};
+use tallyhouse_schema::VectorIndex;
+
+use super::{
+    emitter::{Emitter, MIN_INDEX_BITS, choose_index_bits},
+    scan::{RowTerms, ScanTable},
+};
+use crate::{
+    builder::Wire,
+    gadgets::pack_wires,
+    interval::IntervalExt,
+    packing::Packing,
+    term::{Kind, Term, count_domain_bits},
+};
+
+/// Returns `terms` with each of `upper_parts` that they compare replaced by a new variable of
+/// `table`, if the prover names a range for it.
+pub(super) fn narrow_comparisons(
+    table: &mut ScanTable,
+    terms: &RowTerms,
+    upper_parts: &[Term],
+) -> RowTerms {
+    let mut terms = terms.clone();
+    // Tables have far fewer vectors than there are indexes, so the highest ones are unused.
+    for (vector, upper) in (0..=VectorIndex::MAX).rev().zip(upper_parts) {
+        let replace = |terms: &RowTerms, bounds| {
+            let variable = Term::from_vector(vector, bounds);
+            terms.map_terms(|term| replace_upper_part(term, upper, &variable, &mut BTreeMap::new()))
+        };
+        let index_bits = choose_index_bits(table.presence.table.row_bits);
+        if count_domain_bits(upper.variables()) <= index_bits
+            || replace(&terms, upper.bounds()) == terms
+        {
+            continue;
+        }
+        let mut emitter = Emitter::for_committed(table.presence.table, table.variables.clone(), []);
+        let value = emitter.emit_term(upper);
+        if let Some(bounds) = prove_narrow_range(value, index_bits) {
+            let padding_value = table.evaluate_padding(upper);
+            table.variables.insert(vector, value);
+            table.padding.insert(vector, padding_value);
+            terms = replace(&terms, bounds);
+        }
+    }
+    terms
+}
+
+/// Lets the prover name a range of `value` near zero, or none, and proves it on every row.
+///
+/// # Soundness
+///
+/// `value` must be an integer that does not wrap in the field.
+fn prove_narrow_range(value: Wire, index_bits: u32) -> Option<Interval> {
+    let to_range = |bits: u32| {
+        let length = I256::ONE << bits;
+        let min = (-length / 2).max(value.bounds.min.min(I256::ZERO));
+        Interval::new(min, min + length - 1)
+    };
+    let mut ranges = vec![to_range(MIN_INDEX_BITS)];
+    ranges.extend((index_bits > MIN_INDEX_BITS).then(|| to_range(index_bits)));
+    let class = value
+        .table
+        .builder
+        .choose_class("range class", ranges.len(), || {
+            let actual = value.compute_range();
+            ranges.partition_point(|range| range.union(actual) != *range)
+        });
+    let range = *ranges.get(class)?;
+    // Any look-up proves that its index is in range, and those of the comparisons share its tree.
+    let index = pack_wires(value.table, &Packing::new([range]), &[value]);
+    let parities = (0..=range.get_span().as_usize()).map(|index| index as u8 & 1);
+    index.look_up([IntVector::U8(parities.collect())]);
+    Some(range)
+}
+
+/// Substitutes `variable` for `upper` in each step function of `upper` and at most one other
+/// variable.
+fn replace_upper_part(
+    term: &Term,
+    upper: &Term,
+    variable: &Term,
+    cache: &mut BTreeMap<Term, Term>,
+) -> Term {
+    if !term.has_function() || !term.variables().is_superset(upper.variables()) {
+        return term.clone();
+    }
+    if let Some(replacement) = cache.get(term) {
+        return replacement.clone();
+    }
+    let replacement = if let Kind::Step(input, function) = term.kind()
+        && let Some((factor, rest)) = input.extract_multiple(upper)
+        && rest.is_affine()
+        && rest.variables().len() <= 1
+    {
+        let input = Term::from_sum(0, [(factor, variable.clone()), (I256::ONE, rest)]);
+        input.apply_step(function).narrow_bounds(term.bounds())
+    } else {
+        term.map_operands(|operand| replace_upper_part(operand, upper, variable, cache))
+    };
+    cache.insert(term.clone(), replacement.clone());
+    replacement
+}

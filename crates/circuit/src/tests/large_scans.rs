@@ -1,0 +1,129 @@
+//! Scans of many pages, in which the prover names ranges and widths.
+
+use std::cell::Cell;
+
+use rand::{RngExt, SeedableRng, seq::IndexedRandom};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+use tallyhouse_plan::{AggregateFunction::*, Expr, QueryPlan, QueryResult};
+use tallyhouse_primitives::I256;
+
+use super::{
+    fixture::{Cheat, TestTable, count_seeds},
+    shipments::*,
+};
+
+const UNIT_ROWS: i128 = 1000;
+
+/// Builds `unit_count` units, whose dwells are `get_dwell` of the row number.
+fn build_large_table(
+    unit_count: i128,
+    mut get_dwell: impl FnMut(i128) -> Option<i128>,
+) -> TestTable {
+    let build_unit = |unit| {
+        let rows = UNIT_ROWS * unit..UNIT_ROWS * (unit + 1);
+        rows.map(|row| (row * row % 13, get_dwell(row))).collect()
+    };
+    build_table(&Vec::from_iter((0..unit_count).map(build_unit)))
+}
+
+/// Runs `plan` as one piece, in which the first witness with `label` has `value` on row 0.
+fn run_cheat(
+    table: &TestTable,
+    plan: &QueryPlan,
+    label: &str,
+    value: i32,
+) -> Result<QueryResult, String> {
+    let is_changed = Cell::new(false);
+    let tamper = |actual_label: &'static str, values: &mut Vec<I256>| {
+        if actual_label == label && !is_changed.replace(true) {
+            assert_ne!(values[0], I256::from(value), "{label} is honest");
+            values[0] = value.into();
+        }
+    };
+    let cheat = Cheat {
+        piece: Some(&tamper),
+        ..Cheat::default()
+    };
+    let outcome = table.check_query(plan, table.units.len(), cheat);
+    assert!(is_changed.get(), "there is no witness {label}");
+    outcome
+}
+
+#[test]
+fn comparisons_and_extremes_are_exact_at_every_magnitude() {
+    (0..count_seeds() / 2).into_par_iter().for_each(|seed| {
+        let rng = &mut ChaCha8Rng::seed_from_u64(seed);
+        let limit = 1 << [4, 12, 15, 21, 22, 23, 31].choose(rng).unwrap();
+        let mut values = vec![-limit, limit - 1, -1, 0, 2047, 2048];
+        values.extend((0..4).map(|_| rng.random_range(-limit..limit)));
+        let table = build_large_table(*[5, 17].choose(rng).unwrap(), |_| {
+            let is_random = rng.random_bool(0.5);
+            let value = *values.choose(rng)?;
+            let value = if is_random {
+                rng.random_range(-limit..limit)
+            } else {
+                value
+            };
+            rng.random_bool(0.9).then_some(value)
+        });
+        let draw_condition = |rng: &mut ChaCha8Rng| {
+            let threshold = values.choose(rng).unwrap() + rng.random_range(0..2);
+            let comparison = test_at_least(DWELL, threshold.min(i32::MAX.into()) as i32);
+            match rng.random_range(0..6) {
+                0 => Expr::TRUE,
+                1 => test_at_least(PORT, 3),
+                2 => comparison,
+                3 => Expr::all([Expr::IsValid(DWELL), !comparison]),
+                _ => Expr::all([Expr::IsValid(DWELL), comparison]),
+            }
+        };
+        let functions = [(); 2].map(|()| *[Sum, Count, Sum, Min, Max].choose(rng).unwrap());
+        let mut plan = build_plan(*[PORT, PORT_ID, DAY].choose(rng).unwrap(), &functions);
+        plan.filter = Expr::all([draw_condition(rng), draw_condition(rng)]);
+        plan.aggregates[0].filter = draw_condition(rng);
+        if rng.random() {
+            plan.aggregates[1].is_valid = Expr::TRUE;
+        }
+        let result = table.check_query(&plan, table.units.len(), Cheat::default());
+        assert_eq!(result, Ok(table.execute_reference(&plan)), "seed {seed}");
+    });
+}
+
+#[test]
+fn a_named_range_must_hold_on_every_row() {
+    for outlier in [1 << 22, -(1 << 22) - 1] {
+        let table = build_large_table(33, |row| Some(if row == 4321 { outlier } else { row }));
+        // The second threshold lies outside the range, so its comparison becomes a constant.
+        for threshold in [100, outlier as i32 + i32::from(outlier < 0), 1 << 30 | 1] {
+            let plan = QueryPlan {
+                filter: test_at_least(DWELL, threshold | 1),
+                ..build_plan(PORT, &[Count])
+            };
+            run_cheat(&table, &plan, "range class", 0).expect_err("the range is too narrow");
+        }
+    }
+}
+
+#[test]
+fn a_wider_class_than_necessary_is_harmless() {
+    let table = build_large_table(5, |row| Some(row * 7 % 5003));
+    let plan = QueryPlan {
+        filter: test_at_least(DWELL, 100),
+        ..build_plan(PORT, &[Max])
+    };
+    for label in ["range class", "width class"] {
+        let outcome = run_cheat(&table, &plan, label, 200);
+        assert_eq!(outcome, Ok(table.execute_reference(&plan)));
+    }
+}
+
+#[test]
+fn the_bus_of_an_extreme_proves_the_sums_and_the_width() {
+    let table = build_large_table(5, |row| Some(row * 100_003));
+    let mut plan = build_plan(PORT, &[Sum, Max]);
+    plan.aggregates[1].is_valid = Expr::TRUE;
+    for (label, value) in [("width class", 0), ("group sum", 1), ("is_attained", 1)] {
+        run_cheat(&table, &plan, label, value).expect_err(label);
+    }
+}
