@@ -1,4 +1,4 @@
-//! Arrow arrays, from Parquet files or data frames, as values of a table's columns.
+//! Arrow arrays, from Parquet files, as values of a table's columns.
 
 use arrow::{
     array::{Array, ArrayRef, AsArray, RecordBatch},
@@ -28,16 +28,6 @@ pub(crate) struct ArrowConverter {
     options: ReadOptions,
 }
 
-/// Converts `batch`, whose first row has the index `first_row` in its input. Columns match by name.
-pub fn convert_record_batch(
-    batch: &RecordBatch,
-    first_row: u64,
-    schema: &TableSchema,
-    options: &ReadOptions,
-) -> Result<RowBatch, InputError> {
-    ArrowConverter::new(batch.schema_ref(), schema, options)?.convert_batch(batch, first_row)
-}
-
 impl ArrowConverter {
     pub fn new(
         input: &Schema,
@@ -59,6 +49,7 @@ impl ArrowConverter {
         })
     }
 
+    /// `first_row` is the index of the batch's first row in its input.
     pub fn convert_batch(
         &self,
         batch: &RecordBatch,

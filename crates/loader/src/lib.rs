@@ -1,4 +1,4 @@
-//! Reads CSV, JSON Lines, Parquet and Arrow data as rows of a table, and loads them.
+//! Reads CSV, JSON Lines and Parquet as rows of a table, and loads them.
 
 mod blocks;
 mod columnar;
@@ -16,7 +16,6 @@ mod source;
 mod stream;
 mod text;
 
-pub use columnar::convert_record_batch;
 pub use error::{InputError, Location};
 pub use inference::{SchemaProposal, propose_schema};
 pub use load::{CheckedFile, Loader};
