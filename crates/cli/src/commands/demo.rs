@@ -20,7 +20,10 @@ use tallyhouse_loader::{CheckedFile, Loader, ReadOptions, Source, read_file};
 use tallyhouse_plan::Cell;
 use tallyhouse_primitives::codec;
 use tallyhouse_verifier::Answer;
-use tokio::time::Instant;
+use tokio::{
+    signal::unix::{SignalKind, signal},
+    time::Instant,
+};
 use tokio_util::sync::CancellationToken;
 
 use super::client_arguments::listen_for_termination;
@@ -261,6 +264,8 @@ async fn run_steps(network: &mut LocalNetwork, directory: &Path) -> anyhow::Resu
 
 pub async fn run_demo() -> anyhow::Result<()> {
     let (start, termination) = (Instant::now(), listen_for_termination()?);
+    // The nodes outlive a terminal that is closed.
+    let mut hangup = signal(SignalKind::hangup())?;
     let directory = tempfile::Builder::new()
         .prefix("tallyhouse-demo-")
         .tempdir()?;
@@ -276,6 +281,7 @@ pub async fn run_demo() -> anyhow::Result<()> {
     let result = tokio::select! {
         biased;
         () = termination => Err(ClientError::unavailable("the demo was interrupted").into()),
+        _ = hangup.recv() => Ok(()),
         result = run_steps(&mut network, directory.path()) => result,
     };
     network.stop_nodes()?;
