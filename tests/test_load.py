@@ -2,11 +2,12 @@
 
 import gzip
 import signal
+import subprocess
 from pathlib import Path
 
 import duckdb
 
-from network import User, run_network
+from network import EXECUTABLE, User, run_network
 
 HEADER = "id,port\n"
 
@@ -35,6 +36,9 @@ def test_bad_line_saves_nothing_and_repeats_add_nothing(owner: User, tmp_path: P
     compressed = tmp_path / "rows.gz"
     compressed.write_bytes(gzip.compress(path.read_bytes().replace(b",", b";")))
     assert "0 rows saved, 51 skipped" in owner.run_command("load", "fixed", compressed).stderr
+    with path.open() as file:
+        command = [str(EXECUTABLE), "load", "--profile", str(owner.profile), "fixed", "-"]
+        subprocess.run(command, stdin=file, check=True)
     assert_has_ids(owner, "fixed", range(51))
     assert "51 rows saved" in owner.run_command("load", "--allow-duplicates", "fixed", path).stderr
 

@@ -3,6 +3,7 @@
 use std::{
     fs::File,
     io::{self, Cursor, Read, Seek},
+    os::fd::AsFd,
     path::{Path, PathBuf},
     sync::{
         Arc,
@@ -27,6 +28,8 @@ use crate::{
 const GZIP_SIGNATURE: &[u8] = b"\x1f\x8b";
 const PARQUET_SIGNATURE: &[u8] = b"PAR1";
 const ZIP_SIGNATURE: &[u8] = b"PK\x03\x04";
+/// On Linux, each opening of it has its own position.
+const STANDARD_INPUT_PATH: &str = "/dev/stdin";
 const PARQUET_BATCH_ROWS: usize = 16_384;
 const MAX_LEADING_BLANK_BYTES: usize = 4_096;
 
@@ -95,9 +98,13 @@ fn starts_with_object(reader: &mut BlockReader) -> Result<bool, InputError> {
 }
 
 impl Source {
-    /// The path `-` is standard input.
+    /// The path `-` is standard input. Redirected from the start of a file, it is that file.
     pub fn from_path(path: &Path) -> Result<Self, InputError> {
         if path == Path::new("-") {
+            let mut input = File::from(io::stdin().as_fd().try_clone_to_owned()?);
+            if input.metadata()?.is_file() && input.stream_position()? == 0 {
+                return Self::from_path(Path::new(STANDARD_INPUT_PATH));
+            }
             return Ok(Self {
                 path: None,
                 byte_count: None,
