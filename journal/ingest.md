@@ -49,3 +49,7 @@ Building a block took 9.9 us per row, nearly all of it MSMs at three levels. The
 ## Simulation
 
 A sans-I/O state machine was the plan. Tokio's paused clock runs the shipping async code instead, with three substitutions: inline work, seeded entropy and a seeded reference string. Tokio's `watch` wakes subscribers in random order, so each node has one subscriber, which notifies the others in FIFO order. A seed takes 0.25 s of CPU.
+
+Three planted bugs tested the tests. A missing directory sync failed 14 of 16 seeds. Deleting undecided chunks passed 64 seeds and failed one scenario. Deleting a segment before its new holders are final passed everything, because migration always beat the 70-second delay; the migration scenario now blocks the new replicas first, and fails on it.
+
+Seeds 0 to 9,999 pass.

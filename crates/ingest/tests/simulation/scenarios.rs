@@ -291,14 +291,28 @@ fn bulk_rows_reach_only_a_quorum_and_only_assigned_nodes_can_fetch_them() {
 }
 
 #[test]
-fn full_segments_migrate_and_old_holders_delete_them() {
+fn full_segments_migrate_and_old_holders_delete_them_only_afterwards() {
     run_simulated(async {
         let (mut fixture, writer) = (Fixture::start(6, 2, 1, 0).await, Writer::new(0, STREAM, 0));
+        let candidates = fixture.get_lane(STREAM).candidates;
+        for (id, node) in &fixture.network.nodes {
+            node.disk.set_full(!candidates.contains(id));
+        }
         for index in 0..8 {
             fixture
                 .save_batch(&writer, 1 + index * 1_024..1 + (index + 1) * 1_024)
                 .await;
         }
+        fixture.wait_for_seconds(120).await;
+        assert!(!fixture.is_repaired());
+        for (segment, unit) in fixture.list_units() {
+            assert!(fixture.list_copies(segment, &unit).len() >= 3);
+        }
+        fixture
+            .network
+            .nodes
+            .values()
+            .for_each(|node| node.disk.set_full(false));
         fixture.wait_for_seconds(120).await;
         assert!(fixture.is_repaired());
         let mut migrated_count = 0;
