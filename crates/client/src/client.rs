@@ -33,6 +33,7 @@ pub struct StatementOptions {
 pub struct Client {
     session: Arc<Session>,
     namespace: Identity,
+    pub(crate) max_price: Option<u64>,
     pub(crate) caches: Arc<QueryCaches>,
     pub(crate) wallet: Arc<Wallet>,
     pub(crate) delivery_gate: DeliveryGate,
@@ -67,6 +68,7 @@ impl Client {
             wallet: Arc::new(Wallet::new(session.clone())),
             session,
             namespace,
+            max_price: None,
             caches: Arc::new(QueryCaches::new(verifier_key)),
             delivery_gate: DeliveryGate::default(),
             writers: WriterCache::default(),
@@ -74,7 +76,10 @@ impl Client {
     }
 
     pub fn from_profile(profile: &Profile) -> Result<Self, ClientError> {
-        Self::new(Arc::new(profile.open_session()), profile.namespace)
+        Ok(Self {
+            max_price: profile.max_price,
+            ..Self::new(Arc::new(profile.open_session()), profile.namespace)?
+        })
     }
 
     pub fn session(&self) -> &Arc<Session> {

@@ -2,15 +2,16 @@
 
 use std::sync::Arc;
 
-use tallyhouse_ledger::{Grant, StateQuery, StateReader, Table};
+use tallyhouse_ledger::{Grant, ProvenState, StateQuery, StateReader, Table};
 use tallyhouse_schema::{Column, Role};
 use tallyhouse_sql::{Bindings, Datum, OutputColumn, Query, QueryOutput, SqlType, TableName};
 use tokio::time::Instant;
 
 use crate::{
-    Client, ClientError, QueryResponse,
+    Advance, Client, ClientError, QueryResponse,
     catalog::compile_query,
     query::{Attempt, RemoteCatalog},
+    retry_until,
 };
 
 #[derive(Clone, Copy)]
@@ -115,17 +116,23 @@ impl Client {
                 state.list_tables(namespace)
             })
             .await?;
-        let queries = heads
-            .iter()
-            .map(|(_, head)| StateQuery::TableById(head.table))
-            .collect();
-        self.read_current_state(queries, deadline, |state| {
-            heads
-                .iter()
-                .filter_map(|(_, head)| state.get_table(head.table))
-                .collect()
-        })
-        .await
+        let queries = Vec::from_iter(heads.iter().map(|(_, x)| StateQuery::TableById(x.table)));
+        let read_tables = |state: &ProvenState<'_>| {
+            Vec::from_iter(heads.iter().filter_map(|(_, x)| state.get_table(x.table)))
+        };
+        // The result shows versions, so it takes part in the order of answers.
+        let attempt = || async {
+            let (session, header) = (self.session(), self.choose_current_header());
+            let read = (session.read_state(header, queries.clone(), read_tables)).await?;
+            let heads = read.value.iter().map(|table| table.head.clone()).collect();
+            match session.advance_marks(read.header().height, heads).await? {
+                Advance::Current { .. } => Ok(read.value),
+                Advance::Overtaken { height } => Err(ClientError::unavailable(format!(
+                    "the state at height {height} overtook the list of tables"
+                ))),
+            }
+        };
+        retry_until(deadline, attempt).await
     }
 
     pub(crate) async fn show_tables(

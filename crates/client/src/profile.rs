@@ -26,6 +26,8 @@ pub struct ProfileFile {
     pub namespace: Option<String>,
     /// Where the client keeps its high-water mark. Defaults to `state`.
     pub state_dir: Option<PathBuf>,
+    /// The most credits that one answer may cost. Defaults to no limit.
+    pub max_price: Option<u64>,
 }
 
 #[derive(Debug, Clone)]
@@ -35,6 +37,7 @@ pub struct Profile {
     pub namespace: Identity,
     /// May not exist yet.
     pub state_dir: PathBuf,
+    pub max_price: Option<u64>,
 }
 
 impl ProfileFile {
@@ -58,6 +61,7 @@ impl Profile {
             key,
             namespace: namespace.map_err(FileError::attribute_to(path))?,
             state_dir: path.with_file_name(file.state_dir.unwrap_or("state".into())),
+            max_price: file.max_price,
         })
     }
 

@@ -83,6 +83,7 @@ pub(crate) struct RemoteSource<'a> {
     session: &'a Session,
     caches: &'a Arc<QueryCaches>,
     wallet: &'a Arc<Wallet>,
+    max_price: Option<u64>,
     statement_id: [u8; 16],
     minimum: HeaderMinimum,
     deadline: Instant,
@@ -101,6 +102,7 @@ impl<'a> RemoteSource<'a> {
             session: client.session(),
             caches: &client.caches,
             wallet: &client.wallet,
+            max_price: client.max_price,
             statement_id,
             minimum,
             deadline,
@@ -189,6 +191,11 @@ impl<'a> RemoteSource<'a> {
         let mut coordinators = self.rank_coordinators(table_id, compute_plan_id(table, plan));
         let price = table.get_aggregate_terms().map(|terms| terms.price);
         if let Some(price @ 1..) = price {
+            if let Some(limit) = self.max_price.filter(|limit| price > *limit) {
+                return Err(ClientError::denied(format!(
+                    "an answer costs {price} credits, and the profile's max_price is {limit}"
+                )));
+            }
             coordinators = self
                 .wallet
                 .select_funded(table_id, price, coordinators, self.deadline)

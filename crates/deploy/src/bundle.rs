@@ -179,6 +179,7 @@ fn write_profiles(directory: &Path) -> anyhow::Result<[String; 4]> {
             key,
             namespace: Some(identities[0].clone()),
             state_dir: None,
+            max_price: None,
         };
         profile.save(&directory.join(name).with_extension("toml"))?;
     }

@@ -142,9 +142,12 @@ impl Fixture {
         writer.write_rows(RowBatch { columns }).await.unwrap();
     }
 
-    pub fn open_client(&self, profile: &str) -> Client {
-        let profile = Profile::load(&self.network.get_profile_path(profile)).unwrap();
-        Client::from_profile(&profile).unwrap()
+    pub fn load_profile(&self, name: &str) -> Profile {
+        Profile::load(&self.network.get_profile_path(name)).unwrap()
+    }
+
+    pub fn open_client(&self, profile_name: &str) -> Client {
+        Client::from_profile(&self.load_profile(profile_name)).unwrap()
     }
 
     /// Sets the mode of `nodes`, and waits until each has applied it.

@@ -44,9 +44,7 @@ async fn each_delivered_answer_is_charged_once() {
     fixture.grant_aggregate("price = 5").await;
     let initial_balance = read_account(&fixture.buyer).await.balance;
     // More than the credit window, and from two clients with one key.
-    let second_client =
-        Client::from_profile(&Profile::load(&fixture.network.get_profile_path("buyer")).unwrap())
-            .unwrap();
+    let second_client = fixture.open_client("buyer");
     for _ in 0..5 {
         let queries = [&fixture.buyer, &second_client]
             .repeat(5)
@@ -120,7 +118,7 @@ async fn a_buyer_that_does_not_pay_is_cut_off_at_the_credit_window() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_query_budget_and_a_low_balance_deny_answers() {
+async fn a_query_budget_a_low_balance_and_a_price_limit_deny_answers() {
     let fixture = Fixture::start_with_rows().await;
     let balance = read_account(&fixture.buyer).await.balance;
     fixture
@@ -131,6 +129,20 @@ async fn a_query_budget_and_a_low_balance_deny_answers() {
         error.kind == ErrorKind::Denied && error.message.contains("balance"),
         "{error}"
     );
+
+    fixture.grant_aggregate("price = 6").await;
+    let profile = Profile {
+        max_price: Some(5),
+        ..fixture.load_profile("buyer")
+    };
+    let error = run_sql(&Client::from_profile(&profile).unwrap(), COUNT_ROWS)
+        .await
+        .unwrap_err();
+    assert!(
+        error.kind == ErrorKind::Denied && error.message.contains("max_price"),
+        "{error}"
+    );
+    assert_eq!(read_account(&fixture.buyer).await.balance, balance);
 
     fixture.grant_aggregate("query_budget = 1").await;
     let coordinator_count = fixture.network.genesis().candidate_count();

@@ -1,6 +1,6 @@
 //! The owner's queries.
 
-use tallyhouse_client::{ErrorKind, SavedAnswer};
+use tallyhouse_client::{Client, ErrorKind, Profile, SavedAnswer};
 
 use crate::fixture::*;
 
@@ -88,10 +88,26 @@ async fn a_saved_answer_verifies_offline_only_for_its_own_query() {
     );
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn no_query_may_read_a_version_older_than_a_listed_one() {
+    let (fixture, state_directory) = (Fixture::start().await, tempfile::tempdir().unwrap());
+    let profile = Profile {
+        state_dir: state_directory.path().into(),
+        ..fixture.load_profile("owner")
+    };
+    let reader = Client::from_profile(&profile).unwrap();
+    let older = fixture.read_table(&reader).await;
+    fixture.append_rows(0..10).await;
+    assert!(query_lines(&reader, "SHOW TABLES").await[0].ends_with(",10"));
+    let (height, head) = (older.header().height, older.table.head.clone());
+    let newer_height = reader.session().find_newer_height(height, head).await;
+    assert!(newer_height.unwrap() > Some(height));
+}
+
 #[cfg(feature = "byzantine")]
 #[tokio::test(flavor = "multi_thread")]
 async fn one_honest_coordinator_suffices_and_liars_alone_yield_no_rows() {
-    use tallyhouse_client::{Client, Profile, StatementOptions};
+    use tallyhouse_client::StatementOptions;
     use tallyhouse_deploy::Faults;
     use tallyhouse_rpc::Misbehavior;
 

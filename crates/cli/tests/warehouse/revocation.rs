@@ -72,7 +72,7 @@ async fn an_answer_in_progress_is_withheld_after_a_revocation() {
     );
     // On a loaded machine the coordinator may finish before it learns of the revocation.
     if revoked_after.unwrap() < SLOW_DELAY {
-        let kind = reply.err().expect("the answer was delivered").kind;
+        let kind = reply.map(drop).expect_err("the answer was delivered").kind;
         assert!(matches!(kind, ErrorKind::Denied | ErrorKind::Unavailable));
     }
 }
