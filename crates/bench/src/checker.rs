@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, HashMap};
 
 use rand::seq::SliceRandom;
 use serde::Serialize;
+use tallyhouse_client::ErrorKind;
 use tallyhouse_plan::Suppression;
 
 use crate::{
-    history::{Answer, History, NamedState, QueryEvent, Receipt, WriteEvent},
+    history::{Answer, History, NamedState, Outcome, QueryEvent, Receipt, WriteEvent},
     oracle::{OracleRequest, StreamedRows, evaluate_requests},
     workload::{Generator, QueryClass, derive_rng},
 };
@@ -25,8 +26,13 @@ pub enum ViolationKind {
     ForkedVersion,
     /// A client was given an older version after a newer one.
     VersionWentBack,
-    /// An answer's state was more than 10 seconds old at delivery.
+    /// An answer's state was more than 10 seconds old at delivery, by its header's timestamp or by
+    /// the time at which any client had a newer version.
     StaleAnswer,
+    /// A valid request failed with an error other than "unavailable", or an idle network refused one.
+    WrongRefusal,
+    /// A buyer paid more or less than the prices of its delivered answers.
+    WrongCharge,
 }
 
 #[derive(Debug, Clone, Serialize)]
@@ -144,6 +150,9 @@ pub fn check_history(history: &History, sample_size: usize) -> Verdict {
     }
     check_receipts(history, &mut verdict);
     check_client_order(history, &mut verdict);
+    check_hidden_versions(history, &mut verdict);
+    check_refusals(history, &mut verdict);
+    check_payments(history, &mut verdict);
     for event in &history.queries {
         if let Some(age_ms) = event
             .compute_state_age_ms()
@@ -297,6 +306,84 @@ fn check_client_order(history: &History, verdict: &mut Verdict) {
                 .partition_point(|(earlier, ..)| earlier.timing.done_at < event.timing.sent_at);
             report(event, *version, newest_versions[earlier_count]);
             newest_versions.push(newest_versions[index].max(*version));
+        }
+    }
+}
+
+/// Checks freshness without trusting timestamps: no answer lacks a version that any client had
+/// received more than 10 seconds earlier.
+fn check_hidden_versions(history: &History, verdict: &mut Verdict) {
+    let receipts = history.writes.iter().flat_map(|write| {
+        let states = write.receipts.iter().map(|receipt| &receipt.state);
+        states.map(|state| (write.timing.done_at, state))
+    });
+    let answers = history.iter_answers().flat_map(|(event, answer)| {
+        (answer.states.iter()).map(|state| (event.timing.done_at, state))
+    });
+    // For each table and version, the first time at which it or a newer one was received.
+    let mut first_times = HashMap::<_, BTreeMap<_, _>>::new();
+    let mut observations = Vec::from_iter(receipts.chain(answers));
+    observations.sort_by_key(|(time, _)| *time);
+    for (time, state) in observations {
+        let times = first_times.entry(&state.table).or_default();
+        if times.range(state.version..).next().is_none() {
+            times.insert(state.version, time);
+        }
+    }
+    for (event, answer) in history.iter_answers() {
+        for state in &answer.states {
+            let newer = first_times[&state.table].range(state.version + 1..).next();
+            let Some((version, time)) = newer else {
+                continue;
+            };
+            let age_ms = event.timing.done_at.saturating_sub(*time) as f64 / 1e3;
+            if age_ms > MAX_STATE_AGE_MS {
+                let message = format!(
+                    "{} names version {}, and version {version} was received {age_ms:.0} ms earlier",
+                    describe_query(event),
+                    state.version
+                );
+                verdict.add_violation(ViolationKind::StaleAnswer, message);
+            }
+        }
+    }
+}
+
+/// The generated requests are all valid, permitted and funded, so a fault may only delay them. The
+/// idle queries must succeed, or a network that lost its rows would pass by answering nothing.
+fn check_refusals(history: &History, verdict: &mut Verdict) {
+    if history.run.dataset.is_none() {
+        return;
+    }
+    let queries = history.queries.iter().filter_map(|event| {
+        let Outcome::Error(failure) = &event.outcome else {
+            return None;
+        };
+        let is_idle = event.class == QueryClass::Idle;
+        Some((&event.client, event.timing, failure, is_idle))
+    });
+    let writes = (history.writes.iter())
+        .filter_map(|write| Some((&write.client, write.timing, write.error.as_ref()?, false)));
+    for (client, timing, failure, is_idle) in queries.chain(writes) {
+        if is_idle || failure.code != ErrorKind::Unavailable.to_exit_code() {
+            let message = format!(
+                "the request of {client} at {} failed with exit code {}: {}",
+                timing.due_at, failure.code, failure.message
+            );
+            verdict.add_violation(ViolationKind::WrongRefusal, message);
+        }
+    }
+}
+
+fn check_payments(history: &History, verdict: &mut Verdict) {
+    for payment in &history.payments {
+        let (settled, expected) = (payment.settled_amount, payment.reported_amount);
+        if settled != expected {
+            let message = format!(
+                "{} paid {settled} credits, expected {expected} for its delivered answers",
+                payment.client
+            );
+            verdict.add_violation(ViolationKind::WrongCharge, message);
         }
     }
 }

@@ -27,6 +27,7 @@ pub enum Event {
     Write(WriteEvent),
     Fault(FaultEvent),
     Usage(Usage),
+    Payment(PaymentEvent),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -87,6 +88,9 @@ pub struct Answer {
     pub states: Vec<NamedState>,
     /// The order of delivery within one incarnation of the client.
     pub delivery_sequence: u64,
+    /// The credits that the client reported as paid.
+    #[serde(default)]
+    pub price: u64,
     pub proof_bytes: u64,
     pub verify_microseconds: u64,
 }
@@ -127,6 +131,16 @@ pub struct FaultEvent {
     pub description: String,
 }
 
+/// One buyer's payments in a run, including that for its unrecorded first query.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PaymentEvent {
+    pub client: String,
+    /// The credits that the client reported with the answers that it delivered.
+    pub reported_amount: u64,
+    /// The increase of the buyer's settled credits in the signed state.
+    pub settled_amount: u64,
+}
+
 /// The resources that one driver process measured during the timed load.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub struct Usage {
@@ -156,6 +170,7 @@ pub struct History {
     pub earlier_writes: Vec<WriteEvent>,
     pub faults: Vec<FaultEvent>,
     pub usages: Vec<Usage>,
+    pub payments: Vec<PaymentEvent>,
 }
 
 /// Appends events to a file, once it has one. Any thread may use it.
@@ -272,6 +287,7 @@ impl History {
             earlier_writes: Vec::new(),
             faults: Vec::new(),
             usages: Vec::new(),
+            payments: Vec::new(),
         }
     }
 
@@ -305,6 +321,7 @@ impl History {
                     (Event::Query(query), true) => history.queries.push(query),
                     (Event::Fault(fault), true) => history.faults.push(fault),
                     (Event::Usage(usage), true) => history.usages.push(usage),
+                    (Event::Payment(payment), true) => history.payments.push(payment),
                 }
             }
         }

@@ -4,12 +4,13 @@ use serde_json::{json, value::to_raw_value};
 use tallyhouse_bench::{
     checker::{Verdict, ViolationKind, check_history},
     history::{
-        Answer, FORMAT_VERSION, History, NamedState, Outcome, QueryEvent, Receipt, RunInfo, Timing,
-        WriteEvent,
+        Answer, FORMAT_VERSION, History, NamedState, Outcome, PaymentEvent, QueryEvent, Receipt,
+        RunInfo, Timing, WriteEvent,
     },
     report::Report,
     workload::{Dataset, Function, Generator, Query, QueryClass, StreamBatch, WorkloadName},
 };
+use tallyhouse_client::ClientError;
 
 const START_MS: u64 = 1_800_000_000_000;
 const DATASET: Dataset = Dataset {
@@ -87,6 +88,7 @@ fn build_query(version: u64, timing: Timing, delivery_sequence: u64) -> QueryEve
             has_suppressed_groups: false,
             states: vec![build_state(version)],
             delivery_sequence,
+            price: 5,
             proof_bytes: 1_000,
             verify_microseconds: 1_000,
         }),
@@ -262,11 +264,45 @@ fn finds_a_stale_answer() {
 }
 
 #[test]
+fn finds_a_stale_answer_under_a_false_timestamp() {
+    assert_violation(ViolationKind::StaleAnswer, |history| {
+        history.queries.push(QueryEvent {
+            client: "other".into(),
+            ..build_query(2, build_timing(13_000, 13_101), 1)
+        });
+        get_last_answer(history).states[0].signed_at_ms = START_MS + 13_000;
+    });
+}
+
+#[test]
+fn finds_wrong_refusals() {
+    let (denied, unavailable) = (ClientError::denied(""), ClientError::unavailable(""));
+    for (error, class) in [(denied, QueryClass::AdHoc), (unavailable, QueryClass::Idle)] {
+        assert_violation(ViolationKind::WrongRefusal, |history| {
+            history.queries[2].class = class;
+            history.queries[2].outcome = Outcome::Error((&error).into());
+        });
+    }
+}
+
+#[test]
+fn finds_a_missing_and_a_repeated_charge() {
+    for settled_amount in [10, 20] {
+        assert_violation(ViolationKind::WrongCharge, |history| {
+            history.payments.push(PaymentEvent {
+                client: "buyer".into(),
+                reported_amount: 15,
+                settled_amount,
+            })
+        });
+    }
+}
+
+#[test]
 fn reports_answers_after_an_unconfirmed_write_as_undetermined() {
     let verdict = check_changed_history(|history| {
         history.writes[2].receipts.clear();
-        history.writes[2].error =
-            Some((&tallyhouse_client::ClientError::unavailable("timed out")).into());
+        history.writes[2].error = Some((&ClientError::unavailable("timed out")).into());
         history.writes[2].unconfirmed_row_count = BATCH_ROWS.into();
     });
     assert!(verdict.violations.is_empty(), "{verdict:#?}");
@@ -277,8 +313,7 @@ fn reports_answers_after_an_unconfirmed_write_as_undetermined() {
 fn report_counts_latency_from_the_due_time_and_errors_as_misses() {
     let mut history = build_history();
     history.queries[1].timing.due_at -= 400_000;
-    history.queries[2].outcome =
-        Outcome::Error((&tallyhouse_client::ClientError::unavailable("refused")).into());
+    history.queries[2].outcome = Outcome::Error((&ClientError::unavailable("refused")).into());
     let report = Report::new(&history, Verdict::default());
     let latency_ms = report.queries["all"].latency_ms;
     assert_eq!(

@@ -1,6 +1,6 @@
 //! Statements of credits, from the verified state.
 
-use tallyhouse_ledger::{StateQuery, StateReader};
+use tallyhouse_ledger::{StateQuery, StateReader, TableId};
 use tallyhouse_primitives::Identity;
 use tallyhouse_sql::{Datum, TableName};
 use tokio::time::Instant;
@@ -33,6 +33,16 @@ impl Client {
             account.contributor_revenue,
         ];
         Ok(Listing::Account.build_response([totals.map(to_integer).to_vec()]))
+    }
+
+    /// Waits until the state has every payment that this client made for `table`. Operators settle
+    /// within seconds, but one that fails first is otherwise paid only with its next answer.
+    pub async fn settle_payments(
+        &self,
+        table: TableId,
+        deadline: Instant,
+    ) -> Result<(), ClientError> {
+        self.wallet.settle_vouchers(table, deadline).await
     }
 
     /// Returns a table's audit log: each buyer's settled answers, and each writer's rows and revenue.

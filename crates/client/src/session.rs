@@ -242,6 +242,13 @@ impl Session {
         task.await.map_err(ClientError::unavailable)?
     }
 
+    /// Sends a record to one node. A node may acknowledge it and drop it, so each call tries others.
+    pub(crate) async fn submit_record(&self, request: &SubmitRecord) -> Result<(), ClientError> {
+        let submit = async |node| Ok(self.pool.call(node, request, CALL_TIMEOUT).await?);
+        self.call_any(choose_read_nodes(&self.genesis), READ_HEDGE_DELAY, submit)
+            .await
+    }
+
     /// Executes `operations` atomically, and returns a finalized header that includes them.
     ///
     /// The transaction expires at `deadline`, so it cannot take effect long after a timeout.
@@ -265,12 +272,7 @@ impl Session {
 
         let submit_repeatedly = async {
             loop {
-                // A node may acknowledge the record and drop it, so each round tries other nodes.
-                let submit = async |node| Ok(self.pool.call(node, &request, CALL_TIMEOUT).await?);
-                match self
-                    .call_any(choose_read_nodes(&self.genesis), READ_HEDGE_DELAY, submit)
-                    .await
-                {
+                match self.submit_record(&request).await {
                     Err(error) if !error.is_retryable() => return error,
                     _ => tokio::time::sleep(RESUBMIT_INTERVAL).await,
                 }

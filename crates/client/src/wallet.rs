@@ -11,11 +11,7 @@ use tallyhouse_primitives::{ClusterId, NodeId, Signed};
 use tallyhouse_rpc::messages::{chain::SubmitRecord, query::PayVoucher};
 use tokio::{task::JoinSet, time::Instant};
 
-use crate::{
-    ClientError, Session, retry_until,
-    session::{CALL_TIMEOUT, READ_HEDGE_DELAY},
-    state_file::StateFile,
-};
+use crate::{ClientError, Session, retry_until, session::CALL_TIMEOUT, state_file::StateFile};
 
 /// An escrow is filled for this many answers, and refilled in the background at half of that.
 const FUNDED_ANSWER_COUNT: u64 = 200;
@@ -136,10 +132,6 @@ impl Wallet {
                 PayVoucher(signed.clone()),
                 SubmitRecord(Record::Settlement(signed)),
             );
-            let settle = |node| {
-                let call = session.pool().call(node, &settlement, CALL_TIMEOUT);
-                async { Ok(call.await?) }
-            };
             let pay_or_settle = || async {
                 match session
                     .pool()
@@ -147,7 +139,7 @@ impl Wallet {
                     .await
                 {
                     Ok(()) => Ok(()),
-                    Err(_) => session.call_any_node(READ_HEDGE_DELAY, settle).await,
+                    Err(_) => session.submit_record(&settlement).await,
                 }
             };
             retry_until(Instant::now() + PAYMENT_TIMEOUT, pay_or_settle).await
@@ -164,6 +156,40 @@ impl Wallet {
     pub async fn flush_tasks(&self) {
         let tasks = std::mem::take(&mut *self.tasks.lock());
         let _ = tokio::time::timeout(FLUSH_TIMEOUT, tasks.join_all()).await;
+    }
+
+    /// Submits each voucher of `table` that is ahead of its escrow, until the state has them all.
+    pub async fn settle_vouchers(
+        &self,
+        table: TableId,
+        deadline: Instant,
+    ) -> Result<(), ClientError> {
+        let session = &self.session;
+        let submit_unsettled = || async {
+            self.read_funds(table, 0, deadline).await?;
+            let mut unsettled_count = 0;
+            for cluster in session.genesis().list_clusters() {
+                let escrow = self.get_escrow(table, cluster);
+                if escrow.balance == 0 {
+                    continue;
+                }
+                let signed = self.sign_latest_voucher(table, cluster)?;
+                if signed.message.amount > escrow.settled_amount {
+                    unsettled_count += 1;
+                    // A refusal means that the operator settled it first. The next read decides.
+                    _ = session
+                        .submit_record(&SubmitRecord(Record::Settlement(signed)))
+                        .await;
+                }
+            }
+            match unsettled_count {
+                0 => Ok(()),
+                _ => Err(ClientError::unavailable(format!(
+                    "{unsettled_count} vouchers of table {table} are not settled"
+                ))),
+            }
+        };
+        retry_until(deadline, submit_unsettled).await
     }
 
     /// Returns for each coordinator the credits in its escrow that no voucher covers.

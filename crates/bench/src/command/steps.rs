@@ -11,12 +11,13 @@ use std::{
 use anyhow::ensure;
 use futures::future::try_join_all;
 use tallyhouse_ledger::Table;
+use tokio::runtime::Handle;
 
 use super::{Bench, Step};
 use crate::{
-    driver::{self, Driver, MIN_GROUP_SIZE, ScheduledQuery},
+    driver::{self, Driver, MIN_GROUP_SIZE, PaymentAudit, ScheduledQuery},
     history::{Event, FORMAT_VERSION, QueryEvent, RunInfo, Usage},
-    local::{FaultStep, LocalNodes, end_faults, read_cpu_seconds, supervise_nodes},
+    local::{FaultInjector, LocalNodes, read_cpu_seconds, supervise_nodes},
     workload::{
         ChosenQuery, Dataset, Generator, build_audit_query, build_empty_query, build_scan_query,
     },
@@ -201,7 +202,7 @@ impl Bench<'_> {
         &mut self,
         driver: &Driver,
         start_ms: u64,
-        faults: &[FaultStep],
+        faults: &mut FaultInjector,
         load: impl Future<Output = anyhow::Result<()>> + Send + 'static,
     ) -> anyhow::Result<()> {
         let initial_cpu_seconds = read_cpu_seconds(std::process::id())?;
@@ -284,7 +285,7 @@ impl Bench<'_> {
         history_directory: &Path,
     ) -> anyhow::Result<PathBuf> {
         let (options, table) = (self.options, generator.table());
-        let mut faults = Vec::new();
+        let mut faults = FaultInjector::default();
         let Table {
             id: table_id, head, ..
         } = self.wait_for_views(table.name).await?;
@@ -296,16 +297,20 @@ impl Bench<'_> {
         );
         if let Some(local) = &mut self.local {
             let seed = options.load.run_seed.unwrap_or(options.seed);
-            faults = options.local.plan_faults(
-                &local.network,
-                table_id,
-                seed,
-                options.load.get_duration_ms(),
-            )?;
-            for step in faults.iter().filter(|step| step.offset_ms.is_none()) {
-                tokio::task::block_in_place(|| step.apply_to(&mut local.network))?;
+            let duration_ms = options.load.get_duration_ms();
+            let steps = options
+                .local
+                .plan_faults(&local.network, seed, duration_ms)?;
+            let (participants, runtime) = (self.participants.clone(), Handle::current());
+            faults = FaultInjector::new(steps.clone(), move || {
+                runtime.block_on(driver::rank_clusters(&participants, table_id))
+            });
+            for step in steps.iter().filter(|step| step.offset_ms.is_none()) {
+                tokio::task::block_in_place(|| faults.apply_step(step, &mut local.network))?;
             }
         }
+        let participants = self.participants.clone();
+        let payments = PaymentAudit::start(&participants, table_id).await?;
         let buyers =
             (0..options.load.buyers).filter(|buyer| options.shard.owns_item((*buyer).into()));
         let driver = self.create_driver(
@@ -339,19 +344,21 @@ impl Bench<'_> {
             queries.and(writes)
         };
         let result = async {
-            self.measure_load(&driver, start_ms, &faults, load).await?;
+            self.measure_load(&driver, start_ms, &mut faults, load)
+                .await?;
             let audit = self
                 .send_idle_query(generator, build_audit_query(table))
                 .await?;
             audit
                 .into_iter()
                 .for_each(|event| driver.recorder().record_event(&Event::Query(event)));
+            payments.record_payments(&driver).await?;
             driver.recorder().check_errors()
         };
         let result = result.await;
         self.local
             .as_mut()
-            .map_or(Ok(()), |local| end_faults(&mut local.network, &faults))?;
+            .map_or(Ok(()), |local| faults.end_faults(&mut local.network))?;
         result.map(|()| path)
     }
 
@@ -380,7 +387,8 @@ impl Bench<'_> {
             let (queries, streams) = tokio::join!(queries, futures::future::join_all(streams));
             streams.into_iter().chain([queries]).collect()
         };
-        self.measure_load(&driver, start_ms, &[], load).await?;
+        self.measure_load(&driver, start_ms, &mut FaultInjector::default(), load)
+            .await?;
         Ok(path)
     }
 }

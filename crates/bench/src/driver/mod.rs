@@ -2,6 +2,7 @@
 
 mod clients;
 mod load;
+mod payments;
 mod replay;
 mod run;
 mod schedule;
@@ -13,10 +14,11 @@ use anyhow::{Context, ensure};
 
 pub use clients::{AUDITOR_NAME, Participants, format_buyer_name};
 pub use load::load_table;
+pub use payments::PaymentAudit;
 pub use replay::{StreamSource, prepare_stream, read_queries};
 pub use run::{Driver, Timeline, execute_query};
 pub use schedule::{LoadOptions, ScheduledQuery, find_peak_ms, schedule_queries, schedule_writes};
-pub use setup::{MIN_GROUP_SIZE, SetupOptions, find_table, set_up_tables};
+pub use setup::{MIN_GROUP_SIZE, SetupOptions, find_table, rank_clusters, set_up_tables};
 
 /// One of `count` processes that share a step.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

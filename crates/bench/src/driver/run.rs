@@ -67,6 +67,8 @@ pub struct Driver {
     options: StatementOptions,
     restart_interval: Option<NonZeroU32>,
     buyers: Mutex<HashMap<String, Buyer>>,
+    /// For each buyer, the sum of the prices of its delivered answers.
+    reported_amounts: Mutex<HashMap<String, u64>>,
 }
 
 impl Default for Timeline {
@@ -179,6 +181,7 @@ fn convert_response(response: QueryResponse) -> anyhow::Result<Answer> {
         has_suppressed_groups: response.output.has_suppressed_groups,
         states: states.collect(),
         delivery_sequence: response.delivery_sequence,
+        price: response.price,
         proof_bytes: response.proof_bytes as u64,
         verify_microseconds: response.verify_time.as_micros() as u64,
     })
@@ -283,6 +286,7 @@ impl Driver {
             },
             restart_interval: options.restart_clients_after,
             buyers: Mutex::default(),
+            reported_amounts: Mutex::default(),
         })
     }
 
@@ -312,14 +316,12 @@ impl Driver {
     /// Sends `sql` once from each open buyer, unrecorded. A buyer's first query funds its escrows,
     /// which is part of opening an account.
     pub async fn open_accounts(&self, sql: &str) -> anyhow::Result<()> {
-        let clients = Vec::from_iter(
-            self.buyers
-                .lock()
-                .values()
-                .map(|buyer| buyer.client.clone()),
-        );
-        let queries = stream::iter(clients)
-            .map(async |client| client.query(sql, &self.options).await.map(drop));
+        let names = Vec::from_iter(self.buyers.lock().keys().cloned());
+        let queries = stream::iter(names).map(async |name| {
+            let client = self.buyers.lock()[&name].client.clone();
+            let response = client.query(sql, &self.options).await;
+            response.map(|response| self.add_reported_amount(name, response.price))
+        });
         let result = queries
             .buffer_unordered(PARALLEL_ACCOUNT_COUNT)
             .try_collect()
@@ -327,14 +329,23 @@ impl Driver {
         result.with_context(|| format!("a buyer's first query failed: {sql}"))
     }
 
+    fn add_reported_amount(&self, buyer: String, amount: u64) {
+        *self.reported_amounts.lock().entry(buyer).or_default() += amount;
+    }
+
+    /// Returns each buyer with the sum of the prices of its delivered answers.
+    pub fn list_reported_amounts(&self) -> HashMap<String, u64> {
+        self.reported_amounts.lock().clone()
+    }
+
+    pub fn list_clients(&self) -> Vec<Arc<Client>> {
+        let buyers = self.buyers.lock();
+        buyers.values().map(|buyer| buyer.client.clone()).collect()
+    }
+
     /// Waits until the buyers have sent their vouchers.
     pub async fn flush_payments(&self) {
-        let clients = Vec::from_iter(
-            self.buyers
-                .lock()
-                .values()
-                .map(|buyer| buyer.client.clone()),
-        );
+        let clients = self.list_clients();
         join_all(clients.iter().map(|client| client.flush_payments())).await;
     }
 
@@ -349,11 +360,9 @@ impl Driver {
             .is_some_and(|interval| buyer.query_count >= interval.get())
         {
             let client = Arc::new(self.participants.open_client(name)?);
-            *buyer = Buyer {
-                client,
-                incarnation: buyer.incarnation + 1,
-                query_count: 0,
-            };
+            let replaced = std::mem::replace(&mut buyer.client, client);
+            tokio::spawn(async move { replaced.flush_payments().await });
+            (buyer.incarnation, buyer.query_count) = (buyer.incarnation + 1, 0);
         }
         buyer.query_count += 1;
         Ok((buyer.client.clone(), buyer.incarnation))
@@ -367,6 +376,13 @@ impl Driver {
         let (client, incarnation) = self.select_client(&scheduled.buyer)?;
         let event =
             execute_query(&client, scheduled, &self.options, &self.timeline, due_ms).await?;
+        if let Some(answer) = event.get_answer() {
+            self.add_reported_amount(event.client.clone(), answer.price);
+        }
+        // A replaced client sends its vouchers before it exits, as `tallyhouse sql` does.
+        if self.buyers.lock()[&event.client].incarnation != incarnation {
+            client.flush_payments().await;
+        }
         let event = Event::Query(QueryEvent {
             incarnation,
             ..event

@@ -7,8 +7,10 @@ use tallyhouse_client::{
     Client, StatementOptions, retry_until,
     sql::{Query, Statement, parse_statement, split_statements},
 };
-use tallyhouse_ledger::{MAX_OPERATIONS, Operation, ProvenState, StateQuery, StateReader, Table};
-use tallyhouse_primitives::Identity;
+use tallyhouse_ledger::{
+    Lane, LaneId, MAX_OPERATIONS, Operation, ProvenState, StateQuery, StateReader, Table, TableId,
+};
+use tallyhouse_primitives::{ClusterId, Identity};
 use tokio::time::Instant;
 
 use super::{
@@ -80,6 +82,27 @@ pub async fn find_table(participants: &Participants, name: &str) -> anyhow::Resu
         state.find_table(&name)
     })
     .await
+}
+
+/// Returns every cluster, starting with those of the current sequencer and the other candidates of
+/// the table's first stream lane. They store its newest rows and coordinate its queries.
+pub async fn rank_clusters(
+    participants: &Participants,
+    table: TableId,
+) -> anyhow::Result<Vec<ClusterId>> {
+    let (genesis, lane) = (&participants.profile().genesis, LaneId::Stream(0));
+    let queries = vec![StateQuery::Lane { table, lane }];
+    let stored = read_state(&participants.open_owner()?, queries, |state| {
+        state.find_lane(table, lane)
+    })
+    .await?;
+    let lane = stored.unwrap_or_else(|| Lane::new(genesis, table, lane));
+    let mut clusters = Vec::from_iter(genesis.list_clusters());
+    clusters.sort_by_key(|cluster| {
+        let is_candidate = lane.candidates.iter().any(|node| node.cluster == *cluster);
+        (*cluster != lane.get_sequencer().cluster, !is_candidate)
+    });
+    Ok(clusters)
 }
 
 pub async fn set_up_tables(

@@ -1,9 +1,9 @@
 //! Fault schedules, and their effect on the clusters of a local network.
 
-use std::{fmt, fs, path::Path, str::FromStr};
+use std::{collections::HashMap, fmt, fs, os::unix::fs::FileExt, path::Path, str::FromStr};
 
 use anyhow::{Context, bail, ensure};
-use rand::{RngExt, seq::IndexedRandom};
+use rand::RngExt;
 use tallyhouse_deploy::LocalNetwork;
 use tallyhouse_primitives::{ClusterId, NodeId};
 use tallyhouse_rpc::Misbehavior;
@@ -11,10 +11,11 @@ use tallyhouse_rpc::Misbehavior;
 use crate::{driver::find_peak_ms, workload::derive_rng};
 
 const SNAPSHOT_EXTENSION: &str = "snapshot";
-const PROCESS_FAULTS: [&str; 4] = ["kill", "pause", "wipe", "rollback"];
-const BYZANTINE_FAULTS: [&str; 15] = [
+const PROCESS_FAULTS: [&str; 5] = ["kill", "pause", "wipe", "rollback", "corrupt"];
+const BYZANTINE_FAULTS: [&str; 17] = [
     "partition",
     "clock-skew",
+    "clock-lag",
     "wrong-result",
     "omit-segment",
     "stale-state",
@@ -27,6 +28,7 @@ const BYZANTINE_FAULTS: [&str; 15] = [
     "censor",
     "post-dated-header",
     "never-propose",
+    "withhold-block",
     "shared-key",
 ];
 
@@ -39,17 +41,28 @@ enum FaultKind {
     /// Restarts from a copy of the data that was made before the run, or with a duration, at the
     /// fault's start.
     Rollback,
+    /// Changes one byte of every file. With a duration, the nodes restart at its end.
+    Corrupt,
     /// The cluster reaches no other, and drops their consensus messages.
     Partition,
-    ClockSkew,
+    ClockOffset {
+        offset_ms: i64,
+    },
     Misbehave(Misbehavior),
+}
+
+#[derive(Debug, Clone, Copy)]
+enum Target {
+    Cluster(ClusterId),
+    /// An index among the clusters without a fault, ranked when the fault starts: the sequencer's,
+    /// those of the other holders of the newest rows, and then the rest.
+    Rank(usize),
 }
 
 /// The argument of `--fault`: `CLUSTER=KIND[@START[+DURATION]]`, with times in seconds.
 #[derive(Debug, Clone)]
 pub struct FaultSpec {
-    /// `None` is the next cluster that stores the table's newest rows.
-    cluster: Option<ClusterId>,
+    target: Target,
     kind: FaultKind,
     start_ms: Option<u64>,
     duration_ms: Option<u64>,
@@ -59,6 +72,7 @@ pub struct FaultSpec {
 enum Action {
     Begin(FaultKind),
     CopyData,
+    Restart,
     Recover,
 }
 
@@ -66,8 +80,19 @@ enum Action {
 pub struct FaultStep {
     /// From the start of the run. `None` is before the run.
     pub offset_ms: Option<u64>,
-    cluster: ClusterId,
+    /// The steps of one fault share it.
+    fault_index: usize,
+    target: Target,
     action: Action,
+    ends_fault: bool,
+}
+
+/// Applies steps, and chooses the cluster of each fault at its first step.
+pub struct FaultInjector {
+    pub steps: Vec<FaultStep>,
+    rank_clusters: Box<dyn Fn() -> anyhow::Result<Vec<ClusterId>> + Send + Sync>,
+    /// By the index of each fault that has begun and not ended.
+    active_clusters: HashMap<usize, ClusterId>,
 }
 
 impl FromStr for FaultKind {
@@ -79,6 +104,7 @@ impl FromStr for FaultKind {
             "pause" => Self::Pause,
             "wipe" => Self::Wipe,
             "rollback" => Self::Rollback,
+            "corrupt" => Self::Corrupt,
             _ if !BYZANTINE_FAULTS.contains(&text) => {
                 bail!(
                     "the fault is {text:?}, expected one of {}, {}",
@@ -90,7 +116,8 @@ impl FromStr for FaultKind {
                 bail!("the fault {text} needs a build with the Cargo feature byzantine")
             }
             "partition" => Self::Partition,
-            "clock-skew" => Self::ClockSkew,
+            "clock-skew" => Self::ClockOffset { offset_ms: 5_000 },
+            "clock-lag" => Self::ClockOffset { offset_ms: -5_000 },
             _ => Self::Misbehave(text.parse()?),
         })
     }
@@ -115,9 +142,10 @@ impl FromStr for FaultSpec {
                 .map(|seconds| u64::from(seconds) * 1_000)
         };
         Ok(Self {
-            cluster: (cluster != "hot")
-                .then(|| cluster.parse().map(ClusterId))
-                .transpose()?,
+            target: match cluster {
+                "hot" => Target::Rank(0),
+                _ => Target::Cluster(ClusterId(cluster.parse()?)),
+            },
             kind: kind.parse()?,
             start_ms: start.map(parse_ms).transpose()?,
             duration_ms: duration.map(parse_ms).transpose()?,
@@ -142,17 +170,21 @@ pub fn draw_random_faults(
     };
     let kinds = [&PROCESS_FAULTS[..], &PROCESS_FAULTS, byzantine_faults].concat();
     let (mut rng, mut faults) = (derive_rng("faults", &[seed]), Vec::new());
-    for residue in 0..faulty_count {
-        // Each sequence has its own clusters, so two faults never overlap on one.
-        let clusters = Vec::from_iter((residue..cluster_count).step_by(faulty_count));
+    let rank_limits = [1, 1, network.genesis().candidate_count(), cluster_count];
+    // Drawing without replacement makes every kind occur before any has a further turn.
+    let mut remaining_kinds = Vec::new();
+    for _ in 0..faulty_count {
         let mut start_ms = rng.random_range(2_000..10_000);
         while start_ms < duration_ms {
+            if remaining_kinds.is_empty() {
+                remaining_kinds.clone_from(&kinds);
+            }
+            let kind = remaining_kinds.swap_remove(rng.random_range(0..remaining_kinds.len()));
+            let rank_limit = rank_limits[rng.random_range(0..rank_limits.len())];
             let length_ms = rng.random_range(3_000..20_000);
             faults.push(FaultSpec {
-                cluster: clusters
-                    .choose(&mut rng)
-                    .map(|cluster| ClusterId(*cluster as u16)),
-                kind: kinds[rng.random_range(0..kinds.len())].parse()?,
+                target: Target::Rank(rng.random_range(0..rank_limit)),
+                kind: kind.parse()?,
                 start_ms: Some(start_ms),
                 duration_ms: Some(length_ms),
             });
@@ -162,24 +194,20 @@ pub fn draw_random_faults(
     Ok(faults)
 }
 
-/// Returns the steps of `faults` by time. `hot_clusters` are assigned in their order.
+/// Returns the steps of `faults` by time.
 pub fn list_fault_steps(
     faults: &[FaultSpec],
     cluster_count: usize,
-    hot_clusters: &[ClusterId],
     duration_ms: u64,
 ) -> anyhow::Result<Vec<FaultStep>> {
-    let (mut steps, mut hot_clusters) = (Vec::new(), hot_clusters.iter().copied().cycle());
-    for fault in faults {
-        let cluster = fault
-            .cluster
-            .or_else(|| hot_clusters.next())
-            .context("no cluster stores the table")?;
-        ensure!(
-            usize::from(cluster.0) < cluster_count,
-            "--fault names cluster {}, expected less than {cluster_count}",
-            cluster.0
-        );
+    let mut steps = Vec::new();
+    for (fault_index, fault) in faults.iter().enumerate() {
+        if let Target::Cluster(ClusterId(cluster)) = fault.target {
+            ensure!(
+                usize::from(cluster) < cluster_count,
+                "--fault names cluster {cluster}, expected less than {cluster_count}"
+            );
+        }
         let start_ms = fault.start_ms.unwrap_or(find_peak_ms(duration_ms));
         let (start, end) = (
             Some(start_ms),
@@ -190,12 +218,16 @@ pub fn list_fault_steps(
             (FaultKind::Rollback, None) => vec![(None, Action::CopyData), (start, begin)],
             (FaultKind::Rollback, _) => vec![(start, Action::CopyData), (end, begin)],
             (_, None) => vec![(start, begin)],
+            (FaultKind::Corrupt, _) => vec![(start, begin), (end, Action::Restart)],
             _ => vec![(start, begin), (end, Action::Recover)],
         };
-        steps.extend(actions.into_iter().map(|(offset_ms, action)| FaultStep {
+        let actions = actions.into_iter().enumerate();
+        steps.extend(actions.map(|(index, (offset_ms, action))| FaultStep {
             offset_ms,
-            cluster,
+            fault_index,
+            target: fault.target,
             action,
+            ends_fault: end.is_some() && index > 0,
         }));
     }
     steps.sort_by_key(|step| step.offset_ms);
@@ -213,6 +245,25 @@ fn copy_directory(source: &Path, destination: &Path) -> std::io::Result<()> {
         }
     }
     Ok(())
+}
+
+/// Inverts one byte of each file under `directory`. A running node may delete any of them meanwhile.
+fn corrupt_files(directory: &Path, rng: &mut impl RngExt) {
+    for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
+        let mut invert_byte = || {
+            let file = fs::File::options()
+                .read(true)
+                .write(true)
+                .open(entry.path())?;
+            let (offset, mut byte) = (rng.random_range(0..file.metadata()?.len().max(1)), [0]);
+            file.read_exact_at(&mut byte, offset)?;
+            file.write_all_at(&[!byte[0]], offset)
+        };
+        match entry.path().is_dir() {
+            true => corrupt_files(&entry.path(), rng),
+            false => drop(invert_byte()),
+        }
+    }
 }
 
 fn remove_snapshot(network: &LocalNetwork, node: NodeId) -> std::io::Result<()> {
@@ -235,7 +286,7 @@ fn write_fault_files(
 ) -> anyhow::Result<()> {
     let mut faults = tallyhouse_deploy::Faults::default();
     match kind {
-        Some(FaultKind::ClockSkew) => faults.clock_offset_ms = 5_000,
+        Some(FaultKind::ClockOffset { offset_ms }) => faults.clock_offset_ms = offset_ms,
         Some(FaultKind::Misbehave(mode)) => faults.misbehavior = Some(mode),
         Some(FaultKind::Partition) => {
             let others = network
@@ -261,16 +312,59 @@ fn recover_nodes(network: &mut LocalNetwork, nodes: &[NodeId]) -> anyhow::Result
     network.start_nodes(nodes)
 }
 
-/// Ends every fault that `steps` may have begun, and deletes their copies of data.
-pub fn end_faults(network: &mut LocalNetwork, steps: &[FaultStep]) -> anyhow::Result<()> {
-    for step in steps {
-        let nodes = network.list_cluster_nodes(step.cluster);
-        nodes
-            .iter()
-            .try_for_each(|node| remove_snapshot(network, *node))?;
-        recover_nodes(network, &nodes)?;
+impl Default for FaultInjector {
+    fn default() -> Self {
+        Self::new(Vec::new(), || Ok(Vec::new()))
     }
-    Ok(())
+}
+
+impl FaultInjector {
+    /// `rank_clusters` returns the order that [`Target::Rank`] indexes.
+    pub fn new(
+        steps: Vec<FaultStep>,
+        rank_clusters: impl Fn() -> anyhow::Result<Vec<ClusterId>> + Send + Sync + 'static,
+    ) -> Self {
+        Self {
+            steps,
+            rank_clusters: Box::new(rank_clusters),
+            active_clusters: HashMap::new(),
+        }
+    }
+
+    /// Returns a description of the step. Blocks.
+    pub fn apply_step(
+        &mut self,
+        step: &FaultStep,
+        network: &mut LocalNetwork,
+    ) -> anyhow::Result<String> {
+        let cluster = match (self.active_clusters.get(&step.fault_index), step.target) {
+            (Some(&cluster), _) | (None, Target::Cluster(cluster)) => cluster,
+            (None, Target::Rank(rank)) => {
+                let mut clusters = (self.rank_clusters)()?;
+                clusters
+                    .retain(|ranked| self.active_clusters.values().all(|active| active != ranked));
+                *(clusters.get(rank).or(clusters.last())).context("every cluster has a fault")?
+            }
+        };
+        self.active_clusters.insert(step.fault_index, cluster);
+        step.apply_to(network, cluster)?;
+        if step.ends_fault {
+            self.active_clusters.remove(&step.fault_index);
+        }
+        Ok(format!("cluster {}: {}", cluster.0, step.action))
+    }
+
+    /// Ends every fault that has begun, and deletes their copies of data.
+    pub fn end_faults(self, network: &mut LocalNetwork) -> anyhow::Result<()> {
+        for cluster in self.active_clusters.into_values() {
+            let nodes = network.list_cluster_nodes(cluster);
+            nodes
+                .iter()
+                .try_for_each(|node| remove_snapshot(network, *node))?;
+            recover_nodes(network, &nodes)?;
+        }
+        Ok(())
+    }
 }
 
 impl FaultStep {
@@ -278,8 +372,8 @@ impl FaultStep {
         matches!(self.action, Action::Begin(_))
     }
 
-    pub fn apply_to(&self, network: &mut LocalNetwork) -> anyhow::Result<()> {
-        let nodes = network.list_cluster_nodes(self.cluster);
+    fn apply_to(&self, network: &mut LocalNetwork, cluster: ClusterId) -> anyhow::Result<()> {
+        let nodes = network.list_cluster_nodes(cluster);
         let directories =
             Vec::from_iter(nodes.iter().map(|node| network.get_data_directory(*node)));
         match self.action {
@@ -293,6 +387,17 @@ impl FaultStep {
                 for directory in directories.iter().filter(|_| kind == FaultKind::Rollback) {
                     fs::rename(directory.with_extension(SNAPSHOT_EXTENSION), directory)?;
                 }
+                network.start_nodes(&nodes)
+            }
+            Action::Begin(FaultKind::Corrupt) => {
+                let mut rng = derive_rng("corruption", &[self.fault_index as u64]);
+                for directory in &directories {
+                    corrupt_files(directory, &mut rng);
+                }
+                Ok(())
+            }
+            Action::Restart => {
+                network.kill_nodes(&nodes)?;
                 network.start_nodes(&nodes)
             }
             Action::Begin(kind) => write_fault_files(network, &nodes, Some(kind)),
@@ -314,14 +419,12 @@ impl FaultStep {
     }
 }
 
-impl fmt::Display for FaultStep {
+impl fmt::Display for Action {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self.action {
-            Action::Begin(FaultKind::Misbehave(mode)) => {
-                write!(formatter, "cluster {}: {mode}", self.cluster.0)
-            }
-            Action::Begin(kind) => write!(formatter, "cluster {}: {kind:?}", self.cluster.0),
-            action => write!(formatter, "cluster {}: {action:?}", self.cluster.0),
+        match self {
+            Self::Begin(FaultKind::Misbehave(mode)) => write!(formatter, "{mode}"),
+            Self::Begin(kind) => write!(formatter, "{kind:?}"),
+            action => write!(formatter, "{action:?}"),
         }
     }
 }

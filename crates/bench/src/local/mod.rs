@@ -7,9 +7,8 @@ use std::{fs, path::Path, time::Duration};
 
 use anyhow::ensure;
 use tallyhouse_deploy::{LocalNetwork, NetworkOptions};
-use tallyhouse_ledger::{Lane, LaneId, TableId};
 
-pub use faults::{FaultSpec, FaultStep, end_faults};
+pub use faults::{FaultInjector, FaultSpec, FaultStep};
 pub use monitor::{LocalNodes, read_cpu_seconds};
 
 use crate::{
@@ -29,8 +28,8 @@ pub struct LocalOptions {
     #[arg(long, conflicts_with = "profile")]
     pub no_caches: bool,
     /// CLUSTER=KIND[@START[+DURATION]], in seconds. CLUSTER is a number, or "hot" for one that holds
-    /// the newest rows. KIND is kill, pause, wipe, rollback, or in a byzantine build partition,
-    /// clock-skew or a mode of --misbehave. START defaults to the middle burst [default: hot=rollback]
+    /// the newest rows. KIND is kill, pause, wipe, rollback, corrupt, or in a byzantine build
+    /// partition, clock-skew, clock-lag or a mode of --misbehave. START defaults to the middle burst [default: hot=rollback]
     #[arg(long = "fault", value_name = "FAULT", conflicts_with = "profile")]
     pub faults: Vec<FaultSpec>,
     /// Draw faults of every kind from the seed, on as many clusters at a time as are tolerated
@@ -91,11 +90,10 @@ impl ManagedNetwork {
 }
 
 impl LocalOptions {
-    /// Returns the fault steps of a run on `table`, by time.
+    /// Returns the fault steps of a run, by time.
     pub fn plan_faults(
         &self,
         network: &LocalNetwork,
-        table: TableId,
         seed: u64,
         duration_ms: u64,
     ) -> anyhow::Result<Vec<FaultStep>> {
@@ -110,23 +108,14 @@ impl LocalOptions {
             _ if self.faults.is_empty() => vec![DEFAULT_FAULT.parse()?],
             _ => self.faults.clone(),
         };
-        let lane = Lane::new(network.genesis(), table, LaneId::Stream(0));
-        let mut nodes = lane.candidates.clone();
-        nodes.sort_by_key(|node| *node != lane.get_sequencer());
-        let hot_clusters = Vec::from_iter(nodes.iter().map(|node| node.cluster));
-        faults::list_fault_steps(
-            &faults,
-            network.genesis().cluster_count(),
-            &hot_clusters,
-            duration_ms,
-        )
+        faults::list_fault_steps(&faults, network.genesis().cluster_count(), duration_ms)
     }
 }
 
-/// From `start_ms` until `is_finished`, applies `steps` and measures the nodes. Blocks.
+/// From `start_ms` until `is_finished`, applies `faults` and measures the nodes. Blocks.
 pub fn supervise_nodes(
     mut nodes: LocalNodes,
-    steps: &[FaultStep],
+    faults: &mut FaultInjector,
     timeline: &Timeline,
     start_ms: u64,
     recorder: &Recorder,
@@ -134,8 +123,7 @@ pub fn supervise_nodes(
 ) -> anyhow::Result<NodeUsage> {
     timeline.sleep_until(start_ms);
     let mut monitor = monitor::NodeMonitor::start(&nodes)?;
-    let mut steps = steps
-        .iter()
+    let mut steps = (faults.steps.clone().into_iter())
         .filter_map(|step| Some((start_ms + step.offset_ms?, step)))
         .peekable();
     let mut next_sample_ms = start_ms;
@@ -150,12 +138,10 @@ pub fn supervise_nodes(
         }
         match (step, &mut nodes) {
             (Some((time_ms, step)), LocalNodes::Network(network)) => {
-                eprintln!("at {} s, {step}", (time_ms - start_ms) / 1_000);
-                recorder.record_event(&Event::Fault(FaultEvent {
-                    time: timeline.now_microseconds(),
-                    description: step.to_string(),
-                }));
-                step.apply_to(network)?;
+                let time = timeline.now_microseconds();
+                let description = faults.apply_step(&step, network)?;
+                eprintln!("at {} s, {description}", (time_ms - start_ms) / 1_000);
+                recorder.record_event(&Event::Fault(FaultEvent { time, description }));
             }
             _ => std::thread::sleep(POLL_INTERVAL),
         }
