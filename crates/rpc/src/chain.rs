@@ -43,6 +43,7 @@ struct Shared {
     /// Consecutive heights in ascending order, ending in the value of `latest`.
     recent: RwLock<VecDeque<Arc<Finalized>>>,
     latest: watch::Sender<Arc<Finalized>>,
+    disk_error: RwLock<Option<String>>,
 }
 
 /// Read access to finalized state, and submission of records. A node creates it, and starts its
@@ -78,11 +79,24 @@ impl Chain {
             .saturating_sub(latest.header().timestamp_ms);
         let limit_ms = self.0.genesis.parameters().max_header_age_ms;
         if age_ms > limit_ms {
-            return Err(RpcError::unavailable(format!(
+            return Err(self.report_stale_state(format!(
                 "the node's latest header is {age_ms} ms old, expected at most {limit_ms} ms"
             )));
         }
         Ok(latest)
+    }
+
+    /// Records why this node's validator cannot write to its disk, or that it can again.
+    pub fn set_disk_error(&self, error: Option<String>) {
+        *self.0.disk_error.write() = error;
+    }
+
+    /// Returns the refusal `message`, with the disk error that may have stopped the chain.
+    pub(crate) fn report_stale_state(&self, message: String) -> RpcError {
+        RpcError::unavailable(match &*self.0.disk_error.read() {
+            Some(error) => format!("{message}, and its validator cannot write to disk: {error}"),
+            None => message,
+        })
     }
 
     pub fn is_caught_up(&self) -> bool {
@@ -157,6 +171,7 @@ impl ChainPublisher {
             sink,
             recent: RwLock::new(VecDeque::from([first.clone()])),
             latest: watch::Sender::new(first),
+            disk_error: RwLock::default(),
         })))
     }
 

@@ -33,6 +33,7 @@ use self::{
 use crate::{Node, ValidatorConfig};
 pub use elector::elect_leader;
 
+const WRITE_PROBE_BYTES: usize = 256 << 10;
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
 /// The state of a validator that outlives a run of the engine.
@@ -92,10 +93,33 @@ impl Validator {
         self.node.config.directory.join("votes")
     }
 
+    /// Returns once the disk accepts a write, and reports the cause until then. commonware's
+    /// errors do not name it.
+    async fn wait_until_writable(&self) {
+        let path = self.node.config.directory.join("write-probe.tmp");
+        let mut is_reported = false;
+        loop {
+            let result = tokio::fs::write(&path, vec![0; WRITE_PROBE_BYTES]).await;
+            // A file that remains is replaced by the next probe.
+            _ = tokio::fs::remove_file(&path).await;
+            if let Some(chain) = self.node.replica.get_chain() {
+                chain.set_disk_error(result.as_ref().err().map(ToString::to_string));
+            }
+            let Err(error) = result else {
+                return;
+            };
+            if !std::mem::replace(&mut is_reported, true) {
+                tracing::error!(path = %path.display(), %error, "cannot vote until the disk accepts writes");
+            }
+            tokio::time::sleep(RESTART_DELAY).await;
+        }
+    }
+
     /// Runs the engine, and recovers again whenever it stops. commonware panics on a corrupt
     /// journal and on a failed write, and the node keeps following the chain meanwhile.
     pub async fn run(self: Arc<Self>) -> anyhow::Result<()> {
         loop {
+            self.wait_until_writable().await;
             let resumption = recovery::wait_until_safe_to_vote(&self.node).await;
             let directory = self.get_journal_directory();
             if resumption == Resumption::AfterNewFinalization && directory.exists() {
