@@ -164,3 +164,26 @@ async fn steps_and_replays_run_on_an_existing_network() {
         b"c,s\n100,4950\n"
     );
 }
+
+/// Faults that destroy data hit one cluster, because a slow machine may not repair it in between.
+#[cfg(feature = "byzantine")]
+#[test]
+fn every_kind_of_fault_leaves_the_history_clean() {
+    const PERIOD_SECONDS: usize = 7;
+    let faults = "1=corrupt hot=kill hot=wrong-result hot=omit-segment hot=stale-state hot=early-ack \
+        1=wipe hot=pause hot=equivocate hot=slow hot=false-commitment hot=withhold-certificate \
+        1=rollback hot=partition hot=censor hot=post-dated-header hot=never-propose \
+        hot=withhold-block 1=drop-data hot=shared-key hot=clock-skew hot=clock-lag";
+    let mut flags = format!(
+        "--clusters 4 --nodes-per-cluster 1 --rows 70000 --buyers 3 --query-rate 40 --burst-factor 1 \
+         --ingest-rate 100 --batch-interval-ms 4000 --timeout 300 --restart-clients-after 5 \
+         --format json --duration {}",
+        PERIOD_SECONDS * faults.split_whitespace().count()
+    );
+    for (index, fault) in faults.split_whitespace().enumerate() {
+        flags += &format!(" --fault {fault}@{}+5", PERIOD_SECONDS * index);
+    }
+    let directory = tempfile::tempdir().unwrap();
+    let report = expect_clean_report(run_bench(directory.path(), &flags));
+    assert!(report["verdict"]["compared_count"].as_u64().unwrap() > 50);
+}

@@ -5,12 +5,12 @@ use std::{sync::Arc, time::Duration};
 use moka::sync::Cache;
 use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_commit::VerifierKey;
-use tallyhouse_ledger::{Lane, LaneId, StateProof, StateQuery, TableId, TableName};
+use tallyhouse_ledger::{LaneId, StateProof, StateQuery, TableId, TableName};
 use tallyhouse_plan::QueryPlan;
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::messages::{
     query::{AnswerQuery, QueryRequest},
-    state::{HeaderChoice, ListCandidates},
+    state::HeaderChoice,
 };
 use tallyhouse_sql::{PlanOutput, Query};
 use tallyhouse_verifier::PieceCache;
@@ -19,7 +19,6 @@ use tokio::{sync::Mutex, time::Instant};
 use crate::{
     Client, ClientError, Session, TableSnapshot,
     catalog::{AnswerSource, PlanAnswer, compile_query, compute_plan_id},
-    session::{CALL_TIMEOUT, READ_HEDGE_DELAY},
     views::find_view,
     wallet::{Charge, Wallet},
 };
@@ -27,6 +26,9 @@ use crate::{
 /// A plan is also sent to the next coordinator after this delay. Workers merge equal requests, so a
 /// needless hedge repeats only the short pieces and the final step.
 const COORDINATOR_HEDGE_DELAY: Duration = Duration::from_millis(700);
+/// Repair replaces a coordinator after 30 s of failed audits, so a cached list misses at most one
+/// round of replacements.
+const COORDINATOR_LIST_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_CACHED_PIECES: u64 = 1_024;
 const MAX_CACHED_TABLES: u64 = 1_024;
 const RELEASE_TABLE_TIMEOUT: Duration = Duration::from_secs(3_600);
@@ -38,8 +40,8 @@ pub(crate) struct QueryCaches {
     pieces: Cache<Digest, VerifiedPiece>,
     /// Free answers by plan and table version, such as the rows of a joined table.
     answers: Cache<(Digest, Digest), (Arc<PlanOutput>, bytes::Bytes)>,
-    /// The coordinators that a node named after the initial ones failed.
-    coordinator_hints: Cache<TableId, Vec<NodeId>>,
+    /// The candidates of each table's first stream lane, from a verified state.
+    coordinators: Cache<TableId, Vec<NodeId>>,
     /// The tables that have begun a query under an aggregate grant, which needs a release point.
     release_tables: Cache<TableName, ()>,
 }
@@ -55,7 +57,9 @@ impl QueryCaches {
                     encoded.len().try_into().unwrap_or(u32::MAX)
                 })
                 .build(),
-            coordinator_hints: Cache::new(MAX_CACHED_TABLES),
+            coordinators: (Cache::builder().max_capacity(MAX_CACHED_TABLES))
+                .time_to_live(COORDINATOR_LIST_LIFETIME)
+                .build(),
             release_tables: Cache::builder().time_to_idle(RELEASE_TABLE_TIMEOUT).build(),
         }
     }
@@ -145,40 +149,31 @@ impl<'a> RemoteSource<'a> {
     }
 
     /// Returns the coordinators of `table` in an order that depends only on `affinity`.
-    fn rank_coordinators(&self, table: TableId, affinity: Digest) -> Vec<NodeId> {
-        let mut nodes = Lane::new(self.session.genesis(), table, LaneId::Stream(0)).candidates;
-        let hints = self
-            .caches
-            .coordinator_hints
-            .get(&table)
-            .unwrap_or_default();
-        for hint in hints.into_iter().take(nodes.len()) {
-            // Refusals are counted per cluster, so each cluster appears once.
-            if nodes.iter().all(|node| node.cluster != hint.cluster) {
-                nodes.push(hint);
+    async fn rank_coordinators(
+        &self,
+        table: &TableSnapshot,
+        affinity: Digest,
+    ) -> Result<Vec<NodeId>, ClientError> {
+        let (id, header) = (
+            table.table.id,
+            HeaderChoice::AtHeight(table.header().height),
+        );
+        let mut nodes = match self.caches.coordinators.get(&id) {
+            Some(nodes) => nodes,
+            None => {
+                let nodes = self
+                    .session
+                    .read_lane(id, LaneId::Stream(0), header)
+                    .await?
+                    .candidates;
+                self.caches.coordinators.insert(id, nodes.clone());
+                nodes
             }
-        }
+        };
         nodes.sort_by_cached_key(|node| {
             Digest::hash_value("tallyhouse/coordinator-order/v1", &(affinity, node))
         });
-        nodes
-    }
-
-    async fn refresh_coordinators(&self, table: TableId) {
-        let request = ListCandidates {
-            table,
-            lane: LaneId::Stream(0),
-        };
-        let attempt = async |node| {
-            Ok(self
-                .session
-                .pool()
-                .call(node, &request, CALL_TIMEOUT)
-                .await?)
-        };
-        if let Ok(hints) = self.session.call_any_node(READ_HEDGE_DELAY, attempt).await {
-            self.caches.coordinator_hints.insert(table, hints);
-        }
+        Ok(nodes)
     }
 
     async fn request_answer(
@@ -188,7 +183,9 @@ impl<'a> RemoteSource<'a> {
     ) -> Result<PlanAnswer, ClientError> {
         let (header, table_id) = (*table.header(), table.table.id);
         let query = Arc::new(compile_query(self.session.genesis(), table, plan)?);
-        let mut coordinators = self.rank_coordinators(table_id, compute_plan_id(table, plan));
+        let mut coordinators = self
+            .rank_coordinators(table, compute_plan_id(table, plan))
+            .await?;
         let price = table.get_aggregate_terms().map(|terms| terms.price);
         if let Some(price @ 1..) = price {
             if let Some(limit) = self.max_price.filter(|limit| price > *limit) {
@@ -257,7 +254,7 @@ impl<'a> RemoteSource<'a> {
             .call_any(coordinators, COORDINATOR_HEDGE_DELAY, attempt)
             .await;
         if result.as_ref().is_err_and(ClientError::is_retryable) {
-            self.refresh_coordinators(table_id).await;
+            self.caches.coordinators.invalidate(&table_id);
         }
         result
     }

@@ -10,8 +10,8 @@ use std::{
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tallyhouse_ledger::{
-    CertifiedHeader, Genesis, Header, Operation, ProvenState, Record, StateQuery, StateReader,
-    TableHead, Transaction, TransactionId,
+    CertifiedHeader, Genesis, Header, Lane, LaneId, Operation, ProvenState, Record, StateQuery,
+    StateReader, TableHead, TableId, Transaction, TransactionId,
 };
 use tallyhouse_primitives::{Identity, NodeId, Signable, Signed, SigningKey};
 use tallyhouse_rpc::{
@@ -210,6 +210,18 @@ impl Session {
         }
         let value = evidence.proof.verify(header, read)?;
         Ok(StateRead { value, evidence })
+    }
+
+    /// Returns the verified state of a lane, with its current candidates and sequencer.
+    pub async fn read_lane(
+        &self,
+        table: TableId,
+        lane: LaneId,
+        header: HeaderChoice,
+    ) -> Result<Lane, ClientError> {
+        let queries = vec![StateQuery::Lane { table, lane }];
+        let read = self.read_state(header, queries, |state| state.find_lane(table, lane));
+        Ok((read.await?.value).unwrap_or_else(|| Lane::new(&self.genesis, table, lane)))
     }
 
     /// Raises the high-water marks to `heads`, which were verified at `height`. Call it before

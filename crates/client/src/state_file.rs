@@ -8,7 +8,7 @@ use std::{
 };
 
 use serde::{Serialize, de::DeserializeOwned};
-use tallyhouse_primitives::codec;
+use tallyhouse_primitives::{Digest, codec};
 
 use crate::ClientError;
 
@@ -29,6 +29,11 @@ fn report_error(path: &Path, error: impl Display) -> ClientError {
         "cannot use the client state file {}: {error}",
         path.display()
     ))
+}
+
+/// A damaged voucher would be signed as it is, and a damaged mark would admit older versions.
+fn compute_checksum(value: &impl Serialize) -> Digest {
+    Digest::hash_value("tallyhouse/client-state/v1", value)
 }
 
 impl<T: Serialize + DeserializeOwned> StateFile<T> {
@@ -54,7 +59,12 @@ impl<T: Serialize + DeserializeOwned> StateFile<T> {
         let value = match bytes.split_first() {
             None => None,
             Some((&FORMAT_VERSION, body)) => {
-                Some(codec::decode(body).map_err(|error| report_error(&path, error))?)
+                let (checksum, value) = codec::decode::<(Digest, T)>(body)
+                    .map_err(|error| report_error(&path, error))?;
+                if checksum != compute_checksum(&value) {
+                    return Err(report_error(&path, "it fails its checksum"));
+                }
+                Some(value)
             }
             Some((version, _)) => {
                 return Err(report_error(
@@ -68,7 +78,7 @@ impl<T: Serialize + DeserializeOwned> StateFile<T> {
 
     /// Overwrites the value in place. Its encoding must not shrink, which holds for counters.
     pub fn write_value(&mut self, value: &T) -> Result<(), ClientError> {
-        let bytes = codec::encode(&(FORMAT_VERSION, value));
+        let bytes = codec::encode(&(FORMAT_VERSION, compute_checksum(value), value));
         let result = self
             .file
             .rewind()
@@ -80,5 +90,26 @@ impl<T: Serialize + DeserializeOwned> StateFile<T> {
         self.file
             .sync_data()
             .map_err(|error| report_error(&self.path, error))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyhouse_primitives::mutation::mutate_bytes;
+
+    use super::*;
+
+    #[test]
+    fn a_damaged_file_is_an_error() {
+        let (directory, value) = (tempfile::tempdir().unwrap(), (3u64, 1_500u64));
+        let lock_file = || StateFile::lock(directory.path(), "value");
+        lock_file().unwrap().write_value(&value).unwrap();
+        let path = directory.path().join("value");
+        let original = fs::read(&path).unwrap();
+        for bytes in mutate_bytes(&original, usize::MAX).filter(|bytes| !bytes.is_empty()) {
+            fs::write(&path, &bytes).unwrap();
+            let stored = lock_file().ok().and_then(|file| file.value);
+            assert_eq!(stored, (bytes == original).then_some(value), "{bytes:?}");
+        }
     }
 }

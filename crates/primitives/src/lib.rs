@@ -4,6 +4,7 @@ pub mod codec;
 mod digest;
 mod geometry;
 mod identity;
+pub mod mutation;
 mod node_id;
 mod vector;
 

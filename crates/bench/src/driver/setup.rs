@@ -8,7 +8,7 @@ use tallyhouse_client::{
     sql::{Query, Statement, parse_statement, split_statements},
 };
 use tallyhouse_ledger::{
-    Lane, LaneId, MAX_OPERATIONS, Operation, ProvenState, StateQuery, StateReader, Table, TableId,
+    LaneId, MAX_OPERATIONS, Operation, ProvenState, StateQuery, StateReader, Table, TableId,
 };
 use tallyhouse_primitives::{ClusterId, Identity};
 use tokio::time::Instant;
@@ -90,14 +90,17 @@ pub async fn rank_clusters(
     participants: &Participants,
     table: TableId,
 ) -> anyhow::Result<Vec<ClusterId>> {
-    let (genesis, lane) = (&participants.profile().genesis, LaneId::Stream(0));
-    let queries = vec![StateQuery::Lane { table, lane }];
-    let stored = read_state(&participants.open_owner()?, queries, |state| {
-        state.find_lane(table, lane)
-    })
-    .await?;
-    let lane = stored.unwrap_or_else(|| Lane::new(genesis, table, lane));
-    let mut clusters = Vec::from_iter(genesis.list_clusters());
+    let owner = participants.open_owner()?;
+    let session = owner.session();
+    let read_lane = || {
+        session.read_lane(
+            table,
+            LaneId::Stream(0),
+            session.choose_recent_header(false, 0),
+        )
+    };
+    let lane = retry_until(Instant::now() + SETUP_TIMEOUT, read_lane).await?;
+    let mut clusters = Vec::from_iter(session.genesis().list_clusters());
     clusters.sort_by_key(|cluster| {
         let is_candidate = lane.candidates.iter().any(|node| node.cluster == *cluster);
         (*cluster != lane.get_sequencer().cluster, !is_candidate)

@@ -85,6 +85,12 @@ fn foreign_secrets_pieces_and_contexts_are_rejected() {
         check_secret(&KEY, &piece, &other_secret),
         Err(CircuitError::InvalidSecret(_))
     ));
+    let mutations = tallyhouse_primitives::mutation::list_mutations(&secret, 200);
+    assert!(!mutations.is_empty());
+    for mutated in mutations {
+        let is_changed = codec::encode(&mutated) != codec::encode(&secret);
+        assert_eq!(check_secret(&KEY, &piece, &mutated).is_err(), is_changed);
+    }
     let mut short_secret = secret.clone();
     short_secret.columns[0].blinders.clear();
     assert!(prove_final(&KEY, &query, CONTEXT, &[(&piece, &short_secret)]).is_err());

@@ -15,7 +15,6 @@ use tallyhouse_primitives::{Digest, Level, NodeId, codec};
 use tallyhouse_query::messages::{PieceId, ProvePiece, ReadTexts, UnitGroup};
 use tallyhouse_rpc::{
     ErrorKind, Pool, Rpc, RpcError,
-    credentials::read_key_file,
     messages::{
         ingest::{FetchObject, ProposeChunk},
         state::{ReadDictionary, ReadManifest, ReadState},
@@ -91,13 +90,8 @@ async fn assert_denied<R: Rpc>(pool: &Pool, node: NodeId, call: &R) {
     assert_has_no_secret(R::METHOD, error.to_string().as_bytes());
 }
 
-fn open_node_pool(fixture: &Fixture, node: NodeId) -> Pool {
-    let key = read_key_file(&fixture.network.load_node_config(node).unwrap().key).unwrap();
-    Pool::new(fixture.network.genesis().clone(), Some(&key))
-}
-
 /// Returns the digest of a stored object of `node`, if it has one.
-fn find_object(fixture: &Fixture, node: NodeId) -> Option<Digest> {
+pub fn find_object(fixture: &Fixture, node: NodeId) -> Option<Digest> {
     let directory = fixture.network.get_data_directory(node).join("units");
     let mut names = (fs::read_dir(directory).unwrap()).map(|entry| entry.unwrap().file_name());
     // An identity and a digest have the same text form.
@@ -125,7 +119,7 @@ async fn worker_and_repair_calls_are_denied_to_all_but_the_assigned_nodes() {
     let nodes = fixture.network.list_nodes();
     let outsider = *nodes.iter().find(|node| !holders.contains(node)).unwrap();
     let [coordinator, other_holder, outsider] =
-        [holders[0], holders[1], outsider].map(|node| open_node_pool(&fixture, node));
+        [holders[0], holders[1], outsider].map(|node| fixture.open_node_pool(node));
     for node in nodes {
         assert_denied(user, node, &EmptyCall::<0>).await;
         assert_denied(user, node, &EmptyCall::<1>).await;

@@ -11,7 +11,8 @@ use tallyhouse_ledger::{Lane, LaneId, TableName};
 use tallyhouse_plan::QueryPlan;
 use tallyhouse_primitives::{Geometry, NodeId};
 use tallyhouse_rpc::{
-    RpcError,
+    Pool, RpcError,
+    credentials::read_key_file,
     messages::query::{AnswerQuery, QueryReply, QueryRequest},
 };
 use tallyhouse_schema::{MICROSECONDS_PER_DAY, RowBatch, Value};
@@ -83,11 +84,15 @@ pub fn format_rows(response: &QueryResponse) -> Vec<String> {
 
 impl Fixture {
     pub async fn start() -> Self {
+        Self::start_network(NetworkOptions::default()).await
+    }
+
+    pub async fn start_network(options: NetworkOptions) -> Self {
         let directory = TempDir::new().unwrap();
         let options = NetworkOptions {
             geometry: Geometry::SMALLEST,
             threads_per_node: 2.try_into().ok(),
-            ..NetworkOptions::default()
+            ..options
         };
         let executable = Path::new(env!("CARGO_BIN_EXE_tallyhouse"));
         let mut network = LocalNetwork::create(directory.path(), executable, &options).unwrap();
@@ -200,6 +205,12 @@ impl Fixture {
             .await
             .unwrap(),
         )
+    }
+
+    /// Returns connections that authenticate as `node`.
+    pub fn open_node_pool(&self, node: NodeId) -> Pool {
+        let key = read_key_file(&self.network.load_node_config(node).unwrap().key).unwrap();
+        Pool::new(self.network.genesis().clone(), Some(&key))
     }
 
     pub fn list_coordinators(&self, table: &TableSnapshot) -> Vec<NodeId> {

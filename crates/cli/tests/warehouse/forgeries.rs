@@ -77,6 +77,20 @@ async fn changed_answers_are_rejected() {
         reject(&|answer| *answer = older.clone()),
         AnswerError::Manifest(_)
     ));
+    // Whether the older pieces cover the newer units depends on the lanes that the rows went to.
+    let error = reject(&|answer| {
+        *answer = Answer {
+            manifest: honest.manifest.clone(),
+            ..older.clone()
+        }
+    });
+    assert!(
+        matches!(
+            error,
+            AnswerError::OmittedUnit(_) | AnswerError::Circuit(_) | AnswerError::Opening(_)
+        ),
+        "{error}"
+    );
     let proof_changes: [&dyn Fn(&mut Answer); 8] = [
         &|answer| answer.pieces[0].proof = other.pieces[0].proof.clone(),
         &|answer| answer.pieces[0].proof = honest.pieces[1].proof.clone(),

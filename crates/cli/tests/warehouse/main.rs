@@ -4,6 +4,8 @@ mod differential;
 mod endpoints;
 mod fixture;
 mod forgeries;
+mod mutations;
+mod outages;
 mod payments;
 mod queries;
 #[cfg(feature = "byzantine")]

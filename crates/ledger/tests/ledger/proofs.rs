@@ -1,39 +1,10 @@
 //! Completeness and soundness of state proofs and manifest proofs.
 
-use rand::{RngExt, SeedableRng};
-use rand_chacha::ChaCha8Rng;
-use serde::{Serialize, de::DeserializeOwned};
 use tallyhouse_ledger::{testing::*, *};
-use tallyhouse_primitives::codec;
+use tallyhouse_primitives::{codec, mutation::check_mutations};
 use tallyhouse_schema::DayRange;
 
 use crate::fixture::*;
-
-/// Calls `check` on every decodable result of flipping one bit per byte of the encoding of `value`,
-/// of truncating it, and of random splices.
-pub fn check_mutations<T: Serialize + DeserializeOwned>(value: &T, mut check: impl FnMut(T)) {
-    let mut rng = ChaCha8Rng::seed_from_u64(1);
-    let bytes = codec::encode(value);
-    let mut decoded_count = 0;
-    for index in 0..bytes.len() {
-        let mut flipped = bytes.clone();
-        flipped[index] ^= 1 << rng.random_range(0..8);
-        let suffix = &bytes[rng.random_range(0..bytes.len())..];
-        let spliced = [&bytes[..index], suffix].concat();
-        let huge_length = [&bytes[..index], &[0xff; 8], &[0x7f], &bytes[index + 1..]].concat();
-        for mutated in [&flipped, &spliced, &huge_length, &bytes[..index]] {
-            if let Ok(decoded) = codec::decode(mutated) {
-                decoded_count += 1;
-                check(decoded);
-            }
-        }
-    }
-    assert!(
-        decoded_count > bytes.len() / 2,
-        "only {decoded_count} mutations of {} bytes decode",
-        bytes.len()
-    );
-}
 
 fn build_populated_fixture() -> Fixture {
     let mut fixture = Fixture::new();

@@ -8,7 +8,9 @@ use tallyhouse_ledger::{testing::*, *};
 use tallyhouse_primitives::{ClusterId, Level, codec};
 use tallyhouse_schema::Value;
 
-use crate::{fixture::*, proofs::check_mutations};
+use tallyhouse_primitives::mutation::check_mutations;
+
+use crate::fixture::*;
 
 const USER_COUNT: u32 = 3;
 

@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{
-    CertifiedHeader, Header, LaneId, ManifestProof, ManifestQuery, StateProof, StateQuery, TableId,
+    CertifiedHeader, Header, ManifestProof, ManifestQuery, StateProof, StateQuery, TableId,
 };
-use tallyhouse_primitives::NodeId;
 use tallyhouse_schema::{ColumnIndex, Value};
 
 use super::chain::MAX_WAIT_MS;
@@ -104,18 +103,6 @@ impl Rpc for ReadManifest {
     type Response = ManifestProof;
 }
 
-/// Returns the current candidates of a lane. The response is an unverified routing hint.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct ListCandidates {
-    pub table: TableId,
-    pub lane: LaneId,
-}
-
-impl Rpc for ListCandidates {
-    const METHOD: &'static str = "/tallyhouse.v1.State/ListCandidates";
-    type Response = Vec<NodeId>;
-}
-
 async fn read_state(chain: Chain, request: ReadState) -> Result<StateEvidence, RpcError> {
     let select_block = || match request.header {
         HeaderChoice::Latest {
@@ -146,7 +133,7 @@ async fn read_state(chain: Chain, request: ReadState) -> Result<StateEvidence, R
                 .now_ms()
                 .saturating_sub(latest.header().timestamp_ms);
             let height = latest.height();
-            RpcError::unavailable(format!(
+            chain.report_stale_state(format!(
                 "the node's latest signed state, at height {height}, is {age_ms} ms old"
             ))
         })?;
@@ -176,11 +163,4 @@ pub fn register_state_handlers(router: &Router, chain: &Chain) {
     router.register_method(chain, |chain, _, request| read_state(chain, request));
     router.register_method(chain, |chain, _, request| read_dictionary(chain, request));
     router.register_method(chain, |chain, _, request| read_manifest(chain, request));
-    router.register_method(chain, async |chain: Chain, _, request: ListCandidates| {
-        Ok(chain
-            .get_latest()
-            .state
-            .get_lane(request.table, request.lane)?
-            .candidates)
-    });
 }
