@@ -2,25 +2,27 @@
 
 use std::time::Duration;
 
-use tallyhouse_primitives::{Geometry, Level};
+use tallyhouse_primitives::{Geometry, Level, match_int_slice};
 
 use crate::{
     kernels::{estimate_row_sumcheck_bytes, estimate_tree_bytes},
     layout::{Layout, find_column_end},
     program::{Column, Node, Program, ProgramError, Table},
+    prover::fusion::list_fusible_nodes,
 };
 
 // Fitted on one Zen 5 core with AVX-512 IFMA; see journal/proof-system.md.
 const FIXED_NS: u64 = 13_000_000;
 /// For each unit level above the page.
-const LEVEL_NS: u64 = 7_000_000;
-const LEAF_NS: u64 = 35;
+const LEVEL_NS: u64 = 12_000_000;
+const LEAF_NS: u64 = 48;
 const ROW_PRODUCT_NS: u64 = 2;
 const COMMITTED_VALUE_NS: u64 = 1;
-const WITNESS_VALUE_NS: u64 = 200;
+const WITNESS_VALUE_NS: u64 = 120;
 const FIELD_COMMITMENT_NS: u64 = 1_500;
 const FIXED_BYTES: u64 = 16 << 20;
-const DERIVED_VALUE_BYTES: u64 = 8;
+/// A look-up index, an index field or a fused column.
+const INDEX_BYTES: u64 = 4;
 
 /// The resources that [`prove`](crate::prove) needs besides its arguments.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -42,9 +44,9 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
         let ends = columns.map(|column| find_column_end(geometry, program, table, column));
         let row_count = ends.max().unwrap_or(0) as u64;
         bus_leaves += table.interactions.len() as u64 * row_count;
-        let is_derived = |column: &&Column| !matches!(column, Column::Committed(_));
-        let derived_count = table.columns().iter().filter(is_derived).count() as u64;
-        derived_bytes += DERIVED_VALUE_BYTES * derived_count * row_count;
+        let column_bytes: u64 = table.columns().iter().map(count_derived_bytes).sum();
+        let fused_bytes = INDEX_BYTES * list_fusible_nodes(table).len() as u64;
+        derived_bytes += (column_bytes + fused_bytes) * row_count;
         if layout.has_row_sumcheck(index) {
             let product_count = count_products(table) * layout.table_degrees[index] as u64;
             time_ns += ROW_PRODUCT_NS * product_count * row_count;
@@ -54,6 +56,7 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
     let lookup_leaves = (layout.lookup_groups.iter())
         .map(|group| (group.row_count + group.entries.len()) as u64)
         .sum::<u64>();
+    derived_bytes += INDEX_BYTES * lookup_leaves;
     let upper_levels =
         (layout.opening_bits - layout.page_bits()) / usize::from(geometry.fanout_bits);
     time_ns += LEAF_NS * (bus_leaves + lookup_leaves) + LEVEL_NS * upper_levels as u64;
@@ -72,6 +75,19 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
         cpu_time: Duration::from_nanos(time_ns),
         peak_memory_bytes: FIXED_BYTES + derived_bytes + phase_bytes,
     })
+}
+
+/// Returns the bytes a row that the prover allocates for `column`.
+fn count_derived_bytes(column: &Column) -> u64 {
+    match column {
+        Column::Committed(_) | Column::Explicit(_) => 0,
+        Column::Indicator(_) => 1,
+        Column::IndexBits { .. } => INDEX_BYTES,
+        Column::Next(_) => 8,
+        Column::Lookup { values, .. } => {
+            match_int_slice!(values.as_slice(), values => values.first().map_or(0, size_of_val) as u64)
+        }
+    }
 }
 
 /// Counts the products of two non-constant expressions.

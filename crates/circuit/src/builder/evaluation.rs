@@ -6,6 +6,7 @@
 use std::{ops::Range, sync::Arc};
 
 use rayon::prelude::*;
+use tallyhouse_field::{Backend, prefetch};
 use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{I256, IntSlice, IntVector};
 use tallyhouse_proof::{Column, UnitShape, ValueVector, VectorId, program::Node};
@@ -57,8 +58,8 @@ enum Operation<'a> {
     Constant(I256),
     /// Chunks `(first row, values)` in ascending order.
     Input(Vec<(usize, IntSlice<'a>)>),
-    Witness(Arc<ValueVector>),
-    Next(Box<Operation<'a>>),
+    /// A witness, and the number of rows to skip.
+    Witness(Arc<ValueVector>, usize),
     Explicit(Arc<IntVector>),
     Indicator(Vec<Range<usize>>),
     IndexBits(u32, u32),
@@ -80,17 +81,17 @@ impl<'a> Evaluator<'a> {
         let state = builder.state.borrow();
         let circuit = &state.circuit;
         let table = &circuit.program.tables[table_ref.index];
-        let read_vector = |vector| match (vector, builder.role) {
-            (VectorId::Input(index), Role::Prover { parts }) => {
+        let read_vector = |vector, shift| match (vector, builder.role) {
+            (VectorId::Input(index), Role::Prover { parts }) if shift == 0 => {
                 let units = &circuit.program.inputs[index];
                 let ranges = UnitShape::list_row_ranges(builder.geometry, units);
                 let chunks = ranges.iter().zip(&circuit.input_parts[index]);
                 Operation::Input(chunks.map(|(x, part)| (x.start, parts[*part])).collect())
             }
             (VectorId::Witness(index), Role::Prover { .. }) => {
-                Operation::Witness(circuit.witnesses[index].clone())
+                Operation::Witness(circuit.witnesses[index].clone(), shift)
             }
-            _ => unreachable!("only the prover evaluates wires"),
+            _ => unreachable!("only the prover evaluates wires, and only witnesses are shifted"),
         };
 
         let roots = wires.iter().map(|wire| wire.expression);
@@ -116,8 +117,8 @@ impl<'a> Evaluator<'a> {
                 Node::Sub(x, y) => Operation::Subtract(slots[x.index()], slots[y.index()]),
                 Node::Mul(x, y) => Operation::Multiply(slots[x.index()], slots[y.index()]),
                 Node::Column(column) => match &table.columns()[column] {
-                    Column::Committed(vector) => read_vector(*vector),
-                    Column::Next(vector) => Operation::Next(Box::new(read_vector(*vector))),
+                    Column::Committed(vector) => read_vector(*vector, 0),
+                    Column::Next(vector) => read_vector(*vector, 1),
                     Column::Indicator(ranges) => Operation::Indicator(ranges.clone()),
                     Column::IndexBits { shift, width } => Operation::IndexBits(*shift, *width),
                     Column::Explicit(values) => Operation::Explicit(values.clone()),
@@ -167,13 +168,22 @@ impl<'a> Evaluator<'a> {
         let mut buffers = Vec::from_iter(self.operations.iter().map(allocate_buffer));
         for start in rows.clone().step_by(BLOCK_ROWS) {
             let length = BLOCK_ROWS.min(rows.end - start);
-            for (index, operation) in self.operations.iter().enumerate() {
-                let (operands, outputs) = buffers.split_at_mut(index);
-                operation.apply(start, operands, &mut outputs[0][..length]);
-            }
+            self.evaluate_block(start, length, &mut buffers);
             let values = self.roots.iter().map(|root| &buffers[*root][..length]);
             visit(&Vec::from_iter(values));
         }
+    }
+
+    fn evaluate_block<L: Lane>(&self, start: usize, length: usize, buffers: &mut [Vec<L>]) {
+        Backend::default().vectorize(
+            #[inline(always)]
+            || {
+                for (index, operation) in self.operations.iter().enumerate() {
+                    let (operands, outputs) = buffers.split_at_mut(index);
+                    operation.apply(start, operands, &mut outputs[0][..length]);
+                }
+            },
+        );
     }
 
     /// Returns `row_count` results, which `write_block` derives from the values of the wires.
@@ -203,16 +213,18 @@ impl<'a> Evaluator<'a> {
 
 impl Operation<'_> {
     /// Writes the values from row `start` on to `output`.
+    #[inline(always)]
     fn apply<L: Lane>(&self, start: usize, operands: &[Vec<L>], output: &mut [L]) {
         let end = start + output.len();
         match self {
             Self::Constant(_) => {}
             Self::Input(chunks) => read_chunks(chunks, start, output),
-            Self::Witness(witness) => match &**witness {
-                ValueVector::Int(values) => read_chunks(&[(0, values.as_slice())], start, output),
+            Self::Witness(witness, shift) => match &**witness {
+                ValueVector::Int(values) => {
+                    read_chunks(&[(0, values.as_slice())], start + shift, output)
+                }
                 ValueVector::Field(_) => unreachable!("only constraints read field witnesses"),
             },
-            Self::Next(vector) => vector.apply(start + 1, operands, output),
             Self::Explicit(values) => read_chunks(&[(0, values.as_slice())], start, output),
             Self::Indicator(ranges) => {
                 output.fill(L::default());
@@ -260,10 +272,12 @@ macro_rules! match_lanes {
     };
 }
 
+#[inline(always)]
 fn widen_value<T: Copy + Into<i64>, L: Lane>(value: &T) -> L {
     L::from((*value).into())
 }
 
+#[inline(always)]
 fn read_chunks<L: Lane>(chunks: &[(usize, IntSlice)], start: usize, output: &mut [L]) {
     let end = start + output.len();
     let first = chunks.partition_point(|(offset, values)| offset + values.len() <= start);
@@ -274,7 +288,10 @@ fn read_chunks<L: Lane>(chunks: &[(usize, IntSlice)], start: usize, output: &mut
         output[written_count..position].fill(L::default());
         written_count = position + values.len();
         let output = &mut output[position..];
-        match_lanes!(values, values, convert => write_values(output, values.iter().map(convert)));
+        match_lanes!(values, values, convert => {
+            prefetch(values, 2 * BLOCK_ROWS, values.len());
+            write_values(output, values.iter().map(convert));
+        });
     }
     output[written_count..].fill(L::default());
 }
@@ -311,16 +328,19 @@ pub(crate) fn copy_runs(runs: &[(usize, IntSlice)], row_count: usize) -> IntVect
     }
 }
 
+#[inline(always)]
 fn gather_values<L: Lane>(table: IntSlice, indexes: impl Iterator<Item = usize>, output: &mut [L]) {
     match_lanes!(table, table, convert => {
         write_values(output, indexes.map(|index| table.get(index).map_or(L::default(), convert)));
     });
 }
 
+#[inline(always)]
 fn combine_lanes<L: Lane>(left: &[L], right: &[L], output: &mut [L], combine: impl Fn(L, L) -> L) {
     write_values(output, left.iter().zip(right).map(|(x, y)| combine(*x, *y)));
 }
 
+#[inline(always)]
 fn write_values<L>(output: &mut [L], values: impl Iterator<Item = L>) {
     for (output, value) in output.iter_mut().zip(values) {
         *output = value;

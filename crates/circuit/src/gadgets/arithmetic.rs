@@ -33,7 +33,7 @@ impl<'a> TableRef<'a> {
         }
     }
 
-    /// Adds a witness that is proved non-negative and below `2^16 * (max + 1)`. In a large table
+    /// Adds a witness that is proved non-negative and below `2^16 * (max + 1)`. Above two pages
     /// the prover names its width, and so saves the limbs that are zero on every row.
     pub fn add_small_witness(
         self,
@@ -44,16 +44,17 @@ impl<'a> TableRef<'a> {
         let values = LazyCell::new(|| self.builder.intercept_values(label, compute_values()));
         let mut widths = Vec::from_iter(NAMED_WIDTHS.into_iter().filter(|x| *x < count_bits(max)));
         widths.push(count_bits(max));
-        let bits = if self.is_large() && widths.len() > 1 {
-            widths[self
-                .builder
-                .choose_class("width class", widths.len() - 1, || {
-                    let bits = count_bits(find_bounds(values.as_slice()).max);
-                    widths.partition_point(|width| *width < bits)
-                })]
-        } else {
-            count_bits(max)
-        };
+        let bits =
+            if self.row_bits > u32::from(self.builder.geometry.page_bits) + 1 && widths.len() > 1 {
+                widths[self
+                    .builder
+                    .choose_class("width class", widths.len() - 1, || {
+                        let bits = count_bits(find_bounds(values.as_slice()).max);
+                        widths.partition_point(|width| *width < bits)
+                    })]
+            } else {
+                count_bits(max)
+            };
         (self.add_limbs(0, bits, &values)).with_bounds(Interval::new(0, max))
     }
 

@@ -1,7 +1,7 @@
 //! Cheaper comparisons of multi-digit columns whose values are far below their type's limits.
 //!
-//! The prover names a range for all upper digits of a column together. One look-up then proves that
-//! range and compares, in place of one look-up for each upper digit.
+//! The prover names a range for a column's value, or else for all its upper digits together. One
+//! look-up then proves that range and compares, in place of one look-up for each of those digits.
 
 use std::collections::BTreeMap;
 
@@ -21,30 +21,30 @@ use crate::{
     term::{Kind, Term, count_domain_bits},
 };
 
-/// Returns `terms` with each of `upper_parts` that they compare replaced by a new variable of
+/// Returns `terms` with each of `parts` that they compare replaced by a new variable of
 /// `table`, if the prover names a range for it.
 pub(super) fn narrow_comparisons(
     table: &mut ScanTable,
     terms: &RowTerms,
-    upper_parts: &[Term],
+    parts: &[Term],
 ) -> RowTerms {
     let mut terms = terms.clone();
     // Tables have far fewer vectors than there are indexes, so the highest ones are unused.
-    for (vector, upper) in (0..=VectorIndex::MAX).rev().zip(upper_parts) {
+    for (vector, part) in (0..=VectorIndex::MAX).rev().zip(parts) {
         let replace = |terms: &RowTerms, bounds| {
             let variable = Term::from_vector(vector, bounds);
-            terms.map_terms(|term| replace_upper_part(term, upper, &variable, &mut BTreeMap::new()))
+            terms.map_terms(|term| replace_part(term, part, &variable, &mut BTreeMap::new()))
         };
         let index_bits = choose_index_bits(table.presence.table.row_bits);
-        if count_domain_bits(upper.variables()) <= index_bits
-            || replace(&terms, upper.bounds()) == terms
+        if count_domain_bits(part.variables()) <= index_bits
+            || replace(&terms, part.bounds()) == terms
         {
             continue;
         }
         let mut emitter = Emitter::for_committed(table.presence.table, table.variables.clone(), []);
-        let value = emitter.emit_term(upper);
+        let value = emitter.emit_term(part);
         if let Some(bounds) = prove_narrow_range(value, index_bits) {
-            let padding_value = table.evaluate_padding(upper);
+            let padding_value = table.evaluate_padding(part);
             table.variables.insert(vector, value);
             table.padding.insert(vector, padding_value);
             terms = replace(&terms, bounds);
@@ -61,7 +61,7 @@ pub(super) fn narrow_comparisons(
 fn prove_narrow_range(value: Wire, index_bits: u32) -> Option<Interval> {
     let to_range = |bits: u32| {
         let length = I256::ONE << bits;
-        let min = (-length / 2).max(value.bounds.min.min(I256::ZERO));
+        let min = (-length / 4).max(value.bounds.min.min(I256::ZERO));
         Interval::new(min, min + length - 1)
     };
     let mut ranges = vec![to_range(MIN_INDEX_BITS)];
@@ -76,34 +76,33 @@ fn prove_narrow_range(value: Wire, index_bits: u32) -> Option<Interval> {
     let range = *ranges.get(class)?;
     // Any look-up proves that its index is in range, and those of the comparisons share its tree.
     let index = pack_wires(value.table, &Packing::new([range]), &[value]);
-    let parities = (0..=range.get_span().as_usize()).map(|index| index as u8 & 1);
-    index.look_up([IntVector::U8(parities.collect())]);
+    index.look_up([IntVector::U8(vec![0; range.get_span().as_usize() + 1])]);
     Some(range)
 }
 
-/// Substitutes `variable` for `upper` in each step function of `upper` and at most one other
+/// Substitutes `variable` for `part` in each step function of `part` and at most one other
 /// variable.
-fn replace_upper_part(
+fn replace_part(
     term: &Term,
-    upper: &Term,
+    part: &Term,
     variable: &Term,
     cache: &mut BTreeMap<Term, Term>,
 ) -> Term {
-    if !term.has_function() || !term.variables().is_superset(upper.variables()) {
+    if !term.has_function() || !term.variables().is_superset(part.variables()) {
         return term.clone();
     }
     if let Some(replacement) = cache.get(term) {
         return replacement.clone();
     }
     let replacement = if let Kind::Step(input, function) = term.kind()
-        && let Some((factor, rest)) = input.extract_multiple(upper)
+        && let Some((factor, rest)) = input.extract_multiple(part)
         && rest.is_affine()
         && rest.variables().len() <= 1
     {
         let input = Term::from_sum(0, [(factor, variable.clone()), (I256::ONE, rest)]);
         input.apply_step(function).narrow_bounds(term.bounds())
     } else {
-        term.map_operands(|operand| replace_upper_part(operand, upper, variable, cache))
+        term.map_operands(|operand| replace_part(operand, part, variable, cache))
     };
     cache.insert(term.clone(), replacement.clone());
     replacement

@@ -38,8 +38,8 @@ pub(crate) struct Scan {
     /// In non-increasing order of level.
     units: Vec<UnitShape>,
     fills: Vec<VectorFill>,
-    /// See [`DigitColumn::upper_part`].
-    upper_parts: Vec<Term>,
+    /// See [`DigitColumn::parts`].
+    digit_parts: Vec<Term>,
     /// The vectors that are read, in increasing order.
     pub vectors: Vec<VectorIndex>,
 }
@@ -92,7 +92,7 @@ impl Scan {
         let (mut fills, columns) = (lowering.list_fills(), lowering.list_digit_columns());
         let terms = terms.map_terms(|term| absorb_validity(term, &columns, &fills));
         let variables = terms.list_variables();
-        let upper_parts = (columns.into_iter().filter_map(|column| column.upper_part))
+        let digit_parts = (columns.into_iter().flat_map(|column| column.parts))
             .filter(|part| variables.is_superset(part.variables()))
             .collect();
         let mut vectors = BTreeSet::from_iter(variables.iter().map(|x| x.vector));
@@ -102,7 +102,7 @@ impl Scan {
             terms,
             units,
             fills,
-            upper_parts,
+            digit_parts,
             vectors: vectors.into_iter().collect(),
         }
     }
@@ -139,7 +139,7 @@ impl Scan {
         }
         let mut table = self.read_variables(builder, first_part);
         let terms = match table.presence.table.is_large() {
-            true => narrow_comparisons(&mut table, &self.terms, &self.upper_parts),
+            true => narrow_comparisons(&mut table, &self.terms, &self.digit_parts),
             false => self.terms.clone(),
         };
         let Some(stages) = choose_stages(builder.geometry, &terms, self.count_rows()) else {

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// Bounds the verifier's work, which is linear in the size of the dense result.
-const MAX_DENSE_BITS: u32 = 15;
+const MAX_DENSE_BITS: u32 = 16;
 /// Every subset of this many sets of variables is tried.
 const MAX_CANDIDATES: usize = 7;
 

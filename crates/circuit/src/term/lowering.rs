@@ -26,8 +26,9 @@ pub(crate) struct VectorFill {
 pub(crate) struct DigitColumn {
     pub digits: Vec<VectorIndex>,
     pub validity: Option<VectorIndex>,
-    /// The value without its lowest digit, if that spans several digits. Absent for the time.
-    pub upper_part: Option<Term>,
+    /// The value, and then its digits but the lowest, if they span several vectors. The time, which
+    /// is never near zero, has none.
+    pub parts: Vec<Term>,
 }
 
 /// What is known about the validity of the time column.
@@ -152,17 +153,17 @@ impl<'a> Lowering<'a> {
             let Encoding::Digits(digits) = &layout.encoding else {
                 return None;
             };
-            let has_upper_part = digits.len() > 2 && self.get_time_bounds(column).is_none();
-            let extract_upper_part = || {
-                let weight = Term::from_constant(digits[1].weight);
-                self.lower_value(column).divide(weight)
-            };
+            let value = self.lower_value(column);
+            let upper_digits = digits.get(1).filter(|_| digits.len() > 2);
+            let upper_digits =
+                upper_digits.map(|x| value.clone().divide(Term::from_constant(x.weight)));
+            let mut parts = Vec::from_iter([value].into_iter().chain(upper_digits));
+            let is_time = self.get_time_bounds(column).is_some();
+            parts.retain(|part| !is_time && part.is_affine() && part.variables().len() > 1);
             Some(DigitColumn {
                 digits: digits.iter().map(|digit| digit.vector).collect(),
                 validity: layout.validity,
-                upper_part: has_upper_part
-                    .then(extract_upper_part)
-                    .filter(Term::is_affine),
+                parts,
             })
         };
         (0..)

@@ -159,6 +159,15 @@ impl Backend {
         self.uses_ifma
     }
 
+    /// Calls `body` with the backend's CPU features enabled, as [`Packed::vectorize`] does.
+    pub fn vectorize<T>(self, body: impl FnOnce() -> T) -> T {
+        #[cfg(target_arch = "x86_64")]
+        if self.uses_ifma {
+            return ifma::Ifma::vectorize(body);
+        }
+        body()
+    }
+
     pub fn run<K: Kernel>(self, kernel: K) -> K::Output {
         #[cfg(target_arch = "x86_64")]
         if self.uses_ifma {

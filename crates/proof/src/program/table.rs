@@ -114,14 +114,22 @@ impl Table {
             && let Some(offset) = self.find_padding_value(*index, values)
             && offset != 0
         {
-            let subtract = |value: I256| value.wrapping_sub(offset);
+            // Non-negative entries have narrower storage types.
+            let is_greatest = values.as_slice().iter().all(|value| value <= offset);
+            let subtract = |value: I256| match is_greatest {
+                true => offset.wrapping_sub(value),
+                false => value.wrapping_sub(offset),
+            };
             let differences: Vec<I256> = values.as_slice().iter().map(subtract).collect();
             let difference = self.add_column(Column::Lookup {
                 index: *index,
                 values: IntVector::from_values(&differences).into(),
             });
             let offset = self.add_constant(offset);
-            return self.add(difference, offset);
+            return match is_greatest {
+                true => self.subtract(offset, difference),
+                false => self.add(difference, offset),
+            };
         }
         let existing = self.columns.iter().position(|other| *other == column);
         let index = existing.unwrap_or_else(|| {
@@ -269,6 +277,12 @@ impl Table {
             }
         }
         (constant, terms)
+    }
+
+    /// Makes `expression` read the column with index `column`, whose values the caller supplies.
+    /// The result is fit only for the kernels.
+    pub(crate) fn redirect_node(&mut self, expression: Expr, column: usize) {
+        self.nodes[expression.index()] = Node::Column(column);
     }
 
     fn fold_constants(&mut self, x: I256, y: I256, apply: fn(Scalar, Scalar) -> Scalar) -> Expr {

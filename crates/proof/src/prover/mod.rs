@@ -6,6 +6,7 @@
 pub(crate) mod closing;
 mod columns;
 mod folding;
+pub(crate) mod fusion;
 pub(crate) mod reduction;
 pub(crate) mod sender;
 

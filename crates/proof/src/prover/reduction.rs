@@ -6,6 +6,7 @@ use tallyhouse_field::{Backend, Challenge, Field, Scalar};
 
 use super::{
     columns::DerivedColumns,
+    fusion::fuse_nodes,
     sender::{MessageKind, Sender},
 };
 use crate::{
@@ -17,7 +18,7 @@ use crate::{
         evaluate_columns,
     },
     layout::{Layout, LookupSource},
-    program::{Column, VectorId},
+    program::{Column, Table, VectorId},
     relation::ClaimKind,
 };
 
@@ -29,6 +30,8 @@ struct Tables<'a> {
     backend: Backend,
     layout: &'a Layout<'a>,
     derived: &'a DerivedColumns,
+    /// The program's tables with their fused nodes, whose values follow the tables' own columns.
+    fused_tables: Vec<Table>,
     columns: Vec<Vec<ColumnData<'a>>>,
 }
 
@@ -39,13 +42,26 @@ pub(super) fn prove_tables(
     assignment: &Assignment,
 ) -> Evaluations {
     let derived = DerivedColumns::new(layout, assignment);
+    let mut columns: Vec<_> = (0..layout.program.tables.len())
+        .map(|table| derived.list_table_columns(layout, assignment, table))
+        .collect();
+    let (fused_tables, fused_vectors): (Vec<_>, Vec<_>) =
+        (layout.program.tables.iter().zip(&columns))
+            .map(|(table, columns)| fuse_nodes(sender.backend, table, columns))
+            .unzip();
+    for (columns, vectors) in columns.iter_mut().zip(&fused_vectors) {
+        columns.extend(
+            vectors
+                .iter()
+                .map(|x| ColumnData::from(Values::Int(x.as_slice()))),
+        );
+    }
     let tables = Tables {
         backend: sender.backend,
         layout,
         derived: &derived,
-        columns: (0..layout.program.tables.len())
-            .map(|table| derived.list_table_columns(layout, assignment, table))
-            .collect(),
+        fused_tables,
+        columns,
     };
     sender.send_pad(layout.count_masked_messages());
     let challenges = BusChallenges::draw(&mut sender.transcript);
@@ -93,7 +109,7 @@ fn send_round(sender: &mut Sender, coefficients: &mut [Scalar]) -> Challenge {
 impl Tables<'_> {
     fn bind_columns(&self, table: usize, combination: Combination) -> Polynomial<'_> {
         Polynomial {
-            table: &self.layout.program.tables[table],
+            table: &self.fused_tables[table],
             columns: &self.columns[table],
             constant: combination.constant,
             terms: combination.terms,
