@@ -22,16 +22,18 @@ pub(crate) const PUBLIC_CELL_NS: u64 = 100;
 /// fraction tree's share of the proof, 6 to 13 KB.
 const LOOKUP_PHASE_NS_PER_PAGE_ROW: u64 = 2_000;
 
-/// The prover's integer copies and temporary values for one witness cell.
-const WITNESS_CELL_BYTES: u64 = 24;
+/// The temporary values for one row of the longest witness, and for one cell above 16 bits, most of
+/// which are sums of groups. They are freed before the proof starts.
+const TEMPORARY_ROW_BYTES: u64 = 112;
+const TEMPORARY_CELL_BYTES: u64 = 72;
 
 /// The resources that proving needs, besides the memory of its inputs.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub struct Cost {
-    /// The number of groups is hidden, so this is the geometric mean of the time for a few thousand
-    /// and the time for the most that there can be.
+    /// The prover's classes are not known yet, so this is the geometric mean of the times for
+    /// typical and for the most expensive ones.
     pub cpu_nanoseconds: u64,
-    /// For the largest possible number of groups.
+    /// For the most expensive classes.
     pub memory_bytes: u64,
 }
 
@@ -70,11 +72,38 @@ pub(crate) fn estimate_cost(
     let (largest_time, proof_bytes) = largest_cost.map_or((typical_cost.cpu_time, u64::MAX), |x| {
         (x.cpu_time, x.peak_memory_bytes)
     });
-    let witnesses = largest.program.witnesses.iter();
-    let cell_count = witnesses.fold(0u64, |sum, x| sum.saturating_add(x.row_count as u64));
+    let (witness_bytes, temporary_bytes) = estimate_witness_bytes(&largest);
     Ok(Cost {
         cpu_nanoseconds: (typical_cost.cpu_time.as_nanos() * largest_time.as_nanos()).isqrt()
             as u64,
-        memory_bytes: proof_bytes.saturating_add(cell_count.saturating_mul(WITNESS_CELL_BYTES)),
+        memory_bytes: proof_bytes
+            .max(temporary_bytes)
+            .saturating_add(witness_bytes),
     })
+}
+
+/// Returns the size of the witnesses, and that of the temporary values that compute them.
+fn estimate_witness_bytes(circuit: &Circuit) -> (u64, u64) {
+    let (mut stored_bytes, mut wide_cell_count, mut max_row_count) = (0u64, 0u64, 0u64);
+    for (shape, bounds) in circuit
+        .program
+        .witnesses
+        .iter()
+        .zip(&circuit.witness_bounds)
+    {
+        let row_count = shape.row_count as u64;
+        let cell_bytes = match bounds {
+            _ if bounds.min >= 0 && bounds.fits_bits(16) => 2,
+            _ if bounds.fits_bits(63) => 8,
+            _ => 32,
+        };
+        stored_bytes = stored_bytes.saturating_add(row_count.saturating_mul(cell_bytes));
+        if cell_bytes > 2 {
+            wide_cell_count = wide_cell_count.saturating_add(row_count);
+        }
+        max_row_count = max_row_count.max(row_count);
+    }
+    let row_bytes = max_row_count.saturating_mul(TEMPORARY_ROW_BYTES);
+    let cell_bytes = wide_cell_count.saturating_mul(TEMPORARY_CELL_BYTES);
+    (stored_bytes, row_bytes.saturating_add(cell_bytes))
 }

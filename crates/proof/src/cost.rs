@@ -69,7 +69,12 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
     let page_capacity = geometry.row_capacity(Level::Page);
     let closing_bytes = 4 * 32 * page_capacity * program.witnesses.len().min(page_capacity);
     // The two trees and the sumchecks run one after the other.
-    let tree_bytes = estimate_tree_bytes(bus_leaves.max(lookup_leaves) as usize) as u64;
+    let has_small_leaves = (layout.lookup_groups.iter())
+        .all(|group| group.entries.len() <= 1 << 15 && group.row_count >= 1 << 18);
+    let tree_bytes = estimate_tree_bytes(bus_leaves as usize, false).max(estimate_tree_bytes(
+        lookup_leaves as usize,
+        has_small_leaves,
+    )) as u64;
     let phase_bytes = tree_bytes.max(sumcheck_bytes).max(closing_bytes as u64);
     Ok(ProverCost {
         cpu_time: Duration::from_nanos(time_ns),

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_commit::{BatchVerifier, Commitment, ProverKey};
+use tallyhouse_plan::Interval;
 use tallyhouse_primitives::IntSlice;
 use tallyhouse_proof::{
     Assignment, CommittedPage, InputUnit, Program, Proof, ValueVector, check_length,
@@ -19,6 +20,8 @@ pub(crate) struct Circuit {
     pub input_parts: Vec<Vec<usize>>,
     /// Empty for the verifier.
     pub witnesses: Vec<Arc<ValueVector>>,
+    /// The honest bounds of each witness, for cost estimates.
+    pub witness_bounds: Vec<Interval>,
     pub capacity_classes: Vec<u8>,
 }
 

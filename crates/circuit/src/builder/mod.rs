@@ -302,6 +302,7 @@ impl<'a> TableRef<'a> {
         let vector = {
             let circuit = &mut self.builder.state.borrow_mut().circuit;
             circuit.witnesses.extend(values.map(Arc::new));
+            circuit.witness_bounds.push(bounds);
             circuit.program.add_witness(row_count, false)
         };
         self.read_column(Column::Committed(vector), bounds)

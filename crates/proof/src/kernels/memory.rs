@@ -54,10 +54,13 @@ pub(super) fn choose_first_stored_round(vector_count: usize, input_count: usize)
 }
 
 /// Estimates the peak memory of a [`FractionTree`](super::FractionTree) with `leaf_count` leaves
-/// that are not padding. Leaves of a few small integers need half as much.
-pub fn estimate_tree_bytes(leaf_count: usize) -> usize {
-    let [fastest, smaller] = [1, 2].map(|level| count_level_bytes(leaf_count, level));
-    let stored_bytes = fastest.min(LARGE_TREE_BYTES).max(smaller);
+/// that are not padding. `has_small_leaves` tells that most of them are in long segments, and are
+/// one integer of at most 15 bits each.
+pub fn estimate_tree_bytes(leaf_count: usize, has_small_leaves: bool) -> usize {
+    let level = 1 + usize::from(has_small_leaves);
+    let [fastest, smaller] = [level, level + 1].map(|level| count_level_bytes(leaf_count, level));
+    let cached = count_level_bytes(leaf_count, 1).min(CACHED_TREE_BYTES);
+    let stored_bytes = fastest.min(LARGE_TREE_BYTES).max(smaller).max(cached);
     stored_bytes.saturating_add(leaf_count.saturating_mul(OVERHEAD_BYTES_PER_ROW))
 }
 
@@ -80,7 +83,10 @@ mod tests {
         for leaf_count in (3..30).flat_map(|bits| [2 << bits, 3 << bits]) {
             for has_cheap_parents in [false, true] {
                 let level = choose_first_stored_level(leaf_count, has_cheap_parents);
-                assert!(count_level_bytes(leaf_count, level) <= estimate_tree_bytes(leaf_count));
+                for has_small_leaves in [false, has_cheap_parents] {
+                    let estimate = estimate_tree_bytes(leaf_count, has_small_leaves);
+                    assert!(count_level_bytes(leaf_count, level) <= estimate);
+                }
             }
         }
     }
