@@ -24,11 +24,18 @@ pub struct AdmittedQuery {
     pub terms: Option<AggregateTerms>,
 }
 
-pub async fn admit_query(
-    chain: &Chain,
-    materializer: &Materializer,
+/// A fresh request whose signer has some grant on the table. Its plan has not been checked.
+pub struct AuthorizedRequest {
     request: Arc<Signed<QueryRequest>>,
-) -> Result<Arc<AdmittedQuery>, RpcError> {
+    block: Arc<Finalized>,
+    table: Table,
+}
+
+/// Makes the checks that cost little, whatever the plan.
+pub async fn authorize_request(
+    chain: &Chain,
+    request: Arc<Signed<QueryRequest>>,
+) -> Result<AuthorizedRequest, RpcError> {
     let genesis = chain.genesis();
     request
         .verify_signature(genesis.network_id())
@@ -61,6 +68,23 @@ pub async fn admit_query(
             message.coordinator, table.id
         )));
     }
+    Ok(AuthorizedRequest {
+        request,
+        block,
+        table,
+    })
+}
+
+pub fn admit_query(
+    chain: &Chain,
+    materializer: &Materializer,
+    AuthorizedRequest {
+        request,
+        block,
+        table,
+    }: AuthorizedRequest,
+) -> Result<Arc<AdmittedQuery>, RpcError> {
+    let (genesis, latest, message) = (chain.genesis(), chain.get_latest(), &request.message);
     let compiled = CompiledQuery::new(genesis, &table, &message.plan).map_err(RpcError::invalid)?;
     let terms = check_policy(&latest.state, &table, &request)?;
     if terms.is_some() && !block.header().is_release_point() {

@@ -21,7 +21,7 @@ use tallyhouse_schema::VectorIndex;
 use tallyhouse_verifier::{ANSWER_FORMAT_VERSION, Answer, Piece};
 
 use crate::{
-    admission::{AdmittedQuery, admit_query},
+    admission::{AdmittedQuery, admit_query, authorize_request},
     billing::Reservation,
     messages::{ProvePiece, ProvedPiece},
     partition::{PieceUnits, partition_units},
@@ -66,7 +66,10 @@ impl QueryService {
                 self.node
             )));
         }
-        let query = admit_query(&self.chain, &self.materializer, Arc::new(call.request)).await?;
+        let requester = call.request.signer;
+        let request = authorize_request(&self.chain, Arc::new(call.request)).await?;
+        let _slot = self.slots.acquire_slot(requester)?;
+        let query = admit_query(&self.chain, &self.materializer, request)?;
         let request_id = Digest::hash_value(
             "tallyhouse/request-id/v1",
             &(query.request.signer, query.request.message.nonce),

@@ -13,6 +13,7 @@ mod misbehavior;
 mod partition;
 mod scheduler;
 mod service;
+mod slots;
 mod sources;
 mod texts;
 mod worker;

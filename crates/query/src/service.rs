@@ -15,6 +15,7 @@ use crate::{
     messages::ProvedPiece,
     metrics::Metrics,
     scheduler::Scheduler,
+    slots::QuerySlots,
 };
 
 /// A tail piece is useful for about a second, so idle entries expire long before a cache is full.
@@ -30,6 +31,7 @@ pub(crate) struct QueryService {
     pub store: Arc<Store>,
     pub materializer: Arc<Materializer>,
     pub scheduler: Scheduler,
+    pub slots: QuerySlots,
     pub failover: Failover,
     pub billing: Arc<Billing>,
     pub metrics: Metrics,
@@ -107,6 +109,7 @@ pub fn start_service(
         store,
         materializer,
         scheduler: Scheduler::new(rayon::current_num_threads(), proving_bytes),
+        slots: QuerySlots::new(rayon::current_num_threads()),
         failover: Failover::new(context.genesis.max_faulty_clusters())
             .with_probes(context.pool.clone()),
         metrics: Metrics::register(&mut context.metrics.lock()),

@@ -14,7 +14,7 @@ use tallyhouse_verifier::{AnswerError, Source};
 use tallyhouse_views::Cover;
 
 use crate::{
-    admission::{AdmittedQuery, admit_query},
+    admission::{AdmittedQuery, admit_query, authorize_request},
     messages::{ProvePiece, ProvedPiece},
     partition::{PieceUnits, find_piece},
     scheduler::JobCost,
@@ -107,7 +107,8 @@ impl QueryService {
                 "only the request's coordinator, node {coordinator}, may forward it"
             )));
         }
-        admit_query(&self.chain, &self.materializer, request).await
+        let request = authorize_request(&self.chain, request).await?;
+        admit_query(&self.chain, &self.materializer, request)
     }
 
     pub(crate) async fn serve_piece(
