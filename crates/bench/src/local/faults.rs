@@ -181,7 +181,11 @@ pub fn draw_random_faults(
             }
             let kind = remaining_kinds.swap_remove(rng.random_range(0..remaining_kinds.len()));
             let rank_limit = rank_limits[rng.random_range(0..rank_limits.len())];
-            let length_ms = rng.random_range(3_000..20_000);
+            let length_ms = match rng.random_ratio(1, 5) {
+                // Long enough for repair to replace the cluster, and for the chain's logs to expire.
+                true => rng.random_range(40_000..80_000),
+                false => rng.random_range(3_000..20_000),
+            };
             faults.push(FaultSpec {
                 target: Target::Rank(rng.random_range(0..rank_limit)),
                 kind: kind.parse()?,

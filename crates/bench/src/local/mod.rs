@@ -126,14 +126,18 @@ pub fn supervise_nodes(
     let mut steps = (faults.steps.clone().into_iter())
         .filter_map(|step| Some((start_ms + step.offset_ms?, step)))
         .peekable();
-    let mut next_sample_ms = start_ms;
+    let (mut next_sample_ms, mut sampled_fault_ms) = (start_ms, None);
     while !is_finished() {
         let step = steps.next_if(|(time_ms, _)| *time_ms <= timeline.now_ms());
         if step.is_some() || timeline.now_ms() >= next_sample_ms {
             monitor.sample_processes(&nodes);
             next_sample_ms = timeline.now_ms() + SAMPLE_INTERVAL_MS;
         }
-        if step.is_some_and(|(_, step)| step.begins_fault()) {
+        // A paused node delays the sample, so faults that begin together share one.
+        if let Some((time_ms, step)) = step
+            && step.begins_fault()
+            && sampled_fault_ms.replace(time_ms) != Some(time_ms)
+        {
             monitor.sample_counters(&nodes);
         }
         match (step, &mut nodes) {
