@@ -17,7 +17,7 @@ const MAX_DEGREE: u32 = 7;
 /// Every digit fits in one look-up, as does the narrowest range of upper digits.
 pub(super) const MIN_INDEX_BITS: u32 = 12;
 /// Bounds the verifier's work for a look-up over several variables.
-const MAX_JOINT_INDEX_BITS: u32 = 15;
+pub(super) const MAX_JOINT_INDEX_BITS: u32 = 15;
 /// The same for one variable, whose alternative is the far slower general path.
 const MAX_SINGLE_INDEX_BITS: u32 = 18;
 
@@ -36,9 +36,10 @@ enum Strategy {
     Lookups { domains: Vec<VariableSet> },
 }
 
-/// Returns the widest joint look-up index that pays off in a table of `2^row_bits` rows.
+/// Returns the widest joint look-up index that pays off in a table of `2^row_bits` rows: an entry
+/// costs as much as 30 to 40 leaves.
 pub(super) fn choose_index_bits(row_bits: u32) -> u32 {
-    (row_bits.saturating_sub(4)).clamp(MIN_INDEX_BITS, MAX_JOINT_INDEX_BITS)
+    (row_bits.saturating_sub(6)).clamp(MIN_INDEX_BITS, MAX_JOINT_INDEX_BITS)
 }
 
 impl<'a> Emitter<'a> {

@@ -10,7 +10,7 @@ use tallyhouse_primitives::{I256, IntVector};
 use tallyhouse_schema::VectorIndex;
 
 use super::{
-    emitter::{Emitter, MIN_INDEX_BITS, choose_index_bits},
+    emitter::{Emitter, MAX_JOINT_INDEX_BITS, MIN_INDEX_BITS, choose_index_bits},
     scan::{RowTerms, ScanTable},
 };
 use crate::{
@@ -43,7 +43,7 @@ pub(super) fn narrow_comparisons(
         }
         let mut emitter = Emitter::for_committed(table.presence.table, table.variables.clone(), []);
         let value = emitter.emit_term(part);
-        if let Some(bounds) = prove_narrow_range(value, index_bits) {
+        if let Some(bounds) = prove_narrow_range(value) {
             let padding_value = table.evaluate_padding(part);
             table.variables.insert(vector, value);
             table.padding.insert(vector, padding_value);
@@ -58,14 +58,20 @@ pub(super) fn narrow_comparisons(
 /// # Soundness
 ///
 /// `value` must be an integer that does not wrap in the field.
-fn prove_narrow_range(value: Wire, index_bits: u32) -> Option<Interval> {
+fn prove_narrow_range(value: Wire) -> Option<Interval> {
     let to_range = |bits: u32| {
         let length = I256::ONE << bits;
         let min = (-length / 4).max(value.bounds.min.min(I256::ZERO));
         Interval::new(min, min + length - 1)
     };
     let mut ranges = vec![to_range(MIN_INDEX_BITS)];
-    ranges.extend((index_bits > MIN_INDEX_BITS).then(|| to_range(index_bits)));
+    // Entries that no row reads cost the prover little, so this exceeds `choose_index_bits`.
+    let wide_bits = value
+        .table
+        .row_bits
+        .saturating_sub(4)
+        .min(MAX_JOINT_INDEX_BITS);
+    ranges.extend((wide_bits > MIN_INDEX_BITS).then(|| to_range(wide_bits)));
     let class = value
         .table
         .builder

@@ -152,9 +152,9 @@ impl Term {
     }
 }
 
-/// Returns whether one look-up can read all variables of `term`.
+/// Returns whether one look-up can read all variables of `term`, or there is only one.
 fn fits_index(term: &Term, max_index_bits: u32) -> bool {
-    count_domain_bits(term.variables()) <= max_index_bits
+    term.variables().len() == 1 || count_domain_bits(term.variables()) <= max_index_bits
 }
 
 /// Returns the function `block -> function(block * weight)`.
