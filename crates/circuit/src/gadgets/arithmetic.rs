@@ -19,7 +19,7 @@ const LIMB_BITS: u32 = 12;
 /// Used from 2^18 rows on, where the larger range table costs less than another limb.
 const WIDE_LIMB_BITS: u32 = 16;
 /// The widths that a prover can name for a witness, besides that of its bound.
-const NAMED_WIDTHS: [u32; 4] = [16, 24, 32, 48];
+const NAMED_WIDTHS: [u32; 6] = [12, 16, 24, 32, 36, 48];
 /// A product of this many bits, plus the slack of whole limbs, cannot wrap in the field.
 const MAX_PRODUCT_BITS: u32 = 230;
 
@@ -33,8 +33,8 @@ impl<'a> TableRef<'a> {
         }
     }
 
-    /// Adds a witness that is proved non-negative and below `2^16 * (max + 1)`. Above two pages
-    /// the prover names its width, and so saves the limbs that are zero on every row.
+    /// Adds a witness that is proved non-negative and below `2^16 * (max + 1)`. The proof may
+    /// reveal its width class.
     pub fn add_small_witness(
         self,
         label: &'static str,
@@ -42,20 +42,25 @@ impl<'a> TableRef<'a> {
         compute_values: impl FnOnce() -> IntVector,
     ) -> Wire<'a> {
         let values = LazyCell::new(|| self.builder.intercept_values(label, compute_values()));
-        let mut widths = Vec::from_iter(NAMED_WIDTHS.into_iter().filter(|x| *x < count_bits(max)));
-        widths.push(count_bits(max));
-        let bits =
-            if self.row_bits > u32::from(self.builder.geometry.page_bits) + 1 && widths.len() > 1 {
-                widths[self
-                    .builder
-                    .choose_class("width class", widths.len() - 1, || {
-                        let bits = count_bits(find_bounds(values.as_slice()).max);
-                        widths.partition_point(|width| *width < bits)
-                    })]
-            } else {
-                count_bits(max)
-            };
+        let bits = self.choose_width(max, || find_bounds(values.as_slice()).max);
         (self.add_limbs(0, bits, &values)).with_bounds(Interval::new(0, max))
+    }
+
+    /// Returns a number of bits for non-negative values of at most `max`. Above two pages the
+    /// prover names one that holds `get_actual_max()`, which saves limbs that are zero on every row.
+    fn choose_width(self, max: I256, get_actual_max: impl FnOnce() -> I256) -> u32 {
+        let max_bits = count_bits(max);
+        let is_useful =
+            |bits: &u32| *bits < max_bits && bits.is_multiple_of(self.choose_limb_bits(*bits));
+        let widths = Vec::from_iter(NAMED_WIDTHS.into_iter().filter(is_useful));
+        if widths.is_empty() || self.row_bits <= u32::from(self.builder.geometry.page_bits) + 1 {
+            return max_bits;
+        }
+        let class = self.builder.choose_class("width class", widths.len(), || {
+            let actual_bits = count_bits(get_actual_max());
+            widths.partition_point(|bits| *bits < actual_bits)
+        });
+        widths.get(class).copied().unwrap_or(max_bits)
     }
 
     /// Commits to the range-checked limbs from index `first_limb` on, and returns their weighted
@@ -116,16 +121,35 @@ impl<'a> Wire<'a> {
     ///
     /// The value must be within its bounds.
     pub fn is_at_least(self, threshold: impl Into<I256>) -> Self {
-        let difference = self - threshold.into();
-        let Interval { min, max } = difference.bounds;
+        (self - threshold.into()).derive_sign(Self::assert_small)
+    }
+
+    /// As [`Self::is_at_least`], with fewer limbs. The proof may reveal the width class of the
+    /// greatest distance from `threshold`.
+    pub fn is_at_least_by_class(self, threshold: I256) -> Self {
+        (self - threshold).derive_sign(|distance, max| {
+            let get_actual_max = || {
+                distance
+                    .with_bounds(Interval::new(0, max))
+                    .compute_range()
+                    .max
+            };
+            let bits = distance.table.choose_width(max, get_actual_max);
+            distance.assert_small(max.min(I256::MAX >> (I256::BITS - 1 - bits)));
+        })
+    }
+
+    /// Returns the indicator of `self >= 0`. `assert_range` must act as [`Self::assert_small`].
+    fn derive_sign(self, assert_range: impl FnOnce(Self, I256)) -> Self {
+        let Interval { min, max } = self.bounds;
         if min >= 0 || max < 0 {
             return self.table.add_constant(min >= 0);
         }
         const LABEL: &str = "is_at_least";
-        difference.derive_bit_once(LABEL, || {
-            let bit = self.derive_bit(LABEL, difference, |value| value >= 0);
-            // The difference if the bit is set, and `-1 - difference` otherwise.
-            (bit * (difference * 2 + 1) - difference - 1).assert_small(max.max(-1 - min));
+        self.derive_bit_once(LABEL, || {
+            let bit = self.derive_bit(LABEL, self, |value| value >= 0);
+            // The value if the bit is set, and `-1 - self` otherwise.
+            assert_range(bit * (self * 2 + 1) - self - 1, max.max(-1 - min));
             bit
         })
     }

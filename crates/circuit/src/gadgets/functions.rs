@@ -98,7 +98,7 @@ impl<'a> Wire<'a> {
             }
             (thresholds, _) if thresholds.len() <= 2 => (thresholds.iter().zip(values.windows(2)))
                 .fold(self.table.add_constant(values[0]), |sum, (start, pair)| {
-                    sum + self.is_at_least(*start) * (pair[1] - pair[0])
+                    sum + self.is_at_least_by_class(*start) * (pair[1] - pair[0])
                 }),
             (thresholds, _) => {
                 let bounds = Interval::new(0, thresholds.len() as u64);

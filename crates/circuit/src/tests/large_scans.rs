@@ -57,7 +57,7 @@ fn comparisons_and_extremes_are_exact_at_every_magnitude() {
         let limit = 1 << [4, 12, 15, 21, 22, 23, 31].choose(rng).unwrap();
         let mut values = vec![-limit, limit - 1, -1, 0, 2047, 2048];
         values.extend((0..4).map(|_| rng.random_range(-limit..limit)));
-        let table = build_large_table(*[5, 17].choose(rng).unwrap(), |_| {
+        let table = build_large_table(*[2, 5, 17].choose(rng).unwrap(), |_| {
             let is_random = rng.random_bool(0.5);
             let value = *values.choose(rng)?;
             let value = if is_random {
@@ -126,4 +126,18 @@ fn the_bus_of_an_extreme_proves_the_sums_and_the_width() {
     for (label, value) in [("width class", 0), ("group sum", 1), ("is_attained", 1)] {
         run_cheat(&table, &plan, label, value).expect_err(label);
     }
+}
+
+#[test]
+fn a_named_width_cannot_change_a_comparison() {
+    let table = build_large_table(2, |row| Some(row * 1003));
+    let plan = QueryPlan {
+        filter: test_at_least(DWELL, 5001),
+        ..build_plan(PORT, &[Count])
+    };
+    for (label, value) in [("width class", 0), ("is_at_least", 1)] {
+        run_cheat(&table, &plan, label, value).expect_err(label);
+    }
+    let outcome = run_cheat(&table, &plan, "width class", 2);
+    assert_eq!(outcome, Ok(table.execute_reference(&plan)));
 }
