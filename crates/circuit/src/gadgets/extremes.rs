@@ -18,10 +18,22 @@ pub(crate) enum Direction {
     Max,
 }
 
+impl Direction {
+    /// Returns the factor that turns the extreme into a minimum.
+    pub fn get_sign(self) -> i64 {
+        match self {
+            Self::Min => 1,
+            Self::Max => -1,
+        }
+    }
+}
+
 /// Rows whose first sum counts the occurrences of `value` in the group `rows.keys`.
 pub(crate) struct ExtremeSource<'a> {
     pub rows: Rows<'a>,
     pub value: Wire<'a>,
+    /// Where this is not 1, `value` only bounds the row's values, and cannot attain the extreme.
+    pub is_exact: Option<Wire<'a>>,
 }
 
 /// The prover's solution.
@@ -75,8 +87,16 @@ fn build_extreme<'a, L: Lane>(
     let weights = [&target.sums[..], &[target.sums[0].is_positive()]].concat();
     table.add_interaction(bus, &key, &Vec::from_iter(weights.into_iter().map(|x| -x)));
 
-    let sign = I256::new(if direction == Direction::Min { 1 } else { -1 });
-    for (index, ExtremeSource { rows, value }) in sources.iter().enumerate() {
+    let sign = I256::from(direction.get_sign());
+    for (
+        index,
+        ExtremeSource {
+            rows,
+            value,
+            is_exact,
+        },
+    ) in sources.iter().enumerate()
+    {
         let (table, weight) = (rows.table, rows.sums[0]);
         let distance = table.add_small_witness("distance", bounds.get_span(), || {
             let extremes = evaluate_lanes::<L>(extreme);
@@ -100,6 +120,9 @@ fn build_extreme<'a, L: Lane>(
             weight.is_positive()
         };
         (is_attained * distance).assert_zero("the extreme is attained");
+        if let Some(is_exact) = is_exact {
+            (is_attained * !*is_exact).assert_zero("an exact value attains the extreme");
+        }
         let key = [&rows.keys[..], &[*value - distance * sign]].concat();
         let weights = [&rows.sums[..], &[is_occupied * is_attained]].concat();
         table.add_interaction(bus, &key, &weights);
@@ -118,7 +141,7 @@ fn find_extremes<'a, L: Lane>(
     shape: &GroupShape,
 ) -> Extremes<L> {
     let locator = RowLocator::new(&shape.key_bounds, &target.keys, target.sums[0]);
-    let evaluate_source = |ExtremeSource { rows, value }: &ExtremeSource<'a>| {
+    let evaluate_source = |ExtremeSource { rows, value, .. }: &ExtremeSource<'a>| {
         (
             evaluate_lanes::<L>(*value),
             locator.locate_rows(&rows.keys, rows.sums[0]),

@@ -41,6 +41,7 @@ impl<'a, 's> Aggregator<'a, 's> {
                 let to_source = |(rows, extremes): &(Rows<'a>, Vec<Wire<'a>>)| ExtremeSource {
                     rows: rows.select_columns(&group_keys, &[sample.count]),
                     value: extremes[index],
+                    is_exact: None,
                 };
                 let sources = Vec::from_iter(totals.sources.iter().map(to_source));
                 let target = groups.rows.select_columns(&group_keys, &[sample.count]);

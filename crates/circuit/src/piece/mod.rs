@@ -1,5 +1,6 @@
 //! Pieces: proofs that hidden, committed tables hold a query's partial results over some units.
 
+mod coarsening;
 mod emitter;
 mod input;
 mod narrowing;

@@ -2,7 +2,11 @@
 
 use tallyhouse_plan::Interval;
 
-use super::PieceStatement;
+use super::{
+    PieceStatement,
+    coarsening::{CoarseCells, coarsen_rows, list_spans},
+    scan::ScanRows,
+};
 use crate::{
     builder::Builder,
     gadgets::{ExtremeSource, GroupLayout, GroupShape, Grouping, Rows, prove_extreme},
@@ -14,6 +18,8 @@ use crate::{
 /// small tables, whose cost per row is high, and otherwise.
 const COMPACTION_RATIO_WITH_EXTREMES: usize = 4;
 const COMPACTION_RATIO: usize = 16;
+/// The ratio at which exact cells cost less than the marks of coarse ones.
+const COMPACTION_RATIO_BEFORE_COARSENING: usize = 64;
 
 /// The public description of one output table. Its committed columns are the keys (unless it is
 /// dense), then the sums, then the extremes.
@@ -50,17 +56,13 @@ pub(crate) fn build_outputs<'a>(
         return Vec::new();
     }
     let shape = GroupShape::merge(Vec::from_iter(scans.iter().map(|x| x.compute_shape())).iter());
-    let mut sources = Vec::new();
+    let mut scan_rows = Vec::new();
     let mut first_part = 0;
     for scan in scans {
-        sources.push(scan.build_rows(builder, first_part));
+        scan_rows.push(scan.build_rows(builder, first_part));
         first_part += scan.count_parts();
     }
-    if shape.key_bounds.len() > partials.group_key_count
-        && let Some(rows) = compact_rows(builder, &sources, &shape, partials)
-    {
-        sources = vec![rows];
-    }
+    let (sources, coarse_cells) = reduce_rows(builder, &scan_rows, &shape, partials);
 
     let commit_output = |keys: &[usize], sums: &[usize], needs_bus: bool| {
         let sources = Vec::from_iter(sources.iter().map(|x| x.select_columns(keys, sums)));
@@ -97,9 +99,16 @@ pub(crate) fn build_outputs<'a>(
             true => &all_sums[..],
             false => &[sample.count],
         };
-        let to_source = |rows: &Rows<'a>| ExtremeSource {
-            rows: rows.select_columns(&group_keys, sums),
-            value: rows.keys[sample.argument],
+        let to_source = |source: &Rows<'a>| {
+            let rows = source.select_columns(&group_keys, sums);
+            match &coarse_cells {
+                Some(cells) => cells.build_source(rows, *direction, sample.argument),
+                None => ExtremeSource {
+                    rows,
+                    value: source.keys[sample.argument],
+                    is_exact: None,
+                },
+            }
         };
         let sources = Vec::from_iter(sources.iter().map(to_source));
         let target = rows.select_columns(&group_keys, sums);
@@ -114,27 +123,37 @@ pub(crate) fn build_outputs<'a>(
     std::iter::once(totals).chain(histograms).collect()
 }
 
-/// Groups by all keys and arguments at once, if that leaves far fewer rows. Each output then costs
-/// an interaction on the small result instead of one on the scans.
-fn compact_rows<'a>(
+/// Returns the rows from which the outputs are derived, and the cells if they are coarse.
+///
+/// A compaction groups by all keys and arguments at once, if that leaves far fewer rows. Each
+/// output then costs an interaction on the small result instead of one on the scans.
+fn reduce_rows<'a>(
     builder: &'a Builder<'a>,
-    sources: &[Rows<'a>],
+    scans: &[ScanRows<'a>],
     shape: &GroupShape,
     partials: &Partials,
-) -> Option<Rows<'a>> {
-    let ratio = match partials.extremes[..] {
-        [] => COMPACTION_RATIO,
-        _ if sources.iter().any(|rows| rows.table.is_large()) => COMPACTION_RATIO,
-        _ => COMPACTION_RATIO_WITH_EXTREMES,
-    };
-    let max_row_count = sources.iter().map(|x| x.row_count).sum::<usize>() / ratio;
-    if max_row_count < builder.get_least_capacity().min(shape.max_group_count) {
-        return None;
+) -> (Vec<Rows<'a>>, Option<CoarseCells<'a>>) {
+    let sources = Vec::from_iter(scans.iter().map(|scan| scan.rows.clone()));
+    if shape.key_bounds.len() == partials.group_key_count {
+        return (sources, None);
     }
-    let grouping = Grouping::new(builder, sources, shape);
-    Some(
-        grouping
-            .commit_groups(grouping.choose_small_layout(max_row_count)?)
-            .rows,
-    )
+    let spans = list_spans(scans, shape, partials);
+    let is_large = sources.iter().any(|rows| rows.table.is_large());
+    let ratio = match (&spans, is_large || partials.extremes.is_empty()) {
+        (Some(_), _) => COMPACTION_RATIO_BEFORE_COARSENING,
+        (None, true) => COMPACTION_RATIO,
+        (None, false) => COMPACTION_RATIO_WITH_EXTREMES,
+    };
+    let row_count = sources.iter().map(|rows| rows.row_count).sum::<usize>();
+    if row_count / ratio >= builder.get_least_capacity().min(shape.max_group_count) {
+        let grouping = Grouping::new(builder, &sources, shape);
+        if let Some(layout) = grouping.choose_small_layout(row_count / ratio) {
+            return (vec![grouping.commit_groups(layout).rows], None);
+        }
+    }
+    let max_cell_count = 1 << (row_count / COMPACTION_RATIO).max(1).ilog2();
+    match spans.and_then(|x| coarsen_rows(builder, scans, shape, partials, x, max_cell_count)) {
+        Some(cells) => (vec![cells.rows.clone()], Some(cells)),
+        None => (sources, None),
+    }
 }

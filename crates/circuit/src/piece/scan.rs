@@ -9,7 +9,7 @@ use tallyhouse_proof::{Column, UnitShape};
 use tallyhouse_schema::VectorIndex;
 
 use super::{
-    emitter::{Emitter, choose_index_bits},
+    emitter::{Emitter, MIN_INDEX_BITS, choose_index_bits},
     narrowing::narrow_comparisons,
     staging::choose_stages,
 };
@@ -42,6 +42,14 @@ pub(crate) struct Scan {
     digit_parts: Vec<Term>,
     /// The vectors that are read, in increasing order.
     pub vectors: Vec<VectorIndex>,
+}
+
+/// What a scan contributes.
+pub(super) struct ScanRows<'a> {
+    pub rows: Rows<'a>,
+    /// For each key, its lowest digit or else 0.
+    /// Unlike a prover's witness, a digit is known to be within its bounds.
+    pub low_digits: Vec<Wire<'a>>,
 }
 
 /// The table of a scan under construction.
@@ -133,9 +141,13 @@ impl Scan {
     }
 
     /// Adds the scan, whose parts start at index `first_part`.
-    pub fn build_rows<'a>(&self, builder: &'a Builder<'a>, first_part: usize) -> Rows<'a> {
+    pub(super) fn build_rows<'a>(
+        &self,
+        builder: &'a Builder<'a>,
+        first_part: usize,
+    ) -> ScanRows<'a> {
         if self.vectors.is_empty() {
-            return self.emit_constant_row(builder);
+            return ScanRows::from(self.emit_constant_row(builder));
         }
         let mut table = self.read_variables(builder, first_part);
         let terms = match table.presence.table.is_large() {
@@ -143,20 +155,23 @@ impl Scan {
             false => self.terms.clone(),
         };
         let Some(stages) = choose_stages(builder.geometry, &terms, self.count_rows()) else {
-            return table.emit_terms(&terms);
+            return ScanRows {
+                rows: table.emit_terms(&terms),
+                low_digits: terms.keys.iter().map(|x| table.read_low_digit(x)).collect(),
+            };
         };
         let inner_rows = [table.emit_terms(&stages.inner)];
         let shape = stages.inner.compute_shape(self.count_rows());
         let grouping = Grouping::new(builder, &inner_rows, &shape);
         let cells = grouping.commit_groups(GroupLayout::Dense).rows;
         let mut emitter = Emitter::for_dense_keys(cells.table, stages.domain, &cells.keys);
-        Rows {
+        ScanRows::from(Rows {
             keys: (stages.outer_keys.iter().map(|key| emitter.emit_term(key))).collect(),
             sums: (stages.outer_sums.iter())
                 .map(|(index, multiplier)| cells.sums[*index] * emitter.emit_term(multiplier))
                 .collect(),
             ..cells
-        }
+        })
     }
 
     /// All rows are equal, so one row stands for them.
@@ -213,7 +228,35 @@ impl Scan {
     }
 }
 
+impl<'a> From<Rows<'a>> for ScanRows<'a> {
+    fn from(rows: Rows<'a>) -> Self {
+        let low_digits = vec![rows.table.add_constant(0); rows.keys.len()];
+        Self { rows, low_digits }
+    }
+}
+
 impl<'a> ScanTable<'a> {
+    /// Returns a summand of `term` that is a variable with the least value 0, or else 0.
+    fn read_low_digit(&self, term: &Term) -> Wire<'a> {
+        let entries = match term.kind() {
+            Kind::Linear(_, entries) if entries.len() > 1 => &entries[..],
+            _ => &[],
+        };
+        let digit = entries
+            .iter()
+            .find_map(|(factor, entry)| match entry.kind() {
+                Kind::Variable(x)
+                    if *factor == 1
+                        && entry.bounds().min == 0
+                        && entry.bounds().fits_bits(MIN_INDEX_BITS) =>
+                {
+                    Some(self.variables[&x.vector].with_bounds(entry.bounds()))
+                }
+                _ => None,
+            });
+        digit.unwrap_or_else(|| self.presence.table.add_constant(0))
+    }
+
     pub fn evaluate_padding(&self, term: &Term) -> I256 {
         term.evaluate_point(|x| self.padding.get(&x.vector).copied().unwrap_or_default())
     }

@@ -21,7 +21,7 @@ use super::{
 type Replacement<'a> = (&'static str, usize, &'a [i128]);
 
 #[derive(Clone, Copy, PartialEq)]
-enum Stage {
+pub(super) enum Stage {
     Piece,
     Final,
 }
@@ -301,10 +301,11 @@ fn a_changed_result_is_rejected() {
 }
 
 /// Changes cells of the witnesses of `stage`, one at a time, and returns how many were rejected.
-fn perturb_witnesses(
+pub(super) fn perturb_witnesses(
     table: &TestTable,
     plan: &QueryPlan,
     stage: Stage,
+    piece_size: usize,
     seed: u64,
     max_count: usize,
 ) -> usize {
@@ -333,7 +334,7 @@ fn perturb_witnesses(
             final_step: (stage == Stage::Final).then_some(&tamper),
             result: None,
         };
-        let outcome = table.check_query(plan, 2, cheat);
+        let outcome = table.check_query(plan, piece_size, cheat);
         let is_sound = outcome.as_ref().map_or(true, |result| *result == expected);
         assert!(
             is_sound,
@@ -377,7 +378,7 @@ fn no_witness_of_any_operator_can_change_the_result() {
     let table = build_small_table();
     plans.par_iter().enumerate().for_each(|(index, plan)| {
         for stage in [Stage::Piece, Stage::Final] {
-            assert!(perturb_witnesses(&table, plan, stage, 2 * index as u64, usize::MAX) > 0);
+            assert!(perturb_witnesses(&table, plan, stage, 2, 2 * index as u64, usize::MAX) > 0);
         }
     });
 }
@@ -387,7 +388,7 @@ fn no_witness_of_a_random_plan_can_change_the_result() {
     let count_rejections = |seed: u64| {
         let mut generator = Generator::new(4 * seed + 1);
         let plan = generator.generate_plan();
-        let perturb = |stage| perturb_witnesses(&generator.table, &plan, stage, seed, 8);
+        let perturb = |stage| perturb_witnesses(&generator.table, &plan, stage, 2, seed, 8);
         perturb(Stage::Piece) + perturb(Stage::Final)
     };
     let seeds = (0..count_seeds() / 4).into_par_iter();

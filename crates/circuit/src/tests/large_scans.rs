@@ -9,6 +9,7 @@ use tallyhouse_plan::{AggregateFunction::*, Expr, QueryPlan, QueryResult};
 use tallyhouse_primitives::I256;
 
 use super::{
+    cheating::{Stage, perturb_witnesses},
     fixture::{Cheat, TestTable, count_seeds},
     shipments::*,
 };
@@ -54,14 +55,16 @@ fn run_cheat(
 fn comparisons_and_extremes_are_exact_at_every_magnitude() {
     (0..count_seeds() / 2).into_par_iter().for_each(|seed| {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
-        let limit = 1 << [4, 12, 15, 21, 22, 23, 31].choose(rng).unwrap();
+        let limit = 1 << [4, 12, 15, 15, 16, 21, 22, 23, 31].choose(rng).unwrap();
         let mut values = vec![-limit, limit - 1, -1, 0, 2047, 2048];
         values.extend((0..4).map(|_| rng.random_range(-limit..limit)));
+        // Rare extremes let the rows collapse into coarse cells.
+        let (common_share, spread) = *[(0.5, limit), (0.98, limit / 4)].choose(rng).unwrap();
         let table = build_large_table(*[2, 5, 17].choose(rng).unwrap(), |_| {
-            let is_random = rng.random_bool(0.5);
+            let is_random = rng.random_bool(common_share);
             let value = *values.choose(rng)?;
             let value = if is_random {
-                rng.random_range(-limit..limit)
+                rng.random_range(-spread..spread)
             } else {
                 value
             };
@@ -78,7 +81,7 @@ fn comparisons_and_extremes_are_exact_at_every_magnitude() {
                 _ => Expr::all([Expr::IsValid(DWELL), comparison]),
             }
         };
-        let functions = [(); 2].map(|()| *[Sum, Count, Sum, Min, Max].choose(rng).unwrap());
+        let functions = [(); 2].map(|()| *[Sum, Count, Min, Max].choose(rng).unwrap());
         let mut plan = build_plan(*[PORT, PORT_ID, DAY].choose(rng).unwrap(), &functions);
         plan.filter = Expr::all([draw_condition(rng), draw_condition(rng)]);
         plan.aggregates[0].filter = draw_condition(rng);
@@ -140,4 +143,57 @@ fn a_named_width_cannot_change_a_comparison() {
     }
     let outcome = run_cheat(&table, &plan, "width class", 2);
     assert_eq!(outcome, Ok(table.execute_reference(&plan)));
+}
+
+/// Returns a table whose coarse cells are few, although nearly all its dwells are distinct.
+fn build_coarse_table() -> TestTable {
+    let get_dwell = |row| match row {
+        0 => Some(-5),
+        1 => Some(7 * 2048 + 9),
+        _ => Some(2048 + row * 7919 % (6 * 2048)).filter(|_| row % 50 != 0),
+    };
+    let rows = Vec::from_iter((0..8 * UNIT_ROWS).map(|row| (1, get_dwell(row))));
+    build_table(&Vec::from_iter(
+        rows.chunks(UNIT_ROWS as usize).map(<[_]>::to_vec),
+    ))
+}
+
+#[test]
+fn coarse_cells_are_proved() {
+    let (table, plan) = (build_coarse_table(), build_plan(PORT, &[Min, Max, Sum]));
+    let answer = table.prove_query(&plan, table.units.len());
+    assert_eq!(answer.verify(), Ok(()));
+    assert_eq!(answer.result, table.execute_reference(&plan));
+    let outcome = run_cheat(&table, &plan, "coarsening class", 1);
+    assert_eq!(outcome, Ok(answer.result));
+}
+
+#[test]
+fn the_end_of_a_coarse_cell_is_not_an_extreme() {
+    let table = build_coarse_table();
+    for (function, row) in [(Min, 0), (Max, 1)] {
+        for (mark, reason) in [(0, "an exact value attains"), (2, "boolean")] {
+            let tamper = |label: &'static str, values: &mut Vec<I256>| {
+                if label == "is_exact" {
+                    values[row] = I256::new(mark);
+                }
+            };
+            let cheat = Cheat {
+                piece: Some(&tamper),
+                ..Cheat::default()
+            };
+            let outcome = table.check_query(&build_plan(PORT, &[function]), 8, cheat);
+            let error = outcome.expect_err("the cheat was accepted");
+            assert!(
+                error.contains(reason),
+                "rejected for another reason: {error}"
+            );
+        }
+    }
+}
+
+#[test]
+fn no_witness_of_coarse_cells_can_change_the_result() {
+    let (table, plan) = (build_coarse_table(), build_plan(PORT, &[Min, Max, Sum]));
+    assert!(perturb_witnesses(&table, &plan, Stage::Piece, 8, 0, usize::MAX) > 0);
 }
