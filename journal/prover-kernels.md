@@ -57,7 +57,7 @@ Trees of 2^20 leaves. Down to the chosen design, each row adds one change to the
 | The same without the buffer pool | | 30 / 44 | 43 / 68 | 58 / 87 | 33 / 36 |
 | The same on the portable backend (2^18 leaves, one process) | | 512 | 674 | 929 | 720 |
 
-Recomputing loses when leaves have many terms, so `memory.rs` stores level 1 for those, until the tree would exceed 1 GiB. Above that size it recomputes one more level, at the cost shown. The pool's row understates its gain, because the host still backed the pages that had just been freed: the first proof into untouched memory took 150 to 300 ns a row.
+Recomputing loses when leaves have many terms, so `memory.rs` stores level 1 for those, until the tree would exceed 1 GiB. (Later 256 MiB: see [ad-hoc-scans.md](ad-hoc-scans.md).) Above that size it recomputes one more level, at the cost shown. The pool's row understates its gain, because the host still backed the pages that had just been freed: the first proof into untouched memory took 150 to 300 ns a row.
 
 | Row sumcheck, 2^20 rows | One filter (degree 2) | Five filters (degree 6) |
 |---|---|---|

@@ -121,26 +121,31 @@ impl<'a> Wire<'a> {
     ///
     /// The value must be within its bounds.
     pub fn is_at_least(self, threshold: impl Into<I256>) -> Self {
-        (self - threshold.into()).derive_sign(Self::assert_small)
+        (self - threshold.into()).derive_sign(I256::MAX)
     }
 
-    /// As [`Self::is_at_least`], with fewer limbs. The proof may reveal the width class of the
-    /// greatest distance from `threshold`.
-    pub fn is_at_least_by_class(self, threshold: I256) -> Self {
-        (self - threshold).derive_sign(|distance, max| {
-            let get_actual_max = || {
-                distance
-                    .with_bounds(Interval::new(0, max))
-                    .compute_range()
-                    .max
-            };
-            let bits = distance.table.choose_width(max, get_actual_max);
-            distance.assert_small(max.min(I256::MAX >> (I256::BITS - 1 - bits)));
-        })
+    /// Returns a bound on the magnitude, which the prover names and the proof reveals.
+    ///
+    /// # Soundness
+    ///
+    /// Nothing proves the bound. It may only size range checks.
+    pub fn choose_magnitude(self) -> I256 {
+        // One spare bit leaves room for a threshold of the same magnitude.
+        let double = |bounds: Interval| bounds.get_magnitude().saturating_mul(I256::new(2));
+        let bits = (self.table).choose_width(double(self.bounds), || double(self.compute_range()));
+        match bits < count_bits(double(self.bounds)) {
+            true => (I256::ONE << (bits - 1)) - 1,
+            false => self.bounds.get_magnitude(),
+        }
     }
 
-    /// Returns the indicator of `self >= 0`. `assert_range` must act as [`Self::assert_small`].
-    fn derive_sign(self, assert_range: impl FnOnce(Self, I256)) -> Self {
+    /// As [`Self::is_at_least`], where the honest magnitude is at most `max_magnitude`.
+    pub fn is_at_least_within(self, threshold: I256, max_magnitude: I256) -> Self {
+        (self - threshold).derive_sign(max_magnitude.saturating_add(threshold.saturating_abs()))
+    }
+
+    /// Returns the indicator of `self >= 0`, where the honest magnitude is at most `max_magnitude`.
+    fn derive_sign(self, max_magnitude: I256) -> Self {
         let Interval { min, max } = self.bounds;
         if min >= 0 || max < 0 {
             return self.table.add_constant(min >= 0);
@@ -149,7 +154,7 @@ impl<'a> Wire<'a> {
         self.derive_bit_once(LABEL, || {
             let bit = self.derive_bit(LABEL, self, |value| value >= 0);
             // The value if the bit is set, and `-1 - self` otherwise.
-            assert_range(bit * (self * 2 + 1) - self - 1, max.max(-1 - min));
+            (bit * (self * 2 + 1) - self - 1).assert_small(max.max(-1 - min).min(max_magnitude));
             bit
         })
     }

@@ -75,7 +75,12 @@ impl<'a> Wire<'a> {
     /// # Soundness
     ///
     /// The value must be within its bounds.
-    pub fn apply_step(self, function: &StepFunction, max_index_bits: u32) -> Self {
+    pub fn apply_step(
+        self,
+        function: &StepFunction,
+        max_index_bits: u32,
+        may_reveal_magnitude: bool,
+    ) -> Self {
         let Interval { min, max } = self.bounds;
         if self.bounds.count_bits() <= max_index_bits {
             let inputs =
@@ -96,10 +101,16 @@ impl<'a> Wire<'a> {
             {
                 (self - *start).is_nonzero() * (outside - inside) + *inside
             }
-            (thresholds, _) if thresholds.len() <= 2 => (thresholds.iter().zip(values.windows(2)))
-                .fold(self.table.add_constant(values[0]), |sum, (start, pair)| {
-                    sum + self.is_at_least_by_class(*start) * (pair[1] - pair[0])
-                }),
+            (thresholds, _) if thresholds.len() <= 2 => {
+                let max_magnitude = match may_reveal_magnitude {
+                    true => self.choose_magnitude(),
+                    false => I256::MAX,
+                };
+                let steps = thresholds.iter().zip(values.windows(2));
+                steps.fold(self.table.add_constant(values[0]), |sum, (start, pair)| {
+                    sum + self.is_at_least_within(*start, max_magnitude) * (pair[1] - pair[0])
+                })
+            }
             (thresholds, _) => {
                 let bounds = Interval::new(0, thresholds.len() as u64);
                 let index = self

@@ -132,7 +132,11 @@ impl<'a> Emitter<'a> {
             }
             Kind::Step(input, function) => {
                 let index_bits = choose_index_bits(self.table.row_bits);
-                self.emit_term(input).apply_step(function, index_bits)
+                // A buyer who could shift or scale the input would locate its extremes by the class.
+                let is_plain = matches!(input.kind(), Kind::Linear(I256::ZERO, entries)
+                    if input.is_affine() && entries.iter().any(|(factor, _)| *factor == 1));
+                self.emit_term(input)
+                    .apply_step(function, index_bits, is_plain)
             }
         }
     }

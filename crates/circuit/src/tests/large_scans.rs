@@ -5,7 +5,7 @@ use std::cell::Cell;
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
-use tallyhouse_plan::{AggregateFunction::*, Expr, QueryPlan, QueryResult};
+use tallyhouse_plan::{AggregateFunction::*, Expr, QueryPlan, QueryResult, StepFunction};
 use tallyhouse_primitives::I256;
 
 use super::{
@@ -135,7 +135,7 @@ fn the_bus_of_an_extreme_proves_the_sums_and_the_width() {
 fn a_named_width_cannot_change_a_comparison() {
     let table = build_large_table(2, |row| Some(row * 1003));
     let plan = QueryPlan {
-        filter: test_at_least(DWELL, 5001),
+        filter: test_at_least(DWELL, 1001),
         ..build_plan(PORT, &[Count])
     };
     for (label, value) in [("width class", 0), ("is_at_least", 1)] {
@@ -196,4 +196,22 @@ fn the_end_of_a_coarse_cell_is_not_an_extreme() {
 fn no_witness_of_coarse_cells_can_change_the_result() {
     let (table, plan) = (build_coarse_table(), build_plan(PORT, &[Min, Max, Sum]));
     assert!(perturb_witnesses(&table, &plan, Stage::Piece, 8, 0, usize::MAX) > 0);
+}
+
+#[test]
+fn classes_do_not_depend_on_a_threshold_or_an_offset() {
+    for unit_count in [2, 5] {
+        let table = build_large_table(unit_count, |row| Some(row % 1000));
+        let list_classes = |offset: i32, threshold: i32| {
+            let input = Expr::Value(DWELL) + Expr::Constant(offset.into());
+            let plan = QueryPlan {
+                filter: input.apply_step(StepFunction::at_least(threshold.into())),
+                ..build_plan(PORT, &[Count])
+            };
+            let answer = table.prove_query(&plan, table.units.len());
+            answer.pieces[0].1.0.capacity_classes.clone()
+        };
+        assert_eq!(list_classes(0, 1), list_classes(0, 100_001));
+        assert_eq!(list_classes(1, 2), list_classes(100_000, 100_001));
+    }
 }
