@@ -28,6 +28,9 @@ const CALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// Each holder waits this much longer than the one ranked before it.
 const RANK_DELAY: Duration = Duration::from_millis(700);
 const RESUBMIT_DELAY: Duration = Duration::from_secs(3);
+/// A collector that lacks signatures asks again after half the time that it has already waited, up
+/// to this. The slowest holder of a backfill can be minutes behind, and collects by itself.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
 const MAX_VIEWS_PER_ROUND: usize = 128;
 
 /// Some views of one unit, in order of id.
@@ -49,6 +52,7 @@ impl Rpc for SignViews {
 struct Draft {
     key: ViewKey,
     signers: Vec<NodeId>,
+    retry_delay: Duration,
     certificate: Certificate<ViewBackfill>,
 }
 
@@ -88,20 +92,24 @@ impl Materializer {
     }
 
     pub(crate) async fn attest_views(self: Arc<Self>, mut views: LocalViews) {
-        let mut submission_times = HashMap::<ViewKey, Instant>::new();
+        let mut retry_times = HashMap::<ViewKey, Instant>::new();
         loop {
             let lacks_attestation = |views: &Arc<[LocalView]>| views.iter().any(is_unattested);
             let Ok(candidates) = views.wait_for(lacks_attestation).await.map(|x| x.clone()) else {
                 return;
             };
-            submission_times.retain(|_, time| time.elapsed() < RESUBMIT_DELAY);
+            retry_times.retain(|_, time| *time > Instant::now());
             let block = self.context.chain.get_latest();
             let drafts = list_batches(&block.state, &candidates)
-                .filter(|key| !submission_times.contains_key(key))
+                .filter(|key| !retry_times.contains_key(key))
                 .filter_map(|key| self.begin_draft(&block.state, key))
                 .take(MAX_VIEWS_PER_ROUND);
-            for key in self.submit_certificates(drafts.collect()).await {
-                submission_times.insert(key, Instant::now());
+            let drafts = Vec::from_iter(drafts);
+            for draft in &drafts {
+                retry_times.insert(draft.key.clone(), Instant::now() + draft.retry_delay);
+            }
+            for key in self.submit_certificates(drafts).await {
+                retry_times.insert(key, Instant::now() + RESUBMIT_DELAY);
             }
             tokio::time::sleep(ROUND_INTERVAL).await;
         }
@@ -121,6 +129,7 @@ impl Materializer {
         (derived_at.elapsed() >= RANK_DELAY * rank as u32).then(|| Draft {
             key,
             signers,
+            retry_delay: MAX_RETRY_DELAY.min(derived_at.elapsed() / 2),
             certificate: Certificate {
                 message,
                 signatures: Vec::new(),

@@ -1,6 +1,8 @@
 //! The checks that every node makes before it works on a request, cache hits included.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
 
 use tallyhouse_ledger::{AggregateTerms, LaneId, Privilege, Rejection, State, StateReader, Table};
 use tallyhouse_materializer::Materializer;
@@ -8,7 +10,7 @@ use tallyhouse_primitives::Signed;
 use tallyhouse_rpc::{Chain, Finalized, RpcError, messages::query::QueryRequest};
 use tallyhouse_verifier::{CompiledQuery, check_freshness};
 
-use crate::sources::UsableViews;
+use crate::{scheduler::JobCost, sources::UsableViews};
 
 /// How long a node waits for a header that the client has seen and it has not.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -22,6 +24,8 @@ pub struct AdmittedQuery {
     pub views: UsableViews,
     /// The requester's current aggregate grant, or `None` if it may read the rows.
     pub terms: Option<AggregateTerms>,
+    /// The estimated cost of a piece without views, by its row count.
+    pub scan_costs: Mutex<HashMap<u64, JobCost>>,
 }
 
 /// A fresh request whose signer has some grant on the table. Its plan has not been checked.
@@ -100,10 +104,21 @@ pub fn admit_query(
         block,
         compiled,
         terms,
+        scan_costs: Mutex::default(),
     }))
 }
 
 impl AdmittedQuery {
+    /// Fails if workers would refuse the request's header by now.
+    pub fn check_header_age(&self, chain: &Chain) -> Result<(), RpcError> {
+        check_freshness(
+            chain.genesis().parameters(),
+            self.block.header(),
+            chain.clock().now_ms(),
+        )
+        .map_err(RpcError::unavailable)
+    }
+
     /// Checks the grant again, since proving can outlast a revocation.
     pub fn check_delivery(&self, chain: &Chain) -> Result<(), RpcError> {
         let (latest, now_ms) = (chain.get_latest(), chain.clock().now_ms());

@@ -22,6 +22,7 @@ use tallyhouse_verifier::{ANSWER_FORMAT_VERSION, Answer, Piece};
 
 use crate::{
     admission::{AdmittedQuery, admit_query, authorize_request},
+    assignment::{AssignedPiece, assign_pieces},
     billing::Reservation,
     messages::{ProvePiece, ProvedPiece},
     partition::{PieceUnits, partition_units},
@@ -34,6 +35,9 @@ use crate::{
 /// Probes detect a stopped worker sooner, and a shorter delay repeats long pieces under load.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(600);
 const MIN_PIECE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A query whose missing pieces take more CPU time is a wide scan. Wide scans run one after another,
+/// because under overload each would get only some of its pieces proved before it times out.
+const WIDE_SCAN_TIME: Duration = Duration::from_secs(10);
 /// The CPU time of verifying a piece.
 const CHECK_TIME: Duration = Duration::from_millis(10);
 
@@ -101,6 +105,14 @@ impl QueryService {
         query: &Arc<AdmittedQuery>,
     ) -> Result<Answer, RpcError> {
         let groups = self.corrupt_partition(partition_units(query)?);
+        let (service, admitted) = (self.clone(), query.clone());
+        let plan = tokio::task::spawn_blocking(move || service.plan_pieces(&admitted, groups));
+        let (groups, cpu_time) = plan.await.map_err(RpcError::internal)??;
+        let scan_guard = match cpu_time > WIDE_SCAN_TIME {
+            true => Some(self.scan_lock.lock().await),
+            false => None,
+        };
+        query.check_header_age(&self.chain)?;
         let pieces = try_join_all(
             groups
                 .into_iter()
@@ -108,6 +120,7 @@ impl QueryService {
         )
         .await?
         .concat();
+        drop(scan_guard);
         let proved = self.prove_result(query, &pieces).await?;
         if let Some(terms) = &query.terms {
             terms
@@ -147,35 +160,48 @@ impl QueryService {
         })
     }
 
+    /// Returns the pieces' assignment, and the CPU time of those that are not cached. It compiles
+    /// circuits, so it must not run on an I/O thread.
+    fn plan_pieces(
+        &self,
+        query: &Arc<AdmittedQuery>,
+        groups: Vec<PieceUnits>,
+    ) -> Result<(Vec<AssignedPiece>, Duration), RpcError> {
+        let (pieces, mut cpu_time) = (assign_pieces(query, groups)?, Duration::ZERO);
+        for AssignedPiece { task, .. } in &pieces {
+            if !self.checked_pieces.contains_key(&task.cache_key) {
+                cpu_time += task.estimate_cost()?.cpu_time;
+            }
+        }
+        Ok((pieces, cpu_time))
+    }
+
     /// Obtains a group as one piece, or as one piece per segment if no node can prove all of it.
     async fn obtain_group(
         self: &Arc<Self>,
         query: &Arc<AdmittedQuery>,
-        group: PieceUnits,
+        group: AssignedPiece,
     ) -> Result<Vec<ObtainedPiece>, RpcError> {
-        let parts = group.split_by_segment();
-        let task = PieceTask::new(query, group)?;
+        let (task, parts) = (&group.task, group.task.piece.split_by_segment());
         let is_indivisible = parts.len() == 1;
         let is_cached = self.checked_pieces.contains_key(&task.cache_key);
         if is_cached || is_indivisible || self.scheduler.fits_memory(task.estimate_cost()?) {
-            match self.obtain_piece(task).await {
+            match self.obtain_piece(group).await {
                 Err(error) if error.kind == ErrorKind::Unavailable && !is_indivisible => {}
                 result => return result.map(|piece| vec![piece]),
             }
         }
-        let tasks = parts
-            .into_iter()
-            .map(|part| PieceTask::new(query, part))
-            .collect::<Result<Vec<_>, _>>()?;
-        try_join_all(tasks.into_iter().map(|task| self.obtain_piece(task))).await
+        query.check_header_age(&self.chain)?;
+        let parts = assign_pieces(query, parts)?;
+        try_join_all(parts.into_iter().map(|part| self.obtain_piece(part))).await
     }
 
     async fn obtain_piece(
         self: &Arc<Self>,
-        task: Arc<PieceTask>,
+        AssignedPiece { task, workers }: AssignedPiece,
     ) -> Result<ObtainedPiece, RpcError> {
         self.metrics.piece_requests.inc();
-        let compute = self.clone().request_piece(task.clone());
+        let compute = self.clone().request_piece(task.clone(), workers);
         let checked = self
             .checked_pieces
             .get_or_compute(task.cache_key, compute)
@@ -186,13 +212,10 @@ impl QueryService {
     async fn request_piece(
         self: Arc<Self>,
         task: Arc<PieceTask>,
+        mut workers: Vec<NodeId>,
     ) -> Result<(CheckedPiece, usize), RpcError> {
-        let (cost, mut workers) = (
-            task.estimate_cost()?,
-            task.piece
-                .rank_workers(&task.query, task.statement.digest()),
-        );
-        if !cost.is_long()
+        let cost = task.estimate_cost()?;
+        if cost.is_short()
             && task
                 .piece
                 .units

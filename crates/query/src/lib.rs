@@ -5,6 +5,7 @@
 //! (`worker`) from the cheapest views (`sources`), and proves their merge (`coordinator`). All proving is queued by `scheduler`.
 
 mod admission;
+mod assignment;
 mod billing;
 mod coordinator;
 pub mod messages;

@@ -45,6 +45,7 @@ impl QueryService {
                 CompiledQuery::new(self.chain.genesis(), &table, &query.request.message.plan)
                     .ok()?;
             Some(Arc::new(AdmittedQuery {
+                scan_costs: Default::default(),
                 views: UsableViews::new(&self.materializer, &block.state, &compiled),
                 request: query.request.clone(),
                 block,

@@ -49,6 +49,12 @@ pub struct PieceUnits {
     pub units: Vec<PieceUnit>,
 }
 
+impl UnitGroup {
+    pub fn is_tail(self) -> bool {
+        matches!(self, Self::Tail(_))
+    }
+}
+
 fn classify_unit(genesis: &Genesis, unit: UnitId, segment: SegmentId) -> UnitGroup {
     let (lane, run) = (
         unit.lane,
@@ -182,7 +188,8 @@ impl PieceUnits {
 
     /// Returns the nodes that may hold the piece, those that signed for most of it first. Among
     /// equals the order depends on `affinity` alone, so that all coordinators reach one node's cache.
-    pub fn rank_workers(&self, query: &AdmittedQuery, affinity: Digest) -> Vec<NodeId> {
+    /// The second value is the number of nodes that signed for the most.
+    pub fn rank_workers(&self, query: &AdmittedQuery, affinity: Digest) -> (Vec<NodeId>, usize) {
         let state = &query.block.state;
         let mut segment_counts = BTreeMap::<NodeId, usize>::new();
         for units in self
@@ -208,6 +215,14 @@ impl PieceUnits {
                 Digest::hash_value("tallyhouse/worker-order/v1", &(affinity, node)),
             )
         });
-        nodes
+        let maximum = segment_counts.values().max();
+        let holder_count = nodes.partition_point(|node| segment_counts.get(node) == maximum);
+        // A bulk segment goes to its signers only. Asking other nodes would get them penalized.
+        if matches!(self.id.group, UnitGroup::BulkGroup { .. })
+            && holder_count >= state.genesis().append_quorum()
+        {
+            nodes.retain(|node| segment_counts[node] > 0);
+        }
+        (nodes, holder_count)
     }
 }

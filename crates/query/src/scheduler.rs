@@ -1,6 +1,6 @@
 //! The queue in front of all proving on a node.
 //!
-//! Short jobs each get a thread of their own, so the kernel's scheduler runs them beside long ones.
+//! Short and medium jobs each get a thread of their own, so the kernel's scheduler runs them beside long ones.
 //! Long jobs share Rayon's global pool, which has a lower priority. Within each class, jobs start in
 //! order of a virtual deadline that grows with their cost and with their requester's backlog.
 
@@ -18,10 +18,23 @@ use tokio::sync::oneshot;
 
 /// The largest estimated CPU time of a short job.
 const SHORT_JOB_LIMIT: Duration = Duration::from_millis(120);
+/// The largest of a medium job. Such a job, typically over an index, does not wait for a scan.
+const MEDIUM_JOB_LIMIT: Duration = Duration::from_millis(500);
+/// The nice values of short and medium jobs, which must not starve consensus and ingest.
+const NICENESS: [i32; 2] = [3, 7];
 /// A second long job uses the cores that the sequential phases of the first leave idle.
 const MAX_RUNNING_LONG_JOBS: usize = 2;
 /// A job is refused if the work ahead of it would take longer than this on all threads.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(4);
+/// A job is dropped if it has not started after this time, since its requester has moved on.
+const MAX_QUEUE_WAIT: Duration = Duration::from_secs(8);
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum JobSize {
+    Short,
+    Medium,
+    Long,
+}
 
 #[derive(Debug, Clone, Copy)]
 pub struct JobCost {
@@ -36,13 +49,14 @@ struct Shared {
     thread_count: usize,
     memory_budget_bytes: u64,
     state: Mutex<State>,
-    idle_threads: Mutex<Vec<ThreadPool>>,
+    /// For short jobs, and for medium jobs.
+    idle_threads: [Mutex<Vec<ThreadPool>>; 2],
 }
 
 #[derive(Default)]
 struct State {
-    /// Indexed by [`JobCost::is_long`].
-    classes: [JobClass; 2],
+    /// Indexed by [`JobSize`].
+    classes: [JobClass; 3],
     /// The CPU time of each requester's queued and running jobs.
     backlogs: HashMap<Identity, Duration>,
     next_sequence: u64,
@@ -64,8 +78,16 @@ struct Ticket {
 }
 
 impl JobCost {
-    pub fn is_long(self) -> bool {
-        self.cpu_time > SHORT_JOB_LIMIT
+    pub fn is_short(self) -> bool {
+        self.get_size() == JobSize::Short
+    }
+
+    fn get_size(self) -> JobSize {
+        match self.cpu_time {
+            time if time <= SHORT_JOB_LIMIT => JobSize::Short,
+            time if time <= MEDIUM_JOB_LIMIT => JobSize::Medium,
+            _ => JobSize::Long,
+        }
     }
 }
 
@@ -75,13 +97,13 @@ impl Scheduler {
             thread_count,
             memory_budget_bytes,
             state: Mutex::default(),
-            idle_threads: Mutex::default(),
+            idle_threads: Default::default(),
         }))
     }
 
     /// Returns whether a job fits the memory budget. One that does not runs alone in its class.
     pub fn fits_memory(&self, cost: JobCost) -> bool {
-        cost.memory_bytes <= self.0.get_memory_limit(cost.is_long())
+        cost.memory_bytes <= self.0.get_memory_limit(JobSize::Long)
     }
 
     /// Queues `job`, and returns its result. Dropping the future cancels a job that has not started.
@@ -93,13 +115,18 @@ impl Scheduler {
     ) -> Result<T, RpcError> {
         let memory_bytes = cost
             .memory_bytes
-            .min(self.0.get_memory_limit(cost.is_long()));
+            .min(self.0.get_memory_limit(cost.get_size()));
         let cost = JobCost {
             memory_bytes,
             ..cost
         };
         let (ticket, start_signal) = self.enqueue_job(requester, cost)?;
-        start_signal.await.map_err(RpcError::internal)?;
+        let start = tokio::time::timeout(MAX_QUEUE_WAIT, start_signal).await;
+        let describe_timeout =
+            |_| RpcError::overloaded(format!("the job was queued for {MAX_QUEUE_WAIT:?}"));
+        start
+            .map_err(describe_timeout)?
+            .map_err(RpcError::internal)?;
         let task = tokio::task::spawn_blocking(move || ticket.run_job(job));
         task.await.map_err(RpcError::internal)?
     }
@@ -113,7 +140,7 @@ impl Scheduler {
         let backlog = state.backlogs.get(&requester).copied().unwrap_or_default() + cost.cpu_time;
         let thread_count = self.0.thread_count as u32;
         let queue_key = (Instant::now() + backlog / thread_count, state.next_sequence);
-        let queue = &mut state.classes[usize::from(cost.is_long())].queue;
+        let queue = &mut state.classes[cost.get_size() as usize].queue;
         let delay = queue
             .range(..queue_key)
             .map(|(_, (cost, _))| cost.cpu_time)
@@ -130,7 +157,7 @@ impl Scheduler {
         queue.insert(queue_key, (cost, sender));
         state.next_sequence += 1;
         state.backlogs.insert(requester, backlog);
-        self.0.start_jobs(&mut state, cost.is_long());
+        self.0.start_jobs(&mut state, cost.get_size());
         Ok((
             Ticket {
                 shared: self.0.clone(),
@@ -145,21 +172,21 @@ impl Scheduler {
 
 impl Shared {
     /// Each class has its own share of the memory, so that a long job cannot block short ones.
-    fn get_memory_limit(&self, is_long: bool) -> u64 {
-        self.memory_budget_bytes / 4 * if is_long { 3 } else { 1 }
+    fn get_memory_limit(&self, size: JobSize) -> u64 {
+        self.memory_budget_bytes / 8 * if size == JobSize::Long { 6 } else { 1 }
     }
 
-    fn start_jobs(&self, state: &mut State, is_long: bool) {
-        let class = &mut state.classes[usize::from(is_long)];
-        let max_running = if is_long {
-            MAX_RUNNING_LONG_JOBS
-        } else {
-            self.thread_count
+    fn start_jobs(&self, state: &mut State, size: JobSize) {
+        let class = &mut state.classes[size as usize];
+        let max_running = match size {
+            JobSize::Short => self.thread_count,
+            JobSize::Medium => self.thread_count.div_ceil(2),
+            JobSize::Long => MAX_RUNNING_LONG_JOBS,
         };
         while let Some(next) = class.queue.first_entry() {
             let running_bytes = class.running_bytes + next.get().0.memory_bytes;
             let is_over_budget =
-                class.running_count > 0 && running_bytes > self.get_memory_limit(is_long);
+                class.running_count > 0 && running_bytes > self.get_memory_limit(size);
             if class.running_count >= max_running || is_over_budget {
                 break;
             }
@@ -172,22 +199,24 @@ impl Shared {
 
 impl Ticket {
     fn run_job<T: Send>(self, job: impl FnOnce() -> T + Send) -> Result<T, RpcError> {
-        if self.cost.is_long() {
+        if self.cost.get_size() == JobSize::Long {
             return Ok(rayon::scope(|_| job()));
         }
         // A pool of one thread keeps the job's parallel loops off the global pool.
-        let idle_thread = self.shared.idle_threads.lock().pop();
+        let index = self.cost.get_size() as usize;
+        let idle_thread = self.shared.idle_threads[index].lock().pop();
         let build_thread = || {
             ThreadPoolBuilder::new()
                 .num_threads(1)
-                .thread_name(|_| "short-proof".into())
+                .thread_name(move |_| ["short-proof", "medium-proof"][index].into())
+                .start_handler(move |_| _ = rustix::process::nice(NICENESS[index]))
                 .build()
         };
         let thread = idle_thread
             .map_or_else(build_thread, Ok)
             .map_err(RpcError::internal)?;
         let result = thread.install(job);
-        self.shared.idle_threads.lock().push(thread);
+        self.shared.idle_threads[index].lock().push(thread);
         Ok(result)
     }
 }
@@ -195,7 +224,7 @@ impl Ticket {
 impl Drop for Ticket {
     fn drop(&mut self) {
         let mut state = self.shared.state.lock();
-        let class = &mut state.classes[usize::from(self.cost.is_long())];
+        let class = &mut state.classes[self.cost.get_size() as usize];
         if class.queue.remove(&self.queue_key).is_none() {
             class.running_count -= 1;
             class.running_bytes -= self.cost.memory_bytes;
@@ -209,7 +238,7 @@ impl Drop for Ticket {
                 .backlogs
                 .insert(self.requester, backlog - self.cost.cpu_time);
         }
-        self.shared.start_jobs(&mut state, self.cost.is_long());
+        self.shared.start_jobs(&mut state, self.cost.get_size());
     }
 }
 

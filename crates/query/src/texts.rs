@@ -34,6 +34,7 @@ impl QueryService {
                 let worker = *task
                     .piece
                     .rank_workers(query, task.statement.digest())
+                    .0
                     .get(round)?;
                 Some((
                     worker,

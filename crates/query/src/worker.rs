@@ -1,7 +1,7 @@
 //! Proving of pieces over the rows that this node holds.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::{BTreeMap, BTreeSet, hash_map::Entry},
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
@@ -68,7 +68,16 @@ impl PieceTask {
     /// Estimates the cost before a worker has chosen the piece's views.
     pub fn estimate_cost(&self) -> Result<JobCost, RpcError> {
         let estimate = || {
-            let cost = JobCost::from(self.statement.estimate_cost().map_err(RpcError::invalid)?);
+            // The pieces of a long scan have equal sizes, so one estimate serves them all.
+            let cost = match self.query.scan_costs.lock().entry(self.piece.count_rows()) {
+                Entry::Occupied(entry) => *entry.get(),
+                Entry::Vacant(entry) => *entry.insert(
+                    self.statement
+                        .estimate_cost()
+                        .map_err(RpcError::invalid)?
+                        .into(),
+                ),
+            };
             let geometry = self.query.compiled.circuit().geometry();
             let row_count = self
                 .query
@@ -118,7 +127,9 @@ impl QueryService {
     ) -> Result<Arc<ProvedPiece>, RpcError> {
         let query = self.admit_forwarded_query(peer, call.request).await?;
         let piece = self.corrupt_piece(find_piece(&query, call.piece)?).await;
-        self.prove_local_piece(PieceTask::new(&query, piece)?).await
+        let task = tokio::task::spawn_blocking(move || PieceTask::new(&query, piece));
+        self.prove_local_piece(task.await.map_err(RpcError::internal)??)
+            .await
     }
 
     pub(crate) async fn prove_local_piece(

@@ -22,6 +22,13 @@ const FIRST_PROBE_DELAY: Duration = Duration::from_millis(80);
 const PROBE_INTERVAL: Duration = Duration::from_millis(400);
 const PROBE_TIMEOUT: Duration = Duration::from_millis(170);
 
+/// Each call earns one credit, and a hedge at its normal delay costs this many. Under overload every
+/// attempt is late, and hedging them all would double the load.
+const HEDGE_COST: u32 = 20;
+const MAX_HEDGE_CREDITS: u32 = 3 * HEDGE_COST;
+/// Without credits, hedge delays and probe timeouts are this many times longer.
+const UNFUNDED_FACTOR: u32 = 6;
+
 /// The error of one attempt.
 pub trait AttemptError {
     fn get_penalty(&self) -> Duration;
@@ -34,6 +41,7 @@ pub struct Failover {
     max_faulty_clusters: usize,
     penalties: Mutex<HashMap<NodeId, Penalty>>,
     probe_pool: Option<Pool>,
+    hedge_credits: Mutex<u32>,
 }
 
 #[derive(Clone, Copy)]
@@ -58,6 +66,7 @@ impl Failover {
             max_faulty_clusters,
             penalties: Mutex::default(),
             probe_pool: None,
+            hedge_credits: Mutex::new(MAX_HEDGE_CREDITS),
         }
     }
 
@@ -99,17 +108,38 @@ impl Failover {
         nodes
     }
 
+    fn try_spend_credits(&self) -> bool {
+        let mut credits = self.hedge_credits.lock();
+        let remainder = credits.checked_sub(HEDGE_COST);
+        remainder.inspect(|value| *credits = *value).is_some()
+    }
+
+    /// Returns when an attempt on `node` should be hedged: with `true` if it is late, and with `false`
+    /// if the node is unresponsive. Both tests are more lenient if hedges have been frequent.
+    async fn wait_for_hedge(&self, node: NodeId, delay: Duration) -> bool {
+        let wait = async |deadline, probe_timeout| {
+            let probes = self.wait_until_unresponsive(node, probe_timeout);
+            tokio::time::timeout_at(deadline, probes).await.is_err()
+        };
+        let start = Instant::now();
+        let is_late = wait(start + delay, PROBE_TIMEOUT).await;
+        if self.try_spend_credits() {
+            return is_late;
+        }
+        wait(
+            start + delay * UNFUNDED_FACTOR,
+            PROBE_TIMEOUT * UNFUNDED_FACTOR,
+        )
+        .await
+    }
+
     /// Returns once `node` fails a probe.
-    async fn wait_until_unresponsive(&self, node: NodeId) {
+    async fn wait_until_unresponsive(&self, node: NodeId, timeout: Duration) {
         let Some(pool) = &self.probe_pool else {
             return std::future::pending().await;
         };
         tokio::time::sleep(FIRST_PROBE_DELAY).await;
-        while pool
-            .call(node, &GetStatus, PROBE_TIMEOUT)
-            .await
-            .is_ok_and(|status| status.is_ready)
-        {
+        while (pool.call(node, &GetStatus, timeout).await).is_ok_and(|status| status.is_ready) {
             tokio::time::sleep(PROBE_INTERVAL).await;
         }
     }
@@ -127,6 +157,10 @@ impl Failover {
         attempt: impl Fn(NodeId) -> F,
     ) -> Result<T, Vec<E>> {
         let nodes = self.rank_nodes(nodes);
+        {
+            let mut credits = self.hedge_credits.lock();
+            *credits = MAX_HEDGE_CREDITS.min(*credits + 1);
+        }
         let mut attempts = FuturesUnordered::new();
         let mut errors: Vec<E> = Vec::new();
         let mut refusing_nodes = Vec::<NodeId>::new();
@@ -141,9 +175,8 @@ impl Failover {
             let untried_count = nodes.len() - is_pending.len();
             let finished = tokio::select! {
                 finished = attempts.next() => finished,
-                () = async { self.wait_until_unresponsive(nodes[index]).await }, if untried_count > 0 => continue,
-                () = tokio::time::sleep(hedge_delay), if untried_count > 0 => {
-                    hedge_delay = hedge_delay.saturating_mul(2);
+                is_late = async { self.wait_for_hedge(nodes[index], hedge_delay).await }, if untried_count > 0 => {
+                    hedge_delay *= if is_late { 2 } else { 1 };
                     continue;
                 }
             };
@@ -204,6 +237,21 @@ mod tests {
                 index: 0,
             })
             .collect()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_overload_causes_few_hedges() {
+        let (failover, attempt_count) = (Failover::new(1), Mutex::new(0));
+        let attempt = async |_| {
+            *attempt_count.lock() += 1;
+            tokio::time::sleep(2 * HEDGE_DELAY).await;
+            Ok::<_, RpcError>(())
+        };
+        for _ in 0..200 {
+            let result = failover.call_hedged(list_nodes(), HEDGE_DELAY, attempt);
+            result.await.unwrap();
+        }
+        assert_eq!(*attempt_count.lock(), 200 + 12);
     }
 
     #[tokio::test(start_paused = true)]

@@ -152,6 +152,7 @@ impl Bench<'_> {
         }
         let switches = [
             (options.setup.no_views, ", no views"),
+            (load.published_only, ", published only"),
             (options.local.no_caches, ", no caches"),
         ];
         format!(

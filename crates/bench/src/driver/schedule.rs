@@ -27,6 +27,9 @@ pub struct LoadOptions {
     /// The query rate of each minute's 10-second burst, over the mean: 1 to 6
     #[arg(long, default_value_t = 2.0)]
     pub burst_factor: f64,
+    /// Send only the published queries, at the whole --query-rate
+    #[arg(long)]
+    pub published_only: bool,
     /// The streamed rows a second
     #[arg(long, default_value_t = 5_000)]
     pub ingest_rate: u32,
@@ -120,11 +123,13 @@ pub fn schedule_queries(
             continue;
         }
         let buyer = buyers.sample_index(&mut rng);
-        let chosen = choose_query(
-            generator.workload(),
-            ((start_ms + offset_ms) / DAY_MS) as i64,
-            &mut rng,
-        );
+        let today = ((start_ms + offset_ms) / DAY_MS) as i64;
+        let chosen = loop {
+            let chosen = choose_query(generator.workload(), today, &mut rng);
+            if !options.published_only || chosen.class == QueryClass::Published {
+                break chosen;
+            }
+        };
         if shard.owns_item(buyer as u64) {
             queries.push(ScheduledQuery::from_chosen(
                 generator,
