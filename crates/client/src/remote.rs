@@ -170,8 +170,15 @@ impl<'a> RemoteSource<'a> {
                 nodes
             }
         };
+        let genesis = self.session.genesis();
+        let mut extra = genesis.list_extra_coordinators(id, table.table.head.row_count);
+        extra.retain(|node| nodes.iter().all(|other| other.cluster != node.cluster));
+        nodes.extend(&extra);
         nodes.sort_by_cached_key(|node| {
-            Digest::hash_value("tallyhouse/coordinator-order/v1", &(affinity, node))
+            (
+                !extra.contains(node),
+                Digest::hash_value("tallyhouse/coordinator-order/v1", &(affinity, node)),
+            )
         });
         Ok(nodes)
     }

@@ -4,7 +4,7 @@
 //! number `s` is the `s`-th window of `2f + 2` consecutive nodes, so consecutive sets tile the
 //! network exactly, and a few clusters together hold a copy of every set.
 
-use tallyhouse_primitives::{ClusterId, Digest, NodeId};
+use tallyhouse_primitives::{ClusterId, Digest, Level, NodeId};
 
 use crate::{Genesis, LaneId, SegmentId, TableId};
 
@@ -63,6 +63,20 @@ impl Genesis {
         let replica_set = &mut order[..self.candidate_count()];
         replica_set.rotate_left(hash_to_integer(&(set as u64)) % replica_set.len());
         order
+    }
+
+    /// Returns the nodes that coordinate queries on a table of `row_count` rows in preference to its
+    /// stream lanes' candidates, which are busy with ingest. A coordinator sees partial results, so
+    /// there are none until the table has enough runs to reach every cluster.
+    pub fn list_extra_coordinators(&self, table: TableId, row_count: u64) -> Vec<NodeId> {
+        let (count, cluster_count) = (self.candidate_count(), self.cluster_count());
+        let run_rows = self.geometry().row_capacity(Level::Segment) as u64
+            * u64::from(self.parameters().run_length);
+        let min_row_count = run_rows * cluster_count.div_ceil(self.append_quorum()) as u64;
+        if cluster_count < 3 * count || row_count < min_row_count {
+            return Vec::new();
+        }
+        self.list_lane_order(table, LaneId::Stream(0))[count..3 * count].to_vec()
     }
 
     /// Returns the order in which nodes become candidates of a lane: that of its first run. It is

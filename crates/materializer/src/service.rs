@@ -27,8 +27,8 @@ use crate::{
 /// Backfill runs below all proving.
 const BACKFILL_NICENESS: i32 = 15;
 /// Every query scans a streamed unit in full until its views are attested, so deriving them saves
-/// more than it costs. It runs in short bursts, at the priority of long proofs.
-const STREAM_NICENESS: i32 = 10;
+/// more than it costs. It runs in short bursts, ahead of all but short proofs.
+const STREAM_NICENESS: i32 = 5;
 const MIN_STREAM_THREADS: usize = 4;
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(50);
 /// Scans of the state take at most the reciprocal of this share of one core.

@@ -66,6 +66,8 @@ pub async fn authorize_request(
         .get_lane(table.id, LaneId::Stream(0))?
         .candidates
         .contains(&message.coordinator)
+        && !(genesis.list_extra_coordinators(table.id, table.head.row_count))
+            .contains(&message.coordinator)
     {
         return Err(RpcError::unavailable(format!(
             "node {} is not a coordinator of table {}",

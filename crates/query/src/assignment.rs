@@ -9,7 +9,7 @@ use tallyhouse_rpc::RpcError;
 use crate::{admission::AdmittedQuery, partition::PieceUnits, worker::PieceTask};
 
 /// The work of a stream lane's candidate, in pieces.
-const CANDIDATE_LOAD: usize = 3;
+const CANDIDATE_LOAD: usize = 4;
 
 /// A piece with its possible workers, in the order in which they are tried.
 pub struct AssignedPiece {
@@ -54,7 +54,7 @@ pub fn assign_pieces(
 ) -> Result<Vec<AssignedPiece>, RpcError> {
     pieces.sort_by_cached_key(|piece| Reverse(piece.units.iter().map(|x| x.unit.days.last).max()));
     let mut loads = WorkerLoads::default();
-    // The stream lanes' candidates already ingest, coordinate and prove the tail.
+    // The stream lanes' candidates already ingest, derive views and prove the tail.
     let table = query.request.message.table;
     for node in (query.block.state.get_lane(table, LaneId::Stream(0))?).candidates {
         (0..CANDIDATE_LOAD).for_each(|_| loads.add_load(node));
