@@ -26,7 +26,11 @@ impl QueryService {
     pub(crate) async fn corrupt_piece(&self, mut piece: PieceUnits) -> PieceUnits {
         self.delay_if_slow().await;
         if self.misbehavior.is_active(Misbehavior::WrongResult) {
+            // Where it can, it keeps the number of units, so that only the proof shows the change.
             piece.units.extend_from_within(..1);
+            if piece.units.len() > 2 {
+                piece.units.remove(1);
+            }
         } else if self.misbehavior.is_active(Misbehavior::OmitSegment) {
             piece.units.pop();
         }
