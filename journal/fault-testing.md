@@ -1,0 +1,51 @@
+# Fault testing
+
+The question was whether the promises in `docs/guarantees.md` hold on real processes under load. The check was done by someone who had written none of the code. All figures are from one 32-core machine that other jobs kept at a load average of 25 to 150, so latencies are upper bounds.
+
+## What the checker missed
+
+The first checker compared answers with the oracle, and checked row counts, forks, order and age. These histories were clean under it:
+
+| History | Change |
+|---|---|
+| Every query fails, the final audit included. So does a network that has lost its rows | `wrong-refusal`: idle queries must succeed, and others may fail only as unavailable |
+| A buyer pays twice | `wrong-charge` |
+| A stale state has a new timestamp | `stale-answer` also compares with the time at which any client first had a newer version |
+
+The first version of the payment check waited for operators to settle, and tolerated a shortfall in runs with faults, because a wiped coordinator loses up to 3 s of vouchers. That would have hidden real errors, and carried the shortfall into the next run. Buyers now submit what is unsettled, and the check is exact.
+
+Random faults chose clusters uniformly, although 4 of 10 do nearly all the work on one table. They never corrupted a file, set a clock back or withheld a block, and none lasted the 30 s after which repair starts. Targets are now resolved from the signed state when a fault starts, since lanes rotate.
+
+## Findings
+
+**Congestion collapse.** At 100 queries/s, 4 nodes with one proving thread each made 2,149 piece proofs and 71 final steps. The scheduler's queue was bounded, but it refused late: each attempt had cost about 8 ms of planning, and a final step was as likely to be refused as a first piece. Clients then retried at a new header, with a new tail. A coordinator now takes 16 queries per thread, and refuses others before it compiles the plan. Alternating runs of 20 s, with about 2,000 queries and a 10 s timeout:
+
+| | Answers | Node CPU, s | Peak node memory, MiB |
+|---|---|---|---|
+| Before | 75, 84, 66 | 254, 410, 428 | 823, 869, 691 |
+| After | 579, 690, 611 | 158, 198, 199 | 380, 383, 372 |
+
+The first run before the change was on a busier machine. 16 was the only value tried. Giving final steps priority over new pieces was considered and not built: with the limit, 70% of the admitted requests reach their final step.
+
+**Coordinators were taken from the genesis file.** A client asked for a hint only after all `2f + 2` first coordinators had failed. After replacements, the survivors got all queries, and one that accepted requests without answering would have held each until its timeout. Clients now read the lane from the signed state, and cache it for 30 s. This was found by reading. The guess that pausing the last survivor would show it was wrong: that test passed before the change too, because the connection to a paused process fails by itself.
+
+**A full disk was not named.** With every data directory on a full tmpfs, the log said `WriteFailed`, the engine panicked once a second on each node (209 times in all), and clients were told only that the state was old. A validator now waits for a probe write to succeed, and its refusals say "No space left on device". No row was lost before or after, including with `kill -9` of all nodes on the full disk. Service was back 2.4 s after space was freed.
+
+**Client state files had no checksum.** A damaged voucher would have been signed as it was.
+
+**A lying worker was too easy to catch.** In the soak, every piece that the log shows as rejected had the wrong number of units, so the coordinator's check of the proof never decided. `wrong-result` now keeps the number.
+
+**The "older answer" forgery.** Its second form keeps the honest cover and swaps in the older proofs. That is stricter than the first, which could fail on the cover before any proof was read. It no longer tried the older cover, so both forms are now tested.
+
+## Results
+
+| Run | Result |
+|---|---|
+| 30 minutes, 10 x 2 nodes, 63 faults, each of the 22 kinds at least twice. Before the fixes above, and with no fault longer than 20 s | No violation and no error. 4,477 answers equal the oracle, 1,522 of them with suppressed groups; 72,000 writes; 22,475 credits reported and settled. Oldest state 8.5 s, slowest write 4.6 s |
+| Three sequencers' clusters of 10 lost for good, a minute apart | No violation and no error in 612 answers and 8,000 writes. Repair took 31 to 50 s. Slowest write 3.2 s |
+| 13 clusters, all four first holders and coordinators destroyed in turn | Every row is read afterwards |
+| 4 of 10 clusters paused, killed or partitioned for 20 s; all killed for 15 s | No receipt after the fault, and no answer later than 1.1 s after it. After healing: first write 0.8, 1.9, 0.3 and 1.5 s; first answer 0.7, 2.4, 0.4 and 1.6 s |
+| 500,000 rows/s for 20 s on 4 nodes with one thread each | Writers waited up to 74 s. All 10 million rows were saved once, no query failed, the oldest state was 4.2 s old, and memory peaked at 628 of 1,024 MiB |
+| Simulation, seeds 0 to 9,999 | All pass, in 34 core-minutes |
+
+The fuzzing is seeded mutation of valid values, not coverage-guided, and it found no panic. It detects a huge allocation only if that ends the process. It does not cover `SignViews`, or the messages between validators, which commonware decodes.
