@@ -33,7 +33,7 @@ The first run before the change was on a busier machine. 16 was the only value t
 
 **Client state files had no checksum.** A damaged voucher would have been signed as it was.
 
-**A lying worker was too easy to catch.** In the soak, every piece that the log shows as rejected had the wrong number of units, so the coordinator's check of the proof never decided. `wrong-result` now keeps the number.
+**A lying worker was too easy to catch.** In the soak, every piece that the log shows as rejected had the wrong number of units, so the coordinator's check of the proof never decided. `wrong-result` now keeps the number. No piece was rejected in the one logged run since, so that check has still not been seen to decide on real nodes.
 
 **The "older answer" forgery.** Its second form keeps the honest cover and swaps in the older proofs. That is stricter than the first, which could fail on the cover before any proof was read. It no longer tried the older cover, so both forms are now tested.
 
@@ -42,6 +42,8 @@ The first run before the change was on a busier machine. 16 was the only value t
 | Run | Result |
 |---|---|
 | 30 minutes, 10 x 2 nodes, 63 faults, each of the 22 kinds at least twice. Before the fixes above, and with no fault longer than 20 s | No violation and no error. 4,477 answers equal the oracle, 1,522 of them with suppressed groups; 72,000 writes; 22,475 credits reported and settled. Oldest state 8.5 s, slowest write 4.6 s |
+| 15 minutes, 20 clusters with `f` = 2, smallest geometry, 39 faults of up to 80 s | No violation and no error in 900 answers and 17,030 writes. Oldest state 3.5 s |
+| At 04ec9a3, after all fixes: 3 minutes, 10 x 2 nodes, each of the 22 kinds once on the sequencer's cluster | No violation and no error in 1,140 answers and 7,200 writes. Oldest state 4.9 s |
 | Three sequencers' clusters of 10 lost for good, a minute apart | No violation and no error in 612 answers and 8,000 writes. Repair took 31 to 50 s. Slowest write 3.2 s |
 | 13 clusters, all four first holders and coordinators destroyed in turn | Every row is read afterwards |
 | 4 of 10 clusters paused, killed or partitioned for 20 s; all killed for 15 s | No receipt after the fault, and no answer later than 1.1 s after it. After healing: first write 0.8, 1.9, 0.3 and 1.5 s; first answer 0.7, 2.4, 0.4 and 1.6 s |
