@@ -47,7 +47,8 @@ All runs have 2,000 queries a minute and 50,000 rows/s, and no faults.
   failure detector that overload can trigger needs the same budget.
 - **Wrong guess:** that ad hoc scans would saturate all 240 cores first. The 14 stream candidates
   saturate while the rest are half idle. Even at 600 queries a minute, a quarter of the ad hoc
-  queries missed.
+  queries missed. At 5,000 rows/s and the full query rate half of them still missed, so scans are a
+  second limit. The suspects are the streamed runs and the limit of one wide scan per coordinator.
 - **Faults make it worse.** With six candidates faulty, the other eight must all sign every chunk and
   view, so the slowest sets the pace. They also serve repair, which moved 5.9 GB.
 
