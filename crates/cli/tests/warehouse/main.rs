@@ -1,5 +1,8 @@
 //! Queries, sharing and payment on a network of real node processes.
 
+// The futures of the fixture nest deeper than the default limit of 128.
+#![recursion_limit = "256"]
+
 mod differential;
 mod endpoints;
 mod fixture;
