@@ -13,7 +13,7 @@ use std::{
 pub(crate) use audit::audit_peers;
 use parking_lot::Mutex;
 use tallyhouse_ledger::{
-    HolderAttestation, LaneId, Record, SegmentHolders, SegmentId, State, Unit,
+    HolderAttestation, Lane, LaneId, Record, SegmentHolders, SegmentId, State, TableId, Unit,
 };
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::Misbehavior;
@@ -58,13 +58,23 @@ impl Assignment {
     }
 }
 
+/// Returns the lanes that a record has named, and the first stream lane even if none has, because
+/// its candidates coordinate the table's queries.
+fn list_audited_lanes(state: &State, table: TableId) -> Vec<Lane> {
+    let mut lanes = state.list_lanes(table);
+    if lanes.iter().all(|lane| lane.id != LaneId::Stream(0)) {
+        lanes.extend(state.get_lane(table, LaneId::Stream(0)));
+    }
+    lanes
+}
+
 /// Returns the assignments of `node`, and the time to wait before the next scan.
 fn list_assignments(state: &State, node: NodeId) -> (Vec<Assignment>, Duration) {
     let geometry = state.genesis().geometry();
     let (mut assignments, mut segment_count) = (Vec::new(), 0);
     for lane in state
         .list_table_ids()
-        .flat_map(|table| state.list_lanes(table))
+        .flat_map(|table| list_audited_lanes(state, table))
     {
         let open = lane.get_open_segment(geometry);
         // A bulk lane that was filled without incident needs no candidates until it is reused.
