@@ -83,14 +83,22 @@ impl ClientError {
         !self.is_refusal()
     }
 
-    /// Summarizes the errors of a hedged call. A refusal counts only if more than
-    /// `max_faulty_clusters` nodes returned one, since fewer may be lying.
+    /// Summarizes the errors of a hedged call. A refusal or a failed verification counts only if
+    /// more than `max_faulty_clusters` nodes caused one, since fewer are tolerated liars.
     pub fn from_attempts(errors: Vec<Self>, max_faulty_clusters: usize) -> Self {
-        let is_refused =
-            errors.iter().filter(|error| error.is_refusal()).count() > max_faulty_clusters;
-        let discount = |error: Self| match error.is_refusal() && !is_refused {
-            true => Self::unavailable(error.message),
-            false => error,
+        let is_forgery = |error: &Self| error.kind == ErrorKind::Verification;
+        let refusal_count = errors.iter().filter(|error| error.is_refusal()).count();
+        let forgery_count = errors.iter().filter(|error| is_forgery(error)).count();
+        let discount = |error: Self| {
+            let count = if is_forgery(&error) {
+                forgery_count
+            } else {
+                refusal_count
+            };
+            match count > max_faulty_clusters {
+                true => error,
+                false => Self::unavailable(error.message),
+            }
         };
         let most_severe = errors
             .into_iter()
@@ -159,5 +167,23 @@ impl From<SqlError> for ClientError {
             ErrorKind::Invalid
         };
         Self::new(kind, &error).with_sqlstate(error.state.to_code())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_more_than_f_forgeries_are_a_verification_failure() {
+        for (forgery_count, expected) in [(1, ErrorKind::Unavailable), (2, ErrorKind::Verification)]
+        {
+            let mut errors = vec![ClientError::verification("a forged proof"); forgery_count];
+            errors.extend([
+                ClientError::unavailable("down"),
+                ClientError::denied("a lie"),
+            ]);
+            assert_eq!(ClientError::from_attempts(errors, 1).kind, expected);
+        }
     }
 }
