@@ -1,6 +1,8 @@
 //! Genesis files, deployment bundles and local networks.
 
 mod bundle;
+#[cfg(feature = "byzantine")]
+mod faults;
 mod hosts;
 mod localnet;
 mod process;

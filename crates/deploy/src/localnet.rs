@@ -164,7 +164,7 @@ impl LocalNetwork {
         self.get_node_file(node, "node.toml")
     }
 
-    fn get_node_file(&self, node: NodeId, name: &str) -> PathBuf {
+    pub(crate) fn get_node_file(&self, node: NodeId, name: &str) -> PathBuf {
         get_node_directory(&self.directory, node).join(name)
     }
 
@@ -213,9 +213,7 @@ impl LocalNetwork {
         let mut command = Command::new(&self.executable);
         command.args(["node", "--config"]).arg(&config_path);
         #[cfg(feature = "byzantine")]
-        command
-            .arg("--fault-file")
-            .arg(self.get_node_file(node, "faults.toml"));
+        command.arg("--fault-file").arg(self.get_fault_path(node));
         command
             .stdin(Stdio::null())
             .stdout(log.try_clone()?)
@@ -326,28 +324,6 @@ impl LocalNetwork {
         self.resume_nodes(&nodes);
         self.wait_for_exit(&nodes);
         self.kill_nodes(&nodes)
-    }
-
-    /// Sets the faults of `nodes`. A running node applies them within 200 ms.
-    #[cfg(feature = "byzantine")]
-    pub fn set_faults(&self, nodes: &[NodeId], faults: &crate::Faults) -> anyhow::Result<()> {
-        nodes
-            .iter()
-            .try_for_each(|node| faults.save(&self.get_node_file(*node, "faults.toml")))
-    }
-
-    /// Replaces every node's faults with a simulated partition between `side` and the other
-    /// clusters. Users still reach every node. An empty `side` heals it.
-    #[cfg(feature = "byzantine")]
-    pub fn partition_clusters(&self, side: &[ClusterId]) -> anyhow::Result<()> {
-        self.genesis.list_clusters().try_for_each(|own| {
-            let is_across = |cluster: &ClusterId| side.contains(cluster) != side.contains(&own);
-            let faults = crate::Faults {
-                unreachable_clusters: self.genesis.list_clusters().filter(is_across).collect(),
-                ..Default::default()
-            };
-            self.set_faults(&self.list_cluster_nodes(own), &faults)
-        })
     }
 }
 

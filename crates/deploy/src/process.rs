@@ -26,6 +26,12 @@ pub fn is_node_process(pid: u32, config_path: &Path) -> bool {
     })
 }
 
+/// Returns whether a signal has stopped the process `pid`.
+#[cfg(feature = "byzantine")]
+pub(crate) fn is_process_paused(pid: u32) -> bool {
+    fs::read_to_string(format!("/proc/{pid}/status")).is_ok_and(|text| text.contains("State:\tT"))
+}
+
 pub(crate) fn send_signal(pid: u32, config_path: &Path, signal: Signal) {
     if is_node_process(pid, config_path)
         && let Some(pid) = Pid::from_raw(pid as i32)

@@ -11,6 +11,8 @@ use tallyhouse_primitives::ClusterId;
 use tallyhouse_rpc::{Clock, Misbehavior, MisbehaviorSwitch};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// The extension of the file in which a node records the faults that are in effect.
+const APPLIED_EXTENSION: &str = "applied";
 
 /// The content of a fault file. A missing file means no faults.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,6 +30,12 @@ impl Faults {
         let temporary_path = path.with_extension("tmp");
         fs::write(&temporary_path, toml::to_string(self)?)?;
         Ok(fs::rename(temporary_path, path)?)
+    }
+
+    /// Returns whether the node that reads the fault file at `path` has applied these faults.
+    pub fn is_applied(&self, path: &Path) -> bool {
+        let applied_path = path.with_extension(APPLIED_EXTENSION);
+        applied_path.exists() && Self::load(&applied_path).is_ok_and(|faults| faults == *self)
     }
 
     fn load(path: &Path) -> anyhow::Result<Self> {
@@ -57,6 +65,10 @@ pub(crate) fn watch_fault_file(
                     .saturating_sub(current.clock_offset_ms),
             );
             current = faults;
+        }
+        if !current.is_applied(&path) {
+            let text = toml::to_string(&current)?;
+            fs::write(path.with_extension(APPLIED_EXTENSION), text)?;
         }
         anyhow::Ok(())
     };

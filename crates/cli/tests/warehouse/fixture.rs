@@ -157,21 +157,12 @@ impl Fixture {
 
     /// Sets the mode of `nodes`, and waits until each has applied it.
     #[cfg(feature = "byzantine")]
-    pub async fn set_misbehavior(&self, nodes: &[NodeId], mode: tallyhouse_rpc::Misbehavior) {
-        let count_changes = |node: &NodeId| {
-            let log = std::fs::read_to_string(self.network.get_log_path(*node)).unwrap();
-            log.matches(&format!("misbehavior: Some({mode:?})")).count()
-        };
+    pub fn set_misbehavior(&self, nodes: &[NodeId], mode: tallyhouse_rpc::Misbehavior) {
         let faults = tallyhouse_deploy::Faults {
             misbehavior: Some(mode),
             ..Default::default()
         };
         self.network.set_faults(nodes, &faults).unwrap();
-        let deadline = Instant::now() + TIMEOUT;
-        while nodes.iter().any(|node| count_changes(node) == 0) {
-            assert!(Instant::now() < deadline, "a node did not apply {mode}");
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
     }
 
     pub async fn revoke_aggregate(&self) {

@@ -166,7 +166,7 @@ async fn lying_coordinators_are_never_paid() {
     let coordinators = fixture.list_coordinators(&table);
     let mut answer_count = 0;
     for mode in [Misbehavior::OmitSegment, Misbehavior::WrongResult] {
-        fixture.set_misbehavior(&coordinators[1..], mode).await;
+        fixture.set_misbehavior(&coordinators[1..], mode);
         // Each plan has its own order of coordinators, and a new client has penalized none.
         for day in 2..6 {
             let client = fixture.open_client("buyer");
@@ -181,9 +181,7 @@ async fn lying_coordinators_are_never_paid() {
             answer_count += 1;
         }
     }
-    fixture
-        .set_misbehavior(&coordinators, Misbehavior::WrongResult)
-        .await;
+    fixture.set_misbehavior(&coordinators, Misbehavior::WrongResult);
     let options = StatementOptions {
         timeout: TIMEOUT / 24,
         ..StatementOptions::default()

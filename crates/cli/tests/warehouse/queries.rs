@@ -108,7 +108,6 @@ async fn no_query_may_read_a_version_older_than_a_listed_one() {
 #[tokio::test(flavor = "multi_thread")]
 async fn one_honest_coordinator_suffices_and_liars_alone_yield_no_rows() {
     use tallyhouse_client::StatementOptions;
-    use tallyhouse_deploy::Faults;
     use tallyhouse_rpc::Misbehavior;
 
     let fixture = Fixture::start_with_rows().await;
@@ -117,33 +116,19 @@ async fn one_honest_coordinator_suffices_and_liars_alone_yield_no_rows() {
         Client::from_profile(&Profile::load(&fixture.network.get_profile_path("owner")).unwrap())
             .unwrap()
     };
-    let set_mode = |nodes, mode| {
-        fixture
-            .network
-            .set_faults(
-                nodes,
-                &Faults {
-                    misbehavior: Some(mode),
-                    ..Faults::default()
-                },
-            )
-            .unwrap()
-    };
     for mode in [
         Misbehavior::OmitSegment,
         Misbehavior::StaleState,
         Misbehavior::WrongResult,
     ] {
-        set_mode(&coordinators[1..], mode);
-        // Waits for the next release point, by which the nodes have usually applied the mode.
-        fixture.read_table(&fixture.owner).await;
+        fixture.set_misbehavior(&coordinators[1..], mode);
         assert_eq!(
             query_lines(&open_client(), SUM_BY_PORT).await,
             compute_sums(ROW_COUNT),
             "{mode}"
         );
     }
-    set_mode(&coordinators, Misbehavior::WrongResult);
+    fixture.set_misbehavior(&coordinators, Misbehavior::WrongResult);
     let options = StatementOptions {
         timeout: TIMEOUT / 24,
         ..StatementOptions::default()

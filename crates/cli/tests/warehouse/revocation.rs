@@ -42,9 +42,7 @@ async fn an_answer_in_progress_is_withheld_after_a_revocation() {
     let (session, plan) = (fixture.buyer.session(), build_allowed_plan());
     let (_, call, _) = fixture.send_plan(&fixture.buyer, &plan).await.unwrap();
     let coordinator = call.request.message.coordinator;
-    fixture
-        .set_misbehavior(&[coordinator], Misbehavior::Slow)
-        .await;
+    fixture.set_misbehavior(&[coordinator], Misbehavior::Slow);
     let table = fixture.read_table(&fixture.buyer).await;
     let call = fixture.sign_request(&fixture.buyer, &table, &plan);
 
