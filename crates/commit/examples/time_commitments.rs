@@ -103,14 +103,11 @@ fn time_commitments(key: &ProverKey, rng: &mut ChaCha8Rng) {
     let row_count = GEOMETRY.row_capacity(Level::Segment);
     let vectors = [9, 3, 11, 4, 11, 5, 11, 11, 10, 11]
         .map(|bit_count| generate_digits(row_count, bit_count, rng));
+    let pairs = vectors.each_ref().map(|x| (IntSlice::U16(x), page[0]));
     let time_ms = time_operation(
         "commit 10 digit vectors of a segment at three levels",
         3,
-        || {
-            vectors
-                .each_ref()
-                .map(|digits| key.commit_unit(Level::Segment, IntSlice::U16(digits), page[0]))
-        },
+        || key.commit_units(Level::Segment, &pairs),
     );
     println!("  {:.0} rows/s", row_count as f64 * 1e3 / time_ms);
 }
@@ -183,10 +180,13 @@ fn time_verification(
 fn main() -> Result<(), Box<dyn Error>> {
     let mut rng = ChaCha8Rng::seed_from_u64(1);
     let key = time_keys()?;
-    time_commitments(&key, &mut rng);
-    time_openings(&key, &mut rng);
-    time_verification(&key, Level::Page, 3, 50, &mut rng);
-    time_verification(&key, Level::Segment, 3, 50, &mut rng);
-    time_verification(&key, Level::Block, 300, 66, &mut rng);
+    let one_core = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
+    one_core.install(|| {
+        time_commitments(&key, &mut rng);
+        time_openings(&key, &mut rng);
+        time_verification(&key, Level::Page, 3, 50, &mut rng);
+        time_verification(&key, Level::Segment, 3, 50, &mut rng);
+        time_verification(&key, Level::Block, 300, 66, &mut rng);
+    });
     Ok(())
 }

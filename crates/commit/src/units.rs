@@ -7,12 +7,16 @@ use std::{
     sync::Arc,
 };
 
+use rayon::prelude::*;
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
-use tallyhouse_curve::{G1Affine, G1Projective, Group, Msm, compute_msms, normalize_points};
+use tallyhouse_curve::{G1Affine, G1Projective, Group, compute_joint_msms, normalize_points};
 use tallyhouse_field::{Scalar, ScalarExt};
 use tallyhouse_primitives::{IntSlice, Level, codec};
 
 use crate::{Commitment, ProverKey};
+
+/// Bounds the memory of one joint MSM. More runs than this would save almost nothing.
+const MAX_JOINT_RUNS: usize = 64;
 
 /// A commitment without a blinder. As secret as the rows, since it can test a guess about them.
 ///
@@ -101,19 +105,30 @@ pub(crate) fn hash_to_scalar(key: &[u8; 32], message: &impl Serialize) -> Scalar
 }
 
 impl ProverKey {
-    /// Commits to each run as a unit whose other rows are zero. Runs on the calling thread, and is
-    /// faster for many short runs in one call than for one call each.
+    /// Commits to each run as a unit whose other rows are zero, on the current Rayon pool. Runs
+    /// with the same level and offset share their point additions, so pass all of them in one call.
     ///
     /// # Panics
     ///
     /// If a run extends past the end of its unit.
     pub fn commit_runs(&self, runs: &[RowRun<'_>]) -> Vec<UnblindedCommitment> {
-        let msms = runs.iter().map(|run| {
-            let rows = run.offset..run.offset + run.values.len();
-            Msm::new(self.get_bases(run.level, rows), run.values)
-        });
-        let sums = normalize_points(&compute_msms(&msms.collect::<Vec<_>>()));
-        sums.into_iter().map(UnblindedCommitment).collect()
+        let get_position = |index: &usize| (runs[*index].level, runs[*index].offset);
+        let mut order = Vec::from_iter(0..runs.len());
+        order.sort_by_key(get_position);
+        let groups = order.chunk_by(|left, right| get_position(left) == get_position(right));
+        let tasks = Vec::from_iter(groups.flat_map(|group| group.chunks(MAX_JOINT_RUNS)));
+        let commit_task = |indexes: &[usize]| {
+            let (level, offset) = get_position(&indexes[0]);
+            let vectors = Vec::from_iter(indexes.iter().map(|index| runs[*index].values));
+            let row_count = vectors.iter().fold(0, |max, values| values.len().max(max));
+            compute_joint_msms(self.get_bases(level, offset..offset + row_count), &vectors)
+        };
+        let sums: Vec<_> = tasks.into_par_iter().flat_map_iter(commit_task).collect();
+        let mut commitments = vec![UnblindedCommitment::default(); runs.len()];
+        for (index, sum) in order.into_iter().zip(normalize_points(&sums)) {
+            commitments[index] = UnblindedCommitment(sum);
+        }
+        commitments
     }
 
     /// Blinds each commitment. A result is hiding if its blinder is uniform, secret and used once.
@@ -139,46 +154,52 @@ impl ProverKey {
         values: IntSlice<'_>,
         blinder: Scalar,
     ) -> (Commitment, UnitHint) {
-        let unit = self.commit_runs(&[RowRun {
-            level,
-            offset: 0,
-            values,
-        }])[0];
-        let parts = [Level::Page, Level::Block].map(|part_level| {
-            if part_level >= level {
-                return Arc::default();
-            }
+        self.commit_units(level, &[(values, blinder)]).remove(0)
+    }
+
+    /// Applies [`Self::commit_unit`] to each pair of values and blinder, faster than one by one.
+    pub fn commit_units(
+        &self,
+        level: Level,
+        vectors: &[(IntSlice<'_>, Scalar)],
+    ) -> Vec<(Commitment, UnitHint)> {
+        let commit_parts = |part_level| {
             let capacity = self.geometry().row_capacity(part_level);
             let starts = (0..self.geometry().row_capacity(level)).step_by(capacity);
-            let runs = starts.map(|start| RowRun {
-                level: part_level,
-                offset: 0,
-                values: values.slice(start..start + capacity),
+            let runs = vectors.iter().flat_map(|(values, _)| {
+                starts.clone().map(move |start| RowRun {
+                    level: part_level,
+                    offset: 0,
+                    values: match part_level == level {
+                        true => *values,
+                        false => values.slice(start..start + capacity),
+                    },
+                })
             });
-            self.commit_runs(&runs.collect::<Vec<_>>()).into()
-        });
-        (
-            self.blind_commitments(&[(unit, blinder)])[0],
-            UnitHint {
-                level,
-                blinder,
-                parts,
-            },
-        )
-    }
-}
-
-impl UnblindedCommitment {
-    /// Returns the commitment to this one's values plus `factor` times those of `other`.
-    pub fn add_multiple(self, other: Self, factor: u32) -> Self {
-        let bits = (0..u32::BITS - factor.leading_zeros()).rev();
-        let product = bits.fold(G1Projective::identity(), |sum, bit| {
-            match factor >> bit & 1 {
-                0 => sum.double(),
-                _ => sum.double() + other.0,
-            }
-        });
-        Self((product + self.0).into())
+            let parts = self.commit_runs(&Vec::from_iter(runs));
+            Vec::from_iter(parts.chunks(starts.len()).map(Arc::<[_]>::from))
+        };
+        let levels = Vec::from_iter(
+            crate::LEVELS[..=level as usize]
+                .iter()
+                .copied()
+                .map(commit_parts),
+        );
+        let (lower_levels, units) = (&levels[..level as usize], &levels[level as usize]);
+        let pairs = Vec::from_iter(units.iter().zip(vectors).map(|(unit, x)| (unit[0], x.1)));
+        let build_hint = |index: usize| UnitHint {
+            level,
+            blinder: vectors[index].1,
+            parts: [0, 1].map(|x| {
+                lower_levels
+                    .get(x)
+                    .map_or_else(Arc::default, |x| x[index].clone())
+            }),
+        };
+        let commitments = self.blind_commitments(&pairs).into_iter();
+        commitments
+            .zip((0..vectors.len()).map(build_hint))
+            .collect()
     }
 }
 

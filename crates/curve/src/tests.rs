@@ -243,3 +243,43 @@ fn packed_miller_loop_is_the_inverse_of_blst() {
         );
     }
 }
+
+#[test]
+fn joint_msms_match_separate_ones() {
+    let mut rng = ChaCha8Rng::seed_from_u64(9);
+    for count in [0, 1, 2, 9, 300, 5000] {
+        for points in [
+            generate_points(count, &mut rng),
+            generate_colliding_points(count, &mut rng),
+        ] {
+            let mut vectors = vec![
+                IntVector::U8(vec![1; count]),
+                IntVector::U16(
+                    (0..count)
+                        .map(|row| 900 + u16::from(row % 97 == 5))
+                        .collect(),
+                ),
+                IntVector::I32(vec![-7; count / 2]),
+                IntVector::I64(
+                    (0..count)
+                        .map(|row| [i64::MIN, i64::MAX][row % 2])
+                        .collect(),
+                ),
+                IntVector::U8(vec![0; count]),
+            ];
+            for bit_count in [1, 3, 11, 16, 17, 31, 63, 64, 250] {
+                let length = rng.random_range(count / 2..count + 3);
+                vectors.push(generate_integers(length, bit_count, &mut rng));
+            }
+            let vectors = Vec::from_iter(vectors.iter().map(IntVector::as_slice));
+            // The subsets have no planes, no constants, and both.
+            for vectors in [&vectors[..1], &vectors[4..5], &vectors[..]] {
+                let msms = Vec::from_iter(vectors.iter().map(|x| Msm::new(&points[..], *x)));
+                let (bases, expected) = (points[..].into(), compute_msms(&msms));
+                assert_eq!(compute_joint_msms(bases, vectors), expected);
+                let portable = msm::joint::Backend::Portable;
+                assert_eq!(portable.compute_joint_msms(bases, vectors), expected);
+            }
+        }
+    }
+}

@@ -3,19 +3,19 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Range,
-    sync::{Arc, OnceLock},
+    sync::Arc,
 };
 
 use rayon::prelude::*;
 use tallyhouse_commit::{ProverKey, RowRun, UnblindedCommitment, derive_blinder};
 use tallyhouse_ledger::{LaneId, TableId, Unit, UnitId, list_changed_units};
-use tallyhouse_primitives::{Digest, I256, Identity, IntSlice, Level, codec};
+use tallyhouse_primitives::{Digest, I256, Identity, IntSlice, IntVector, Level, codec};
 use tallyhouse_schema::{DayRange, EncodedRows, Layout, UnitInfo, VectorIndex, encode_text};
 
 use crate::{
     Object, Origin, StorageError, Store, WriterRun, concatenate_vectors,
     object::{Kind, Metadata},
-    packing::{Packing, pack_vector},
+    packing::pack_vector,
     reader::VectorHints,
 };
 
@@ -208,14 +208,28 @@ impl<'a> Builder<'a> {
     fn build_rows(&mut self, id: UnitId, row_count: u32) -> Result<CommittedObject, StorageError> {
         let pages = self.load_prefix(id, Level::Page)?;
         let slices = self.slice_batches(id.first_row..id.first_row + u64::from(row_count));
-        let ones = OnceLock::new();
+        let stored_row_count =
+            row_count as usize - slices.iter().map(|x| x.rows.len()).sum::<usize>();
         let vectors = (0..self.append.layout.vector_count() as VectorIndex)
-            .into_par_iter()
-            .with_min_len(MIN_TASK_VALUES.div_ceil(row_count as usize))
-            .map(|vector| self.build_vector(id, &pages, &slices, &ones, vector))
+            .map(|vector| join_vector(&pages, &slices, vector))
             .collect::<Result<Vec<_>, _>>()?;
+        let runs = Vec::from_iter(
+            vectors
+                .iter()
+                .flat_map(|(values, _)| self.list_runs(id, stored_row_count, values.as_slice())),
+        );
+        let points = self.key.commit_runs(&runs);
+        let points = points.par_chunks(runs.len() / vectors.len());
+        let first_page = stored_row_count / self.key.geometry().row_capacity(Level::Page);
+        let vectors: Vec<_> = (vectors.into_par_iter().zip(points))
+            .with_min_len(MIN_TASK_VALUES.div_ceil(row_count as usize))
+            .map(|((values, mut hints), points)| {
+                extend_hints(&mut hints, id.level, first_page, points.to_vec());
+                (pack_vector(values.as_slice()), hints)
+            })
+            .collect();
         let (mut sections, mut packings, mut unblinded) = (Vec::new(), Vec::new(), Vec::new());
-        for (packing, bytes, hints) in vectors {
+        for ((packing, bytes), hints) in vectors {
             packings.push(packing);
             unblinded.push(hints.block.map_or(hints.pages[0], |[block, _]| block));
             sections.extend([bytes, codec::encode(&hints)]);
@@ -281,68 +295,14 @@ impl<'a> Builder<'a> {
         }
     }
 
-    fn build_vector(
-        &self,
-        id: UnitId,
-        pages: &[Arc<Object>],
-        slices: &[BatchSlice<'_>],
-        ones: &OnceLock<Vec<UnblindedCommitment>>,
-        vector: VectorIndex,
-    ) -> Result<(Packing, Vec<u8>, VectorHints), StorageError> {
-        let (mut stored_values, mut hints) = (Vec::new(), VectorHints::default());
-        for page in pages {
-            stored_values.push(page.read_values(vector)?);
-            hints.pages.extend(page.read_hints(vector)?.pages);
-        }
-        let mut parts = Vec::from_iter(stored_values.iter().map(|values| values.as_slice()));
-        let stored_row_count: usize = parts.iter().map(|part| part.len()).sum();
-        parts.extend(
-            slices
-                .iter()
-                .map(|slice| slice.batch.get_vector(vector).slice(slice.rows.clone())),
-        );
-        let values = concatenate_vectors(&parts);
-        let values = values.as_slice();
-
-        let commit = |values: IntSlice<'_>| self.commit_values(id, stored_row_count, values);
-        // Zeros cost nothing, and commitments are linear. Validity bits and days are mostly one
-        // other value, so all such vectors share one commitment to ones.
-        let mut points = match find_dominant_value(values) {
-            Some(common) => {
-                let ones = ones.get_or_init(|| commit(IntSlice::U8(&vec![1; values.len()])));
-                let differences = Vec::from_iter(
-                    values
-                        .iter()
-                        .map(|value| value.as_i64() - i64::from(common)),
-                );
-                let points = commit(IntSlice::I64(&differences)).into_iter();
-                points
-                    .zip(ones)
-                    .map(|(point, one)| point.add_multiple(*one, common))
-                    .collect()
-            }
-            None => commit(values),
-        };
-        if id.level == Level::Block {
-            hints.block = points.split_off(points.len() - 2).try_into().ok();
-        }
-        let first_page = stored_row_count / self.key.geometry().row_capacity(Level::Page);
-        if let Some(partial_page) = hints.pages.drain(first_page..).next() {
-            points[0] += partial_page;
-        }
-        hints.pages.extend(points);
-        let (packing, bytes) = pack_vector(values);
-        Ok((packing, bytes, hints))
-    }
-
-    /// Commits to each page's values after the first `stored_row_count`, and for a block also to
-    /// all values as a block and as part of the segment.
-    fn commit_values(
+    /// Lists each page's values after the first `stored_row_count`, and for a block also all values
+    /// as a block and as part of the segment.
+    fn list_runs<'v>(
         &self,
         id: UnitId,
         stored_row_count: usize,
-        values: IntSlice<'_>,
-    ) -> Vec<UnblindedCommitment> {
+        values: IntSlice<'v>,
+    ) -> Vec<RowRun<'v>> {
         let geometry = self.key.geometry();
         let page_rows = geometry.row_capacity(Level::Page);
         let first_page = stored_row_count / page_rows;
@@ -363,25 +323,42 @@ impl<'a> Builder<'a> {
                 values,
             }));
         }
-        self.key.commit_runs(&runs)
+        runs
     }
 }
 
-/// Returns the positive value that a vector of small integers has in most rows, if it finds one.
-fn find_dominant_value(values: IntSlice<'_>) -> Option<u32> {
-    fn find<T: Copy + PartialEq + TryInto<u32>>(values: &[T]) -> Option<u32> {
-        let is_dominant =
-            |value: &&T| values.iter().filter(|other| other == value).count() > values.len() / 2;
-        let value = *values
+/// Returns the stored and new values of `vector`, and the hints of the stored ones.
+fn join_vector(
+    pages: &[Arc<Object>],
+    slices: &[BatchSlice<'_>],
+    vector: VectorIndex,
+) -> Result<(IntVector, VectorHints), StorageError> {
+    let (mut stored_values, mut hints) = (Vec::new(), VectorHints::default());
+    for page in pages {
+        stored_values.push(page.read_values(vector)?);
+        hints.pages.extend(page.read_hints(vector)?.pages);
+    }
+    let mut parts = Vec::from_iter(stored_values.iter().map(|values| values.as_slice()));
+    parts.extend(
+        slices
             .iter()
-            .step_by(values.len() / 3 + 1)
-            .find(is_dominant)?;
-        value.try_into().ok().filter(|value| *value > 0)
+            .map(|slice| slice.batch.get_vector(vector).slice(slice.rows.clone())),
+    );
+    Ok((concatenate_vectors(&parts), hints))
+}
+
+/// Adds the commitments to the runs of `Builder::list_runs`, which start in page `first_page`.
+fn extend_hints(
+    hints: &mut VectorHints,
+    level: Level,
+    first_page: usize,
+    mut points: Vec<UnblindedCommitment>,
+) {
+    if level == Level::Block {
+        hints.block = points.split_off(points.len() - 2).try_into().ok();
     }
-    match values {
-        IntSlice::U8(values) => find(values),
-        IntSlice::U16(values) => find(values),
-        IntSlice::I32(values) => find(values),
-        IntSlice::I64(_) | IntSlice::Wide(_) => None,
+    if let Some(partial_page) = hints.pages.drain(first_page..).next() {
+        points[0] += partial_page;
     }
+    hints.pages.extend(points);
 }

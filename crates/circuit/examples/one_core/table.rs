@@ -123,7 +123,6 @@ impl Table {
 }
 
 fn commit_rows(key: &ProverKey, level: Level, rows: &EncodedRows) -> Vec<(Commitment, UnitHint)> {
-    (rows.vectors.par_iter())
-        .map(|vector| key.commit_unit(level, vector.as_slice(), Scalar::random(&mut rand::rng())))
-        .collect()
+    let vectors = (rows.vectors.iter()).map(|x| (x.as_slice(), Scalar::random(&mut rand::rng())));
+    key.commit_units(level, &Vec::from_iter(vectors))
 }

@@ -11,7 +11,10 @@ use super::{
     affine::{PointRef, list_set_bits},
     buckets::Buckets,
 };
-use crate::msm::{Msm, TABLE_WINDOW_BITS, Term};
+use crate::msm::{
+    Msm, TABLE_WINDOW_BITS, Term,
+    joint::{BitTerms, Window},
+};
 
 /// MSMs share batches until they have this many buckets, which bounds the live sums.
 const GROUP_BUCKET_COUNT: usize = 8192;
@@ -128,14 +131,54 @@ impl Ifma {
             .iter()
             .flat_map(|(_, plan)| std::iter::repeat_n(*plan, plan.count_sets()))
             .collect();
-        let mut half_buckets = self.split_weights(&sets, digit_buckets.finish_sums());
-        let mut bit_buckets = self.split_bits(&sets, half_buckets.finish_sums());
-        let mut sums = bit_buckets.finish_sums().iter().map(|sum| sum.read_point());
+        let mut sums = self.reduce_buckets(&sets, digit_buckets).into_iter();
         output.extend(
             group
                 .iter()
                 .map(|(_, plan)| sums.by_ref().take(plan.count_bits()).collect()),
         );
+    }
+
+    /// Returns, for each bit of each window, the sum of the points whose weight has that bit.
+    pub(crate) fn sum_bit_planes(self, points: &[G1Affine], windows: &[Window]) -> Vec<G1Affine> {
+        let sets = Vec::from_iter(windows.iter().map(|window| WindowPlan {
+            window_bits: window.bit_count,
+            window_count: 1,
+            max_digit: (1 << window.bit_count) - 1,
+            table_stride: None,
+        }));
+        let mut buckets = Buckets::new(self, sets.iter().map(|set| set.count_weights()).sum());
+        let mut start = 0;
+        for (window, set) in windows.iter().zip(&sets) {
+            for (point, weight) in points.iter().zip(&window.weights).filter(|x| *x.1 != 0) {
+                buckets.add_point(start + usize::from(*weight), PointRef::new(point, false));
+            }
+            start += set.count_weights();
+        }
+        self.reduce_buckets(&sets, buckets)
+    }
+
+    /// Returns the sum that each of `lists` stands for.
+    pub(crate) fn sum_bit_terms(self, lists: &[BitTerms]) -> Vec<G1Projective> {
+        let count_bits = |list: &BitTerms| list.iter().map(|(bit, _)| bit + 1).max().unwrap_or(0);
+        let mut buckets = Buckets::new(self, lists.iter().map(count_bits).sum());
+        let mut start = 0;
+        for list in lists {
+            for (bit, point) in list {
+                buckets.add_point(start + bit, PointRef::new(point, false));
+            }
+            start += count_bits(list);
+        }
+        let mut sums = buckets.finish_sums().iter().map(|sum| sum.read_point());
+        let take_sums = |list| sums.by_ref().take(count_bits(list)).collect();
+        self.evaluate_horner(&Vec::from_iter(lists.iter().map(take_sums)))
+    }
+
+    /// Returns, for each bit of each set, the sum of the buckets whose weight has that bit.
+    fn reduce_buckets(self, sets: &[WindowPlan], mut buckets: Buckets<'_>) -> Vec<G1Affine> {
+        let mut half_buckets = self.split_weights(sets, buckets.finish_sums());
+        let mut bit_buckets = self.split_bits(sets, half_buckets.finish_sums());
+        Vec::from_iter(bit_buckets.finish_sums().iter().map(|sum| sum.read_point()))
     }
 
     fn split_weights<'a>(self, sets: &[WindowPlan], mut sums: &[PointRef<'a>]) -> Buckets<'a> {

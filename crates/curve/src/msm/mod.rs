@@ -1,10 +1,13 @@
 //! Multi-scalar multiplication (MSM) in G1.
 
+pub(crate) mod joint;
+mod planes;
 pub(crate) mod portable;
 mod scalars;
 mod table;
 
 use blstrs::{G1Affine, G1Projective};
+pub use joint::compute_joint_msms;
 pub use scalars::Scalars;
 pub use table::WindowTable;
 use tallyhouse_field::Scalar;

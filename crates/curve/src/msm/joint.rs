@@ -1,0 +1,98 @@
+//! MSMs of several integer vectors over the same bases, which share their point additions.
+//!
+//! The bits of a row are concatenated over all vectors and cut into windows, so one addition serves
+//! 10 to 13 bits, however narrow each vector is. `journal/msm.md` has the measurements.
+
+use blstrs::{G1Affine, G1Projective};
+use rayon::prelude::*;
+use tallyhouse_primitives::IntSlice;
+
+use super::{Bases, planes::Planes, portable};
+
+/// The rows times windows of one task, which is about 3 ms of work.
+const TASK_TERM_COUNT: usize = 1 << 15;
+
+/// One weight of `bit_count` bits for each base.
+pub(crate) struct Window {
+    pub weights: Vec<u16>,
+    pub bit_count: usize,
+}
+
+/// A list of `(bit, point)`, which stands for the sum of `2^bit * point`.
+pub(crate) type BitTerms = Vec<(usize, G1Affine)>;
+
+/// The operations from which [`compute_joint_msms`] is built.
+#[derive(Clone, Copy)]
+pub(crate) enum Backend {
+    #[cfg(target_arch = "x86_64")]
+    Ifma(crate::ifma::Ifma),
+    Portable,
+}
+
+/// Returns the sum of `vector[i] * bases[i]` for each of `vectors`, on the current Rayon pool. The
+/// longer of the two is truncated.
+pub fn compute_joint_msms(bases: Bases<'_>, vectors: &[IntSlice<'_>]) -> Vec<G1Projective> {
+    #[cfg(target_arch = "x86_64")]
+    if let Some(ifma) = crate::ifma::Ifma::detect() {
+        return Backend::Ifma(ifma).compute_joint_msms(bases, vectors);
+    }
+    Backend::Portable.compute_joint_msms(bases, vectors)
+}
+
+impl Backend {
+    pub fn compute_joint_msms(self, bases: Bases<'_>, vectors: &[IntSlice]) -> Vec<G1Projective> {
+        let row_count = vectors.iter().map(|vector| vector.len()).max();
+        let points = &bases.points[..row_count.unwrap_or(0).min(bases.count)];
+        let planes = Planes::new(vectors, points.len());
+        let mut ranges = planes.list_windows();
+        // The constants multiply the sum of all bases, which is one more bit of the first window.
+        let has_constants = planes.constants.iter().any(|constant| *constant != 0);
+        if has_constants && ranges.is_empty() {
+            ranges.push(0..0);
+        }
+        let build_window = |range: &std::ops::Range<usize>| {
+            let mut weights = planes.build_weights(range.clone());
+            let has_ones = has_constants && range.start == 0;
+            if has_ones {
+                weights.iter_mut().for_each(|x| *x = *x << 1 | 1);
+            }
+            let bit_count = range.len() + usize::from(has_ones);
+            Window { weights, bit_count }
+        };
+        let sum_windows = |ranges: &[_]| {
+            self.sum_bit_planes(points, &Vec::from_iter(ranges.iter().map(build_window)))
+        };
+        let task_size = TASK_TERM_COUNT.div_ceil(points.len().max(1));
+        let tasks = ranges.par_chunks(task_size);
+        let sums: Vec<G1Affine> = tasks.flat_map_iter(sum_windows).collect();
+
+        let (ones, plane_sums) = sums.split_at(has_constants.into());
+        let apply_sign = |point: G1Affine, is_negative| if is_negative { -point } else { point };
+        let mut terms = Vec::from_iter(planes.constants.iter().map(|constant| {
+            let magnitude = constant.unsigned_abs();
+            let bits = (0..256 - magnitude.leading_zeros()).filter(|bit| magnitude >> bit & 1 == 1);
+            BitTerms::from_iter(bits.map(|bit| (bit as usize, apply_sign(ones[0], *constant < 0))))
+        }));
+        for (plane, sum) in planes.planes.iter().zip(plane_sums) {
+            terms[plane.vector].push((plane.bit, apply_sign(*sum, plane.is_flipped)));
+        }
+        self.sum_bit_terms(&terms)
+    }
+
+    /// Returns, for each bit of each window, the sum of the points whose weight has that bit.
+    fn sum_bit_planes(self, points: &[G1Affine], windows: &[Window]) -> Vec<G1Affine> {
+        match self {
+            #[cfg(target_arch = "x86_64")]
+            Self::Ifma(ifma) => ifma.sum_bit_planes(points, windows),
+            Self::Portable => portable::sum_bit_planes(points, windows),
+        }
+    }
+
+    fn sum_bit_terms(self, lists: &[BitTerms]) -> Vec<G1Projective> {
+        match self {
+            #[cfg(target_arch = "x86_64")]
+            Self::Ifma(ifma) => ifma.sum_bit_terms(lists),
+            Self::Portable => lists.iter().map(portable::sum_bit_terms).collect(),
+        }
+    }
+}

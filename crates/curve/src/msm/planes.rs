@@ -1,0 +1,152 @@
+//! The decomposition of integer vectors into bit planes, and of the planes into windows.
+
+use std::ops::Range;
+
+use tallyhouse_primitives::{I256, IntSlice, match_int_slice};
+
+/// The weights of a window are `u16`, and its buckets should stay in the L2 cache.
+const MAX_WINDOW_BITS: usize = 14;
+const LIMB_BITS: usize = 16;
+/// The rows from which the density of a plane is estimated.
+const SAMPLE_ROW_COUNT: usize = 128;
+
+/// One bit of one vector that is not the same in all rows.
+#[derive(Clone, Copy)]
+pub(super) struct Plane {
+    pub vector: usize,
+    pub bit: usize,
+    /// Set if the plane stores the complement, because most rows have the bit.
+    pub is_flipped: bool,
+    /// An index into [`Planes::limbs`].
+    limb: usize,
+    /// The estimated share of the rows in which the stored bit is set.
+    density: f32,
+}
+
+/// Row `i` of vector `v` is `constants[v]` plus `2^bit` for each of its planes that is set in row
+/// `i`, with a negative sign if the plane is flipped.
+pub(super) struct Planes {
+    pub constants: Vec<I256>,
+    /// Dense limbs first, so that the sparse ones share windows that are zero in most rows.
+    pub planes: Vec<Plane>,
+    limbs: Vec<Vec<u16>>,
+    row_count: usize,
+}
+
+impl Planes {
+    /// Decomposes the first `row_count` rows of `vectors`, zero-extended.
+    pub fn new(vectors: &[IntSlice<'_>], row_count: usize) -> Self {
+        let (mut constants, mut limbs, mut groups) = (Vec::new(), Vec::new(), Vec::new());
+        for (vector, values) in vectors.iter().enumerate() {
+            let (mut constant, own_limbs) = split_limbs(values.slice(0..row_count), row_count);
+            for (position, limb) in own_limbs.into_iter().enumerate() {
+                let (majority, densities) = measure_bits(&limb);
+                constant += I256::from(majority) << (LIMB_BITS * position) as u32;
+                let planes = densities.into_iter().map(|(bit, density)| Plane {
+                    vector,
+                    bit: LIMB_BITS * position + bit,
+                    is_flipped: majority >> bit & 1 == 1,
+                    limb: limbs.len(),
+                    density,
+                });
+                groups.push(Vec::from_iter(planes));
+                limbs.push(limb);
+            }
+            constants.push(constant);
+        }
+        let get_density = |group: &[Plane]| group.iter().map(|x| x.density).fold(0.0, f32::max);
+        groups.sort_by(|left, right| get_density(right).total_cmp(&get_density(left)));
+        Self {
+            constants,
+            planes: groups.concat(),
+            limbs,
+            row_count,
+        }
+    }
+
+    /// Cuts the planes into the windows with the fewest estimated point additions.
+    pub fn list_windows(&self) -> Vec<Range<usize>> {
+        // For each end, the cost of the planes before it and the start of their last window.
+        let mut best = vec![(0.0, 0)];
+        for end in 1..=self.planes.len() {
+            let (mut zero_share, mut support) = (1.0, 1.0);
+            let starts = (end.saturating_sub(MAX_WINDOW_BITS)..end).rev();
+            let choices = starts.map(|start| {
+                let density = self.planes[start].density;
+                zero_share *= 1.0 - density;
+                support *= 1.0 + 2.0 * (density * (1.0 - density)).sqrt();
+                let term_count = self.row_count as f32 * (1.0 - zero_share);
+                let occupied_count = support * (1.0 - (-term_count / support).exp());
+                let bucket_count = (1 << (end - start)) as f32;
+                let half_cost =
+                    bucket_count.sqrt().min(occupied_count) * (end - start) as f32 / 2.0;
+                let cost = term_count + occupied_count + half_cost + bucket_count / 32.0;
+                (best[start].0 + cost + self.row_count as f32 / 32.0, start)
+            });
+            let choice = choices.min_by(|left, right| left.0.total_cmp(&right.0));
+            best.extend(choice);
+        }
+        let ends = std::iter::successors(Some(self.planes.len()), |end| Some(best[*end].1));
+        let windows = ends.take_while(|end| *end > 0).map(|end| best[end].1..end);
+        let mut windows = Vec::from_iter(windows);
+        windows.reverse();
+        windows
+    }
+
+    /// Returns, for each row, the integer whose bit `j` is that of plane `window.start + j`.
+    pub fn build_weights(&self, window: Range<usize>) -> Vec<u16> {
+        let mut weights = vec![0; self.row_count];
+        for (position, plane) in self.planes[window].iter().enumerate() {
+            let (shift, flip) = (plane.bit % LIMB_BITS, u16::from(plane.is_flipped));
+            for (weight, limb) in weights.iter_mut().zip(&self.limbs[plane.limb]) {
+                *weight |= (limb >> shift & 1 ^ flip) << position;
+            }
+        }
+        weights
+    }
+}
+
+/// Returns a minimum that is at most 0, and the limbs of each row's distance from it.
+#[allow(
+    clippy::useless_conversion,
+    reason = "the macro expands one body for every width"
+)]
+fn split_limbs(values: IntSlice<'_>, row_count: usize) -> (I256, Vec<Vec<u16>>) {
+    let (min, max) = match_int_slice!(values, values => {
+        let (min, max) = (values.iter().copied().min(), values.iter().copied().max());
+        (min.map_or(I256::ZERO, I256::from), max.map_or(I256::ZERO, I256::from))
+    });
+    let (min, max) = (min.min(I256::ZERO), max.max(I256::ZERO));
+    let bit_count = I256::BITS - (max - min).leading_zeros();
+    let build_limb = |shift: u32| {
+        let get_wide_limb = |value: I256| ((value - min) >> shift).as_u16();
+        let get_limb = |value: i64| (value.wrapping_sub(min.as_i64()) as u64 >> shift) as u16;
+        let mut limb: Vec<u16> = match values {
+            IntSlice::U8(values) => values.iter().map(|x| u16::from(*x)).collect(),
+            IntSlice::U16(values) => values.to_vec(),
+            IntSlice::I32(values) => values.iter().map(|x| get_limb((*x).into())).collect(),
+            IntSlice::I64(values) => values.iter().map(|x| get_limb(*x)).collect(),
+            IntSlice::Wide(values) => values.iter().map(|x| get_wide_limb(*x)).collect(),
+        };
+        limb.resize(row_count, get_wide_limb(I256::ZERO));
+        limb
+    };
+    let shifts = (0..bit_count).step_by(LIMB_BITS);
+    (min, shifts.map(build_limb).collect())
+}
+
+/// Returns the bits that most rows have, and for each bit that varies the estimated share of the
+/// other rows. `limb` is not empty.
+fn measure_bits(limb: &[u16]) -> (u16, Vec<(usize, f32)>) {
+    let varying = limb.iter().fold(0, |union, value| union | value ^ limb[0]);
+    // An odd stride does not lock onto the low bits of a counter.
+    let sample = Vec::from_iter(limb.iter().step_by((limb.len() / SAMPLE_ROW_COUNT) | 1));
+    let (mut majority, mut densities) = (limb[0] & !varying, Vec::new());
+    for bit in (0..LIMB_BITS).filter(|bit| varying >> bit & 1 == 1) {
+        let set_count: usize = sample.iter().map(|x| usize::from(*x >> bit & 1)).sum();
+        majority |= u16::from(2 * set_count > sample.len()) << bit;
+        let minority_count = set_count.min(sample.len() - set_count) as f32;
+        densities.push((bit, minority_count.max(0.25) / sample.len() as f32));
+    }
+    (majority, densities)
+}
