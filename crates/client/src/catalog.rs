@@ -15,7 +15,7 @@ use tallyhouse_primitives::{Digest, Identity};
 use tallyhouse_sql::{Access, Catalog, NamedRelation, PlanOutput, Query, TableInfo};
 use tallyhouse_verifier::{CompiledQuery, PieceCache, verify_answer};
 
-use crate::{ClientError, TableSnapshot, tables::UNKNOWN_TABLE_SQLSTATE, wallet::Charge};
+use crate::{ClientError, TableSnapshot, charge::Charge, tables::UNKNOWN_TABLE_SQLSTATE};
 
 /// A verified answer to one plan.
 pub(crate) struct PlanAnswer {

@@ -11,6 +11,7 @@ use crate::{
     ClientError, Profile, QueryResponse, Response, Session,
     delivery::DeliveryGate,
     listing::Listing,
+    price_limit::PriceLimit,
     query::{Attempt, RemoteCatalog},
     remote::QueryCaches,
     wallet::Wallet,
@@ -33,10 +34,10 @@ pub struct StatementOptions {
 pub struct Client {
     session: Arc<Session>,
     namespace: Identity,
-    pub(crate) max_price: Option<u64>,
+    pub(crate) price_limit: PriceLimit,
     pub(crate) caches: Arc<QueryCaches>,
     pub(crate) wallet: Arc<Wallet>,
-    pub(crate) delivery_gate: DeliveryGate,
+    pub(crate) delivery_gate: Arc<DeliveryGate>,
     pub(crate) writers: WriterCache,
 }
 
@@ -66,20 +67,19 @@ impl Client {
         let verifier_key = decode_verifier_key(session.genesis()).map_err(ClientError::invalid)?;
         Ok(Self {
             wallet: Arc::new(Wallet::new(session.clone())),
+            price_limit: PriceLimit::new(session.clone()),
             session,
             namespace,
-            max_price: None,
             caches: Arc::new(QueryCaches::new(verifier_key)),
-            delivery_gate: DeliveryGate::default(),
+            delivery_gate: Arc::default(),
             writers: WriterCache::default(),
         })
     }
 
     pub fn from_profile(profile: &Profile) -> Result<Self, ClientError> {
-        Ok(Self {
-            max_price: profile.max_price,
-            ..Self::new(Arc::new(profile.open_session()), profile.namespace)?
-        })
+        let mut client = Self::new(Arc::new(profile.open_session()), profile.namespace)?;
+        client.price_limit.max_price = profile.max_price;
+        Ok(client)
     }
 
     pub fn session(&self) -> &Arc<Session> {
@@ -194,7 +194,7 @@ impl Client {
                     query.describe(catalog.as_ref(), types).await
                 };
                 return Ok(self
-                    .evaluate_at_header(Attempt::new(), deadline, describe)
+                    .evaluate_at_header(Attempt::new(self), deadline, describe)
                     .await?
                     .0);
             }

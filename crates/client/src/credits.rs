@@ -7,6 +7,7 @@ use tokio::time::Instant;
 
 use crate::{
     Client, ClientError, QueryResponse,
+    catalog::resolve_name,
     listing::{Listing, to_integer, to_text},
 };
 
@@ -33,6 +34,12 @@ impl Client {
             account.contributor_revenue,
         ];
         Ok(Listing::Account.build_response([totals.map(to_integer).to_vec()]))
+    }
+
+    /// Agrees to pay up to `price` credits for each answer from the table `name`. A profile's
+    /// `max_price` takes precedence.
+    pub fn accept_price(&self, name: &TableName, price: u64) -> Result<(), ClientError> {
+        (self.price_limit).accept_price(&resolve_name(name, self.namespace()), price)
     }
 
     /// Waits until the state has every payment that this client made for `table`. Operators settle

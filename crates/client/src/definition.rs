@@ -214,7 +214,7 @@ impl Client {
             ))
         };
         let ((table, definition), _) = self
-            .evaluate_at_header(Attempt::new(), deadline, define)
+            .evaluate_at_header(Attempt::new(self), deadline, define)
             .await?;
         self.submit_view(&table, name, definition, if_not_exists, deadline)
             .await?;

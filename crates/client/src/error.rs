@@ -3,7 +3,9 @@
 use std::{fmt::Display, time::Duration};
 
 use tallyhouse_ledger::{CertificateError, ProofError, Rejection};
-use tallyhouse_rpc::{AttemptError, FAILURE_PENALTY, FORGERY_PENALTY, RpcError};
+use tallyhouse_rpc::{
+    AttemptError, FAILURE_PENALTY, FORGERY_PENALTY, RpcError, state_file::StateFileError,
+};
 use tallyhouse_sql::{SqlError, SqlState};
 
 pub(crate) const DUPLICATE_TABLE_SQLSTATE: &str = "42P07";
@@ -144,6 +146,12 @@ impl From<Rejection> for ClientError {
             sqlstate: sqlstate.unwrap_or(error.sqlstate),
             ..error
         }
+    }
+}
+
+impl From<StateFileError> for ClientError {
+    fn from(error: StateFileError) -> Self {
+        Self::invalid(error)
     }
 }
 

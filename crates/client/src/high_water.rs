@@ -11,8 +11,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::TableHead;
 use tallyhouse_primitives::Digest;
+use tallyhouse_rpc::state_file::StateFile;
 
-use crate::{ClientError, state_file::StateFile};
+use crate::ClientError;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Mark {
@@ -46,11 +47,14 @@ impl HighWaterMarks {
     }
 
     fn lock_mark(&self, head: &TableHead) -> Result<StateFile<Mark>, ClientError> {
-        StateFile::lock(&self.directory, &format!("table-{}.mark", head.table))
+        Ok(StateFile::lock(
+            &self.directory,
+            &format!("table-{}.mark", head.table),
+        )?)
     }
 
     fn lock_catalog_mark(&self) -> Result<StateFile<u64>, ClientError> {
-        StateFile::lock(&self.directory, "catalog.mark")
+        Ok(StateFile::lock(&self.directory, "catalog.mark")?)
     }
 
     fn find_newer_catalog_height(&self, height: u64) -> Result<Option<u64>, ClientError> {
@@ -62,7 +66,7 @@ impl HighWaterMarks {
         let mut file = self.lock_catalog_mark()?;
         match file.value {
             Some(stored) if stored >= height => Ok(()),
-            _ => file.write_value(&height).and_then(|()| file.sync_value()),
+            _ => Ok(file.write_value(&height).and_then(|()| file.sync_value())?),
         }
     }
 

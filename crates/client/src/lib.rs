@@ -1,6 +1,7 @@
 //! The verifying client.
 
 mod catalog;
+mod charge;
 mod client;
 mod credits;
 mod definition;
@@ -13,7 +14,6 @@ mod remote;
 mod response;
 mod saved;
 mod session;
-mod state_file;
 mod tables;
 mod views;
 mod wallet;
@@ -33,6 +33,7 @@ pub use write::{
     BatchReceipt, Load, LoadOptions, LoadReport, PendingWrite, TableWriter, WriteError, WritePart,
 };
 
+mod price_limit;
 mod profile;
 
 pub use profile::{Profile, ProfileFile};

@@ -26,7 +26,8 @@ pub struct ProfileFile {
     pub namespace: Option<String>,
     /// Where the client keeps its high-water mark. Defaults to `state`.
     pub state_dir: Option<PathBuf>,
-    /// The most credits that one answer may cost. Defaults to no limit.
+    /// The most credits that one answer may cost. Defaults, for each table, to the price that this
+    /// key first saw or last accepted.
     pub max_price: Option<u64>,
 }
 

@@ -9,7 +9,8 @@ use tokio::time::Instant;
 use crate::{
     Advance, Client, ClientError, ErrorKind, QueryResponse, SavedAnswer,
     catalog::{QueryRecord, RecordingCatalog},
-    remote::{HeaderMinimum, RemoteSource},
+    delivery::Delivery,
+    remote::{HeaderMinimum, OVERTAKEN_SQLSTATE, RemoteSource},
     retry_until,
     tables::UNKNOWN_TABLE_SQLSTATE,
 };
@@ -17,16 +18,16 @@ use crate::{
 pub(crate) type RemoteCatalog<'a> = RecordingCatalog<RemoteSource<'a>>;
 
 /// One pass over a statement.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Attempt {
-    statement_id: [u8; 16],
-    minimum: HeaderMinimum,
+    pub delivery: Arc<Delivery>,
+    pub minimum: HeaderMinimum,
 }
 
 impl Attempt {
-    pub fn new() -> Self {
+    pub fn new(client: &Client) -> Self {
         Self {
-            statement_id: rand::random(),
+            delivery: Arc::new(Delivery::new(&client.delivery_gate)),
             minimum: HeaderMinimum::default(),
         }
     }
@@ -43,16 +44,23 @@ impl Client {
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        let Attempt {
-            statement_id,
-            minimum,
-        } = attempt;
+        let Attempt { delivery, minimum } = attempt;
         let start_ms = self.session().clock().now_ms();
-        let attempt = |minimum| {
-            let source = RemoteSource::new(self, statement_id, minimum, deadline);
-            let catalog = Arc::new(RecordingCatalog::new(source, self.namespace()));
-            let value = evaluate(catalog.clone());
-            async move { Ok((value.await?, catalog.take_record())) }
+        let (delivery, evaluate) = (&delivery, &evaluate);
+        let attempt = |minimum| async move {
+            loop {
+                let attempt = Attempt {
+                    delivery: delivery.clone(),
+                    minimum,
+                };
+                let source = RemoteSource::new(self, attempt, deadline);
+                let catalog = Arc::new(RecordingCatalog::new(source, self.namespace()));
+                let result = evaluate(catalog.clone()).await;
+                match result.inspect_err(|_| delivery.cancel_reservation()) {
+                    Err(error) if error.sqlstate == OVERTAKEN_SQLSTATE => delivery.begin_retry(),
+                    result => return Ok((result?, catalog.take_record())),
+                }
+            }
         };
         match retry_until(deadline, || attempt(minimum)).await {
             // The table or grant may be newer than the header, which can be a second old.
@@ -86,14 +94,14 @@ impl Client {
         deadline: Instant,
     ) -> Result<QueryResponse, ClientError> {
         let session = self.session();
-        let mut attempt = Attempt::new();
-        let mut hold = None;
+        let mut attempt = Attempt::new(self);
         loop {
             let execute = |catalog: Arc<RemoteCatalog<'a>>| async move {
                 query.execute(catalog.as_ref(), bindings).await
             };
-            let (output, record): (QueryOutput, _) =
-                self.evaluate_at_header(attempt, deadline, execute).await?;
+            let (output, mut record): (QueryOutput, _) = self
+                .evaluate_at_header(attempt.clone(), deadline, execute)
+                .await?;
             let mut response = QueryResponse::new(output, &record);
             let Some((first_table, _)) = record.tables.values().next() else {
                 return Ok(response);
@@ -106,25 +114,19 @@ impl Client {
                     session.clock().now_ms(),
                 )
             };
-            if hold.is_none() {
-                self.delivery_gate.wait_for_retries().await;
-            }
             let heads = record
                 .tables
                 .values()
                 .map(|(snapshot, _)| snapshot.table.head.clone())
                 .collect();
-            let _turn = self.delivery_gate.wait_for_turn().await;
+            let _turn = attempt.delivery.wait_for_turn(header.height).await;
             let advance = session.advance_marks(header.height, heads).await?;
             let reason = match (advance, check_age()) {
                 (Advance::Current { sequence }, Ok(())) => {
-                    for charge in record
-                        .answers
-                        .values()
-                        .filter_map(|answer| answer.charge.as_ref())
+                    for charge in
+                        (record.answers.values_mut()).filter_map(|answer| answer.charge.take())
                     {
-                        self.wallet.pay_charge(charge)?;
-                        response.price += charge.price;
+                        response.price += charge.pay()?;
                     }
                     response.delivery_sequence = sequence;
                     response.saved_answer = Some(SavedAnswer::new(self, sql, bindings, record));
@@ -143,7 +145,8 @@ impl Client {
                 return Err(ClientError::unavailable(format!("timed out: {reason}")));
             }
             tracing::debug!(reason, "repeating a query at a newer header");
-            hold.get_or_insert_with(|| self.delivery_gate.hold_deliveries());
+            attempt.delivery.cancel_reservation();
+            attempt.delivery.begin_retry();
         }
     }
 }

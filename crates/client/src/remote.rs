@@ -2,25 +2,37 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use moka::sync::Cache;
 use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_commit::VerifierKey;
 use tallyhouse_ledger::{LaneId, StateProof, StateQuery, TableId, TableName};
 use tallyhouse_plan::QueryPlan;
 use tallyhouse_primitives::{Digest, NodeId};
-use tallyhouse_rpc::messages::{
-    query::{AnswerQuery, QueryRequest},
-    state::HeaderChoice,
+use tallyhouse_rpc::{
+    AttemptError, ErrorKind as RpcErrorKind,
+    messages::{
+        query::{AnswerQuery, AnswerTicket, GetAnswerKey, QueryRequest},
+        state::HeaderChoice,
+    },
 };
 use tallyhouse_sql::{PlanOutput, Query};
-use tallyhouse_verifier::PieceCache;
-use tokio::{sync::Mutex, time::Instant};
+use tallyhouse_verifier::{CompiledQuery, PieceCache, check_freshness};
+use tokio::{
+    sync::{Mutex, RwLock},
+    time::Instant,
+};
 
 use crate::{
     Client, ClientError, Session, TableSnapshot,
     catalog::{AnswerSource, PlanAnswer, compile_query, compute_plan_id},
+    charge::Charge,
+    delivery::Delivery,
+    price_limit::PriceLimit,
+    query::Attempt,
+    session::CALL_TIMEOUT,
     views::find_view,
-    wallet::{Charge, Wallet},
+    wallet::Wallet,
 };
 
 /// A plan is also sent to the next coordinator after this delay. Workers merge equal requests, so a
@@ -29,6 +41,11 @@ const COORDINATOR_HEDGE_DELAY: Duration = Duration::from_millis(700);
 /// Repair replaces a coordinator after 30 s of failed audits, so a cached list misses at most one
 /// round of replacements.
 const COORDINATOR_LIST_LIFETIME: Duration = Duration::from_secs(30);
+/// No key is requested for an answer that would be stale after this time.
+const DELIVERY_MARGIN: Duration = Duration::from_millis(500);
+const KEY_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// PostgreSQL's serialization failure. The statement is repeated at once, at a newer header.
+pub(crate) const OVERTAKEN_SQLSTATE: &str = "40001";
 const MAX_CACHED_PIECES: u64 = 1_024;
 const MAX_CACHED_TABLES: u64 = 1_024;
 const RELEASE_TABLE_TIMEOUT: Duration = Duration::from_secs(3_600);
@@ -39,7 +56,7 @@ pub(crate) struct QueryCaches {
     pub verifier_key: VerifierKey,
     pieces: Cache<Digest, VerifiedPiece>,
     /// Free answers by plan and table version, such as the rows of a joined table.
-    answers: Cache<(Digest, Digest), (Arc<PlanOutput>, bytes::Bytes)>,
+    answers: Cache<(Digest, Digest), (Arc<PlanOutput>, Bytes)>,
     /// The candidates of each table's first stream lane, from a verified state.
     coordinators: Cache<TableId, Vec<NodeId>>,
     /// The tables that have begun a query under an aggregate grant, which needs a release point.
@@ -53,7 +70,7 @@ impl QueryCaches {
             verifier_key,
             pieces: Cache::new(MAX_CACHED_PIECES),
             answers: answers
-                .weigher(|_, (_, encoded): &(_, bytes::Bytes)| {
+                .weigher(|_, (_, encoded): &(_, Bytes)| {
                     encoded.len().try_into().unwrap_or(u32::MAX)
                 })
                 .build(),
@@ -75,6 +92,19 @@ impl PieceCache for QueryCaches {
     }
 }
 
+enum Reply {
+    Verified(PlanAnswer),
+    Encrypted(EncryptedAnswer),
+}
+
+/// An answer that costs nothing until its key is requested.
+struct EncryptedAnswer {
+    coordinator: NodeId,
+    ciphertext: Bytes,
+    ticket: AnswerTicket,
+    charge: Option<Charge>,
+}
+
 /// The lower bounds on the header of an attempt.
 #[derive(Debug, Clone, Copy, Default)]
 pub(crate) struct HeaderMinimum {
@@ -87,30 +117,33 @@ pub(crate) struct RemoteSource<'a> {
     session: &'a Session,
     caches: &'a Arc<QueryCaches>,
     wallet: &'a Arc<Wallet>,
-    max_price: Option<u64>,
-    statement_id: [u8; 16],
+    price_limit: &'a PriceLimit,
+    delivery: Arc<Delivery>,
     minimum: HeaderMinimum,
     deadline: Instant,
     /// The first table that was read, and the height that it selected.
     header: Mutex<Option<(TableName, u64)>>,
+    /// Read-locked by each plan that awaits its reply. No key is requested until all have one, since
+    /// the statement can be overtaken until then.
+    pending_replies: RwLock<()>,
 }
 
 impl<'a> RemoteSource<'a> {
     pub fn new(
         client: &'a Client,
-        statement_id: [u8; 16],
-        minimum: HeaderMinimum,
+        Attempt { delivery, minimum }: Attempt,
         deadline: Instant,
     ) -> Self {
         Self {
             session: client.session(),
             caches: &client.caches,
             wallet: &client.wallet,
-            max_price: client.max_price,
-            statement_id,
+            price_limit: &client.price_limit,
+            delivery,
             minimum,
             deadline,
             header: Mutex::default(),
+            pending_replies: RwLock::default(),
         }
     }
 
@@ -188,82 +221,190 @@ impl<'a> RemoteSource<'a> {
         table: &TableSnapshot,
         plan: &QueryPlan,
     ) -> Result<PlanAnswer, ClientError> {
-        let (header, table_id) = (*table.header(), table.table.id);
+        let mut pending_reply = Some(self.pending_replies.read().await);
+        let table_id = table.table.id;
         let query = Arc::new(compile_query(self.session.genesis(), table, plan)?);
         let mut coordinators = self
             .rank_coordinators(table, compute_plan_id(table, plan))
             .await?;
-        let price = table.get_aggregate_terms().map(|terms| terms.price);
-        if let Some(price @ 1..) = price {
-            if let Some(limit) = self.max_price.filter(|limit| price > *limit) {
-                return Err(ClientError::denied(format!(
-                    "an answer costs {price} credits, and the profile's max_price is {limit}"
-                )));
-            }
-            coordinators = self
-                .wallet
-                .select_funded(table_id, price, coordinators, self.deadline)
-                .await?;
-        }
-        let attempt = |coordinator| {
-            let (query, caches) = (query.clone(), self.caches.clone());
-            async move {
-                let request = QueryRequest {
-                    coordinator,
-                    nonce: rand::random(),
-                    statement_id: self.statement_id,
-                    height: header.height,
-                    table: table_id,
-                    plan: plan.clone(),
-                };
-                let voucher = price
-                    .map(|_| {
-                        self.wallet
-                            .sign_latest_voucher(table_id, coordinator.cluster)
-                    })
-                    .transpose()?;
-                let call = AnswerQuery {
-                    request: self.session.sign(request),
-                    voucher,
-                };
-                let timeout = self.deadline.saturating_duration_since(Instant::now());
-                let reply = self
-                    .session
-                    .pool()
-                    .call(coordinator, &call, timeout)
+        if let Some(terms) = table.get_aggregate_terms() {
+            self.price_limit
+                .check_price(&table.table.definition.name, terms.price)?;
+            if terms.price > 0 {
+                coordinators = (self.wallet)
+                    .select_funded(table_id, terms.price, coordinators, self.deadline)
                     .await?;
-                let verify = move || {
-                    PlanAnswer::verify(
-                        &caches.verifier_key,
-                        &header,
-                        &query,
-                        reply.answer,
-                        caches.as_ref(),
-                    )
-                };
-                let result = tokio::task::spawn_blocking(verify)
-                    .await
-                    .map_err(ClientError::verification)?;
-                let answer = result.inspect_err(
-                    |error| tracing::warn!(%coordinator, %error, "rejected an answer"),
-                )?;
-                let charge = price.map(|price| Charge {
-                    table: table_id,
-                    coordinator,
-                    price,
-                    coordinator_voucher: reply.voucher,
-                });
-                Ok(PlanAnswer { charge, ..answer })
             }
-        };
-        let result = self
-            .session
-            .call_any(coordinators, COORDINATOR_HEDGE_DELAY, attempt)
-            .await;
-        if result.as_ref().is_err_and(ClientError::is_retryable) {
+        }
+        let mut errors = Vec::new();
+        while !coordinators.is_empty() {
+            let attempt = |coordinator| self.fetch_reply(coordinator, table, plan, &query);
+            let result = (self.session.failover())
+                .call_hedged(coordinators.clone(), COORDINATOR_HEDGE_DELAY, attempt)
+                .await;
+            let encrypted = match result {
+                Ok(Reply::Verified(answer)) => return Ok(answer),
+                Ok(Reply::Encrypted(encrypted)) => encrypted,
+                Err(failures) => {
+                    errors.extend(failures);
+                    break;
+                }
+            };
+            drop(pending_reply.take());
+            drop(self.pending_replies.write().await);
+            self.reserve_delivery(table).await?;
+            let coordinator = encrypted.coordinator;
+            match self.decrypt_answer(encrypted, table, &query).await {
+                Ok(answer) => return Ok(answer),
+                Err(error) => {
+                    self.delivery.cancel_reservation();
+                    (self.session.failover()).penalize_node(coordinator, error.get_penalty());
+                    coordinators.retain(|other| other.cluster != coordinator.cluster);
+                    errors.push(error);
+                }
+            }
+        }
+        let error =
+            ClientError::from_attempts(errors, self.session.genesis().max_faulty_clusters());
+        if error.is_retryable() {
             self.caches.coordinators.invalidate(&table_id);
         }
-        result
+        Err(error)
+    }
+
+    async fn fetch_reply(
+        &self,
+        coordinator: NodeId,
+        table: &TableSnapshot,
+        plan: &QueryPlan,
+        query: &Arc<CompiledQuery>,
+    ) -> Result<Reply, ClientError> {
+        let (table_id, terms) = (table.table.id, table.get_aggregate_terms());
+        let request = QueryRequest {
+            coordinator,
+            nonce: rand::random(),
+            height: table.header().height,
+            table: table_id,
+            plan: plan.clone(),
+        };
+        let voucher = terms.map(|_| {
+            self.wallet
+                .sign_latest_voucher(table_id, coordinator.cluster)
+        });
+        let call = AnswerQuery {
+            request: self.session.sign(request),
+            voucher: voucher.transpose()?,
+        };
+        let timeout = self.deadline.saturating_duration_since(Instant::now());
+        let reply = self
+            .session
+            .pool()
+            .call(coordinator, &call, timeout)
+            .await?;
+        let charge = terms.map(|terms| {
+            Charge::new(
+                self.wallet,
+                table_id,
+                coordinator,
+                terms.price,
+                reply.voucher,
+            )
+        });
+        Ok(match reply.ticket {
+            Some(ticket) => Reply::Encrypted(EncryptedAnswer {
+                coordinator,
+                ciphertext: reply.answer,
+                ticket,
+                charge,
+            }),
+            None => {
+                let answer = self
+                    .verify_reply(coordinator, table, query, move || reply.answer)
+                    .await?;
+                Reply::Verified(PlanAnswer { charge, ..answer })
+            }
+        })
+    }
+
+    /// Fails if an answer from `table` could not be delivered. Otherwise keeps this client's other
+    /// statements from overtaking it.
+    async fn reserve_delivery(&self, table: &TableSnapshot) -> Result<(), ClientError> {
+        let (session, header) = (self.session, table.header());
+        self.delivery.reserve_height(header.height).await;
+        let head = table.table.head.clone();
+        if session
+            .find_newer_height(header.height, head)
+            .await?
+            .is_some()
+        {
+            let error =
+                ClientError::unavailable("a newer version of the table overtook the answer");
+            return Err(error.with_sqlstate(OVERTAKEN_SQLSTATE));
+        }
+        let delivery_time_ms = session.clock().now_ms() + DELIVERY_MARGIN.as_millis() as u64;
+        check_freshness(session.genesis().parameters(), header, delivery_time_ms)
+            .map_err(ClientError::unavailable)
+    }
+
+    async fn decrypt_answer(
+        &self,
+        EncryptedAnswer {
+            coordinator,
+            ciphertext,
+            ticket,
+            mut charge,
+        }: EncryptedAnswer,
+        table: &TableSnapshot,
+        query: &Arc<CompiledQuery>,
+    ) -> Result<PlanAnswer, ClientError> {
+        charge.iter_mut().for_each(Charge::record_key_request);
+        let (request, deadline) = (GetAnswerKey(ticket), Instant::now() + CALL_TIMEOUT);
+        let key = loop {
+            match self
+                .session
+                .pool()
+                .call(coordinator, &request, CALL_TIMEOUT)
+                .await
+            {
+                // The credit window is full until the vouchers of concurrent statements arrive.
+                Err(error)
+                    if error.kind == RpcErrorKind::Overloaded && Instant::now() < deadline =>
+                {
+                    tokio::time::sleep(KEY_RETRY_DELAY).await
+                }
+                result => break result?,
+            }
+        };
+        let decrypt = move || key.apply_key_stream(&ciphertext);
+        let answer = self
+            .verify_reply(coordinator, table, query, decrypt)
+            .await?;
+        charge.iter_mut().for_each(Charge::record_verification);
+        Ok(PlanAnswer { charge, ..answer })
+    }
+
+    /// Verifies the result of `get_encoded` on a blocking thread.
+    async fn verify_reply(
+        &self,
+        coordinator: NodeId,
+        table: &TableSnapshot,
+        query: &Arc<CompiledQuery>,
+        get_encoded: impl FnOnce() -> Bytes + Send + 'static,
+    ) -> Result<PlanAnswer, ClientError> {
+        let (header, query, caches) = (*table.header(), query.clone(), self.caches.clone());
+        let verify = move || {
+            PlanAnswer::verify(
+                &caches.verifier_key,
+                &header,
+                &query,
+                get_encoded(),
+                caches.as_ref(),
+            )
+        };
+        let result = tokio::task::spawn_blocking(verify)
+            .await
+            .map_err(ClientError::verification)?;
+        result.inspect_err(|error| tracing::warn!(%coordinator, %error, "rejected an answer"))
     }
 }
 

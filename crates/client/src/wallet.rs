@@ -6,12 +6,18 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use tallyhouse_ledger::{Escrow, Operation, Record, StateQuery, StateReader, TableId, Voucher};
+use serde::{Deserialize, Serialize};
+use tallyhouse_ledger::{
+    Escrow, Operation, Parameters, Record, StateQuery, StateReader, TableId, Voucher,
+};
 use tallyhouse_primitives::{ClusterId, NodeId, Signed};
-use tallyhouse_rpc::messages::{chain::SubmitRecord, query::PayVoucher};
+use tallyhouse_rpc::{
+    messages::{chain::SubmitRecord, query::PayVoucher},
+    state_file::StateFile,
+};
 use tokio::{task::JoinSet, time::Instant};
 
-use crate::{ClientError, Session, retry_until, session::CALL_TIMEOUT, state_file::StateFile};
+use crate::{ClientError, ErrorKind, Session, charge::Charge, retry_until, session::CALL_TIMEOUT};
 
 /// An escrow is filled for this many answers, and refilled in the background at half of that.
 const FUNDED_ANSWER_COUNT: u64 = 200;
@@ -22,13 +28,13 @@ const PAYMENT_TIMEOUT: Duration = Duration::from_secs(300);
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 const REFILL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The price of one verified answer.
-pub(crate) struct Charge {
-    pub table: TableId,
-    pub coordinator: NodeId,
-    pub price: u64,
-    /// Unverified. It is ahead of the local totals if the key is also used on another machine.
-    pub coordinator_voucher: Option<Signed<Voucher>>,
+/// This key's account with one cluster for one table.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Payments {
+    voucher: Voucher,
+    /// The answers of `unpaid_day` whose key was requested and that were not paid for.
+    unpaid_count: u8,
+    unpaid_day: u64,
 }
 
 /// A table's escrows in a verified state.
@@ -65,16 +71,16 @@ impl Wallet {
     }
 
     /// Returns the largest totals that are stored locally or settled, and the locked file.
-    fn lock_voucher(
+    fn lock_payments(
         &self,
         table: TableId,
         cluster: ClusterId,
-    ) -> Result<(Voucher, StateFile<Voucher>), ClientError> {
+    ) -> Result<(Payments, StateFile<Payments>), ClientError> {
         let name = format!(
-            "{}-table-{table}-cluster-{cluster}.voucher",
+            "{}-table-{table}-cluster-{cluster}.payments",
             self.session.identity()
         );
-        let file = StateFile::lock(&self.session.state_directory, &name)?;
+        let file = StateFile::<Payments>::lock(&self.session.state_directory, &name)?;
         let escrow = self.get_escrow(table, cluster);
         let settled = Voucher {
             table,
@@ -82,7 +88,30 @@ impl Wallet {
             answer_count: escrow.settled_answer_count,
             amount: escrow.settled_amount,
         };
-        Ok((file.value.into_iter().fold(settled, merge_vouchers), file))
+        let today = Parameters::get_credit_day(self.session.clock().now_ms());
+        let current = file.value.filter(|stored| stored.unpaid_day >= today);
+        let payments = Payments {
+            voucher: file
+                .value
+                .map_or(settled, |stored| merge_vouchers(settled, stored.voucher)),
+            unpaid_count: current.map_or(0, |stored| stored.unpaid_count),
+            unpaid_day: current.map_or(today, |stored| stored.unpaid_day),
+        };
+        Ok((payments, file))
+    }
+
+    /// Returns whether today's unpaid answers fill less than half of the coordinator's credit window.
+    pub fn has_spare_credit(&self, charge: &Charge) -> Result<bool, ClientError> {
+        let (payments, _) = self.lock_payments(charge.table, charge.coordinator.cluster)?;
+        let window = self.session.genesis().parameters().credit_window_answers;
+        Ok(u64::from(payments.unpaid_count) < (window / 2).min(u8::MAX.into()))
+    }
+
+    pub fn record_unpaid(&self, charge: &Charge) -> Result<(), ClientError> {
+        let (mut payments, mut file) =
+            self.lock_payments(charge.table, charge.coordinator.cluster)?;
+        payments.unpaid_count = payments.unpaid_count.saturating_add(1);
+        Ok(file.write_value(&payments)?)
     }
 
     fn get_escrow(&self, table: TableId, cluster: ClusterId) -> Escrow {
@@ -98,13 +127,16 @@ impl Wallet {
         table: TableId,
         cluster: ClusterId,
     ) -> Result<Signed<Voucher>, ClientError> {
-        Ok(self.session.sign(self.lock_voucher(table, cluster)?.0))
+        Ok(self
+            .session
+            .sign(self.lock_payments(table, cluster)?.0.voucher))
     }
 
     /// Records the payment, and sends its voucher in the background: to the coordinator, or to the
     /// validators if the coordinator is down.
     pub fn pay_charge(self: &Arc<Self>, charge: &Charge) -> Result<(), ClientError> {
-        let (local, mut file) = self.lock_voucher(charge.table, charge.coordinator.cluster)?;
+        let (payments, mut file) = self.lock_payments(charge.table, charge.coordinator.cluster)?;
+        let local = payments.voucher;
         let is_own = |signed: &&Signed<Voucher>| {
             signed.signer == self.session.identity()
                 && (signed.message.table, signed.message.cluster) == (local.table, local.cluster)
@@ -124,7 +156,10 @@ impl Wallet {
             ..paid
         };
         // No sync is needed: after a power loss the coordinator's copy restores the totals.
-        file.write_value(&voucher)?;
+        file.write_value(&Payments {
+            voucher,
+            ..payments
+        })?;
         let (session, coordinator) = (self.session.clone(), charge.coordinator);
         self.spawn_task(async move {
             let signed = session.sign(voucher);
@@ -150,7 +185,15 @@ impl Wallet {
     fn spawn_task(&self, task: impl Future<Output = Result<(), ClientError>> + Send + 'static) {
         let mut tasks = self.tasks.lock();
         while tasks.try_join_next().is_some() {}
-        tasks.spawn(async { task.await.unwrap_or_else(|error| tracing::debug!(%error, "a payment step failed, and the next query repeats it")) });
+        let run_task = async {
+            if let Err(error) = task.await {
+                tracing::debug!(%error, "a payment step failed, and the next query repeats it");
+            }
+        };
+        // A charge can be dropped after its runtime has shut down.
+        if let Ok(runtime) = tokio::runtime::Handle::try_current() {
+            tasks.spawn_on(run_task, &runtime);
+        }
     }
 
     pub async fn flush_tasks(&self) {
@@ -192,15 +235,28 @@ impl Wallet {
         retry_until(deadline, submit_unsettled).await
     }
 
-    /// Returns for each coordinator the credits in its escrow that no voucher covers.
+    /// Returns the total that `cluster` expects this key's escrow to have covered.
+    fn get_committed_amount(
+        &self,
+        table: TableId,
+        cluster: ClusterId,
+        price: u64,
+    ) -> Result<u64, ClientError> {
+        let (payments, _) = self.lock_payments(table, cluster)?;
+        let unpaid_amount = price.saturating_mul(payments.unpaid_count.into());
+        Ok(payments.voucher.amount.saturating_add(unpaid_amount))
+    }
+
+    /// Returns for each coordinator the credits in its escrow that are not committed.
     fn list_available(
         &self,
         table: TableId,
+        price: u64,
         coordinators: &[NodeId],
     ) -> Result<Vec<u64>, ClientError> {
         let compute_available = |node: &NodeId| {
             let (paid, escrow) = (
-                self.lock_voucher(table, node.cluster)?.0.amount,
+                self.get_committed_amount(table, node.cluster, price)?,
                 self.get_escrow(table, node.cluster),
             );
             let balance = escrow.withdrawable_at_ms.map_or(escrow.balance, |_| 0);
@@ -219,12 +275,12 @@ impl Wallet {
         coordinators: Vec<NodeId>,
         deadline: Instant,
     ) -> Result<Vec<NodeId>, ClientError> {
-        let mut available = self.list_available(table, &coordinators)?;
+        let mut available = self.list_available(table, price, &coordinators)?;
         if available.iter().all(|credits| *credits < price) {
             let _refill = self.refill_lock.lock().await;
             self.refill_escrows(table, price, &coordinators, deadline)
                 .await?;
-            available = self.list_available(table, &coordinators)?;
+            available = self.list_available(table, price, &coordinators)?;
         } else if available
             .iter()
             .any(|credits| *credits < price.saturating_mul(FUNDED_ANSWER_COUNT / 2))
@@ -264,9 +320,18 @@ impl Wallet {
                 .lock()
                 .get(&table)
                 .map_or(0, |funds| funds.balance);
-            return Err(ClientError::denied(format!(
-                "an answer costs {price} credits, and the balance is {balance}"
-            )));
+            // With a sufficient balance, concurrent statements have spent the refill.
+            let kind = if balance < price {
+                ErrorKind::Denied
+            } else {
+                ErrorKind::Unavailable
+            };
+            return Err(ClientError::new(
+                kind,
+                format!(
+                    "an answer costs {price} credits, no escrow covers it, and the balance is {balance}"
+                ),
+            ));
         }
         Ok(funded)
     }
@@ -315,7 +380,7 @@ impl Wallet {
         deadline: Instant,
     ) -> Result<(), ClientError> {
         let mut balance = self.read_funds(table, 0, deadline).await?;
-        let available = self.list_available(table, coordinators)?;
+        let available = self.list_available(table, price, coordinators)?;
         let total = available
             .iter()
             .fold(balance, |sum, credits| sum.saturating_add(*credits));
@@ -325,7 +390,7 @@ impl Wallet {
         let mut operations = Vec::new();
         for (node, credits) in coordinators.iter().zip(available) {
             let (paid, escrow) = (
-                self.lock_voucher(table, node.cluster)?.0.amount,
+                self.get_committed_amount(table, node.cluster, price)?,
                 self.get_escrow(table, node.cluster),
             );
             let required = paid

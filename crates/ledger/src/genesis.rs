@@ -79,10 +79,17 @@ pub struct Parameters {
     pub dictionary_quota_percent: u8,
     /// The share of each settlement that goes to the cluster's operator.
     pub operator_share_percent: u8,
-    /// The answers that a cluster gives a buyer for one table ahead of the buyer's vouchers.
+    /// The unpaid answers that a cluster gives a buyer for one table in one day.
     pub credit_window_answers: u64,
     /// The time between `CloseEscrow` and `WithdrawEscrow`, in which operators settle.
     pub escrow_withdrawal_delay_ms: u64,
+}
+
+impl Parameters {
+    /// Returns the number of the UTC day of `timestamp_ms`. Each day has its own credit window.
+    pub fn get_credit_day(timestamp_ms: u64) -> u64 {
+        timestamp_ms / 86_400_000
+    }
 }
 
 impl Default for Parameters {

@@ -23,7 +23,6 @@ use tallyhouse_verifier::{ANSWER_FORMAT_VERSION, Answer, Piece};
 use crate::{
     admission::{AdmittedQuery, admit_query, authorize_request},
     assignment::{AssignedPiece, assign_pieces},
-    billing::Reservation,
     messages::{ProvePiece, ProvedPiece},
     partition::{PieceUnits, partition_units},
     scheduler::JobCost,
@@ -89,15 +88,12 @@ impl QueryService {
         if let Some(voucher) = call.voucher {
             self.billing.accept_voucher(voucher)?;
         }
-        let reservation = self.billing.reserve_answer(&query)?;
+        let sale = self.billing.admit_sale(&query)?;
         self.metrics.answer_requests.inc();
         let query = self.corrupt_query(query).await;
         let answer = self.corrupt_answer(self.prove_answer(&query).await?);
         query.check_delivery(&self.chain)?;
-        Ok(QueryReply {
-            answer: codec::encode(&answer).into(),
-            voucher: reservation.and_then(Reservation::record_delivery),
-        })
+        Ok(self.billing.build_reply(sale, codec::encode(&answer)))
     }
 
     async fn prove_answer(

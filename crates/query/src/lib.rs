@@ -8,6 +8,7 @@ mod admission;
 mod assignment;
 mod billing;
 mod coordinator;
+mod credit_account;
 pub mod messages;
 mod metrics;
 mod misbehavior;

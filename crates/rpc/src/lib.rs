@@ -15,6 +15,7 @@ pub mod messages;
 mod misbehavior;
 mod pool;
 mod router;
+pub mod state_file;
 mod transport;
 
 pub use chain::{Chain, ChainPublisher, Finalized, RETENTION_MS, RecordSink};

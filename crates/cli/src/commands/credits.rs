@@ -23,6 +23,12 @@ pub enum Arguments {
     },
     /// Show a table's settled answers per buyer, and its rows and revenue per writer
     Audit(TableArguments),
+    /// Agree to pay up to PRICE credits for each answer from a table
+    Accept {
+        #[command(flatten)]
+        table: TableArguments,
+        price: u64,
+    },
     /// Send credits to another identity
     Transfer(PaymentArguments),
     /// Create credits for an identity. Only the treasury may
@@ -86,6 +92,7 @@ impl Arguments {
             Self::Show { common, .. } | Self::Redeem { common, .. } => common,
             Self::Transfer(payment) | Self::Issue(payment) => &payment.common,
             Self::Audit(table)
+            | Self::Accept { table, .. }
             | Self::Claim(table)
             | Self::Deposit { table, .. }
             | Self::Close(table)
@@ -103,7 +110,7 @@ impl Arguments {
             anyhow::Ok(client.find_table(&name, deadline).await?.id)
         };
         Ok(Some(match *self {
-            Self::Show { .. } | Self::Audit(_) => return Ok(None),
+            Self::Show { .. } | Self::Audit(_) | Self::Accept { .. } => return Ok(None),
             Self::Transfer(PaymentArguments {
                 recipient, amount, ..
             }) => Operation::Transfer { recipient, amount },
@@ -134,6 +141,15 @@ impl Arguments {
             common.profile.open_client()?,
             Instant::now() + common.timeout,
         );
+        if let Self::Accept { table, price } = &self {
+            let name = parse_table_name(&table.table)?;
+            client.find_table(&name, deadline).await?;
+            client.accept_price(&name, *price)?;
+            print_note(format!(
+                "an answer from {name} may cost up to {price} credits"
+            ));
+            return Ok(());
+        }
         let operation = self.build_operation(&client, deadline).await?;
         let is_transaction = operation.is_some();
         if let Some(operation) = operation {

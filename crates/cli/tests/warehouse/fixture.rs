@@ -217,7 +217,6 @@ impl Fixture {
         let request = QueryRequest {
             coordinator: self.list_coordinators(table)[0],
             nonce: rand::random(),
-            statement_id: rand::random(),
             height: table.header().height,
             table: table.table.id,
             plan: plan.clone(),

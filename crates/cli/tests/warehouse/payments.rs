@@ -3,8 +3,14 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use tallyhouse_client::{Client, ErrorKind, Profile};
-use tallyhouse_ledger::{Account, StateQuery, StateReader};
+use tallyhouse_client::{Client, ErrorKind, Profile, parse_table_name, retry_until};
+use tallyhouse_ledger::{Account, Operation, Parameters, StateQuery, StateReader, Voucher};
+use tallyhouse_primitives::codec;
+use tallyhouse_rpc::{
+    RpcError,
+    messages::query::{AnswerKey, GetAnswerKey, PayVoucher, QueryReply},
+};
+use tallyhouse_verifier::Answer;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{fixture::*, sharing::build_allowed_plan};
@@ -20,7 +26,7 @@ async fn read_account(client: &Client) -> Account {
             |state| state.get_account(key),
         )
     };
-    tallyhouse_client::retry_until(Instant::now() + TIMEOUT, read)
+    retry_until(Instant::now() + TIMEOUT, read)
         .await
         .unwrap()
         .value
@@ -78,43 +84,157 @@ async fn each_delivered_answer_is_charged_once() {
     );
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_buyer_that_does_not_pay_is_cut_off_at_the_credit_window() {
-    let fixture = Fixture::start_with_rows().await;
-    fixture.grant_aggregate("price = 5").await;
-    assert_eq!(
-        fixture
-            .send_plan(&fixture.buyer, &build_allowed_plan())
-            .await
-            .unwrap_err()
-            .kind,
-        ErrorKind::Denied,
-        "no escrow"
-    );
-    run_sql(&fixture.buyer, COUNT_ROWS).await.unwrap();
-    fixture.buyer.flush_payments().await;
-    let window = fixture.network.genesis().parameters().credit_window_answers;
-    let mut unpaid_count = 0;
-    let refusal = loop {
+/// Obtains an encrypted answer from the first coordinator, and returns it with the result of asking
+/// for its key. Returns `None` if the credit window is full.
+async fn take_answer(fixture: &Fixture) -> Option<(QueryReply, AnswerKey)> {
+    let attempt = || async {
         let table = fixture.read_table(&fixture.buyer).await;
-        let calls = Vec::from_iter(
-            (0..8).map(|_| fixture.sign_request(&fixture.buyer, &table, &build_allowed_plan())),
-        );
-        let replies = join_all(calls.iter().map(|call| fixture.send_request(call))).await;
-        unpaid_count += replies.iter().flatten().count() as u64;
-        assert!(unpaid_count <= window);
-        if let Some(error) = replies
-            .into_iter()
-            .filter_map(Result::err)
-            .find(|error| !error.is_retryable())
-        {
-            break error;
+        let call = fixture.sign_request(&fixture.buyer, &table, &build_allowed_plan());
+        let take = async {
+            let reply = fixture.send_request(&call).await?;
+            let request = GetAnswerKey(reply.ticket.unwrap());
+            let (pool, coordinator) = (
+                fixture.buyer.session().pool(),
+                call.request.message.coordinator,
+            );
+            let key = pool.call(coordinator, &request, TIMEOUT).await?;
+            Ok::<_, RpcError>((reply, key))
+        };
+        match take.await {
+            Err(error) if error.message.contains("credit window") => Ok(None),
+            result => Ok(Some(result?)),
         }
     };
-    assert!(
-        unpaid_count > window / 2,
-        "{unpaid_count} answers, then: {refusal}"
-    );
+    retry_until(Instant::now() + TIMEOUT, attempt)
+        .await
+        .unwrap()
+}
+
+async fn count_taken_answers(fixture: &Fixture, attempt_count: u64) -> u64 {
+    let answers = join_all((0..attempt_count).map(|_| take_answer(fixture))).await;
+    answers.iter().flatten().count() as u64
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_buyer_gets_no_more_unpaid_answers_than_the_credit_window() {
+    let mut fixture = Fixture::start_with_rows().await;
+    fixture.grant_aggregate("price = 5").await;
+    let (plan, session) = (build_allowed_plan(), fixture.buyer.session().clone());
+    let error = fixture.send_plan(&fixture.buyer, &plan).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Denied, "no escrow");
+    let window = fixture.network.genesis().parameters().credit_window_answers;
+    let table = fixture.read_table(&fixture.buyer).await;
+    let (table, coordinator) = (table.table.id, fixture.list_coordinators(&table)[0]);
+    let (clusters, balance) = (vec![coordinator.cluster], 5 * 10 * window);
+    let fund = vec![Operation::FundEscrows {
+        table,
+        clusters,
+        balance,
+    }];
+    session
+        .execute_transaction(fund, Instant::now() + TIMEOUT)
+        .await
+        .unwrap();
+    let get_day = || Parameters::get_credit_day(session.clock().now_ms());
+    let first_day = get_day();
+
+    // Answers whose key is not requested, such as the losers of hedges, do not count.
+    for reply in join_all((0..window + 1).map(|_| fixture.send_plan(&fixture.buyer, &plan))).await {
+        assert!(codec::decode::<Answer>(&reply.unwrap().2.answer).is_err());
+    }
+    let (reply, key) = take_answer(&fixture).await.unwrap();
+    codec::decode::<Answer>(&key.apply_key_stream(&reply.answer)).unwrap();
+    let mut taken_counts = vec![1 + count_taken_answers(&fixture, window + 8).await];
+
+    // Each payment buys exactly one more answer, and a restart none.
+    let voucher = Voucher {
+        table,
+        cluster: coordinator.cluster,
+        answer_count: 12,
+        amount: 12 * 5,
+    };
+    let payment = PayVoucher(session.sign(voucher));
+    session
+        .pool()
+        .call(coordinator, &payment, TIMEOUT)
+        .await
+        .unwrap();
+    taken_counts.push(count_taken_answers(&fixture, 20).await);
+    fixture.network.kill_nodes(&[coordinator]).unwrap();
+    fixture.network.start_and_wait(TIMEOUT).await.unwrap();
+    taken_counts.push(count_taken_answers(&fixture, 4).await);
+
+    if get_day() == first_day {
+        assert_eq!(taken_counts, [window, 12, 0]);
+    }
+    assert!(taken_counts.iter().sum::<u64>() <= 2 * window + 12);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_honest_buyer_is_never_denied_by_the_credit_window() {
+    let fixture = Fixture::start_with_rows().await;
+    fixture.grant_aggregate("price = 5").await;
+    let window = fixture.network.genesis().parameters().credit_window_answers;
+    // The burst exceeds the windows of all coordinators together, and the first escrow.
+    let burst_count = 8 * window;
+    for response in join_all((0..burst_count).map(|_| run_sql(&fixture.buyer, COUNT_ROWS))).await {
+        assert_eq!(response.unwrap().price, 5);
+    }
+    let table = fixture.read_table(&fixture.buyer).await.table.id;
+    let read_paid_count = async || {
+        fixture
+            .buyer
+            .settle_payments(table, Instant::now() + TIMEOUT)
+            .await
+            .unwrap();
+        wait_until_spent(&fixture.buyer, burst_count * 5)
+            .await
+            .spent
+            / 5
+    };
+    assert_eq!(read_paid_count().await, burst_count);
+
+    // These statements fail after their answer is verified. The first ones are free, and the rest
+    // are paid for, so that no window fills.
+    let failure_count = 5 * window;
+    for _ in 0..failure_count {
+        let error = run_sql(
+            &fixture.buyer,
+            "SELECT 1 / (count(*) - count(*)) FROM calls",
+        )
+        .await;
+        assert_eq!(error.unwrap_err().sqlstate, "22012");
+    }
+    run_sql(&fixture.buyer, COUNT_ROWS).await.unwrap();
+    assert!(read_paid_count().await <= burst_count + 1 + failure_count - window / 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_raised_price_is_denied_until_the_buyer_accepts_it() {
+    let fixture = Fixture::start_with_rows().await;
+    let name = parse_table_name("calls").unwrap();
+    let query_at_price = async |price: u64| {
+        fixture.grant_aggregate(&format!("price = {price}")).await;
+        let client = fixture.open_client("buyer");
+        let result = run_sql(&client, COUNT_ROWS).await;
+        client.flush_payments().await;
+        result.map(|response| response.price).map_err(|error| {
+            assert!(
+                error
+                    .message
+                    .contains(&format!("credits accept TABLE {price}")),
+                "{error}"
+            );
+            error.kind
+        })
+    };
+    assert_eq!(query_at_price(1_001).await, Err(ErrorKind::Denied));
+    assert_eq!(query_at_price(5).await, Ok(5));
+    assert_eq!(query_at_price(6).await, Err(ErrorKind::Denied));
+    assert_eq!(query_at_price(4).await, Ok(4));
+    fixture.buyer.accept_price(&name, 2_000).unwrap();
+    assert_eq!(query_at_price(2_000).await, Ok(2_000));
+    assert_eq!(query_at_price(2_001).await, Err(ErrorKind::Denied));
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -124,6 +244,8 @@ async fn a_query_budget_a_low_balance_and_a_price_limit_deny_answers() {
     fixture
         .grant_aggregate(&format!("price = {}", balance + 1))
         .await;
+    let name = parse_table_name("calls").unwrap();
+    fixture.buyer.accept_price(&name, u64::MAX).unwrap();
     let error = run_sql(&fixture.buyer, COUNT_ROWS).await.unwrap_err();
     assert!(
         error.kind == ErrorKind::Denied && error.message.contains("balance"),
@@ -200,7 +322,7 @@ async fn lying_coordinators_are_never_paid() {
             |state| state.list_escrows(table, buyer),
         )
     };
-    let escrows = tallyhouse_client::retry_until(Instant::now() + TIMEOUT, read_escrows).await;
+    let escrows = retry_until(Instant::now() + TIMEOUT, read_escrows).await;
     for (cluster, escrow) in escrows.unwrap().value {
         assert!(
             cluster == coordinators[0].cluster || escrow.settled_amount == 0,

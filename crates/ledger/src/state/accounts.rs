@@ -129,7 +129,7 @@ impl Escrow {
     /// Decides whether a cluster gives the buyer one more answer under `terms`.
     ///
     /// `voucher` is the buyer's latest voucher for the cluster (zero totals if there is none), and
-    /// `unpaid_count` the answers delivered or in progress that it does not cover.
+    /// `unpaid_count` the delivered answers that it does not cover.
     ///
     /// # Soundness
     ///

@@ -20,8 +20,6 @@ pub struct QueryRequest {
     pub coordinator: NodeId,
     /// A random value. The coordinator accepts it once, so a captured request cannot be replayed.
     pub nonce: [u8; 16],
-    /// A random value that the retries of one statement share, so that they count as one answer.
-    pub statement_id: [u8; 16],
     pub height: u64,
     pub table: TableId,
     pub plan: QueryPlan,
@@ -42,6 +40,8 @@ pub struct AnswerQuery {
 pub struct QueryReply {
     /// An encoded answer, which only the verifier decodes.
     pub answer: Bytes,
+    /// Set if `answer` is encrypted, as it is under a price or a query budget.
+    pub ticket: Option<AnswerTicket>,
     /// The latest voucher that the coordinator has from this buyer.
     pub voucher: Option<Signed<Voucher>>,
 }
@@ -52,6 +52,37 @@ impl Rpc for AnswerQuery {
     const MAX_RESPONSE_BYTES: usize = MAX_ANSWER_BYTES;
     const MAX_CONCURRENT_REQUESTS: usize = 512;
     type Response = QueryReply;
+}
+
+/// A random name of an encrypted answer.
+pub type AnswerTicket = [u8; 16];
+
+/// Asks for the key of an encrypted answer. The first such call counts the answer as delivered.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GetAnswerKey(pub AnswerTicket);
+
+impl Rpc for GetAnswerKey {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/GetAnswerKey";
+    type Response = AnswerKey;
+}
+
+/// The random key of one answer. The answer's proof authenticates it.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct AnswerKey(pub [u8; 32]);
+
+impl AnswerKey {
+    /// Encrypts or decrypts `bytes`, with the output of keyed BLAKE3 as the key stream.
+    pub fn apply_key_stream(&self, bytes: &[u8]) -> Bytes {
+        let mut output = vec![0; bytes.len()];
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        hasher.update(b"tallyhouse/answer-key/v1");
+        hasher.finalize_xof().fill(&mut output);
+        output
+            .iter_mut()
+            .zip(bytes)
+            .for_each(|(x, byte)| *x ^= byte);
+        output.into()
+    }
 }
 
 /// Pays a coordinator for answers that the buyer has verified.

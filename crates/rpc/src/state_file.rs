@@ -10,25 +10,30 @@ use std::{
 use serde::{Serialize, de::DeserializeOwned};
 use tallyhouse_primitives::{Digest, codec};
 
-use crate::ClientError;
-
 const FORMAT_VERSION: u8 = 1;
 /// A write within one sector is atomic.
 const MAX_FILE_BYTES: u64 = 512;
 
 /// A file that is locked until this value is dropped.
-pub(crate) struct StateFile<T> {
+pub struct StateFile<T> {
     /// The value when the lock was taken, or `None` for a new file.
     pub value: Option<T>,
     file: File,
     path: PathBuf,
 }
 
-fn report_error(path: &Path, error: impl Display) -> ClientError {
-    ClientError::invalid(format!(
-        "cannot use the client state file {}: {error}",
-        path.display()
-    ))
+#[derive(Debug, thiserror::Error)]
+#[error("cannot use the state file {}: {reason}", path.display())]
+pub struct StateFileError {
+    path: PathBuf,
+    reason: String,
+}
+
+fn report_error(path: &Path, error: impl Display) -> StateFileError {
+    StateFileError {
+        path: path.into(),
+        reason: error.to_string(),
+    }
 }
 
 /// A damaged voucher would be signed as it is, and a damaged mark would admit older versions.
@@ -38,7 +43,7 @@ fn compute_checksum(value: &impl Serialize) -> Digest {
 
 impl<T: Serialize + DeserializeOwned> StateFile<T> {
     /// Creates the file and its directory if needed, and waits for its lock.
-    pub fn lock(directory: &Path, name: &str) -> Result<Self, ClientError> {
+    pub fn lock(directory: &Path, name: &str) -> Result<Self, StateFileError> {
         let path = directory.join(name);
         let mut bytes = Vec::new();
         let mut open_and_read = || {
@@ -76,8 +81,9 @@ impl<T: Serialize + DeserializeOwned> StateFile<T> {
         Ok(Self { value, file, path })
     }
 
-    /// Overwrites the value in place. Its encoding must not shrink, which holds for counters.
-    pub fn write_value(&mut self, value: &T) -> Result<(), ClientError> {
+    /// Overwrites the value in place. Its encoding must not shrink, which holds for counters that
+    /// only grow and for byte arrays.
+    pub fn write_value(&mut self, value: &T) -> Result<(), StateFileError> {
         let bytes = codec::encode(&(FORMAT_VERSION, compute_checksum(value), value));
         let result = self
             .file
@@ -86,7 +92,7 @@ impl<T: Serialize + DeserializeOwned> StateFile<T> {
         result.map_err(|error| report_error(&self.path, error))
     }
 
-    pub fn sync_value(&self) -> Result<(), ClientError> {
+    pub fn sync_value(&self) -> Result<(), StateFileError> {
         self.file
             .sync_data()
             .map_err(|error| report_error(&self.path, error))

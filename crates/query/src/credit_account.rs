@@ -1,0 +1,145 @@
+//! What one buyer owes one coordinator for one table.
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_ledger::Voucher;
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "StoredAccount", into = "StoredAccount")]
+pub(crate) struct CreditAccount {
+    /// The delivered answers that no voucher covers.
+    pub unpaid_count: u64,
+    /// The price of the latest.
+    unpaid_price: u64,
+    /// The buyer's cumulative answer count and amount when payments were last applied.
+    applied_count: u64,
+    applied_amount: u64,
+    /// The day of the latest delivery, or `NO_EXPIRY`.
+    day: u64,
+}
+
+/// The day of unpaid answers under a query budget, where every answer counts.
+const NO_EXPIRY: u64 = u64::MAX;
+
+/// An encoding of constant length, which can be overwritten in place.
+type StoredAccount = [[u8; 8]; 5];
+
+impl From<StoredAccount> for CreditAccount {
+    fn from(stored: StoredAccount) -> Self {
+        let [
+            unpaid_count,
+            unpaid_price,
+            applied_count,
+            applied_amount,
+            day,
+        ] = stored.map(u64::from_le_bytes);
+        Self {
+            unpaid_count,
+            unpaid_price,
+            applied_count,
+            applied_amount,
+            day,
+        }
+    }
+}
+
+impl From<CreditAccount> for StoredAccount {
+    fn from(account: CreditAccount) -> Self {
+        [
+            account.unpaid_count,
+            account.unpaid_price,
+            account.applied_count,
+            account.applied_amount,
+            account.day,
+        ]
+        .map(u64::to_le_bytes)
+    }
+}
+
+impl CreditAccount {
+    /// Deducts the answers that the growth of the buyer's totals pays for.
+    pub fn apply_payments(&mut self, paid: &Voucher) {
+        let funded_count = (paid.amount.saturating_sub(self.applied_amount))
+            .checked_div(self.unpaid_price)
+            .unwrap_or(u64::MAX);
+        let paid_count = (paid.answer_count.saturating_sub(self.applied_count)).min(funded_count);
+        self.unpaid_count = self.unpaid_count.saturating_sub(paid_count);
+        self.applied_count = self.applied_count.max(paid.answer_count);
+        self.applied_amount = self.applied_amount.max(paid.amount);
+    }
+
+    /// Forgets the unpaid answers of days before `today`.
+    pub fn expire_unpaid(&mut self, today: u64) {
+        if self.day < today {
+            self.unpaid_count = 0;
+        }
+    }
+
+    /// Lets unpaid answers expire again after `today`, once the grant has no query budget.
+    pub fn restore_expiry(&mut self, today: u64) {
+        if self.day == NO_EXPIRY {
+            self.day = today;
+        }
+    }
+
+    pub fn record_delivery(&mut self, price: u64, today: u64, has_budget: bool) {
+        self.unpaid_price = price;
+        self.unpaid_count += 1;
+        self.day = if has_budget {
+            NO_EXPIRY
+        } else {
+            self.day.max(today)
+        };
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyhouse_ledger::TableId;
+    use tallyhouse_primitives::{ClusterId, codec};
+
+    use super::*;
+
+    /// Delivers 1,000 answers at a price of 5 on day 7. The buyer pays `amount_per_answer` for each,
+    /// except for one in `discard_interval`.
+    fn deliver_answers(
+        discard_interval: u64,
+        amount_per_answer: u64,
+        has_budget: bool,
+    ) -> CreditAccount {
+        let mut account = CreditAccount::default();
+        for delivered_count in 1..=1_000 {
+            account.record_delivery(5, 7, has_budget);
+            let answer_count = delivered_count - delivered_count / discard_interval;
+            account.apply_payments(&Voucher {
+                table: TableId(0),
+                cluster: ClusterId(0),
+                answer_count,
+                amount: answer_count * amount_per_answer,
+            });
+        }
+        account
+    }
+
+    #[test]
+    fn only_the_full_price_reduces_the_unpaid_count() {
+        assert_eq!(deliver_answers(1_001, 5, false).unpaid_count, 0);
+        assert_eq!(deliver_answers(5, 5, false).unpaid_count, 200);
+        assert_eq!(deliver_answers(1_001, 4, false).unpaid_count, 1_000);
+    }
+
+    #[test]
+    fn unpaid_answers_expire_on_the_next_day_unless_there_is_a_budget() {
+        for (has_budget, today, expected) in [
+            (false, 6, 200),
+            (false, 7, 200),
+            (false, 8, 0),
+            (true, 8, 200),
+        ] {
+            let stored = codec::encode(&deliver_answers(5, 5, has_budget));
+            let mut account: CreditAccount = codec::decode(&stored).unwrap();
+            account.expire_unpaid(today);
+            assert_eq!(account.unpaid_count, expected);
+            assert_eq!(codec::encode(&account).len(), stored.len());
+        }
+    }
+}
