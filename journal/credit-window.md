@@ -1,0 +1,34 @@
+# The credit window
+
+## Problem
+
+The promise is that neither side can take more than the credit window of 32 answers. It did not hold. An honest buyer receives answers that it does not pay for: the loser of a hedge (up to one call in 20), and an answer that is overtaken or stale. To keep those from locking it out, a coordinator wrote off one unpaid answer for every four paid, gave three versions of a plan for one charge, and forgot everything at a restart. A modified client that paid for `p` answers could take `3 * (32 + 1.25 p)`.
+
+The window also counted queries in progress, and a full window was a denial. At 9,000 queries a minute the busiest honest buyer got exit code 3 once.
+
+## Options
+
+A coordinator cannot tell an honest discard from theft, so one side bears the discards unless they carry no information.
+
+| Option | Why not, or what it costs |
+|---|---|
+| State the bound as `32 + p / 4`, and count repeats | An honest buyer with more than 20% overtaken answers is locked out, and cannot pay to get back in |
+| Prepayment once the window is full | The buyer pays for lost hedges, and a lying coordinator keeps the prepayment |
+| Show the loser the voucher that paid the winner | A buyer can sign two vouchers with one count. It does not cover overtaken answers |
+| **Encrypt the answer, and count it when its key is fetched** | One more round trip, and a key stream over the answer |
+
+The first three were rejected on paper.
+
+## What the key alone does not solve
+
+- **Overtaking during verification.** The client checks its high-water marks before it fetches the key, but a concurrent statement could deliver a newer version in the next 20 to 100 ms. So a statement reserves its height first, and newer ones wait for it, for 2 s at most. They are verifying their own answers meanwhile.
+- **Statements with several plans.** The first plan's key would be wasted if the statement were overtaken while the second was proved. No key is fetched until every plan of the round has its reply.
+- **What remains:** errors in local SQL, timeouts, and other processes that share the marks. The client leaves 16 of those a day unpaid and pays for further verified ones. The other 16 slots are for answers in verification, and for keys lost in a crash. Without the daily reset, such losses would add up to a permanent lockout.
+
+An overtaken answer is now discarded before it is verified, which also saves the client that time.
+
+The unpaid count is written before the key is returned, and is not synced: a sync would be on every paid query's path, and a buyer cannot cause a coordinator's power loss.
+
+## The price limit
+
+With no `max_price`, an owner could raise the price to the buyer's balance between two queries. A constant default has no natural value, since credits have no unit. The limit is now the first price that the buyer saw, stored by table name so that recreating the table does not reset it. A first price above 1,000 also needs consent, or the same attack works on the first query.
