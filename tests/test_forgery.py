@@ -1,6 +1,7 @@
 """Every client refuses the answers of a network in which all nodes forge results."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 
 import psycopg
 import pytest
@@ -10,7 +11,8 @@ from network import User, run_network
 
 QUERY = "SELECT count(*) FROM items"
 # A client retries on other nodes until its timeout, and then reports the failed verification.
-TIMEOUT_SECONDS = 8
+# If a busy machine delivers no forgery in time, the query is repeated with the next timeout.
+TIMEOUTS_SECONDS = (4, 16, 64, 256)
 
 
 @pytest.fixture(scope="module")
@@ -25,22 +27,39 @@ def user(tmp_path_factory: pytest.TempPathFactory) -> Iterator[User]:
 
 
 def test_command_exits_with_code_5(user: User) -> None:
-    result = user.run_command("sql", "--timeout", TIMEOUT_SECONDS, QUERY, expected_code=5)
-    assert result.stdout == ""
+    for timeout in TIMEOUTS_SECONDS:
+        with user.start_command("sql", "--timeout", timeout, QUERY) as process:
+            output, errors = process.communicate()
+        assert output == ""
+        if process.returncode != 4:
+            break
+    assert process.returncode == 5, errors
 
 
 def test_proxy_returns_an_error(user: User) -> None:
-    with (
-        user.run_proxy("--timeout", TIMEOUT_SECONDS) as uri,
-        psycopg.connect(uri) as connection,
-        pytest.raises(psycopg.errors.DataCorrupted, match="verification failed"),
-    ):
-        connection.execute(QUERY)
+    with pytest.raises(psycopg.errors.DataCorrupted, match="verification failed"):
+        query_through_proxy(user)
 
 
 def test_python_raises_an_error(user: User) -> None:
-    with (
-        tallyhouse.connect(user.profile) as connection,
-        pytest.raises(tallyhouse.VerificationError),
-    ):
-        connection.query(QUERY, timeout=TIMEOUT_SECONDS)
+    with pytest.raises(tallyhouse.VerificationError):
+        query_through_python(user)
+
+
+def query_through_proxy(user: User) -> object:
+    for timeout in TIMEOUTS_SECONDS:
+        with (
+            user.run_proxy("--timeout", timeout) as uri,
+            psycopg.connect(uri) as connection,
+            suppress(psycopg.errors.CannotConnectNow),
+        ):
+            return connection.execute(QUERY)
+    pytest.fail("every query timed out")
+
+
+def query_through_python(user: User) -> object:
+    with tallyhouse.connect(user.profile) as connection:
+        for timeout in TIMEOUTS_SECONDS:
+            with suppress(tallyhouse.UnavailableError):
+                return connection.query(QUERY, timeout=timeout)
+    pytest.fail("every query timed out")

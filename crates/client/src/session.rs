@@ -339,12 +339,16 @@ pub async fn retry_until<T, F: Future<Output = Result<T, ClientError>>>(
     deadline: Instant,
     mut attempt: impl FnMut() -> F,
 ) -> Result<T, ClientError> {
-    let mut last_error = None;
+    let mut last_error: Option<ClientError> = None;
     let mut delay = RETRY_DELAY;
     let attempts = async {
         loop {
             match attempt().await {
-                Err(error) if error.is_retryable() => last_error = Some(error),
+                // A later timeout must not replace a failed verification.
+                Err(error) if error.is_retryable() => {
+                    let errors = last_error.take().into_iter().chain([error]);
+                    last_error = errors.max_by_key(|error| error.kind);
+                }
                 result => return result,
             }
             tokio::time::sleep(delay).await;
