@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use tallyhouse_ledger::{Grant, ProvenState, StateQuery, StateReader, Table};
-use tallyhouse_schema::{Column, Role};
+use tallyhouse_plan::DimensionAllowance;
+use tallyhouse_schema::{Column, Role, TableSchema};
 use tallyhouse_sql::{Bindings, Datum, OutputColumn, Query, QueryOutput, SqlType, TableName};
 use tokio::time::Instant;
 
@@ -42,6 +43,8 @@ impl Listing {
                 ("min_group_size", BigInt),
                 ("price", BigInt),
                 ("query_budget", BigInt),
+                ("unlimited_dimensions", Text),
+                ("breakdowns", Text),
             ],
             Self::Account => &[
                 ("balance", BigInt),
@@ -105,6 +108,22 @@ fn describe_column(column: &Column) -> Vec<Datum> {
         Datum::Boolean(column.is_nullable),
         role,
     ]
+}
+
+/// Returns the unlimited dimensions, and the recorded breakdowns by the others.
+fn describe_allowance(allowance: Option<DimensionAllowance>, schema: &TableSchema) -> [Datum; 2] {
+    let (mut unlimited, mut breakdowns) = (Vec::new(), Vec::new());
+    for (index, Column { name, role, .. }) in schema.iter_columns() {
+        match &allowance {
+            _ if *role != Role::Dimension => {}
+            Some(allowance) if !allowance.unlimited.contains(&index) => {
+                let row_count = allowance.breakdowns.get(&index);
+                breakdowns.extend(row_count.map(|count| format!("{name} at {count} rows")));
+            }
+            _ => unlimited.push(name.clone()),
+        }
+    }
+    [unlimited, breakdowns].map(|items| to_text(items.join(", ")))
 }
 
 impl Client {
@@ -181,16 +200,26 @@ impl Client {
             .collect();
         let grants = self
             .read_current_state(queries, deadline, |state| {
-                Vec::from_iter(tables.iter().map(|table| state.list_grants(table.id)))
+                let read_grants = |table: &Table| {
+                    let grants = state.list_grants(table.id).into_iter();
+                    Vec::from_iter(grants.map(|(grantee, grant)| {
+                        (grantee, grant, state.get_allowance(table.id, grantee))
+                    }))
+                };
+                Vec::from_iter(tables.iter().map(read_grants))
             })
             .await?;
         let mut rows = Vec::new();
         for (table, grants) in tables.iter().zip(grants) {
-            for (grantee, grant) in grants {
+            for (grantee, grant, allowance) in grants {
                 let terms = if let Grant::Aggregate(terms) = &grant {
                     Some(terms)
                 } else {
                     None
+                };
+                let [unlimited, breakdowns] = match terms {
+                    Some(_) => describe_allowance(allowance, &table.definition.schema),
+                    None => [Datum::Null, Datum::Null],
                 };
                 rows.push(vec![
                     to_text(&table.definition.name.name),
@@ -199,6 +228,8 @@ impl Client {
                     to_integer(terms.map(|terms| terms.policy.suppression.min_group_size.into())),
                     to_integer(terms.map(|terms| terms.price)),
                     to_integer(terms.and_then(|terms| terms.query_budget)),
+                    unlimited,
+                    breakdowns,
                 ]);
             }
         }
@@ -225,6 +256,14 @@ impl Client {
                     table.table.head.version,
                     terms.map_or(0, |terms| terms.price),
                 ));
+                if let Some(requested) = table.access.find_missing_use(&table.table, plan)? {
+                    let schema = &table.table.definition.schema;
+                    let extended = table.access.extend_allowances(requested, schema)?;
+                    lines.extend(extended.into_iter().map(|(grantee, allowance)| {
+                        let [unlimited, breakdowns] = describe_allowance(Some(allowance), schema);
+                        format!("  Changes the grant to {grantee}: unlimited dimensions [{unlimited}], breakdowns [{breakdowns}]")
+                    }));
+                }
                 lines.extend(self.explain_views(&table, &compiled).await?);
             }
             Ok(lines)

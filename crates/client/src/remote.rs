@@ -6,7 +6,7 @@ use bytes::Bytes;
 use moka::sync::Cache;
 use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_commit::VerifierKey;
-use tallyhouse_ledger::{LaneId, StateProof, StateQuery, TableId, TableName};
+use tallyhouse_ledger::{LaneId, Operation, StateProof, StateQuery, TableId, TableName};
 use tallyhouse_plan::QueryPlan;
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{
@@ -216,6 +216,22 @@ impl<'a> RemoteSource<'a> {
         Ok(nodes)
     }
 
+    /// Records the plan's use of a dimension in the grant, unless it is there already. Returns the
+    /// height of the block that did so, or 0.
+    async fn claim_dimension(
+        &self,
+        snapshot: &TableSnapshot,
+        plan: &QueryPlan,
+    ) -> Result<u64, ClientError> {
+        let Some(requested) = snapshot.access.find_missing_use(&snapshot.table, plan)? else {
+            return Ok(0);
+        };
+        let table = snapshot.table.id;
+        let operations = vec![Operation::ClaimDimension { table, requested }];
+        let header = self.session.execute_transaction(operations, self.deadline);
+        Ok(header.await?.height)
+    }
+
     async fn request_answer(
         &self,
         table: &TableSnapshot,
@@ -236,9 +252,11 @@ impl<'a> RemoteSource<'a> {
                     .await?;
             }
         }
+        let claim_height = self.claim_dimension(table, plan).await?;
         let mut errors = Vec::new();
         while !coordinators.is_empty() {
-            let attempt = |coordinator| self.fetch_reply(coordinator, table, plan, &query);
+            let attempt =
+                |coordinator| self.fetch_reply(coordinator, table, plan, claim_height, &query);
             let result = (self.session.failover())
                 .call_hedged(coordinators.clone(), COORDINATOR_HEDGE_DELAY, attempt)
                 .await;
@@ -277,6 +295,7 @@ impl<'a> RemoteSource<'a> {
         coordinator: NodeId,
         table: &TableSnapshot,
         plan: &QueryPlan,
+        claim_height: u64,
         query: &Arc<CompiledQuery>,
     ) -> Result<Reply, ClientError> {
         let (table_id, terms) = (table.table.id, table.get_aggregate_terms());
@@ -284,6 +303,7 @@ impl<'a> RemoteSource<'a> {
             coordinator,
             nonce: rand::random(),
             height: table.header().height,
+            claim_height,
             table: table_id,
             plan: plan.clone(),
         };

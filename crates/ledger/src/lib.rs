@@ -30,9 +30,10 @@ pub use records::*;
 pub use rejection::Rejection;
 pub use state::{
     State,
+    access::Access,
     accounts::{Account, Contribution, Escrow, Purchases, Revenue, Totals},
     lanes::{Lane, SESSION_RETENTION_MS, SegmentHolders, Session, Vote},
-    reader::{Access, Outcome, StateReader},
+    reader::{Outcome, StateReader},
     snapshot::{Snapshot, SnapshotError},
     tables::{
         DictionaryHead, MAX_DICTIONARY_VALUES, Table, TableDefinition, TableHead, TableUsage, View,

@@ -93,6 +93,9 @@ pub enum Rejection {
     NotAssigned { node: NodeId, segment: SegmentId },
     #[error("segment {0} has no saved rows")]
     UnknownSegment(SegmentId),
+
+    #[error("{0}")]
+    PolicyViolation(String),
 }
 
 impl Rejection {
@@ -112,6 +115,7 @@ impl Rejection {
                 | Self::InsufficientEscrow { .. }
                 | Self::CreditWindowFull { .. }
                 | Self::QueryBudgetExhausted(_)
+                | Self::PolicyViolation(_)
         )
     }
 }

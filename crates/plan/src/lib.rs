@@ -1,5 +1,6 @@
 //! Provable query plans and the grant policy.
 
+mod allowance;
 mod bounds;
 mod expression;
 mod policy;
@@ -8,6 +9,7 @@ pub mod reference;
 mod result;
 mod step;
 
+pub use allowance::{DimensionAllowance, DimensionUse};
 pub use bounds::{Interval, TableBounds};
 pub use expression::{Expr, MAX_EXPRESSION_DEPTH, Operand};
 pub use policy::{AggregatePolicy, PolicyViolation};

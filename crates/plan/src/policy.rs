@@ -13,7 +13,8 @@ const SECONDS_PER_DAY: u32 = 86_400;
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AggregatePolicy {
     pub suppression: Suppression,
-    /// A query may use any one dimension, or a subset of one of these sets.
+    /// A query may use any one dimension, or a subset of one of these sets. A
+    /// [`DimensionAllowance`](crate::DimensionAllowance) limits the dimensions that no set names.
     pub dimension_sets: Vec<BTreeSet<ColumnIndex>>,
     /// Time may be grouped and filtered at multiples of this. It divides a day.
     pub time_granularity_seconds: u32,
@@ -109,12 +110,25 @@ impl AggregatePolicy {
         Ok(())
     }
 
-    /// Checks that the grant allows a validated plan.
+    /// Checks that the grant's options allow a validated plan.
+    ///
+    /// # Soundness
+    ///
+    /// A node must also check the plan's [dimension use](Self::find_dimension_use).
     pub fn check_plan(
         &self,
         plan: &QueryPlan,
         schema: &TableSchema,
     ) -> Result<(), PolicyViolation> {
+        self.list_plan_dimensions(plan, schema).map(drop)
+    }
+
+    /// Checks a validated plan, and returns the dimensions that it groups or filters by.
+    pub(crate) fn list_plan_dimensions(
+        &self,
+        plan: &QueryPlan,
+        schema: &TableSchema,
+    ) -> Result<BTreeSet<ColumnIndex>, PolicyViolation> {
         if plan.suppression != Some(self.suppression) {
             let remedy = "the plan must use the grant's minimum group size and contributors".into();
             return Err(PolicyViolation {
@@ -133,7 +147,8 @@ impl AggregatePolicy {
         plan.aggregates
             .iter()
             .try_for_each(|aggregate| checker.check_aggregate(aggregate))?;
-        checker.check_dimension_set()
+        checker.check_dimension_set()?;
+        Ok(checker.dimensions)
     }
 
     /// Checks the size of an answer to `plan` that has `row_count` rows.

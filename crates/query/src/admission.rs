@@ -46,6 +46,9 @@ pub async fn authorize_request(
         .map_err(RpcError::denied)?;
     let message = &request.message;
     let block = chain.wait_for_block(message.height, HEADER_TIMEOUT).await?;
+    if message.claim_height > message.height {
+        (chain.wait_for_block(message.claim_height, HEADER_TIMEOUT)).await?;
+    }
     check_freshness(genesis.parameters(), block.header(), chain.clock().now_ms())
         .map_err(RpcError::unavailable)?;
     let table = block
@@ -142,12 +145,13 @@ fn check_policy(
     if access.can_select {
         return Ok(None);
     }
-    let terms = access
-        .aggregate
-        .ok_or_else(|| RpcError::denied("the requester has no grant on the table"))?;
-    terms
-        .policy
-        .check_plan(&request.message.plan, &table.definition.schema)
-        .map_err(RpcError::denied)?;
-    Ok(Some(terms))
+    if access.aggregate.is_none() {
+        return Err(RpcError::denied("the requester has no grant on the table"));
+    }
+    if let Some(requested) = access.find_missing_use(table, &request.message.plan)? {
+        return Err(RpcError::denied(format!(
+            "the aggregate grant has no record of {requested:?}; the buyer must first claim it with a transaction"
+        )));
+    }
+    Ok(access.aggregate)
 }

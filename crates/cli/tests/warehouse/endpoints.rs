@@ -46,7 +46,7 @@ const NODE_METHODS: [&str; 9] = [
     ForwardRecord::METHOD,
     "/tallyhouse.v1.Views/Sign",
 ];
-const TAIL_PIECE: PieceId = PieceId {
+pub const TAIL_PIECE: PieceId = PieceId {
     group: UnitGroup::Tail(Level::Page),
     segment: None,
 };

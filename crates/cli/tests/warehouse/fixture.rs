@@ -218,6 +218,7 @@ impl Fixture {
             coordinator: self.list_coordinators(table)[0],
             nonce: rand::random(),
             height: table.header().height,
+            claim_height: 0,
             table: table.table.id,
             plan: plan.clone(),
         };

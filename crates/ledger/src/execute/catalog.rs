@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use serde::Serialize;
-use tallyhouse_plan::{TableBounds, ViewDefinition};
+use tallyhouse_plan::{DimensionUse, TableBounds, ViewDefinition};
 use tallyhouse_primitives::{Digest, Identity, codec};
-use tallyhouse_schema::{ColumnIndex, TableSchema, Value, validate_name};
+use tallyhouse_schema::{ColumnIndex, Role, TableSchema, Value, validate_name};
 
 use super::Executor;
 use crate::{
@@ -166,6 +166,7 @@ impl Executor {
         state.remove::<TableUsages>(&(), &table);
         state.remove_group::<Views>(&table);
         state.remove_group::<Grants>(&table);
+        state.remove_group::<Allowances>(&table);
         state.remove_group::<DictionaryUsages>(&table);
         state.remove_group::<Lanes>(&table);
         state.remove_group::<Holders>(&table);
@@ -240,6 +241,7 @@ impl Executor {
                 .policy
                 .validate(&definition.schema)
                 .map_err(reject_input)?;
+            self.state.remove::<Allowances>(&table, &grantee);
         }
         let key = (grantee, grant.privilege());
         let old_bytes = self.state.get::<Grants>(&table, &key).map(count_bytes);
@@ -276,6 +278,35 @@ impl Executor {
             self.state.remove::<Grants>(&table, &(grantee, privilege));
             self.state
                 .update::<TableUsages>((), table, |usage| usage.grant_count -= 1);
+        }
+        if privilege == Privilege::Aggregate {
+            self.state.remove::<Allowances>(&table, &grantee);
+        }
+        Ok(())
+    }
+
+    pub(super) fn claim_dimension(
+        &mut self,
+        buyer: Identity,
+        table: TableId,
+        requested: DimensionUse,
+    ) -> Result<(), Rejection> {
+        (self.state).check_privilege(table, buyer, Privilege::Aggregate)?;
+        let (schema, index) = (&self.load_definition(table)?.schema, requested.column);
+        if (schema.get_column(index)).is_none_or(|column| column.role != Role::Dimension) {
+            return Err(reject_input(format!(
+                "column index {index} is not a dimension"
+            )));
+        }
+        check_limit(
+            "the row count of the breakdown",
+            requested.breakdown_row_count.unwrap_or(0),
+            self.state.get_content(table)?.row_count,
+        )?;
+        let access = self.state.get_access(table, buyer);
+        let access = access.ok_or(Rejection::UnknownTable(table))?;
+        for (grantee, allowance) in access.extend_allowances(requested, schema)? {
+            self.state.put::<Allowances>(table, grantee, allowance);
         }
         Ok(())
     }

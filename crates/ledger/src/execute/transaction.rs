@@ -123,6 +123,9 @@ impl Executor {
             }
             Operation::WithdrawEscrows { table } => self.withdraw_escrows(signer, table),
             Operation::ClaimRevenue { table } => self.claim_revenue(signer, table),
+            Operation::ClaimDimension { table, requested } => {
+                self.claim_dimension(signer, table, requested)
+            }
         }
     }
 }

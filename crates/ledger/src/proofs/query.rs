@@ -41,7 +41,7 @@ pub enum StateQuery {
     View(TableName),
     /// `list_views`.
     Views(TableId),
-    /// `list_grants`.
+    /// `list_grants`, and `get_allowance` for each of its grantees.
     Grants(TableId),
     /// `get_access` and `check_privilege`.
     Access { table: TableId, requester: Identity },
@@ -100,7 +100,11 @@ impl StateQuery {
                     .map(|table| (state.get_table(table), state.list_views(table)));
             }
             Self::Views(table) => _ = state.list_views(table),
-            Self::Grants(table) => _ = state.list_grants(table),
+            Self::Grants(table) => {
+                for (grantee, _) in state.list_grants(table) {
+                    _ = state.get_allowance(table, grantee);
+                }
+            }
             Self::Access { table, requester } => _ = state.get_access(table, requester),
             Self::Lane { table, lane } => _ = state.find_lane(table, lane),
             Self::Session {

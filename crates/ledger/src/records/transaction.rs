@@ -3,7 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_plan::{AggregatePolicy, ViewDefinition};
+use tallyhouse_plan::{AggregatePolicy, DimensionUse, ViewDefinition};
 use tallyhouse_primitives::{ClusterId, Digest, Identity, Signable, Signed};
 use tallyhouse_schema::{TableSchema, Value};
 
@@ -57,7 +57,8 @@ pub enum Operation {
         table: TableId,
         name: String,
     },
-    /// Replaces the grantee's grant of the same privilege, if any. Owner only.
+    /// Replaces the grantee's grant of the same privilege, if any, and resets its dimension
+    /// allowance. Owner only.
     Grant {
         table: TableId,
         grantee: Grantee,
@@ -105,6 +106,11 @@ pub enum Operation {
     /// Moves the signer's share of a table's revenue to its balance.
     ClaimRevenue {
         table: TableId,
+    },
+    /// Extends the dimension allowances of the signer's AGGREGATE grant to contain `requested`.
+    ClaimDimension {
+        table: TableId,
+        requested: DimensionUse,
     },
 }
 

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tallyhouse_plan::DimensionAllowance;
 use tallyhouse_primitives::{ClusterId, Digest, Identity};
 
 use super::{tables::DictionaryUsage, trie::Item};
@@ -105,6 +106,8 @@ define_collections! {
     /// Grouped by table and buyer.
     Escrows: (TableId, Identity), ClusterId => Escrow;
     BuyerPurchases: TableId, Identity => Purchases;
+    /// Absent until a holder of the AGGREGATE grant has claimed a dimension.
+    Allowances: TableId, Grantee => DimensionAllowance;
 }
 
 /// An entry with its path.

@@ -1,5 +1,6 @@
 //! The state after a block, and the reads that only nodes need.
 
+pub(crate) mod access;
 pub(crate) mod accounts;
 pub(crate) mod entry;
 pub(crate) mod lanes;

@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use tallyhouse_plan::DimensionAllowance;
 use tallyhouse_primitives::{ClusterId, Identity};
 
 use super::entry::*;
 use crate::{
-    Account, AggregateTerms, Contribution, Escrow, EscrowId, Grant, Grantee, Lane, LaneId,
-    Privilege, Purchases, Rejection, Revenue, Session, SessionId, Table, TableHead, TableId,
-    TableName, TableUsage, Totals, TransactionId, View,
+    Access, Account, Contribution, Escrow, EscrowId, Grant, Grantee, Lane, LaneId, Privilege,
+    Purchases, Rejection, Revenue, Session, SessionId, Table, TableHead, TableId, TableName,
+    TableUsage, Totals, TransactionId, View,
 };
 
 /// The result of an executed transaction.
@@ -20,17 +21,6 @@ pub struct Outcome {
     pub expires_at_ms: u64,
     /// The first failure, in which case no operation took effect.
     pub result: Result<(), Rejection>,
-}
-
-/// What one key may do with one table, after ownership and PUBLIC grants.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct Access {
-    /// The owner can insert and select without grants.
-    pub is_owner: bool,
-    pub can_insert: bool,
-    pub can_select: bool,
-    /// The key's own AGGREGATE grant, or else that of PUBLIC.
-    pub aggregate: Option<AggregateTerms>,
 }
 
 /// The untyped reads that [`StateReader`] is built on.
@@ -129,21 +119,50 @@ pub trait StateReader: EntrySource {
             .collect()
     }
 
+    /// Returns the dimension allowance of the AGGREGATE grant to `grantee`, if there is such a
+    /// grant and it limits a dimension.
+    fn get_allowance(&self, table: TableId, grantee: Grantee) -> Option<DimensionAllowance> {
+        let grant = self.get::<Grants>(&table, &(grantee, Privilege::Aggregate));
+        let Grant::Aggregate(terms) = grant? else {
+            return None;
+        };
+        let schema = &self.get::<TableDefinitions>(&(), &table)?.schema;
+        let initial = terms.policy.create_allowance(schema)?;
+        Some((self.get::<Allowances>(&table, &grantee).cloned()).unwrap_or(initial))
+    }
+
     /// Returns what `requester` may do with `table`, or `None` if the table does not exist.
     fn get_access(&self, table: TableId, requester: Identity) -> Option<Access> {
-        let is_owner = self.get::<TableDefinitions>(&(), &table)?.name.namespace == requester;
+        let definition = self.get::<TableDefinitions>(&(), &table)?;
+        let is_owner = definition.name.namespace == requester;
         let find_grant = |privilege| {
             let get_grant = |grantee| self.get::<Grants>(&table, &(grantee, privilege));
             get_grant(Grantee::Key(requester)).or_else(|| get_grant(Grantee::Public))
         };
+        let can_select = is_owner || find_grant(Privilege::Select).is_some();
+        let aggregate = match find_grant(Privilege::Aggregate) {
+            Some(Grant::Aggregate(terms)) => Some(terms.clone()),
+            _ => None,
+        };
+        let mut allowances = Vec::new();
+        if let Some(terms) = aggregate.as_ref().filter(|_| !can_select)
+            && terms.policy.create_allowance(&definition.schema).is_some()
+        {
+            let own = Grantee::Key(requester);
+            let has_own_grant =
+                (self.get::<Grants>(&table, &(own, Privilege::Aggregate))).is_some();
+            let is_bound_by_public = !has_own_grant || terms.policy.dimension_sets.is_empty();
+            let grantees = [own]
+                .into_iter()
+                .chain(is_bound_by_public.then_some(Grantee::Public));
+            allowances.extend(grantees.filter_map(|x| Some((x, self.get_allowance(table, x)?))));
+        }
         Some(Access {
             is_owner,
             can_insert: is_owner || find_grant(Privilege::Insert).is_some(),
-            can_select: is_owner || find_grant(Privilege::Select).is_some(),
-            aggregate: match find_grant(Privilege::Aggregate) {
-                Some(Grant::Aggregate(terms)) => Some(terms.clone()),
-                _ => None,
-            },
+            can_select,
+            aggregate,
+            allowances,
         })
     }
 

@@ -1,5 +1,6 @@
 //! Tests of the ledger through its public API.
 
+mod allowances;
 mod chain;
 mod fixture;
 mod lanes;

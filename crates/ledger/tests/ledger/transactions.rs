@@ -260,6 +260,7 @@ fn own_grant_overrides_public_until_it_is_revoked() {
         can_insert: false,
         can_select: false,
         aggregate: None,
+        allowances: Vec::new(),
     };
     let build_access = |price| Access {
         aggregate: Some(build_terms(price)),

@@ -1,0 +1,188 @@
+//! A buyer subtracts its answers about a table of three dimensions, while rows stream in.
+
+use std::collections::BTreeMap;
+
+use tallyhouse_client::{ErrorKind, retry_until};
+use tallyhouse_plan::{Expr, QueryPlan};
+use tallyhouse_query::messages::ProvePiece;
+use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
+
+use crate::{endpoints::TAIL_PIECE, fixture::*, sharing::build_allowed_plan};
+
+const DIMENSIONS: [&str; 3] = ["port", "firm", "hold"];
+const HISTORY_ROW_COUNT: i64 = 120;
+const PAST_DAY: &str = "WHERE arrived_at < '2024-01-02'";
+
+/// The count and the sum of each value of a dimension.
+type Cells = BTreeMap<String, [i64; 2]>;
+
+async fn insert_rows(fixture: &Fixture, rows: &str) {
+    let statement = format!("INSERT INTO calls VALUES {rows}");
+    run_sql(&fixture.owner, &statement).await.unwrap();
+}
+
+async fn start_with_three_dimensions() -> Fixture {
+    let fixture = Fixture::start().await;
+    run_sql(&fixture.owner, "DROP TABLE calls").await.unwrap();
+    let statement = "CREATE TABLE calls (port VARCHAR, firm VARCHAR, hold BOOLEAN, dwell INTEGER, arrived_at TIMESTAMP) \
+                     WITH (dimensions = 'port, firm, hold', measures = 'dwell', time_column = 'arrived_at')";
+    run_sql(&fixture.owner, statement).await.unwrap();
+    let format_row = |id| {
+        format!(
+            "('p{}', 'f{}', {}, {id}, '2024-01-01')",
+            id % 3,
+            id % 4,
+            id % 5 == 0
+        )
+    };
+    let rows = Vec::from_iter((0..HISTORY_ROW_COUNT).map(format_row));
+    insert_rows(&fixture, &rows.join(", ")).await;
+    fixture
+        .grant_aggregate("min_group_size = 10, price = 5")
+        .await;
+    fixture
+}
+
+/// Returns `None` if the grant denies the query.
+async fn query_cells(fixture: &Fixture, dimension: &str, filter: &str) -> Option<Cells> {
+    let sql = format!("SELECT {dimension}, count(*), sum(dwell) FROM calls {filter} GROUP BY 1");
+    let response = match run_sql(&fixture.buyer, &sql).await {
+        Err(error) if error.kind == ErrorKind::Denied => {
+            assert!(error.message.contains("dimension_sets = '"), "{error}");
+            return None;
+        }
+        result => result.unwrap(),
+    };
+    let parse_row = |row: &Vec<_>| {
+        let texts = Vec::from_iter(row.iter().map(ToString::to_string));
+        (texts[0].clone(), [1, 2].map(|x| texts[x].parse().unwrap()))
+    };
+    Some(response.output.rows.iter().map(parse_row).collect())
+}
+
+/// Waits until the buyer's queries read every saved row and the current grant.
+async fn advance_buyer(fixture: &Fixture) {
+    let table = fixture.read_table(&fixture.buyer).await;
+    let (height, head) = (table.header().height, table.table.head.clone());
+    (fixture
+        .buyer
+        .session()
+        .advance_marks(height, vec![head])
+        .await)
+        .unwrap();
+}
+
+/// Groups by each dimension before and after a late row with the measure `dwell`. Returns the
+/// dimension values that the differences tie to that measure.
+async fn recover_late_row(fixture: &Fixture, filter: &str, dwell: i64) -> Vec<String> {
+    let mut earlier = Vec::new();
+    advance_buyer(fixture).await;
+    for dimension in DIMENSIONS {
+        earlier.push(query_cells(fixture, dimension, filter).await);
+    }
+    insert_rows(
+        fixture,
+        &format!("('p1', 'f2', true, {dwell}, '2024-01-01')"),
+    )
+    .await;
+    advance_buyer(fixture).await;
+    let mut values = Vec::new();
+    for (dimension, earlier) in DIMENSIONS.into_iter().zip(earlier) {
+        let later = query_cells(fixture, dimension, filter).await;
+        let Some((earlier, later)) = earlier.zip(later) else {
+            continue;
+        };
+        let has_row =
+            |(value, [count, sum]): &(String, [i64; 2])| earlier[value] == [count - 1, sum - dwell];
+        values.extend(later.into_iter().find(has_row).map(|(value, _)| value));
+    }
+    values
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn differences_of_versions_reveal_one_dimension_of_a_late_row() {
+    let fixture = start_with_three_dimensions().await;
+    let stop = CancellationToken::new();
+    // The streamed rows share no dimension value with the late rows, so every difference is exact.
+    let stream_rows = async {
+        while !stop.is_cancelled() {
+            insert_rows(&fixture, "('p0', 'f0', false, 7, '2024-02-01')").await;
+        }
+    };
+    let subtract_versions = async {
+        let _stop_guard = stop.clone().drop_guard();
+        assert_eq!(recover_late_row(&fixture, PAST_DAY, 1_001).await, ["p1"]);
+        assert_eq!(recover_late_row(&fixture, "", 1_002).await, ["p1"]);
+        // The same queries recover the whole row once the owner has named every dimension.
+        (fixture.grant_aggregate("dimension_sets = 'port; firm; hold'")).await;
+        let values = recover_late_row(&fixture, PAST_DAY, 1_003).await;
+        assert_eq!(values, ["p1", "f2", "t"]);
+    };
+    tokio::join!(stream_rows, subtract_versions);
+}
+
+/// Sends `plan` without a claim to a coordinator, and as that coordinator to a worker.
+async fn send_unclaimed_plan(fixture: &Fixture, plan: &QueryPlan) -> [Result<(), ErrorKind>; 2] {
+    let answer = fixture.send_plan(&fixture.buyer, plan).await.map(drop);
+    let forward_plan = || async {
+        let table = fixture.read_table(&fixture.buyer).await;
+        let nodes = fixture.list_coordinators(&table);
+        let call = ProvePiece {
+            request: fixture
+                .sign_request(&fixture.buyer, &table, plan)
+                .request
+                .into(),
+            piece: TAIL_PIECE,
+        };
+        let pool = fixture.open_node_pool(nodes[0]);
+        Ok(pool.call(nodes[1], &call, TIMEOUT).await.map(drop)?)
+    };
+    let piece = retry_until(Instant::now() + TIMEOUT, forward_plan).await;
+    [answer, piece].map(|result| result.map_err(|error| error.kind))
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn nodes_allow_each_breakdown_until_the_table_changes() {
+    let fixture = start_with_three_dimensions().await;
+    let (buyer, denied) = (&fixture.buyer, [Err(ErrorKind::Denied); 2]);
+    let by_firm = build_allowed_plan();
+    assert_eq!(send_unclaimed_plan(&fixture, &by_firm).await, denied);
+    for (dimension, group_count) in DIMENSIONS.into_iter().zip([3, 4, 2]) {
+        let cells = query_cells(&fixture, dimension, "").await.unwrap();
+        assert_eq!(cells.len(), group_count);
+    }
+    for (filter, expected) in [
+        ("port = 'p1'", "40"),
+        ("firm = 'f1'", "30"),
+        ("hold", "24"),
+        ("NOT hold", "96"),
+        ("port <> 'p1'", "80"),
+    ] {
+        let sql = format!("SELECT count(*) FROM calls WHERE {filter}");
+        assert_eq!(query_lines(buyer, &sql).await, [expected]);
+    }
+    let grants = query_lines(buyer, "SHOW GRANTS ON calls").await;
+    let expected = ",port,firm at 120 rows, hold at 120 rows";
+    assert!(grants[0].ends_with(expected), "{grants:?}");
+    assert_eq!(send_unclaimed_plan(&fixture, &by_firm).await, [Ok(()); 2]);
+    let without_null_firm = QueryPlan {
+        filter: Expr::IsValid(1),
+        group_keys: Vec::new(),
+        ..by_firm.clone()
+    };
+    assert_eq!(
+        send_unclaimed_plan(&fixture, &without_null_firm).await,
+        denied
+    );
+
+    insert_rows(&fixture, "('p1', 'f2', true, 5, '2024-01-01')").await;
+    assert_eq!(send_unclaimed_plan(&fixture, &by_firm).await, denied);
+    advance_buyer(&fixture).await;
+    assert_eq!(query_cells(&fixture, "firm", "").await, None);
+    let explanation = run_sql(buyer, "EXPLAIN SELECT count(*) FROM calls GROUP BY firm").await;
+    assert_eq!(explanation.unwrap_err().kind, ErrorKind::Denied);
+    fixture.grant_aggregate("min_group_size = 10").await;
+    let cells = query_cells(&fixture, "firm", "").await.unwrap();
+    assert_eq!(cells["f2"][0], 31);
+}

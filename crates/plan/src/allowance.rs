@@ -1,0 +1,175 @@
+//! The limit on how often an aggregate grant may use each dimension.
+//!
+//! Differences of exact answers isolate single rows, and a row's measures are nearly unique. A buyer
+//! who could isolate a row along several dimensions would therefore learn the whole row. A grant
+//! allows such differences along one dimension only, and one *breakdown* by each other: the counts
+//! and sums of its single values, over all rows of one version of the table. All answers within a
+//! breakdown are cells of one partition, so their differences reveal no further cell. See
+//! `journal/differencing.md`.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::I256;
+use tallyhouse_schema::{ColumnIndex, Role, TableSchema};
+
+use crate::{AggregateFunction, AggregatePolicy, Expr, PolicyViolation, QueryPlan};
+
+/// The limit on expression nodes times dimension values. A larger plan is not a breakdown.
+const MAX_EVALUATED_NODES: usize = 1 << 22;
+
+/// How one plan uses a dimension that its grant does not name.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DimensionUse {
+    pub column: ColumnIndex,
+    /// The table's row count if the plan is a breakdown. Tables are append-only, so versions with
+    /// equal row counts have equal rows.
+    pub breakdown_row_count: Option<u64>,
+}
+
+/// The uses of dimensions that one grant allows. It only grows until the owner grants again.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DimensionAllowance {
+    /// The dimensions in the grant's `dimension_sets`, or else the first that needed more than one
+    /// breakdown.
+    pub unlimited: BTreeSet<ColumnIndex>,
+    /// The row count at which each other dimension has its breakdown.
+    pub breakdowns: BTreeMap<ColumnIndex, u64>,
+}
+
+impl AggregatePolicy {
+    /// Returns the allowance of a new grant, or `None` if it limits no dimension of the table.
+    pub fn create_allowance(&self, schema: &TableSchema) -> Option<DimensionAllowance> {
+        let unlimited = BTreeSet::from_iter(self.dimension_sets.iter().flatten().copied());
+        let dimensions = (schema.columns().iter()).filter(|column| column.role == Role::Dimension);
+        (dimensions.count() > unlimited.len().max(1)).then(|| DimensionAllowance {
+            unlimited,
+            breakdowns: BTreeMap::new(),
+        })
+    }
+
+    /// Checks a validated plan as [`Self::check_plan`] does, and returns its use of a limited
+    /// dimension. `row_count` and `get_max_code` describe the version that the plan reads.
+    pub fn find_dimension_use(
+        &self,
+        plan: &QueryPlan,
+        schema: &TableSchema,
+        row_count: u64,
+        get_max_code: impl Fn(ColumnIndex) -> u32,
+    ) -> Result<Option<DimensionUse>, PolicyViolation> {
+        let dimensions = self.list_plan_dimensions(plan, schema)?;
+        let Some(allowance) = self.create_allowance(schema) else {
+            return Ok(None);
+        };
+        // A plan with several dimensions passes the check only if a set names them all.
+        let limited = dimensions.difference(&allowance.unlimited).next();
+        Ok(limited.map(|&column| {
+            let values = list_values(schema, column, get_max_code(column));
+            DimensionUse {
+                column,
+                breakdown_row_count: is_breakdown(plan, column, &values).then_some(row_count),
+            }
+        }))
+    }
+}
+
+impl DimensionAllowance {
+    pub fn contains_use(&self, requested: DimensionUse) -> bool {
+        let recorded_row_count = self.breakdowns.get(&requested.column).copied();
+        self.unlimited.contains(&requested.column)
+            || (recorded_row_count.is_some() && recorded_row_count == requested.breakdown_row_count)
+    }
+
+    /// Extends the allowance to contain `requested`, if the rule permits that.
+    pub fn add_use(
+        &mut self,
+        requested: DimensionUse,
+        schema: &TableSchema,
+    ) -> Result<(), PolicyViolation> {
+        let column = requested.column;
+        match (self.breakdowns.get(&column), requested.breakdown_row_count) {
+            _ if self.contains_use(requested) => {}
+            (None, Some(row_count)) => _ = self.breakdowns.insert(column, row_count),
+            _ if self.unlimited.is_empty() => {
+                self.breakdowns.remove(&column);
+                self.unlimited.insert(column);
+            }
+            _ => return Err(self.explain_denial(requested, schema)),
+        }
+        Ok(())
+    }
+
+    fn explain_denial(&self, requested: DimensionUse, schema: &TableSchema) -> PolicyViolation {
+        let get_name = |index: &ColumnIndex| schema.get_column(*index).map_or("", |x| &x.name);
+        let name = get_name(&requested.column);
+        let unlimited = Vec::from_iter(self.unlimited.iter().map(get_name));
+        let recorded = self.breakdowns.get(&requested.column);
+        let usage = match recorded.zip(requested.breakdown_row_count) {
+            Some((recorded, actual)) => format!(
+                "a second breakdown by {name:?} (the table had {recorded} rows at the first, and has {actual})"
+            ),
+            None => format!(
+                "using {name:?} with time, with a condition on a measure, with several values in one group, or with an aggregate other than a count, sum, average or variance"
+            ),
+        };
+        PolicyViolation {
+            usage: format!(
+                "{usage}, because differences along two dimensions reveal rows: it allows unlimited use of {}, and one whole-table breakdown by each other dimension",
+                unlimited.join(", ")
+            ),
+            remedy: format!(
+                "the owner would have to grant it WITH (dimension_sets = '{}; {name}')",
+                unlimited.join("; ")
+            ),
+        }
+    }
+}
+
+/// Returns every value that a row can have in the dimension `index`. `None` is NULL.
+fn list_values(schema: &TableSchema, index: ColumnIndex, max_code: u32) -> Vec<Option<I256>> {
+    let column = &schema.columns()[usize::from(index)];
+    let codes = match column.has_dictionary() {
+        true => 1..=max_code,
+        false => 0..=1,
+    };
+    let null = column.is_nullable.then_some(None);
+    codes.map(|code| Some(code.into())).chain(null).collect()
+}
+
+/// Returns whether each group and each aggregate of `plan` covers the rows of one of `values` of
+/// `column`, or all rows, and no aggregate returns the value of a single row.
+fn is_breakdown(plan: &QueryPlan, column: ColumnIndex, values: &[Option<I256>]) -> bool {
+    let mut filters = vec![&Expr::TRUE];
+    let reads_only_column = |x: &Expr| x.list_columns().iter().all(|index| *index == column);
+    for aggregate in &plan.aggregates {
+        match aggregate.function {
+            AggregateFunction::Count | AggregateFunction::Sum => {}
+            AggregateFunction::CountDistinct if reads_only_column(&aggregate.argument) => {}
+            _ => return false,
+        }
+        if !filters.contains(&&aggregate.filter) {
+            filters.push(&aggregate.filter);
+        }
+    }
+    let mut classifiers = (filters.iter().copied())
+        .chain([&plan.filter])
+        .chain(&plan.group_keys);
+    let mut node_count = 0;
+    (classifiers.clone()).for_each(|x| x.visit_nodes(&mut |_| node_count += 1));
+    if !classifiers.all(reads_only_column) || node_count * values.len() > MAX_EVALUATED_NODES {
+        return false;
+    }
+    // For each group, the number of values that pass each filter.
+    let mut groups = HashMap::<Vec<I256>, Vec<usize>>::new();
+    for value in values {
+        let evaluate = |expression: &Expr| expression.evaluate(&|_| *value);
+        if evaluate(&plan.filter) == 1 {
+            let keys = plan.group_keys.iter().map(evaluate).collect();
+            let counts = (groups.entry(keys)).or_insert_with(|| vec![0; filters.len()]);
+            for (count, filter) in counts.iter_mut().zip(&filters) {
+                *count += usize::from(evaluate(filter) == 1);
+            }
+        }
+    }
+    (groups.values().flatten()).all(|count| *count <= 1 || *count == values.len())
+}
