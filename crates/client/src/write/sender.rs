@@ -39,6 +39,7 @@ const RETRY_DELAY: Duration = Duration::from_millis(100);
 struct Pacing {
     /// The time after which an unsaved batch is sent again, to all candidates.
     resend_interval: Duration,
+    call_timeout: Duration,
     /// The consecutive failures of the sequencer that cause such a resend at once.
     max_failure_count: u32,
     /// The delay after the sequencer fails or is overloaded.
@@ -49,15 +50,18 @@ struct Pacing {
 
 const STREAM_PACING: Pacing = Pacing {
     resend_interval: Duration::from_secs(1),
+    call_timeout: Duration::from_secs(2),
     max_failure_count: 1,
     backoff: Duration::from_millis(100),
     receipt_wait: Duration::from_secs(3),
     receipt_hedge_delay: Duration::from_millis(750),
 };
 
-/// Resending megabytes to all candidates must not be the reaction to a busy network.
+/// Resending megabytes to all candidates must not be the reaction to a busy network, in which a
+/// load's window keeps the latency under 8 s.
 const BULK_PACING: Pacing = Pacing {
-    resend_interval: Duration::from_secs(45),
+    resend_interval: Duration::from_secs(12),
+    call_timeout: Duration::from_secs(90),
     max_failure_count: 4,
     backoff: Duration::from_secs(1),
     receipt_wait: Duration::from_secs(10),
@@ -492,8 +496,7 @@ impl SessionTask {
             .iter()
             .map(|batch| batch.rows.len() >> 8)
             .sum();
-        let timeout =
-            2 * self.get_pacing().resend_interval + Duration::from_millis(transfer_ms as u64);
+        let timeout = self.get_pacing().call_timeout + Duration::from_millis(transfer_ms as u64);
         let client = self.config.client.clone();
         self.calls.push(Box::pin(async move {
             let result = client.pool().call(node, &request, timeout).await;

@@ -45,6 +45,12 @@ fn get_timeout(lane: LaneId) -> Duration {
     }
 }
 
+/// The time in which an honest sequencer is expected to propose a chunk while none is undecided.
+/// It is shorter for a bulk lane, because a rotation then discards no signed chunk.
+fn get_idle_timeout(lane: LaneId) -> Duration {
+    get_timeout(lane).min(Duration::from_secs(12))
+}
+
 /// The time for which a sequencer waits for one replica before it tries again, or another one.
 /// The transport reports a dead replica sooner.
 fn get_proposal_timeout(lane: LaneId) -> Duration {
@@ -268,8 +274,11 @@ impl Watchdog {
             (self.row_count, self.last_change_ms) = (lane.row_count, now_ms);
             self.backoff_steps = self.backoff_steps.saturating_sub(1);
         }
-        let timeout =
-            get_timeout(lane.id) * (BACKOFF_DIVISOR + self.backoff_steps) / BACKOFF_DIVISOR;
+        let timeout = match shared.chunks.is_empty() {
+            true => get_idle_timeout(lane.id),
+            false => get_timeout(lane.id),
+        };
+        let timeout = timeout * (BACKOFF_DIVISOR + self.backoff_steps) / BACKOFF_DIVISOR;
         let is_overdue = |since_ms: u64| now_ms >= since_ms + timeout.as_millis() as u64;
         let chunk_ms = shared.chunks.values().map(|chunk| chunk.signed_at_ms).min();
         if chunk_ms.is_some_and(|since_ms| is_overdue(since_ms.max(self.last_change_ms))) {

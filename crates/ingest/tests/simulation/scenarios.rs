@@ -5,7 +5,7 @@ use std::time::Duration;
 use tallyhouse_ledger::{LaneId, Operation, testing::derive_user_key};
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
-    ErrorKind, RpcError,
+    ErrorKind, Misbehavior, RpcError,
     messages::ingest::{Batch, FetchObject, ProposeChunk},
 };
 use tallyhouse_storage::Disk;
@@ -92,6 +92,20 @@ fn a_lane_rotates_away_from_a_dead_or_byzantine_sequencer_within_five_seconds() 
             assert_eq!(fixture.read_ids(), Vec::from_iter(1..30));
         });
     }
+}
+
+#[test]
+fn a_bulk_lane_rotates_away_from_a_censoring_sequencer_within_fifteen_seconds() {
+    run_simulated(async {
+        let mut fixture = Fixture::start(4, 1, 1, 0).await;
+        let writer = Writer::new(0, LaneId::Bulk(1), 0);
+        let sequencer = fixture.get_lane(writer.lane).get_sequencer();
+        let node = &fixture.network.nodes[&sequencer];
+        node.misbehavior.set_mode(Some(Misbehavior::Censor));
+        let elapsed = fixture.save_batch(&writer, 1..100).await;
+        assert!(elapsed < Duration::from_secs(15), "{elapsed:?}");
+        assert_eq!(fixture.get_lane(writer.lane).epoch, 1);
+    });
 }
 
 #[test]
