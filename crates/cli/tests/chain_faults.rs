@@ -7,14 +7,17 @@ use std::{fs, path::Path, process::Command, time::Duration};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 use tallyhouse_client::{Profile, Session};
+use tallyhouse_consensus::elect_leader;
 use tallyhouse_deploy::{LocalNetwork, NetworkOptions};
 use tallyhouse_ledger::{Header, Operation, StateQuery, StateReader};
 use tallyhouse_primitives::{ClusterId, Geometry, Identity, NodeId};
 use tallyhouse_rpc::{
     Pool,
+    credentials::read_key_file,
     messages::{
-        chain::GetStatus,
+        chain::{GetHeader, GetStatus},
         state::{HeaderChoice, ReadState},
+        sync::GetRecoveryReport,
     },
 };
 use tempfile::TempDir;
@@ -127,6 +130,24 @@ impl Fixture {
         while get_status().await.unwrap().is_ready {
             assert!(Instant::now() < deadline, "the header is still fresh");
             sleep(Duration::from_millis(200)).await;
+        }
+    }
+
+    /// Waits until `witness` sees no progress, and holds a vote of `signer` above its tip.
+    async fn wait_for_unfinalized_vote(&self, witness: NodeId, signer: NodeId) {
+        let key = read_key_file(&self.network.load_node_config(signer).unwrap().key).unwrap();
+        let pool = Pool::new(self.network.genesis().clone(), Some(&key));
+        let deadline = Instant::now() + TIMEOUT;
+        loop {
+            let report = pool
+                .call(witness, &GetRecoveryReport, TIMEOUT)
+                .await
+                .unwrap();
+            if report.status.is_chain_stopped && !report.votes.is_empty() {
+                return;
+            }
+            assert!(Instant::now() < deadline, "{report:?}");
+            sleep(Duration::from_millis(100)).await;
         }
     }
 
@@ -273,6 +294,40 @@ async fn chain_stops_without_a_quorum_and_resumes() {
     fixture.recover_and_check().await;
     fixture.network.kill_nodes(&[get_validator(0)]).unwrap();
     fixture.check_nodes(&paused).await;
+}
+
+/// The wiped validator has proposed in the view where the chain stopped. Without its earlier votes
+/// it would propose another block there.
+#[tokio::test]
+async fn wiped_validator_does_not_vote_twice_when_a_stopped_chain_restarts() {
+    let mut fixture = Fixture::start().await;
+    let validators = [0, 1, 2, 3].map(get_validator);
+    let (wiped, witness) = loop {
+        fixture.check_nodes(&validators).await;
+        fixture.network.kill_nodes(&validators[2..]).unwrap();
+        let [first, second, ..] = validators;
+        fixture.wait_for_unfinalized_vote(first, second).await;
+        fixture.wait_for_unfinalized_vote(second, first).await;
+        let tip = fixture
+            .pool
+            .call(first, &GetHeader::default(), TIMEOUT)
+            .await;
+        match elect_leader(fixture.network.genesis(), tip.unwrap().header.view + 1) {
+            ClusterId(0) => break (first, second),
+            ClusterId(1) => break (second, first),
+            _ => fixture.network.start_and_wait(TIMEOUT).await.unwrap(),
+        }
+    };
+    fixture.network.wipe_nodes(&[wiped]).unwrap();
+    fixture
+        .network
+        .start_nodes(&[wiped, validators[2]])
+        .unwrap();
+    fixture.check_nodes(&validators[..3]).await;
+    let log = fixture.read_log(witness);
+    assert!(!log.contains("conflicting"), "{log}");
+    let log = fixture.read_log(wiped);
+    assert!(log.contains("restored lost votes"), "{log}");
 }
 
 #[cfg(feature = "byzantine")]

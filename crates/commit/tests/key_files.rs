@@ -9,6 +9,7 @@ use tallyhouse_commit::{
     },
 };
 use tallyhouse_field::{Field, Scalar};
+use tallyhouse_fuzz::{fuzz_decoder, fuzz_type};
 use tallyhouse_primitives::{Geometry, IntSlice, Level, codec};
 
 const GEOMETRY: Geometry = Geometry::SMALLEST;
@@ -106,4 +107,26 @@ fn ceremony_yields_reproducible_working_keys() {
         verify_ceremony(&path),
         Err(CeremonyError::Malformed(_))
     ));
+}
+
+#[test]
+fn malformed_files_are_decoded_in_bounded_memory() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, key) = (
+        directory.path().join("file"),
+        ProverKey::generate(GEOMETRY).unwrap(),
+    );
+    fuzz_type(std::slice::from_ref(key.verifier_key()));
+    key.save(&path).unwrap();
+    fuzz_decoder(&fs::read(&path).unwrap(), |bytes| {
+        fs::write(&path, bytes).unwrap();
+        _ = ProverKey::load(&path, key.verifier_key());
+    });
+    fs::remove_file(&path).unwrap();
+    initialize_ceremony(GEOMETRY, &path).unwrap();
+    add_contribution(&path, "first", &path).unwrap();
+    fuzz_decoder(&fs::read(&path).unwrap(), |bytes| {
+        fs::write(&path, bytes).unwrap();
+        _ = verify_ceremony(&path);
+    });
 }

@@ -129,15 +129,20 @@ impl Consensus {
     }
 
     pub fn get_status(&self) -> NodeStatus {
-        let node = &self.0;
-        let (header, header_age_ms) = (node.replica.get_header(), node.replica.get_header_age_ms());
-        let is_voting = node.submitter.is_voting();
+        self.0.get_status()
+    }
+}
+
+impl Node {
+    fn get_status(&self) -> NodeStatus {
+        let (header, header_age_ms) = (self.replica.get_header(), self.replica.get_header_age_ms());
+        let is_voting = self.submitter.is_voting();
         NodeStatus {
             height: header.height,
             header_digest: header.compute_digest(),
             header_age_ms,
-            is_ready: node.has_started_services.load(Ordering::Relaxed)
-                && node.replica.get_chain().is_some_and(Chain::is_caught_up),
+            is_ready: self.has_started_services.load(Ordering::Relaxed)
+                && self.replica.get_chain().is_some_and(Chain::is_caught_up),
             is_voting,
             is_chain_stopped: !is_voting
                 || header.height == 0

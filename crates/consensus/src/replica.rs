@@ -9,6 +9,10 @@ use tallyhouse_primitives::codec;
 use tallyhouse_rpc::{Chain, ChainPublisher, Clock, Finalized, RecordSink};
 use tokio::sync::watch;
 
+/// A snapshot may decode to this multiple of its size, since a dictionary of small integers does.
+const SNAPSHOT_EXPANSION_FACTOR: usize = 16;
+const MIN_SNAPSHOT_HEAP_BYTES: usize = 1 << 30;
+
 /// Holds the latest finalized state, whether it came from consensus, from a peer or from disk.
 pub(crate) struct Replica {
     pub genesis: Arc<Genesis>,
@@ -128,8 +132,9 @@ impl Replica {
 
     /// Verifies and publishes a result of [`encode_snapshot`].
     pub fn import_snapshot(&self, bytes: &[u8]) -> anyhow::Result<()> {
-        let (certified, records, snapshot): (CertifiedHeader, Vec<Record>, Snapshot) =
-            codec::decode(bytes)?;
+        let max_heap_bytes = SNAPSHOT_EXPANSION_FACTOR * bytes.len();
+        let ((certified, records, snapshot), _): ((CertifiedHeader, Vec<Record>, Snapshot), _) =
+            codec::decode_with_limit(bytes, max_heap_bytes.max(MIN_SNAPSHOT_HEAP_BYTES))?;
         let header = certified.verify(&self.genesis)?;
         ensure!(
             header == snapshot.header()

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{Block, CertifiedHeader};
 use tallyhouse_primitives::{Digest, codec};
-use tallyhouse_rpc::Finalized;
+use tallyhouse_rpc::{Finalized, sync_parent_directory};
 
 use crate::{
     replica::{Replica, copy_block, encode_snapshot},
@@ -33,7 +33,7 @@ const SNAPSHOT_INTERVAL_BYTES: usize = 128 << 20;
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
-enum Entry {
+pub(crate) enum Entry {
     /// A block that this validator may have certified.
     Candidate(Block),
     Finalized(Block, Box<CertifiedHeader>),
@@ -42,6 +42,8 @@ enum Entry {
 pub(crate) struct Store {
     directory: PathBuf,
     logs: Mutex<Logs>,
+    /// Linux reports a failed write to only one of several concurrent fsyncs of a descriptor.
+    sync_lock: Mutex<()>,
 }
 
 #[derive(Default)]
@@ -59,6 +61,7 @@ impl Store {
     /// Damaged data is skipped, since peers have copies.
     pub fn open(directory: &Path, replica: &Replica) -> io::Result<(Self, Vec<Block>)> {
         fs::create_dir_all(directory)?;
+        sync_parent_directory(directory)?;
         let snapshot_path = directory.join(SNAPSHOT_FILE);
         if snapshot_path.exists()
             && let Err(error) = replica.import_snapshot(&fs::read(&snapshot_path)?)
@@ -91,11 +94,19 @@ impl Store {
             }
         }
         let (directory, logs) = (directory.to_owned(), Mutex::new(logs));
-        Ok((Self { directory, logs }, candidates))
+        Ok((
+            Self {
+                directory,
+                logs,
+                sync_lock: Mutex::default(),
+            },
+            candidates,
+        ))
     }
 
     /// Returns after `block`, and every finalized block before it, is on stable storage.
     pub fn persist_candidate(&self, block: &Block) -> io::Result<()> {
+        let _guard = self.sync_lock.lock();
         let file = self.append_entry(&Entry::Candidate(block.clone()))?;
         // A failed fsync can drop earlier pages, which would hide every later frame of this log.
         file.sync_data()

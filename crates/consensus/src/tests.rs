@@ -5,6 +5,7 @@ use std::{fs, path::Path, sync::Arc, time::Duration};
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+use tallyhouse_fuzz::fuzz_decoder;
 use tallyhouse_ledger::{
     Block, CertifiedHeader, Operation, Record,
     testing::{TestChain, derive_user_key},
@@ -219,4 +220,24 @@ fn damaged_files_load_a_prefix_of_the_chain() {
         }
         fs::write(path, original).unwrap();
     }
+}
+
+#[test]
+fn malformed_files_are_decoded_in_bounded_memory() {
+    let (mut chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
+    let replica = create_replica(&chain);
+    let (store, _) = Store::open(directory.path(), &replica).unwrap();
+    extend_replica(&mut chain, &replica, 1);
+    let blocks = replica.get_chain().unwrap().list_after(0);
+    store.write_blocks(0, &blocks).unwrap();
+    let path = fs::read_dir(directory.path()).unwrap().next();
+    let path = path.unwrap().unwrap().path();
+    fuzz_decoder(&fs::read(&path).unwrap(), |bytes| {
+        fs::write(&path, bytes).unwrap();
+        reopen_store(&chain, directory.path());
+    });
+    fuzz_decoder(&encode_snapshot(&blocks[0]), |bytes| {
+        _ = replica.import_snapshot(bytes);
+    });
+    tallyhouse_fuzz::fuzz_type::<crate::store::Entry>(&[]);
 }

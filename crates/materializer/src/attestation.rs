@@ -39,7 +39,7 @@ type ViewKey = (TableId, UnitId, Vec<ViewId>);
 /// Returns for each key the node's signature on a [`ViewBackfill`] of exactly those views, if the
 /// node has derived them.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct SignViews(Vec<ViewKey>);
+pub struct SignViews(pub Vec<ViewKey>);
 
 impl Rpc for SignViews {
     const METHOD: &'static str = "/tallyhouse.v1.Views/Sign";

@@ -12,6 +12,7 @@ mod rows;
 mod service;
 mod store;
 
+pub use attestation::SignViews;
 pub use catalog::PreparedView;
 pub use data::ViewData;
 pub use service::{Materializer, start_service};

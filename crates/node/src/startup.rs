@@ -18,7 +18,7 @@ use tallyhouse_primitives::{NodeId, SigningKey};
 use tallyhouse_rpc::{
     Clock, MisbehaviorSwitch, Pool, Router, ServiceContext,
     credentials::{decode_verifier_key, read_genesis_file, read_key_file},
-    serve_router,
+    serve_router, sync_parent_directory,
 };
 use tokio::{
     net::TcpListener,
@@ -66,7 +66,9 @@ pub fn run_node(config: NodeConfig, options: TestOptions) -> anyhow::Result<()> 
 
 fn lock_data_directory(config: &NodeConfig) -> anyhow::Result<File> {
     let directory = config.data_dir.display();
-    fs::create_dir_all(&config.data_dir).with_context(|| format!("cannot create {directory}"))?;
+    fs::create_dir_all(&config.data_dir)
+        .and_then(|()| sync_parent_directory(&config.data_dir))
+        .with_context(|| format!("cannot create {directory}"))?;
     let key_path = config.key.canonicalize();
     let key_path = key_path.with_context(|| format!("cannot read {}", config.key.display()))?;
     ensure!(
@@ -83,7 +85,8 @@ fn lock_data_directory(config: &NodeConfig) -> anyhow::Result<File> {
 async fn supervise_tasks(config: NodeConfig, options: TestOptions) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    let (router, mut tasks) = (Router::default(), JoinSet::new());
+    let router = Router::new(config.get_memory_budget_bytes()?);
+    let mut tasks = JoinSet::new();
     start_tasks(config, options, &router, &mut tasks).await?;
     loop {
         tokio::select! {

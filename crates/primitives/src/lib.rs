@@ -4,7 +4,6 @@ pub mod codec;
 mod digest;
 mod geometry;
 mod identity;
-pub mod mutation;
 mod node_id;
 mod vector;
 

@@ -40,7 +40,8 @@ pub fn write_key_file(path: &Path, key: &SigningKey) -> Result<(), FileError> {
             .mode(0o600)
             .open(path)?;
         writeln!(file, "{KEY_PREFIX}{}", hex::encode(key.to_seed()))?;
-        file.sync_all()
+        file.sync_all()?;
+        crate::sync_parent_directory(path)
     };
     write().map_err(FileError::attribute_to(path))
 }

@@ -3,10 +3,12 @@
 //! A call is a type that implements [`Rpc`]. A node answers it with [`Router::register`], and
 //! anyone sends it with [`Pool::call`]. Services read finalized state through [`Chain`].
 
+mod budget;
 mod chain;
 mod clock;
 mod context;
 pub mod credentials;
+mod durability;
 mod error;
 mod failover;
 #[cfg(feature = "testing")]
@@ -21,6 +23,7 @@ mod transport;
 pub use chain::{Chain, ChainPublisher, Finalized, RETENTION_MS, RecordSink};
 pub use clock::Clock;
 pub use context::ServiceContext;
+pub use durability::sync_parent_directory;
 pub use error::{ErrorKind, RpcError};
 pub use failover::{AttemptError, FAILURE_PENALTY, FORGERY_PENALTY, Failover};
 #[cfg(feature = "testing")]

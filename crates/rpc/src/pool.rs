@@ -7,7 +7,9 @@ use futures::future::BoxFuture;
 use tallyhouse_ledger::Genesis;
 use tallyhouse_primitives::{NodeId, SigningKey, codec};
 
-use crate::{MisbehaviorSwitch, Rpc, RpcError, transport::TlsTransport};
+use crate::{
+    MisbehaviorSwitch, Rpc, RpcError, router::report_oversized_request, transport::TlsTransport,
+};
 
 /// The room for the encoding of an [`RpcError`] in a response of any type.
 const MAX_ERROR_BYTES: usize = 64 << 10;
@@ -59,10 +61,7 @@ impl Pool {
         let (method, limit) = (R::METHOD, R::MAX_REQUEST_BYTES);
         let body = codec::encode(request);
         if body.len() > limit {
-            return Err(RpcError::invalid(format!(
-                "the {method} request has {} bytes, expected at most {limit}",
-                body.len()
-            )));
+            return Err(report_oversized_request(method, body.len(), limit));
         }
         let max_response_bytes = R::MAX_RESPONSE_BYTES.saturating_add(MAX_ERROR_BYTES);
         let transport = &self.transport;

@@ -9,7 +9,14 @@ use serde::{Serialize, de::DeserializeOwned};
 use tallyhouse_primitives::{NodeId, codec};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
-use crate::RpcError;
+use crate::{
+    RpcError,
+    budget::{MessageBudget, Reservation, create_callers_semaphore},
+};
+
+/// A decoded request may take this much heap memory, plus twice its encoded size.
+const FIXED_REQUEST_HEAP_BYTES: usize = 64 << 20;
+const DEFAULT_MEMORY_BUDGET_BYTES: u64 = 1 << 30;
 
 /// The request type of a call.
 pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -26,30 +33,55 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     type Response: Serialize + DeserializeOwned + Send + 'static;
 }
 
-type Handler = Box<dyn Fn(Option<NodeId>, Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
+type Handler = Box<dyn Fn(AdmittedRequest, Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
 
 struct Route {
     handler: Handler,
     max_request_bytes: usize,
     requires_node_key: bool,
-    node_permits: Arc<Semaphore>,
-    user_permits: Arc<Semaphore>,
+    /// For users, then for nodes.
+    limits: [CallerLimits; 2],
+}
+
+struct CallerLimits {
+    permits: Arc<Semaphore>,
+    memory: MessageBudget,
 }
 
 /// A node's handlers. Clones share them, and handlers can be added while it is being served.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub struct Router {
     routes: Arc<RwLock<HashMap<&'static str, Arc<Route>>>>,
+    memory_budget_bytes: u64,
+    /// For users, then for nodes.
+    callers_kib: [Arc<Semaphore>; 2],
 }
 
-/// A request that is within its concurrency limit, and whose body has not been read.
+/// A request that is within the limits on concurrency and memory, and whose body has not been read.
 pub(crate) struct AdmittedRequest {
     route: Arc<Route>,
     peer: Option<NodeId>,
+    reservation: Reservation,
     _permit: OwnedSemaphorePermit,
 }
 
+impl Default for Router {
+    fn default() -> Self {
+        Self::new(DEFAULT_MEMORY_BUDGET_BYTES)
+    }
+}
+
 impl Router {
+    /// Users' messages may take a third of `memory_budget_bytes`, and so may nodes'. A request
+    /// counts from before its body is read until it is handled, and a response until it is sent.
+    pub fn new(memory_budget_bytes: u64) -> Self {
+        Self {
+            routes: Arc::default(),
+            memory_budget_bytes,
+            callers_kib: [(); 2].map(|()| create_callers_semaphore(memory_budget_bytes)),
+        }
+    }
+
     /// Answers `R` with `handler`. Its first argument is the authenticated calling node, or `None`
     /// for a user. Its future is dropped when the caller times out or disconnects, so work that
     /// must complete belongs in a spawned task. A panic becomes an internal error.
@@ -64,12 +96,13 @@ impl Router {
         F: Future<Output = Result<R::Response, RpcError>> + Send + 'static,
     {
         let handler = Arc::new(handler);
-        let encoded_handler = move |peer, body: Bytes| {
+        let encoded_handler = move |mut admitted: AdmittedRequest, body: Bytes| {
             let handler = handler.clone();
             let handle_request = async move {
-                let request = codec::decode::<R>(&body).map_err(RpcError::invalid)?;
-                drop(body);
-                handler(peer, request).await
+                let request = admitted.decode_request::<R>(body)?;
+                let result = handler(admitted.peer, request).await;
+                drop(admitted);
+                result
             };
             let encode_result = |outcome: Result<Result<R::Response, RpcError>, _>| {
                 let result = outcome
@@ -83,8 +116,10 @@ impl Router {
             handler: Box::new(encoded_handler),
             max_request_bytes: R::MAX_REQUEST_BYTES,
             requires_node_key: R::REQUIRES_NODE_KEY,
-            node_permits: Arc::new(Semaphore::new(R::MAX_CONCURRENT_REQUESTS)),
-            user_permits: Arc::new(Semaphore::new(R::MAX_CONCURRENT_REQUESTS)),
+            limits: self.callers_kib.clone().map(|callers_kib| CallerLimits {
+                permits: Arc::new(Semaphore::new(R::MAX_CONCURRENT_REQUESTS)),
+                memory: MessageBudget::new(R::METHOD, self.memory_budget_bytes, callers_kib),
+            }),
         };
         let previous = self.routes.write().insert(R::METHOD, Arc::new(route));
         assert!(previous.is_none(), "{} is registered twice", R::METHOD);
@@ -116,32 +151,40 @@ impl Router {
         method: &str,
         body: Bytes,
     ) -> Result<Bytes, RpcError> {
-        Ok(self.admit_request(peer, method)?.run_handler(body).await)
+        let request = self.admit_request(peer, method, body.len())?;
+        Ok(request.run_handler(body).await?.0)
     }
 
+    /// The caller reads no more than `body_bytes`.
     pub(crate) fn admit_request(
         &self,
         peer: Option<NodeId>,
         method: &str,
+        body_bytes: usize,
     ) -> Result<AdmittedRequest, RpcError> {
         let route = self.routes.read().get(method).cloned().ok_or_else(|| {
             RpcError::unavailable(format!(
                 "the node has no handler for {method}; it may be catching up with the chain"
             ))
         })?;
-        let permits = match peer {
-            Some(_) => &route.node_permits,
-            None if route.requires_node_key => {
-                return Err(RpcError::denied(format!("{method} requires a node key")));
-            }
-            None => &route.user_permits,
-        };
-        let permit = permits.clone().try_acquire_owned().map_err(|_| {
+        if peer.is_none() && route.requires_node_key {
+            return Err(RpcError::denied(format!("{method} requires a node key")));
+        }
+        if body_bytes > route.max_request_bytes {
+            return Err(report_oversized_request(
+                method,
+                body_bytes,
+                route.max_request_bytes,
+            ));
+        }
+        let limits = route.get_limits(peer);
+        let permit = limits.permits.clone().try_acquire_owned().map_err(|_| {
             RpcError::overloaded(format!(
                 "the node has too many {method} requests in progress"
             ))
         })?;
         Ok(AdmittedRequest {
+            reservation: limits.memory.reserve_bytes(body_bytes)?,
             route,
             peer,
             _permit: permit,
@@ -149,13 +192,38 @@ impl Router {
     }
 }
 
+pub(crate) fn report_oversized_request(method: &str, actual: usize, limit: usize) -> RpcError {
+    RpcError::invalid(format!(
+        "the {method} request has {actual} bytes, expected at most {limit}"
+    ))
+}
+
+impl Route {
+    fn get_limits(&self, peer: Option<NodeId>) -> &CallerLimits {
+        &self.limits[usize::from(peer.is_some())]
+    }
+}
+
 impl AdmittedRequest {
-    pub(crate) fn max_request_bytes(&self) -> usize {
-        self.route.max_request_bytes
+    /// Decodes `body`, and replaces its reservation by one for the decoded request.
+    fn decode_request<R: Rpc>(&mut self, body: Bytes) -> Result<R, RpcError> {
+        let (body_bytes, max_heap_bytes) = (body.len(), FIXED_REQUEST_HEAP_BYTES + 2 * body.len());
+        let decoded = codec::decode_with_limit(&body, max_heap_bytes);
+        let (request, heap_bytes) = decoded.map_err(RpcError::invalid)?;
+        if heap_bytes > body_bytes {
+            self.reservation = Reservation::default();
+            let memory = &self.route.get_limits(self.peer).memory;
+            self.reservation = memory.reserve_bytes(heap_bytes)?;
+        }
+        Ok(request)
     }
 
-    /// Returns the encoding of a `Result<Response, RpcError>`.
-    pub(crate) async fn run_handler(self, body: Bytes) -> Bytes {
-        (self.route.handler)(self.peer, body).await
+    /// Returns the encoding of a `Result<Response, RpcError>`, and the reservation of its memory.
+    pub(crate) async fn run_handler(self, body: Bytes) -> Result<(Bytes, Reservation), RpcError> {
+        let (route, peer) = (self.route.clone(), self.peer);
+        let response = (route.handler)(self, body).await;
+        let memory = &route.get_limits(peer).memory;
+        let reservation = memory.reserve_bytes(response.len())?;
+        Ok((response, reservation))
     }
 }

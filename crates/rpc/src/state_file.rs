@@ -93,15 +93,21 @@ impl<T: Serialize + DeserializeOwned> StateFile<T> {
     }
 
     pub fn sync_value(&self) -> Result<(), StateFileError> {
-        self.file
-            .sync_data()
-            .map_err(|error| report_error(&self.path, error))
+        let sync_file = || {
+            self.file.sync_data()?;
+            match self.value {
+                Some(_) => Ok(()),
+                // The file is new.
+                None => crate::sync_parent_directory(&self.path),
+            }
+        };
+        sync_file().map_err(|error| report_error(&self.path, error))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tallyhouse_primitives::mutation::mutate_bytes;
+    use tallyhouse_fuzz::fuzz_decoder;
 
     use super::*;
 
@@ -112,10 +118,10 @@ mod tests {
         lock_file().unwrap().write_value(&value).unwrap();
         let path = directory.path().join("value");
         let original = fs::read(&path).unwrap();
-        for bytes in mutate_bytes(&original, usize::MAX).filter(|bytes| !bytes.is_empty()) {
-            fs::write(&path, &bytes).unwrap();
+        fuzz_decoder(&original, |bytes| {
+            fs::write(&path, bytes).unwrap();
             let stored = lock_file().ok().and_then(|file| file.value);
             assert_eq!(stored, (bytes == original).then_some(value), "{bytes:?}");
-        }
+        });
     }
 }

@@ -13,6 +13,8 @@ use tokio::{
 };
 
 const TIMEOUT: Duration = Duration::from_secs(120);
+/// One method gets 25 MiB of it for users, and as much for nodes.
+const MEMORY_BUDGET_BYTES: u64 = 100 << 20;
 const SERVER: NodeId = NodeId {
     cluster: ClusterId(0),
     index: 0,
@@ -52,13 +54,23 @@ impl Rpc for Hang {
     type Response = ();
 }
 
+/// Each `None` takes one byte encoded and 264 decoded.
+#[derive(Serialize, Deserialize)]
+struct Hold(Bytes, Vec<Option<[u64; 32]>>);
+
+impl Rpc for Hold {
+    const METHOD: &'static str = "/test/Hold";
+    const MAX_REQUEST_BYTES: usize = 20 << 20;
+    type Response = ();
+}
+
 /// Serves [`Echo`] with `key` at the address of [`SERVER`].
 async fn start_server(key: SigningKey) -> (Arc<Genesis>, Router) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut config = testing::build_genesis_config(4, 1);
     config.clusters[0].nodes[0].address = listener.local_addr().unwrap().to_string();
     let genesis = Arc::new(Genesis::new(config).unwrap());
-    let router = Router::default();
+    let router = Router::new(MEMORY_BUDGET_BYTES);
     router.register(async |peer, Echo(payload)| Ok((peer, payload)));
     tokio::spawn(serve_router(listener, genesis.clone(), key, router.clone()));
     (genesis, router)
@@ -100,6 +112,49 @@ async fn oversized_request_is_invalid() {
         .await
         .unwrap_err();
     assert_eq!(error.kind, ErrorKind::Invalid, "{error}");
+}
+
+#[tokio::test]
+async fn requests_in_progress_are_limited_by_encoded_and_decoded_size() {
+    let (genesis, router) = start_server(testing::derive_node_key(SERVER)).await;
+    let (started_sender, mut started) = mpsc::unbounded_channel();
+    router.register(move |_, _: Hold| {
+        let (guard, released) = oneshot::channel::<()>();
+        started_sender.send(guard).unwrap();
+        async move {
+            _ = released.await;
+            Ok(())
+        }
+    });
+    let node = Pool::new(genesis.clone(), Some(&testing::derive_node_key(CALLER)));
+    let user = Pool::new(genesis, None);
+    let spawn_call = |pool: &Pool, byte_count: usize, element_count: usize| {
+        let request = Hold(vec![0; byte_count].into(), vec![None; element_count]);
+        let pool = pool.clone();
+        tokio::spawn(async move { pool.call(SERVER, &request, TIMEOUT).await })
+    };
+    let first_call = spawn_call(&user, 16 << 20, 0);
+    let first_guard = started.recv().await;
+    for (byte_count, element_count, expected) in [
+        (16 << 20, 0, ErrorKind::Overloaded),
+        (0, 1 << 16, ErrorKind::Overloaded),
+        (0, 1 << 19, ErrorKind::Invalid),
+    ] {
+        let result = spawn_call(&user, byte_count, element_count).await.unwrap();
+        let error = result.unwrap_err();
+        assert_eq!(error.kind, expected, "{error}");
+        assert!(error.message.contains("memory"), "{error}");
+    }
+    let mut complete_call = async |pool: &Pool, byte_count: usize| {
+        let call = spawn_call(pool, byte_count, 0);
+        drop(started.recv().await);
+        call.await.unwrap().unwrap();
+    };
+    complete_call(&node, 16 << 20).await;
+    complete_call(&user, 1 << 20).await;
+    drop(first_guard);
+    first_call.await.unwrap().unwrap();
+    complete_call(&user, 16 << 20).await;
 }
 
 #[tokio::test]

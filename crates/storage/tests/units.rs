@@ -8,6 +8,7 @@ use std::{
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyhouse_commit::ProverKey;
 use tallyhouse_curve::{CompressedPoint, G1Projective};
+use tallyhouse_fuzz::fuzz_decoder;
 use tallyhouse_ledger::{LaneId, TableId, Unit};
 use tallyhouse_primitives::{Geometry, I256, Identity, IntVector, Level};
 use tallyhouse_schema::{
@@ -341,4 +342,18 @@ fn mutated_batches_never_panic_and_valid_ones_round_trip() {
         rejected_count += usize::from(unpack_rows(&bytes, 3, &schema, &dictionaries).is_err());
     }
     assert!(rejected_count > 2_500, "{rejected_count}");
+}
+
+#[test]
+fn malformed_batches_and_objects_are_decoded_in_bounded_memory() {
+    let (schema, dictionaries) = (build_schema(), build_dictionaries());
+    let packed = pack_rows(&generate_rows(&mut StdRng::seed_from_u64(5), 3));
+    fuzz_decoder(&packed, |bytes| {
+        _ = unpack_rows(bytes, 3, &schema, &dictionaries)
+    });
+    let object = &build_first_chunk(1).1.objects[0];
+    fuzz_decoder(object.bytes(), |bytes| {
+        let result = Object::verify_bytes(object.digest(), bytes.to_vec().into());
+        assert_eq!(result.is_ok(), bytes == &object.bytes()[..]);
+    });
 }

@@ -85,7 +85,7 @@ fn foreign_secrets_pieces_and_contexts_are_rejected() {
         check_secret(&KEY, &piece, &other_secret),
         Err(CircuitError::InvalidSecret(_))
     ));
-    let mutations = tallyhouse_primitives::mutation::list_mutations(&secret, 200);
+    let mutations = tallyhouse_fuzz::list_mutations(&secret, 200);
     assert!(!mutations.is_empty());
     for mutated in mutations {
         let is_changed = codec::encode(&mutated) != codec::encode(&secret);

@@ -1,11 +1,6 @@
 //! A holder of only an aggregate grant calls every endpoint directly, and obtains no row.
 
-use std::{
-    fs,
-    io::{Read, Write},
-    net::TcpStream,
-    sync::Arc,
-};
+use std::{fs, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_client::{HeaderChoice, retry_until};
@@ -249,11 +244,7 @@ async fn answers_state_views_errors_logs_and_metrics_contain_no_row() {
 
         let log = fs::read(fixture.network.get_log_path(node)).unwrap();
         assert_has_no_secret("a log", &log);
-        let config = fixture.network.load_node_config(node).unwrap();
-        let mut stream = TcpStream::connect(config.metrics_listen.unwrap()).unwrap();
-        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
-        let mut metrics = String::new();
-        stream.read_to_string(&mut metrics).unwrap();
+        let metrics = fixture.read_metrics(node);
         assert!(metrics.contains("query_answer_requests"), "{metrics}");
         assert_has_no_secret("the metrics", metrics.as_bytes());
     }

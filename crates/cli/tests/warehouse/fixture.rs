@@ -1,6 +1,13 @@
 //! A local network with one table, and a client that skips the client-side checks.
 
-use std::{ops::Range, path::Path, sync::Arc, time::Duration};
+use std::{
+    io::{Write, read_to_string},
+    net::TcpStream,
+    ops::Range,
+    path::Path,
+    sync::Arc,
+    time::Duration,
+};
 
 use tallyhouse_client::{
     Client, ClientError, Profile, QueryResponse, StatementOptions, TableSnapshot, TableWriter,
@@ -47,6 +54,23 @@ pub fn get_dwell(id: i64) -> Option<i64> {
 
 pub fn get_note(id: i64) -> String {
     format!("a note that is longer than thirty bytes, number {}", id % 5)
+}
+
+/// Returns rows at 100 per day from 2024-01-01.
+pub fn build_rows(ids: Range<i64>) -> RowBatch {
+    let build_column = |get_value: fn(i64) -> Value| ids.clone().map(get_value).collect();
+    let columns = vec![
+        build_column(|id| Value::Integer(id.into())),
+        build_column(|id| Value::Text(get_port(id).into())),
+        build_column(|id| {
+            Value::Integer(
+                (19_723 * MICROSECONDS_PER_DAY + id * (MICROSECONDS_PER_DAY / 100)).into(),
+            )
+        }),
+        build_column(|id| get_dwell(id).map_or(Value::Null, |dwell| Value::Integer(dwell.into()))),
+        build_column(|id| Value::Text(get_note(id))),
+    ];
+    RowBatch { columns }
 }
 
 pub async fn run_sql(client: &Client, sql: &str) -> Result<QueryResponse, ClientError> {
@@ -118,33 +142,18 @@ impl Fixture {
         fixture
     }
 
-    fn get_table_name(&self) -> TableName {
+    pub fn get_table_name(&self) -> TableName {
         TableName {
             namespace: self.owner.namespace(),
             name: "calls".into(),
         }
     }
 
-    /// Appends rows at 100 per day from 2024-01-01.
     pub async fn append_rows(&self, ids: Range<i64>) {
-        let build_column = |get_value: fn(i64) -> Value| ids.clone().map(get_value).collect();
-        let columns = vec![
-            build_column(|id| Value::Integer(id.into())),
-            build_column(|id| Value::Text(get_port(id).into())),
-            build_column(|id| {
-                Value::Integer(
-                    (19_723 * MICROSECONDS_PER_DAY + id * (MICROSECONDS_PER_DAY / 100)).into(),
-                )
-            }),
-            build_column(|id| {
-                get_dwell(id).map_or(Value::Null, |dwell| Value::Integer(dwell.into()))
-            }),
-            build_column(|id| Value::Text(get_note(id))),
-        ];
         let writer = TableWriter::open(self.owner.session(), &self.get_table_name(), TIMEOUT)
             .await
             .unwrap();
-        writer.write_rows(RowBatch { columns }).await.unwrap();
+        writer.write_rows(build_rows(ids)).await.unwrap();
     }
 
     pub fn load_profile(&self, name: &str) -> Profile {
@@ -202,6 +211,13 @@ impl Fixture {
     pub fn open_node_pool(&self, node: NodeId) -> Pool {
         let key = read_key_file(&self.network.load_node_config(node).unwrap().key).unwrap();
         Pool::new(self.network.genesis().clone(), Some(&key))
+    }
+
+    pub fn read_metrics(&self, node: NodeId) -> String {
+        let config = self.network.load_node_config(node).unwrap();
+        let mut stream = TcpStream::connect(config.metrics_listen.unwrap()).unwrap();
+        stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n").unwrap();
+        read_to_string(stream).unwrap()
     }
 
     pub fn list_coordinators(&self, table: &TableSnapshot) -> Vec<NodeId> {

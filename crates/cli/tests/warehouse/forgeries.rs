@@ -120,6 +120,7 @@ async fn changed_answers_are_rejected() {
         );
     }
 
+    tallyhouse_fuzz::fuzz_type(std::slice::from_ref(&honest));
     let mut rng = StdRng::seed_from_u64(1);
     for _ in 0..300 {
         let mut bytes = reply.answer.to_vec();

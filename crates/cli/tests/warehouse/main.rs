@@ -3,6 +3,8 @@
 // The futures of the fixture nest deeper than the default limit of 128.
 #![recursion_limit = "256"]
 
+#[cfg(feature = "byzantine")]
+mod bad_pieces;
 mod differencing;
 mod differential;
 mod endpoints;

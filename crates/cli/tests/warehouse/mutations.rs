@@ -5,12 +5,14 @@ use std::{fs, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use tallyhouse_client::{HeaderChoice, SavedAnswer};
+use tallyhouse_fuzz::list_mutations;
 use tallyhouse_ledger::{
     BatchInfo, LaneId, ManifestQuery, Operation, Record, StateQuery, StateReader, Transaction,
-    Voucher,
+    UnitId, Voucher,
 };
+use tallyhouse_materializer::SignViews;
 use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan, StepFunction};
-use tallyhouse_primitives::{ClusterId, Digest, I256, Level, NodeId, mutation::list_mutations};
+use tallyhouse_primitives::{ClusterId, Digest, I256, Level, NodeId};
 use tallyhouse_query::messages::{PieceId, ProvePiece, ReadTexts, UnitGroup};
 use tallyhouse_rpc::{
     Pool, Rpc,
@@ -289,8 +291,18 @@ async fn mutated_views_and_saved_answers_change_no_rows() {
     let read = session.read_state(header, vec![StateQuery::Views(table)], |state| {
         state.list_views(table)
     });
+    let views = read.await.unwrap().value;
+    let unit = UnitId {
+        lane: LaneId::Stream(0),
+        level: Level::Segment,
+        first_row: 0,
+    };
+    let keys = vec![(table, unit, views.iter().map(|view| view.id).collect())];
+    let node = fixture.list_coordinators(&snapshot)[0];
+    send_mutations(&fixture.open_node_pool(node), node, SignViews(keys)).await;
+
     let mut operations = Vec::new();
-    for view in read.await.unwrap().value {
+    for view in views {
         for plan in list_mutations(&view.definition.plan, 24) {
             let (name, mut definition) = (
                 format!("view_{}", operations.len()),

@@ -14,12 +14,13 @@ use commonware_consensus::{
     Automaton, CertifiableAutomaton, Relay, Reporter, Viewable,
     simplex::{
         Plan,
-        types::{Activity, Context},
+        types::{Activity, Attributable, Context, Vote},
     },
     types::Round,
 };
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::Recipients;
+use commonware_utils::Participant;
 use tallyhouse_ledger::{BlockContext, CertifiedHeader, Record};
 use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::{Misbehavior, Pool};
@@ -31,14 +32,15 @@ use tokio::{
 use super::{
     Validator,
     candidates::{BlockId, Candidate, get_parent_id},
-    committee::{Payload, Scheme, SimplexFinalization},
+    committee::{Payload, Scheme, SimplexFinalization, SimplexVote},
     mesh::Mesh,
-    timeouts::{LEADER_TIMEOUT, TimeoutScale},
+    timeouts::TimeoutScale,
 };
 use crate::run_blocking;
 
 /// The time from a block's timestamp to the next proposal.
 const BLOCK_INTERVAL_MS: u64 = 200;
+const WRITE_RETRY_DELAY: Duration = Duration::from_millis(600);
 
 type ProposalContext = Context<Payload, PublicKey>;
 
@@ -93,7 +95,9 @@ impl Application {
         match mode {
             Some(Misbehavior::NeverPropose) => std::future::pending().await,
             Some(Misbehavior::WithholdBlock) => return Some(Payload::from([0; 32])),
-            Some(Misbehavior::Slow) => sleep(LEADER_TIMEOUT / 2).await,
+            Some(Misbehavior::Slow) => {
+                sleep(self.timeouts.get_leader_timeout(&node.config.genesis) / 2).await
+            }
             _ => {}
         }
         let mut timestamp_ms = clock.now_ms().max(parent_ms + 1);
@@ -183,7 +187,7 @@ impl Application {
             .wait_for_block(&id, &self.pool)
             .await;
         while !self.clone().persist_block(candidate.clone()).await {
-            sleep(LEADER_TIMEOUT).await;
+            sleep(WRITE_RETRY_DELAY).await;
         }
         Some(true)
     }
@@ -195,6 +199,12 @@ impl Application {
         result
             .inspect_err(|error| tracing::error!(%error, "cannot store a block"))
             .is_ok()
+    }
+
+    /// The engine reports a peer's vote only if the authenticated sender is `signer`.
+    fn record_vote(&self, signer: Participant, vote: SimplexVote) {
+        let cluster = self.validator.committee.members[usize::from(signer)].1;
+        self.validator.peer_votes.insert_vote(cluster, &vote);
     }
 
     /// Publishes the blocks that the engine finalizes.
@@ -229,12 +239,13 @@ impl Application {
         }
     }
 
-    /// Removes finalized records and obsolete candidates as the tip advances.
+    /// Removes finalized records, and obsolete candidates and votes, as the tip advances.
     pub async fn prune_after_finalization(self) {
         let Validator {
             node,
             candidates,
             mempool,
+            peer_votes,
             ..
         } = &*self.validator;
         let mut height = node.replica.get_header().height;
@@ -251,6 +262,7 @@ impl Application {
                 .remove_finalized(&finalized, node.config.clock.now_ms());
             if let Some(last) = blocks.last() {
                 candidates.prune_blocks(last.header().view);
+                peer_votes.prune_votes(last.header().view);
                 height = last.height();
             }
         }
@@ -316,6 +328,9 @@ impl Reporter for Application {
                     is_higher
                 });
             }
+            Activity::Notarize(vote) => self.record_vote(vote.signer(), Vote::Notarize(vote)),
+            Activity::Nullify(vote) => self.record_vote(vote.signer(), Vote::Nullify(vote)),
+            Activity::Finalize(vote) => self.record_vote(vote.signer(), Vote::Finalize(vote)),
             Activity::Nullification(_) => {
                 _ = self.nullification_count.fetch_add(1, Ordering::Relaxed)
             }

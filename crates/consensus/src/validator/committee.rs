@@ -32,6 +32,7 @@ use super::mesh::parse_address;
 pub(super) type Scheme = bls12381_multisig::Scheme<PublicKey, MinSig>;
 /// Only a container: a payload is the BLAKE3 digest of a header.
 pub(super) type Payload = commonware_cryptography::sha256::Digest;
+pub(super) type SimplexVote = types::Vote<Scheme, Payload>;
 pub(super) type SimplexFinalization = types::Finalization<Scheme, Payload>;
 
 /// The validator set is fixed.
@@ -141,23 +142,35 @@ impl Committee {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use commonware_parallel::Sequential;
     use tallyhouse_ledger::testing::{TestChain, build_genesis_config, derive_validator_key};
 
     use super::*;
 
-    #[test]
-    fn ledger_and_commonware_agree_on_certificates() {
+    pub fn create_committee(own: ClusterId) -> (TestChain, Committee) {
         let mut config = build_genesis_config(10, 1);
         for cluster in &mut config.clusters {
             cluster.consensus_address = "localhost:1".into();
         }
-        let mut chain = TestChain::from_config(config);
+        let chain = TestChain::from_config(config);
+        let committee = Committee::new(&chain.genesis, own, &derive_validator_key(own)).unwrap();
+        (chain, committee)
+    }
+
+    pub fn sign_nullify(signer: ClusterId, view: u64) -> SimplexVote {
+        let (scheme, round) = (
+            create_committee(signer).1.scheme,
+            Round::new(EPOCH, View::new(view)),
+        );
+        SimplexVote::Nullify(types::Nullify::sign::<Payload>(&scheme, round).unwrap())
+    }
+
+    #[test]
+    fn ledger_and_commonware_agree_on_certificates() {
+        let (mut chain, committee) = create_committee(ClusterId(3));
         chain.commit_records(&[]);
         let mut certified = chain.certify_head();
-        let own = ClusterId(3);
-        let committee = Committee::new(&chain.genesis, own, &derive_validator_key(own)).unwrap();
         let verify = |finalization: &SimplexFinalization| {
             finalization.verify(&mut rand::rng(), &committee.scheme, &Sequential)
         };
@@ -169,5 +182,29 @@ mod tests {
         );
         certified.header.timestamp_ms += 1;
         assert!(!verify(&committee.import_finalization(&certified)));
+    }
+
+    /// The engine decodes these types from the vote, certificate and resolver channels.
+    #[test]
+    fn malformed_votes_and_certificates_are_decoded_in_bounded_memory() {
+        use commonware_codec::Decode;
+        use commonware_cryptography::certificate::Verifier as _;
+        use tallyhouse_fuzz::fuzz_decoder;
+
+        let (mut chain, committee) = create_committee(ClusterId(3));
+        chain.commit_records(&[]);
+        let finalization = committee.import_finalization(&chain.certify_head());
+        let scheme = committee.scheme;
+        let vote = types::Notarize::sign(&scheme, finalization.proposal.clone()).unwrap();
+        fuzz_decoder(&SimplexVote::Notarize(vote).encode(), |bytes| {
+            _ = SimplexVote::decode(bytes.to_vec());
+        });
+        let valid = types::Certificate::Finalization(finalization).encode();
+        fuzz_decoder(&valid, |bytes| {
+            let config = scheme.certificate_codec_config();
+            let result = types::Certificate::<Scheme, Payload>::decode_cfg(bytes.to_vec(), &config);
+            let is_valid = result.is_ok_and(|x| x.verify(&mut rand::rng(), &scheme, &Sequential));
+            assert_eq!(is_valid, bytes == valid);
+        });
     }
 }

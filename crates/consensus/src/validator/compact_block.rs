@@ -81,5 +81,10 @@ mod tests {
         assert_eq!(compress_block().expand_records(&peer), None);
         peer.insert_record(old, 0).unwrap();
         assert_eq!(compress_block().expand_records(&peer), Some(block.clone()));
+
+        tallyhouse_fuzz::fuzz_type(&[compress_block()]);
+        tallyhouse_fuzz::check_mutations(&compress_block(), |compact| {
+            _ = compact.expand_records(&peer);
+        });
     }
 }

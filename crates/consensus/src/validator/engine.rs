@@ -1,7 +1,8 @@
 //! Configures and runs commonware's Simplex.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use commonware_consensus::{
     simplex::{Config, Engine, Floor, ForwardPolicy, SkipBudget, SkipPolicy},
     types::ViewDelta,
@@ -11,7 +12,6 @@ use commonware_p2p::{Receiver, Sender, authenticated::lookup::Oracle};
 use commonware_parallel::Sequential;
 use commonware_runtime::{
     Handle, Runner as _, Supervisor,
-    buffer::paged::{CacheRef, page_size},
     tokio::{self as runtime, Context},
 };
 use commonware_utils::{NZDuration, NZUsize};
@@ -23,20 +23,20 @@ use super::{
     application::Application,
     committee::{EPOCH, Payload},
     elector::ShuffledRotations,
+    journal,
     mesh::{Connections, connect_validators},
     timeouts::TimeoutScale,
 };
 
 /// A connection that delivers no ping for this long is replaced.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
-/// Part of the journal's format: commonware truncates a journal written with another page size.
-const JOURNAL_PAGE_BYTES: u32 = 4_096;
 
 /// Blocks the thread until the engine needs other timeouts, and returns them. Returns `None` if
-/// `stop` resolves or the engine fails.
+/// `stop` resolves or the engine fails. `reported_votes` come from the peers' recovery reports.
 pub(super) fn run_engine(
     validator: &Arc<Validator>,
     timeouts: TimeoutScale,
+    reported_votes: BTreeSet<Bytes>,
     stop: &mut oneshot::Receiver<()>,
 ) -> Option<TimeoutScale> {
     let config = runtime::Config::new()
@@ -45,6 +45,7 @@ pub(super) fn run_engine(
         .with_storage_directory(validator.get_journal_directory());
     runtime::Runner::new(config).start(async |context| {
         let node = &validator.node;
+        restore_lost_votes(context.child("restore"), validator, reported_votes).await?;
         let Connections { mesh, engine_channels, blocker, network_task } =
             connect_validators(context.child("mesh"), validator);
         let application = Application {
@@ -53,8 +54,8 @@ pub(super) fn run_engine(
             pool: Pool::new(node.config.genesis.clone(), Some(&node.config.key)).with_faults(node.config.misbehavior.clone()),
             finalizations: watch::Sender::new(None),
             nullification_count: Arc::default(),
-timeouts,
-is_twin: false,
+            timeouts,
+            is_twin: false,
         };
         let engine_task = cfg_select! {
             feature = "byzantine" => super::twins::run_engines(&context, &application, blocker, engine_channels),
@@ -72,6 +73,23 @@ is_twin: false,
             _ = tokio::spawn(application.clone().prune_after_finalization()) => None,
         }
     })
+}
+
+/// Returns `None` if the journal cannot be read or written.
+async fn restore_lost_votes(
+    context: Context,
+    validator: &Validator,
+    votes: BTreeSet<Bytes>,
+) -> Option<()> {
+    let (node, scheme) = (&validator.node, &validator.committee.scheme);
+    let view = node.replica.get_header().view;
+    let result = journal::restore_votes(context, &node.config.genesis, scheme, votes, view).await;
+    let result = result.inspect_err(|error| tracing::error!(%error, "cannot use the vote journal"));
+    let vote_count = result.ok()?;
+    if vote_count > 0 {
+        tracing::warn!(vote_count, "restored lost votes from other validators");
+    }
+    Some(())
 }
 
 /// Starts an engine at the tip, or at its journal's last finalization if that is higher.
@@ -108,18 +126,14 @@ pub(super) fn start_simplex(
         reporter: application.clone(),
         track_historical_votes: false,
         strategy: Sequential,
-        partition: format!(
-            "v1-{}-{}",
-            genesis.network_id(),
-            u8::from(application.is_twin)
-        ),
+        partition: journal::get_partition_name(genesis, application.is_twin),
         mailbox_size: NZUsize!(1_024),
         epoch: EPOCH,
         floor,
-        replay_buffer: NZUsize!(64 << 10),
-        write_buffer: NZUsize!(16 << 10),
-        page_cache: CacheRef::new(page_size(JOURNAL_PAGE_BYTES), NZUsize!(64)),
-        leader_timeout: application.timeouts.get_leader_timeout(),
+        replay_buffer: journal::REPLAY_BUFFER_BYTES,
+        write_buffer: journal::WRITE_BUFFER_BYTES,
+        page_cache: journal::create_page_cache(),
+        leader_timeout: application.timeouts.get_leader_timeout(genesis),
         certification_timeout: view_timeout,
         timeout_retry: Duration::from_millis(500),
         view_retention: ViewDelta::new(16),

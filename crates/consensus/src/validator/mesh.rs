@@ -90,12 +90,15 @@ pub(super) fn connect_validators(context: Context, validator: &Arc<Validator>) -
         NZUsize!(burst as usize),
     );
     config.bypass_ip_check = true;
+    // The validator set is fixed, and every further set would multiply the preallocated slots.
+    config.tracked_peer_sets = NZUsize!(1);
     // Many validators can share one IP address. The dialer tries one peer per tick.
     config.allowed_handshake_rate_per_ip = Quota::per_second(NZU32!(512));
     config.allowed_handshake_rate_per_subnet = Quota::per_second(NZU32!(1_024));
     config.dial_frequency = Duration::from_millis(300) / node.genesis.cluster_count() as u32;
     config.peer_connection_cooldown = Duration::from_millis(250);
-    config.dial_timeout = Duration::from_secs(1);
+    // Includes the name resolution and the handshake, so it allows a round trip of about 400 ms.
+    config.dial_timeout = Duration::from_millis(1_500);
     config.handshake_timeout = Duration::from_secs(2);
     config.ping_frequency = Duration::from_secs(1);
     // A blocked validator is missing from the quorum, and may merely have lost its disk.

@@ -6,14 +6,16 @@ mod committee;
 mod compact_block;
 mod elector;
 mod engine;
+mod journal;
 mod mempool;
 mod mesh;
+mod peer_votes;
 mod recovery;
 mod timeouts;
 #[cfg(feature = "byzantine")]
 mod twins;
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{mem::take, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use commonware_cryptography::ed25519::PublicKey;
@@ -22,13 +24,13 @@ use tallyhouse_ledger::Block;
 use tallyhouse_primitives::ClusterId;
 use tallyhouse_rpc::{
     Router,
-    messages::sync::{ForwardRecord, GetCandidate},
+    messages::sync::{ForwardRecord, GetCandidate, GetRecoveryReport, RecoveryReport},
 };
 use tokio::sync::oneshot;
 
 use self::{
-    candidates::Candidates, committee::Committee, mempool::Mempool, recovery::Resumption,
-    timeouts::TimeoutScale,
+    candidates::Candidates, committee::Committee, mempool::Mempool, peer_votes::PeerVotes,
+    recovery::Resumption, timeouts::TimeoutScale,
 };
 use crate::{Node, ValidatorConfig};
 pub use elector::elect_leader;
@@ -42,6 +44,7 @@ pub(crate) struct Validator {
     committee: Committee,
     candidates: Candidates,
     mempool: Mutex<Mempool>,
+    peer_votes: PeerVotes,
 }
 
 impl Validator {
@@ -58,6 +61,7 @@ impl Validator {
             committee: Committee::new(&node.config.genesis, node.config.node.cluster, &config.key)?,
             candidates: Candidates::new(node.replica.clone(), stored),
             mempool: Mutex::default(),
+            peer_votes: PeerVotes::load(node.config.directory.join("peer-votes.v1")),
             node,
         });
         router.register_method(
@@ -70,6 +74,16 @@ impl Validator {
             &validator,
             async |this: Arc<Self>, _, ForwardRecord(record)| {
                 this.node.submitter.submit_locally(record).await
+            },
+        );
+        router.register_method(
+            &validator,
+            async |this: Arc<Self>, peer, GetRecoveryReport| {
+                let votes = peer.map(|peer| this.peer_votes.list_votes(peer.cluster));
+                Ok(RecoveryReport {
+                    status: this.node.get_status(),
+                    votes: votes.unwrap_or_default(),
+                })
             },
         );
         Ok(validator)
@@ -115,12 +129,19 @@ impl Validator {
         }
     }
 
+    pub async fn run(self: Arc<Self>) -> anyhow::Result<()> {
+        tokio::select! {
+            result = self.clone().supervise_engine() => result,
+            () = self.peer_votes.write_changes() => Ok(()),
+        }
+    }
+
     /// Runs the engine, and recovers again whenever it stops. commonware panics on a corrupt
     /// journal and on a failed write, and the node keeps following the chain meanwhile.
-    pub async fn run(self: Arc<Self>) -> anyhow::Result<()> {
+    async fn supervise_engine(self: Arc<Self>) -> anyhow::Result<()> {
         loop {
             self.wait_until_writable().await;
-            let resumption = recovery::wait_until_safe_to_vote(&self.node).await;
+            let (resumption, mut votes) = recovery::wait_until_safe_to_vote(&self.node).await;
             let directory = self.get_journal_directory();
             if resumption == Resumption::AfterNewFinalization && directory.exists() {
                 // Every earlier vote is for a view at or below the tip, where the engine starts.
@@ -140,7 +161,9 @@ impl Validator {
                     let _exit_guard = exit_guard;
                     // The journal is this process's own, so a restart needs no recovery.
                     let mut timeouts = TimeoutScale::INITIAL;
-                    while let Some(next) = engine::run_engine(&validator, timeouts, &mut stop) {
+                    while let Some(next) =
+                        engine::run_engine(&validator, timeouts, take(&mut votes), &mut stop)
+                    {
                         tracing::warn!(
                             ?next,
                             "restarting the consensus engine with other timeouts"

@@ -11,11 +11,12 @@ use tokio::time::{Instant, timeout};
 
 use crate::replica::Replica;
 
-/// The wait for a proposal, from the start of a view.
-pub(super) const LEADER_TIMEOUT: Duration = Duration::from_millis(600);
+const MAX_LEADER_TIMEOUT: Duration = Duration::from_millis(600);
+/// The part of a view that remains for the votes on the latest timely proposal.
+const MIN_VOTING_TIME: Duration = Duration::from_millis(100);
 /// Divided among `f` consecutive faulty leaders, to keep the gap between headers under 5 s.
-const FAULTY_LEADER_BUDGET: Duration = Duration::from_millis(4_200);
-const MIN_VIEW_TIMEOUT: Duration = Duration::from_millis(700);
+const FAULTY_LEADER_BUDGET: Duration = Duration::from_millis(3_000);
+const MIN_VIEW_TIMEOUT: Duration = Duration::from_millis(500);
 const MAX_VIEW_TIMEOUT: Duration = Duration::from_millis(2_000);
 /// Longer than any gap that `f` faulty leaders can cause.
 const STALL_PERIOD: Duration = Duration::from_secs(6);
@@ -32,8 +33,10 @@ pub(super) struct TimeoutScale(u32);
 impl TimeoutScale {
     pub const INITIAL: Self = Self(1);
 
-    pub fn get_leader_timeout(self) -> Duration {
-        LEADER_TIMEOUT * self.0
+    /// Returns the wait for a proposal, from the start of a view.
+    pub fn get_leader_timeout(self, genesis: &Genesis) -> Duration {
+        let view_timeout = Self::INITIAL.get_view_timeout(genesis);
+        MAX_LEADER_TIMEOUT.min(view_timeout - MIN_VOTING_TIME) * self.0
     }
 
     /// Returns the wait for a certified notarization, from the start of a view.

@@ -1,7 +1,8 @@
 //! Completeness and soundness of state proofs and manifest proofs.
 
+use tallyhouse_fuzz::check_mutations;
 use tallyhouse_ledger::{testing::*, *};
-use tallyhouse_primitives::{codec, mutation::check_mutations};
+use tallyhouse_primitives::codec;
 use tallyhouse_schema::DayRange;
 
 use crate::fixture::*;

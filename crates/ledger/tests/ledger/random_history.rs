@@ -8,7 +8,7 @@ use tallyhouse_ledger::{testing::*, *};
 use tallyhouse_primitives::{ClusterId, Level, codec};
 use tallyhouse_schema::Value;
 
-use tallyhouse_primitives::mutation::check_mutations;
+use tallyhouse_fuzz::check_mutations;
 
 use crate::fixture::*;
 

@@ -11,6 +11,8 @@ use crate::Rpc;
 /// The limit on an encoded [`QueryRequest`], which is dominated by the plan's look-up tables.
 pub const MAX_QUERY_REQUEST_BYTES: usize = 8 << 20;
 pub const MAX_ANSWER_BYTES: usize = 512 << 20;
+/// Lower than the limit between nodes, whose messages carry the secrets of the partial results.
+const MAX_REPLY_BYTES: usize = 128 << 20;
 
 /// A plan to prove against the state at `height`. It expires with that header.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,7 +54,7 @@ pub struct QueryReply {
 impl Rpc for AnswerQuery {
     const METHOD: &'static str = "/tallyhouse.v1.Query/Answer";
     const MAX_REQUEST_BYTES: usize = MAX_QUERY_REQUEST_BYTES;
-    const MAX_RESPONSE_BYTES: usize = MAX_ANSWER_BYTES;
+    const MAX_RESPONSE_BYTES: usize = MAX_REPLY_BYTES;
     const MAX_CONCURRENT_REQUESTS: usize = 512;
     type Response = QueryReply;
 }

@@ -5,12 +5,15 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{Block, CertifiedHeader, MAX_BLOCK_BYTES, Record};
 use tallyhouse_primitives::Digest;
 
+use super::chain::NodeStatus;
 use crate::Rpc;
 
 /// The limit on the blocks in one [`BlockBatch::Blocks`].
 pub const MAX_BATCH_BLOCKS: usize = 64;
 /// A batch ends with the block that takes it past this size.
 pub const TARGET_BATCH_BYTES: usize = 4 << 20;
+/// The limit on [`RecoveryReport::votes`].
+pub const MAX_REPORTED_VOTES: usize = 64;
 
 /// Returns the finalized blocks above `after_height`, after waiting up to `wait_ms` for the first.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -61,6 +64,23 @@ impl Rpc for GetCandidate {
     const MAX_CONCURRENT_REQUESTS: usize = 128;
     const REQUIRES_NODE_KEY: bool = true;
     type Response = Option<Block>;
+}
+
+/// A starting validator's request to the other validators, which answer while they recover too.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GetRecoveryReport;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RecoveryReport {
+    pub status: NodeStatus,
+    /// The caller's newest votes that the node has received, in commonware's encoding.
+    pub votes: Vec<Bytes>,
+}
+
+impl Rpc for GetRecoveryReport {
+    const METHOD: &'static str = "/tallyhouse.v1.Sync/GetRecoveryReport";
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = RecoveryReport;
 }
 
 /// Adds a record to a voting validator's mempool, from which it is sent to all validators.

@@ -18,7 +18,8 @@ use tonic::{
 };
 
 use super::{
-    BytesCodec, CONNECT_TIMEOUT, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES, tls,
+    BODY_BYTES_KEY, BytesCodec, CONNECT_TIMEOUT, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES,
+    STREAM_WINDOW_BYTES, tls,
 };
 use crate::{RpcError, Transport};
 
@@ -99,10 +100,11 @@ impl Transport for TlsTransport {
             let readiness = client.ready().await;
             readiness.map_err(|error| describe_failure(&error))?;
             let path = PathAndQuery::from_static(method);
-            match client
-                .unary(tonic::Request::new(body), path, BytesCodec)
-                .await
-            {
+            let (body_bytes, mut request) = (body.len(), tonic::Request::new(body));
+            request
+                .metadata_mut()
+                .insert(BODY_BYTES_KEY, body_bytes.into());
+            match client.unary(request, path, BytesCodec).await {
                 Ok(response) => Ok(response.into_inner()),
                 Err(status) => Err(describe_failure(&status)),
             }

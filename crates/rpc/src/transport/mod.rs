@@ -15,6 +15,8 @@ use tonic::{
 pub(crate) use client::TlsTransport;
 pub use server::serve_router;
 
+/// The metadata that declares the length of a request's body, so that a node can refuse it unread.
+const BODY_BYTES_KEY: &str = "tallyhouse-body-bytes";
 /// Covers the bandwidth-delay product of 1 Gbit/s at a round trip of 64 ms.
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;

@@ -1,9 +1,15 @@
 //! The listener of a node.
 
-use std::{convert::Infallible, io, sync::Arc, time::Duration};
+use std::{
+    convert::Infallible,
+    io,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, future, stream};
+use http_body_util::BodyExt;
 use tallyhouse_ledger::Genesis;
 use tallyhouse_primitives::{Identity, NodeId, SigningKey, codec};
 use tokio::{
@@ -23,9 +29,10 @@ use tonic::{
 };
 
 use super::{
-    BytesCodec, CONNECT_TIMEOUT, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES, STREAM_WINDOW_BYTES, tls,
+    BODY_BYTES_KEY, BytesCodec, CONNECT_TIMEOUT, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES,
+    STREAM_WINDOW_BYTES, tls,
 };
-use crate::{Router, RpcError, router::AdmittedRequest};
+use crate::{Router, RpcError, budget::Reservation, router::AdmittedRequest};
 
 const MAX_CONCURRENT_HANDSHAKES: usize = 512;
 const MAX_STREAMS_PER_CONNECTION: u32 = 2_048;
@@ -54,8 +61,9 @@ pub async fn serve_router(
     let nodes: Arc<std::collections::HashMap<Identity, NodeId>> = Arc::new(nodes.collect());
     let service = tower::service_fn(move |request: http::Request<Body>| {
         let peer = find_identity(&request).and_then(|identity| nodes.get(&identity).copied());
-        let admission = router.admit_request(peer, request.uri().path());
-        async move { Ok::<_, Infallible>(answer_request(admission, request).await) }
+        let body_bytes = parse_body_bytes(&request).unwrap_or(0);
+        let admission = router.admit_request(peer, request.uri().path(), body_bytes);
+        async move { Ok::<_, Infallible>(answer_request(admission, body_bytes, request).await) }
     });
     Server::builder()
         .initial_stream_window_size(STREAM_WINDOW_BYTES)
@@ -89,36 +97,71 @@ fn find_identity(request: &http::Request<Body>) -> Option<Identity> {
     tls::parse_identity(connection?.peer_certs()?.first()?)
 }
 
+fn parse_body_bytes(request: &http::Request<Body>) -> Option<usize> {
+    request
+        .headers()
+        .get(BODY_BYTES_KEY)?
+        .to_str()
+        .ok()?
+        .parse()
+        .ok()
+}
+
+/// Part of a response. HTTP/2 buffers it for as long as the caller does not read.
+struct ReservedBytes {
+    bytes: Bytes,
+    _reservation: Arc<OnceLock<Reservation>>,
+}
+
+impl AsRef<[u8]> for ReservedBytes {
+    fn as_ref(&self) -> &[u8] {
+        &self.bytes
+    }
+}
+
 async fn answer_request(
     admission: Result<AdmittedRequest, RpcError>,
+    body_bytes: usize,
     request: http::Request<Body>,
 ) -> http::Response<Body> {
-    let max_request_bytes = admission
-        .as_ref()
-        .map_or(0, AdmittedRequest::max_request_bytes);
-    let mut admission = Some(admission);
+    let reservation = Arc::new(OnceLock::new());
+    let mut state = Some((admission, reservation.clone()));
     // A client-streaming service is called before the body is read, unlike a unary one.
     let service = tower::service_fn(move |request: tonic::Request<Streaming<Bytes>>| {
-        let admission = admission.take().expect("tonic calls the service once");
+        let (admission, reservation) = state.take().expect("tonic calls the service once");
         async move {
             let result = read_and_handle(admission, request.into_inner()).await;
-            let body = result.unwrap_or_else(|error| codec::encode(&Err::<(), _>(error)).into());
+            let encode_error = |error| codec::encode(&Err::<(), _>(error)).into();
+            let body = result.map_or_else(encode_error, |(body, reserved)| {
+                reservation.get_or_init(|| reserved);
+                body
+            });
             Ok::<_, Status>(tonic::Response::new(body))
         }
     });
-    let mut server = Grpc::new(BytesCodec).max_decoding_message_size(max_request_bytes);
-    server.client_streaming(service, request).await
+    let mut server = Grpc::new(BytesCodec).max_decoding_message_size(body_bytes);
+    let attach_reservation = move |bytes| {
+        let _reservation = reservation.clone();
+        Bytes::from_owner(ReservedBytes {
+            bytes,
+            _reservation,
+        })
+    };
+    let response = server.client_streaming(service, request).await;
+    response.map(|body| Body::new(body.map_frame(move |frame| frame.map_data(&attach_reservation))))
 }
 
 async fn read_and_handle(
     admission: Result<AdmittedRequest, RpcError>,
     mut messages: Streaming<Bytes>,
-) -> Result<Bytes, RpcError> {
+) -> Result<(Bytes, Reservation), RpcError> {
     let request = admission?;
     let body = timeout(BODY_TIMEOUT, messages.message())
         .await
         .map_err(|_| RpcError::unavailable(format!("no request body within {BODY_TIMEOUT:?}")))?
         .map_err(|status| RpcError::invalid(status.message()))?
         .ok_or_else(|| RpcError::invalid("the request has no body"))?;
-    Ok(request.run_handler(body).await)
+    // The stream's buffer shares the body's allocation, and HTTP/2 would buffer further data for it.
+    drop(messages);
+    request.run_handler(body).await
 }

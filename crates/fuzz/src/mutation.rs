@@ -1,8 +1,7 @@
 //! Seeded mutations of encoded values, with which tests fuzz decoders and the code behind them.
 
 use serde::{Serialize, de::DeserializeOwned};
-
-use crate::{Digest, codec};
+use tallyhouse_primitives::{Digest, codec};
 
 /// Returns, for at most `max_index_count` evenly spaced bytes, the results of flipping one of its
 /// bits, splicing a suffix there, replacing it by a huge integer, and truncating there.

@@ -1,0 +1,261 @@
+//! A Serde adapter that estimates the heap memory of a value while it is decoded, and stops at a
+//! limit. One encoded byte can become an element of hundreds of bytes, so a limit on the encoding
+//! does not bound memory.
+
+use std::{cell::Cell, fmt};
+
+use serde::de::{
+    DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess, VariantAccess, Visitor,
+};
+
+/// A B-tree allocates room for this many entries with its first one.
+const MAP_NODE_ENTRIES: usize = 11;
+
+pub(super) struct Meter {
+    pub heap_bytes: Cell<usize>,
+    pub max_heap_bytes: usize,
+}
+
+impl Meter {
+    pub fn is_exceeded(&self) -> bool {
+        self.heap_bytes.get() > self.max_heap_bytes
+    }
+
+    #[inline]
+    fn add_bytes<E: Error>(&self, byte_count: usize) -> Result<(), E> {
+        self.heap_bytes.update(|sum| sum.saturating_add(byte_count));
+        match self.is_exceeded() {
+            true => Err(E::custom("the limit on heap memory is exceeded")),
+            false => Ok(()),
+        }
+    }
+
+    /// Wraps a deserializer or a visitor of a value that occupies `inline_bytes` in its parent.
+    #[inline]
+    pub fn wrap<T>(&self, inner: T, inline_bytes: usize) -> Metered<'_, T> {
+        Metered {
+            inner,
+            meter: self,
+            inline_bytes,
+            heap_copies: 0,
+        }
+    }
+}
+
+/// Implements each Serde trait that `T` implements.
+pub(super) struct Metered<'a, T> {
+    inner: T,
+    meter: &'a Meter,
+    inline_bytes: usize,
+    /// The factor on the size of a collection's next element. 0 for a tuple, whose fields are inline.
+    heap_copies: usize,
+}
+
+impl<'a, T> Metered<'a, T> {
+    #[inline]
+    fn wrap<U>(&self, inner: U) -> Metered<'a, U> {
+        Metered {
+            heap_copies: self.heap_copies,
+            ..self.meter.wrap(inner, self.inline_bytes)
+        }
+    }
+
+    /// A value that is larger than its field in the parent is boxed.
+    #[inline]
+    fn wrap_visitor<'de, V: Visitor<'de>, E: Error>(
+        &self,
+        visitor: V,
+        heap_copies: usize,
+    ) -> Result<Metered<'a, V>, E> {
+        let value_bytes = size_of::<V::Value>();
+        if value_bytes > self.inline_bytes {
+            self.meter.add_bytes(value_bytes)?;
+        }
+        Ok(Metered {
+            heap_copies,
+            ..self.meter.wrap(visitor, value_bytes)
+        })
+    }
+
+    #[inline]
+    fn count_element<V, E: Error>(&self) -> Result<(), E> {
+        match self.heap_copies {
+            0 => Ok(()),
+            copies => self.meter.add_bytes(copies * size_of::<V>().max(1)),
+        }
+    }
+}
+
+macro_rules! forward_scalars {
+    ($($method:ident)*) => {$(
+        #[inline]
+        fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
+            self.inner.$method(visitor)
+        }
+    )*};
+}
+
+macro_rules! meter_containers {
+    ($($method:ident($($name:ident: $type:ty),*) => $heap_copies:expr;)*) => {$(
+        #[inline]
+        fn $method<V: Visitor<'de>>(self, $($name: $type,)* visitor: V) -> Result<V::Value, Self::Error> {
+            let visitor = self.wrap_visitor::<V, Self::Error>(visitor, $heap_copies)?;
+            self.inner.$method($($name,)* visitor)
+        }
+    )*};
+}
+
+type Names = &'static [&'static str];
+
+impl<'de, D: Deserializer<'de>> Deserializer<'de> for Metered<'_, D> {
+    type Error = D::Error;
+
+    forward_scalars! {
+        deserialize_any deserialize_ignored_any deserialize_identifier deserialize_unit
+        deserialize_bool deserialize_char deserialize_f32 deserialize_f64
+        deserialize_i8 deserialize_i16 deserialize_i32 deserialize_i64 deserialize_i128
+        deserialize_u8 deserialize_u16 deserialize_u32 deserialize_u64 deserialize_u128
+    }
+
+    meter_containers! {
+        deserialize_str() => 0;
+        deserialize_string() => 0;
+        deserialize_bytes() => 0;
+        deserialize_byte_buf() => 0;
+        deserialize_option() => 0;
+        deserialize_unit_struct(name: &'static str) => 0;
+        deserialize_newtype_struct(name: &'static str) => 0;
+        deserialize_tuple(length: usize) => 0;
+        deserialize_tuple_struct(name: &'static str, length: usize) => 0;
+        deserialize_struct(name: &'static str, fields: Names) => 0;
+        deserialize_enum(name: &'static str, variants: Names) => 0;
+        deserialize_seq() => 1;
+        deserialize_map() => MAP_NODE_ENTRIES;
+    }
+
+    fn is_human_readable(&self) -> bool {
+        self.inner.is_human_readable()
+    }
+}
+
+macro_rules! meter_strings {
+    ($($method:ident($type:ty))*) => {$(
+        fn $method<E: Error>(self, value: $type) -> Result<V::Value, E> {
+            self.meter.add_bytes(value.len())?;
+            self.inner.$method(value)
+        }
+    )*};
+}
+
+macro_rules! meter_nested_values {
+    ($($method:ident($trait:ident))*) => {$(
+        #[inline]
+        fn $method<A: $trait<'de>>(self, access: A) -> Result<V::Value, A::Error> {
+            let access = self.wrap(access);
+            self.inner.$method(access)
+        }
+    )*};
+}
+
+impl<'de, V: Visitor<'de>> Visitor<'de> for Metered<'_, V> {
+    type Value = V::Value;
+
+    fn expecting(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.inner.expecting(formatter)
+    }
+
+    meter_strings! {
+        visit_str(&str) visit_borrowed_str(&'de str)
+        visit_bytes(&[u8]) visit_borrowed_bytes(&'de [u8])
+    }
+
+    meter_nested_values! {
+        visit_some(Deserializer) visit_newtype_struct(Deserializer)
+        visit_seq(SeqAccess) visit_map(MapAccess) visit_enum(EnumAccess)
+    }
+
+    fn visit_none<E: Error>(self) -> Result<V::Value, E> {
+        self.inner.visit_none()
+    }
+
+    fn visit_unit<E: Error>(self) -> Result<V::Value, E> {
+        self.inner.visit_unit()
+    }
+}
+
+impl<'de, S: DeserializeSeed<'de>> DeserializeSeed<'de> for Metered<'_, S> {
+    type Value = S::Value;
+
+    #[inline]
+    fn deserialize<D: Deserializer<'de>>(self, source: D) -> Result<S::Value, D::Error> {
+        self.count_element::<S::Value, D::Error>()?;
+        let source = self.meter.wrap(source, size_of::<S::Value>());
+        self.inner.deserialize(source)
+    }
+}
+
+impl<'de, A: SeqAccess<'de>> SeqAccess<'de> for Metered<'_, A> {
+    type Error = A::Error;
+
+    #[inline]
+    fn next_element_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, A::Error> {
+        self.inner.next_element_seed(self.wrap(seed))
+    }
+
+    fn size_hint(&self) -> Option<usize> {
+        self.inner.size_hint()
+    }
+}
+
+impl<'de, A: MapAccess<'de>> MapAccess<'de> for Metered<'_, A> {
+    type Error = A::Error;
+
+    fn next_key_seed<S: DeserializeSeed<'de>>(
+        &mut self,
+        seed: S,
+    ) -> Result<Option<S::Value>, A::Error> {
+        self.inner.next_key_seed(self.wrap(seed))
+    }
+
+    fn next_value_seed<S: DeserializeSeed<'de>>(&mut self, seed: S) -> Result<S::Value, A::Error> {
+        let seed = self.wrap(seed);
+        self.heap_copies = 1;
+        self.inner.next_value_seed(seed)
+    }
+}
+
+impl<'a, 'de, A: EnumAccess<'de>> EnumAccess<'de> for Metered<'a, A> {
+    type Error = A::Error;
+    type Variant = Metered<'a, A::Variant>;
+
+    #[inline]
+    fn variant_seed<S: DeserializeSeed<'de>>(
+        self,
+        seed: S,
+    ) -> Result<(S::Value, Self::Variant), A::Error> {
+        let (tag, variant) = self.inner.variant_seed(seed)?;
+        Ok((tag, self.meter.wrap(variant, self.inline_bytes)))
+    }
+}
+
+impl<'de, A: VariantAccess<'de>> VariantAccess<'de> for Metered<'_, A> {
+    type Error = A::Error;
+
+    fn unit_variant(self) -> Result<(), A::Error> {
+        self.inner.unit_variant()
+    }
+
+    #[inline]
+    fn newtype_variant_seed<S: DeserializeSeed<'de>>(self, seed: S) -> Result<S::Value, A::Error> {
+        let seed = self.wrap(seed);
+        self.inner.newtype_variant_seed(seed)
+    }
+
+    meter_containers! {
+        tuple_variant(length: usize) => 0;
+        struct_variant(fields: Names) => 0;
+    }
+}
