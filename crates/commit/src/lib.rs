@@ -5,6 +5,7 @@
 
 mod batch;
 pub mod ceremony;
+mod check;
 mod opening;
 mod prover_key;
 mod reference_string;
@@ -14,6 +15,7 @@ mod units;
 mod verifier_key;
 
 pub use batch::{BatchVerifier, OpeningTerm, VerifyError};
+pub use check::CommitmentCheck;
 pub use opening::{OpeningProof, OpeningStep};
 pub use prover_key::{KeyError, ProverKey};
 pub use tallyhouse_curve::{CompressedPoint, Scalars};

@@ -195,15 +195,19 @@ impl ProverKey {
         mut points: Vec<G1Projective>,
         blinders: &[Scalar],
     ) -> Vec<Commitment> {
-        let table =
-            CombTable::new(&self.get_points()[get_window_table_range(self.geometry()).end..]);
-        for (point, mask) in points.iter_mut().zip(table.compute_multiples(blinders)) {
+        for (point, mask) in points.iter_mut().zip(self.compute_masks(blinders)) {
             *point += mask;
         }
         normalize_points(&points)
             .into_iter()
             .map(Into::into)
             .collect()
+    }
+
+    /// Returns `blinders[i] * H`.
+    pub(crate) fn compute_masks(&self, blinders: &[Scalar]) -> Vec<G1Projective> {
+        let points = &self.get_points()[get_window_table_range(self.geometry()).end..];
+        CombTable::new(points).compute_multiples(blinders)
     }
 
     /// Returns the bases of `rows` in a unit of `level`.

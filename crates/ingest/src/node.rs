@@ -98,7 +98,10 @@ pub(crate) async fn wait_until<T>(
 }
 
 pub(crate) fn convert_storage_error(error: StorageError) -> RpcError {
-    RpcError::unavailable(error)
+    match error {
+        StorageError::WrongCommitments => RpcError::invalid(error),
+        _ => RpcError::unavailable(error),
+    }
 }
 
 impl Node {

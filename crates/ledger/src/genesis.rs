@@ -58,6 +58,7 @@ pub struct Parameters {
     pub release_interval_ms: u64,
     /// The number of consecutive segments of a lane that share a replica set.
     pub run_length: u32,
+    /// Writers use the first two, and later ones only while those are busy.
     pub stream_lane_count: u8,
     pub bulk_lane_count: u16,
     /// The credits that `CreateTable` locks until the table is dropped.
@@ -99,7 +100,7 @@ impl Default for Parameters {
             max_header_age_ms: 10_000,
             release_interval_ms: 1_000,
             run_length: 8,
-            stream_lane_count: 2,
+            stream_lane_count: 16,
             bulk_lane_count: 4_096,
             table_deposit: 1_000,
             rows_per_deposit_credit: 25_000_000,

@@ -1,8 +1,8 @@
 //! The assignment of lanes and segments to nodes, as a function of the genesis file.
 //!
-//! Nodes are arranged in one cyclic sequence that visits the clusters round-robin. Replica set
-//! number `s` is the `s`-th window of `2f + 2` consecutive nodes, so consecutive sets tile the
-//! network exactly, and a few clusters together hold a copy of every set.
+//! Nodes are arranged in one cyclic sequence that visits the clusters round-robin. A replica set is
+//! a window of `2f + 2` consecutive nodes, of which the first `f + 2` normally hold the rows.
+//! Consecutive runs start `f + 2` nodes apart, so their holders tile the network exactly.
 
 use tallyhouse_primitives::{ClusterId, Digest, Level, NodeId};
 
@@ -11,6 +11,20 @@ use crate::{Genesis, LaneId, SegmentId, TableId};
 fn hash_to_integer(value: &impl serde::Serialize) -> usize {
     let Digest([first, second, third, ..]) = Digest::hash_value("tallyhouse/placement/v1", value);
     u32::from_le_bytes([first, second, third, 0]) as usize
+}
+
+impl LaneId {
+    /// The number of consecutive stream lanes that share their candidates.
+    pub const STREAM_SET_SIZE: u8 = 2;
+
+    /// Returns the index of the candidate set of a stream lane or the late lane.
+    pub fn get_stream_set(self) -> Option<u8> {
+        match self {
+            Self::Stream(index) => Some(index / Self::STREAM_SET_SIZE),
+            Self::Late => Some(0),
+            Self::Bulk(_) => None,
+        }
+    }
 }
 
 impl Genesis {
@@ -33,23 +47,36 @@ impl Genesis {
         }
     }
 
-    /// Returns one node of every cluster, in the order in which they become holders of `segment`.
-    /// The first `2f + 2` are the replica set of its run.
-    pub fn list_repair_order(&self, segment: SegmentId) -> Vec<NodeId> {
-        let run = segment.index / u64::from(self.parameters().run_length);
-        let lane_offset = match segment.lane {
-            LaneId::Stream(_) | LaneId::Late => 0,
-            LaneId::Bulk(index) => 1 + usize::from(index) / self.parameters().run_length as usize,
+    /// Returns whether the network has enough clusters to keep other work off the stream lanes'
+    /// candidates.
+    fn has_spare_clusters(&self) -> bool {
+        self.cluster_count() >= 3 * self.candidate_count()
+    }
+
+    /// Returns whether the replica set of `run` is the lane's initial candidates, so that its
+    /// segments do not migrate. Every query reads the newest streamed rows, so a large network moves
+    /// all of them.
+    pub fn is_run_on_candidates(&self, lane: LaneId, run: u64) -> bool {
+        run == 0 && (matches!(lane, LaneId::Bulk(_)) || !self.has_spare_clusters())
+    }
+
+    /// Returns the position in the node sequence of the first candidate of a lane.
+    fn locate_candidates(&self, table: TableId, lane: LaneId) -> u64 {
+        let offset = match lane {
+            LaneId::Bulk(index) => {
+                let group = usize::from(index) / self.parameters().run_length as usize;
+                self.candidate_count() + group * self.append_quorum()
+            }
+            _ => usize::from(lane.get_stream_set().unwrap_or_default()) * self.candidate_count(),
         };
-        let run_offset = match run {
-            0 => 0,
-            _ => hash_to_integer(&self.get_lane_group(segment.lane)) + (run % (1 << 24)) as usize,
-        };
-        let set = hash_to_integer(&segment.table) + lane_offset + run_offset;
+        (hash_to_integer(&table) + offset) as u64
+    }
+
+    /// Returns one node of every cluster, from `first_position` of the node sequence.
+    fn list_nodes_from(&self, first_position: u64) -> Vec<NodeId> {
         let clusters = &self.config().clusters;
-        let first_position = set as u64 * self.candidate_count() as u64;
         let cluster_count = clusters.len() as u64;
-        let mut order: Vec<NodeId> = (first_position..first_position + cluster_count)
+        (first_position..first_position + cluster_count)
             .map(|position| {
                 let cluster = (position % cluster_count) as u16;
                 let node_count = clusters[usize::from(cluster)].nodes.len() as u64;
@@ -58,11 +85,26 @@ impl Genesis {
                     index: (position / cluster_count % node_count) as u16,
                 }
             })
-            .collect();
-        // Without the rotation, only the clusters at window starts would be first sequencers.
-        let replica_set = &mut order[..self.candidate_count()];
-        replica_set.rotate_left(hash_to_integer(&(set as u64)) % replica_set.len());
-        order
+            .collect()
+    }
+
+    /// Returns one node of every cluster, in the order in which they become holders of `segment`.
+    /// The first `2f + 2` are the replica set of its run.
+    pub fn list_repair_order(&self, segment: SegmentId) -> Vec<NodeId> {
+        let SegmentId { table, lane, index } = segment;
+        let run = index / u64::from(self.parameters().run_length) % (1 << 32);
+        if self.is_run_on_candidates(lane, run) {
+            return self.list_lane_order(table, lane);
+        }
+        let window_index = match lane {
+            LaneId::Stream(index) => {
+                let set_size = u64::from(LaneId::STREAM_SET_SIZE);
+                run * set_size + u64::from(index) % set_size
+            }
+            _ => run + hash_to_integer(&self.get_lane_group(lane)) as u64,
+        };
+        let offset = self.candidate_count() as u64 + window_index * self.append_quorum() as u64;
+        self.list_nodes_from(self.locate_candidates(table, lane) + offset)
     }
 
     /// Returns the nodes that coordinate queries on a table of `row_count` rows in preference to its
@@ -73,19 +115,15 @@ impl Genesis {
         let run_rows = self.geometry().row_capacity(Level::Segment) as u64
             * u64::from(self.parameters().run_length);
         let min_row_count = run_rows * cluster_count.div_ceil(self.append_quorum()) as u64;
-        if cluster_count < 3 * count || row_count < min_row_count {
+        if !self.has_spare_clusters() || row_count < min_row_count {
             return Vec::new();
         }
         self.list_lane_order(table, LaneId::Stream(0))[count..3 * count].to_vec()
     }
 
-    /// Returns the order in which nodes become candidates of a lane: that of its first run. It is
-    /// the same for a table's stream lanes and its late lane.
+    /// Returns the order in which nodes become candidates of a lane. It is the same for the lanes of
+    /// one stream set, and for those of one bulk group.
     pub fn list_lane_order(&self, table: TableId, lane: LaneId) -> Vec<NodeId> {
-        self.list_repair_order(SegmentId {
-            table,
-            lane,
-            index: 0,
-        })
+        self.list_nodes_from(self.locate_candidates(table, lane))
     }
 }

@@ -94,7 +94,8 @@ impl Materializer {
     pub(crate) async fn attest_views(self: Arc<Self>, mut views: LocalViews) {
         let mut retry_times = HashMap::<ViewKey, Instant>::new();
         loop {
-            let lacks_attestation = |views: &Arc<[LocalView]>| views.iter().any(is_unattested);
+            let lacks_attestation =
+                |views: &Arc<[LocalView]>| !views.iter().all(LocalView::is_attested);
             let Ok(candidates) = views.wait_for(lacks_attestation).await.map(|x| x.clone()) else {
                 return;
             };
@@ -119,12 +120,11 @@ impl Materializer {
     fn begin_draft(&self, state: &State, key: ViewKey) -> Option<Draft> {
         let (message, derived_at) = self.build_backfill(state, &key)?;
         let segment = (message.unit).get_segment(state.genesis().geometry(), message.table);
-        let mut signers = state.list_replica_set(segment).ok()?;
-        signers.extend(&state.get_holders(segment)?.nodes);
-        signers.sort_by_cached_key(|node| {
+        let mut signers = state.list_assigned_nodes(segment);
+        // The other replicas may lack the rows, so they must not delay the holders' turns.
+        signers[..state.get_holders(segment)?.nodes.len()].sort_by_cached_key(|node| {
             Digest::hash_value("tallyhouse/view-collector/v1", &(segment, node))
         });
-        signers.dedup();
         let rank = signers.iter().position(|node| *node == self.context.node)?;
         (derived_at.elapsed() >= RANK_DELAY * rank as u32).then(|| Draft {
             key,
@@ -204,8 +204,10 @@ fn lacks_view(unit: &Unit, view: ViewId) -> bool {
         .all(|attestation| attestation.view != view)
 }
 
-fn is_unattested(local: &LocalView) -> bool {
-    lacks_view(&local.unit, local.view.id)
+impl LocalView {
+    pub fn is_attested(&self) -> bool {
+        !lacks_view(&self.unit, self.view.id)
+    }
 }
 
 /// Returns the records that `state` lacks. Validators check `f + 2` signatures for each, so a block
@@ -213,7 +215,7 @@ fn is_unattested(local: &LocalView) -> bool {
 /// so each of its views is attested as soon as it is ready.
 fn list_batches(state: &State, views: &[LocalView]) -> impl Iterator<Item = ViewKey> {
     let mut batches = BTreeMap::<_, Vec<ViewId>>::new();
-    for local in views.iter().filter(|local| is_unattested(local)) {
+    for local in views.iter().filter(|local| !local.is_attested()) {
         let (unit, view) = (local.unit.id, local.view.id);
         if state
             .get_unit(local.table, unit)

@@ -1,15 +1,15 @@
 //! The derivation of a view from a unit. Every holder computes the same bytes.
 
-use rayon::prelude::*;
-use tallyhouse_commit::{Commitment, ProverKey, RowRun, UnblindedCommitment};
-use tallyhouse_primitives::{Geometry, IntSlice, IntVector, Level};
+use tallyhouse_commit::ProverKey;
+use tallyhouse_primitives::{Geometry, IntVector, Level};
 use tallyhouse_schema::{DayRange, UnitInfo, VectorIndex};
 use tallyhouse_storage::{PackedVector, StorageError, UnitReader};
 use tallyhouse_views::{Part, PartBounds, PartTree, ViewRows};
 
 use crate::{
-    PreparedView, ViewData,
-    data::{PartSecret, derive_part_blinder},
+    PreparedView, ViewCommitments, ViewData,
+    commitments::PartCommitter,
+    data::PartSecret,
     rows::{group_rows, sort_rows},
 };
 
@@ -21,16 +21,16 @@ enum SortedRows {
     Groups(Vec<IntVector>),
 }
 
-/// The commitment to one vector of one part, and those to its pages if it is a block.
-type PartCommitment = (Commitment, Vec<UnblindedCommitment>);
-
 impl ViewData {
     /// Derives `view` from a full `unit`, on the current Rayon pool. A view that would be larger
     /// than the unit has no parts, and no cover of it is valid.
+    ///
+    /// Another holder's untrusted `claims` lower the cost if they are right, and are an error if not.
     pub fn derive(
         key: &ProverKey,
         unit: &UnitReader,
         view: &PreparedView,
+        claims: Option<ViewCommitments>,
     ) -> Result<Self, StorageError> {
         let (geometry, table) = (key.geometry(), &view.table_layout);
         let vectors = view.layout.list_vectors(table);
@@ -39,7 +39,7 @@ impl ViewData {
             ViewRows::Permuted(_) => {
                 let mut rows = Vec::from_iter(0..unit.info().row_count);
                 if let Some(vector) = sort_vector {
-                    let codes = unit.gather_vector(vector, &rows)?;
+                    let codes = unit.read_dense_vector(vector)?;
                     sort_rows(&mut rows, codes.as_slice());
                 }
                 SortedRows::Permutation(rows)
@@ -72,19 +72,25 @@ impl ViewData {
         };
         let (mut parts, mut secrets) = keys.cut_parts(geometry, unit.info());
 
-        let seed = unit.derive_seed(view.layout_digest);
-        let commit_vector = |(index, vector): (usize, &VectorIndex)| {
-            let values = read_vector(index)?;
-            Ok(commit_parts(key, &seed, *vector, values.as_slice(), &parts))
+        let committer = PartCommitter {
+            key,
+            seed: unit.derive_seed(view.layout_digest),
+            parts: &parts,
+            vectors: &vectors,
+            read_vector: &read_vector,
         };
-        let columns = (vectors.par_iter().enumerate().map(commit_vector))
-            .collect::<Result<Vec<_>, StorageError>>()?;
-        for (vector, column) in vectors.iter().zip(columns) {
-            for ((part, secret), (commitment, pages)) in
-                parts.iter_mut().zip(&mut secrets).zip(column)
+        let commitments = match claims {
+            Some(claims) => committer.check_commitments(&claims).map(|()| claims)?,
+            None => committer.compute_commitments()?,
+        };
+        let page_counts = Vec::from_iter(parts.iter().map(|part| committer.count_pages(part)));
+        let (mut wholes, mut pages) =
+            (commitments.parts.into_iter(), commitments.pages.into_iter());
+        for vector in &vectors {
+            for ((part, secret), page_count) in parts.iter_mut().zip(&mut secrets).zip(&page_counts)
             {
-                part.commitments.push((*vector, commitment));
-                secret.page_commitments.push(pages.into());
+                (part.commitments).extend(wholes.next().map(|commitment| (*vector, commitment)));
+                (secret.page_commitments).push(pages.by_ref().take(*page_count).collect());
             }
         }
         let groups = match &rows {
@@ -167,41 +173,4 @@ impl SortKeys {
         }
         (parts, secrets)
     }
-}
-
-/// Commits to the `values` of one vector, part by part.
-fn commit_parts(
-    key: &ProverKey,
-    seed: &[u8; 32],
-    vector: VectorIndex,
-    values: IntSlice<'_>,
-    parts: &[Part],
-) -> Vec<PartCommitment> {
-    let geometry = key.geometry();
-    let to_run = |level, start: usize| RowRun {
-        level,
-        offset: 0,
-        values: values.slice(start..start + geometry.row_capacity(level)),
-    };
-    let count_pages = |part: &Part| geometry.fanout() * usize::from(part.level == Level::Block);
-    let (mut runs, mut start) = (Vec::new(), 0);
-    for part in parts {
-        runs.push(to_run(part.level, start));
-        let page_starts = (start..).step_by(geometry.row_capacity(Level::Page));
-        runs.extend((page_starts.take(count_pages(part))).map(|start| to_run(Level::Page, start)));
-        start += geometry.row_capacity(part.level);
-    }
-    let points = key.commit_runs(&runs);
-    let mut remaining = points.as_slice();
-    let (mut unblinded, mut hints) = (Vec::new(), Vec::new());
-    for (index, part) in parts.iter().enumerate() {
-        let (own, rest) = remaining.split_at(1 + count_pages(part));
-        unblinded.push((own[0], derive_part_blinder(seed, index, vector)));
-        hints.push(own[1..].to_vec());
-        remaining = rest;
-    }
-    key.blind_commitments(&unblinded)
-        .into_iter()
-        .zip(hints)
-        .collect()
 }

@@ -6,13 +6,16 @@
 
 mod attestation;
 mod catalog;
+mod commitments;
 mod data;
 mod derive;
+mod exchange;
 mod rows;
 mod service;
 mod store;
 
 pub use attestation::SignViews;
 pub use catalog::PreparedView;
+pub use commitments::ViewCommitments;
 pub use data::ViewData;
 pub use service::{Materializer, start_service};

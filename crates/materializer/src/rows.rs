@@ -94,7 +94,7 @@ pub(crate) fn group_rows(
     }
     vectors.sort_unstable();
     vectors.dedup();
-    let read_vector = |vector: &VectorIndex| Ok((*vector, unit.gather_vector(*vector, &rows)?));
+    let read_vector = |vector: &VectorIndex| Ok((*vector, unit.read_dense_vector(*vector)?));
     let vectors: BTreeMap<_, _> =
         (vectors.par_iter().map(read_vector)).collect::<Result<_, StorageError>>()?;
     let slices = Vec::from_iter((0..table.vector_count() as VectorIndex).map(|vector| {

@@ -19,8 +19,9 @@ use tallyhouse_views::is_attestable;
 use tokio::sync::watch;
 
 use crate::{
-    PreparedView, ViewData,
+    PreparedView, ViewCommitments, ViewData,
     catalog::Catalog,
+    exchange::{Exchange, MIN_POLL_INTERVAL, Step},
     store::{ViewStore, compute_file_id},
 };
 
@@ -113,6 +114,7 @@ pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<A
     });
     let (sender, receiver) = watch::channel(Arc::default());
     (service.context.router).register_method(&service, Materializer::sign_views);
+    (service.context.router).register_method(&service, Materializer::serve_commitments);
     tokio::spawn(service.clone().follow_state(sender));
     for (pool, is_recent) in [(backfill_pool, false), (stream_pool, true)] {
         tokio::spawn(
@@ -197,7 +199,11 @@ impl Materializer {
             let bulk_row_count = bulk_units.map(|x| u64::from(x.unit.row_count)).sum();
             for stored in &units {
                 let unit = stored.unit;
-                if is_attestable(unit.info()) && self.units.get_summary(unit.content).is_some() {
+                let segment = unit.id.get_segment(state.genesis().geometry(), table.id);
+                if is_attestable(unit.info())
+                    && self.units.get_summary(unit.content).is_some()
+                    && !state.can_delete_segment(segment, self.context.node)
+                {
                     let lane = state.find_lane(table.id, unit.id.lane);
                     let lane_row_count = lane.map_or(0, |lane| lane.row_count);
                     let is_bulk = matches!(unit.id.lane, LaneId::Bulk(_));
@@ -230,24 +236,39 @@ impl Materializer {
         is_recent: bool,
         mut views: LocalViews,
     ) {
-        let pool = Arc::new(pool);
+        let (pool, mut exchange) = (Arc::new(pool), Exchange::new());
         loop {
             let candidates = views.borrow_and_update().clone();
-            let Some(local) = candidates
-                .iter()
-                .find(|local| local.is_recent == is_recent && self.is_due(local))
-                .cloned()
-            else {
-                match views.changed().await {
-                    Ok(()) => continue,
-                    Err(_) => return,
+            let is_due = |local: &LocalView| local.is_recent == is_recent && self.is_due(local);
+            let is_ready = |local: &&LocalView| is_due(local) && !exchange.is_waiting(local);
+            let Some(local) = candidates.iter().find(is_ready) else {
+                exchange.prune_waits();
+                if candidates.iter().any(is_due) {
+                    tokio::time::sleep(MIN_POLL_INTERVAL / 4).await;
+                } else if views.changed().await.is_err() {
+                    return;
                 }
+                continue;
             };
-            let (service, pool, file_id) = (self.clone(), pool.clone(), local.file_id);
-            let job = move || pool.install(|| service.prepare_view(&local));
-            let attestation = match tokio::task::spawn_blocking(job).await {
-                Ok(Ok(attestation)) => Some(attestation),
-                error => {
+            let step = match self.files.has_file(local.file_id) {
+                true => Step::Compute,
+                false => exchange.choose_step(&self, local).await,
+            };
+            let (source, claims) = match step {
+                Step::Compute => (None, None),
+                Step::Check(source, claims) => (Some(source), Some(claims)),
+                Step::Wait => continue,
+            };
+            let (service, pool, view) = (self.clone(), pool.clone(), local.clone());
+            let job = move || pool.install(|| service.prepare_view(&view, claims));
+            let attestation = match (tokio::task::spawn_blocking(job).await, source) {
+                (Ok(Ok(attestation)), _) => Some(attestation),
+                (Ok(Err(StorageError::WrongCommitments)), Some(source)) => {
+                    tracing::warn!(%source, "rejected the commitments of a view");
+                    exchange.record_failure(source);
+                    continue;
+                }
+                (error, _) => {
                     tracing::warn!(?error, "cannot derive a view");
                     None
                 }
@@ -255,7 +276,7 @@ impl Materializer {
             let time = Instant::now();
             self.outcomes
                 .lock()
-                .insert(file_id, Outcome { attestation, time });
+                .insert(local.file_id, Outcome { attestation, time });
         }
     }
 
@@ -269,17 +290,22 @@ impl Materializer {
     }
 
     /// Derives and stores a view, unless it has an intact file.
-    fn prepare_view(&self, local: &LocalView) -> Result<ViewAttestation, StorageError> {
+    fn prepare_view(
+        &self,
+        local: &LocalView,
+        claims: Option<ViewCommitments>,
+    ) -> Result<ViewAttestation, StorageError> {
         let key = &self.context.prover_key;
         if let Some(data) = self.files.read_view(local.file_id) {
             return Ok(data.build_attestation(key.geometry(), &local.view));
         }
         let start = Instant::now();
-        let data = ViewData::derive(key, &self.units.open_unit(local.unit.content)?, &local.view)?;
+        let (unit, is_checked) = (self.units.open_unit(local.unit.content)?, claims.is_some());
+        let data = ViewData::derive(key, &unit, &local.view, claims)?;
         self.files.write_view(local.file_id, &data)?;
         let elapsed = start.elapsed();
         self.metrics.derive_seconds.inc_by(elapsed.as_secs_f64());
-        tracing::debug!(unit = ?local.unit.id, view = local.view.id.0, ?elapsed, "derived a view");
+        tracing::debug!(unit = ?local.unit.id, view = local.view.id.0, is_checked, ?elapsed, "derived a view");
         Ok(data.build_attestation(key.geometry(), &local.view))
     }
 }

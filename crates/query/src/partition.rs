@@ -6,7 +6,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_ledger::{Genesis, LaneId, ManifestUnit, SegmentId, Unit, UnitId};
+use tallyhouse_ledger::{LaneId, ManifestUnit, SegmentId, State, Unit, UnitId};
 use tallyhouse_primitives::{Digest, Level, NodeId};
 use tallyhouse_rpc::RpcError;
 
@@ -24,8 +24,8 @@ pub enum UnitGroup {
     BulkGroup { first_lane: LaneId, index: u64 },
     /// The open segment of a bulk lane, after the lane's first run.
     OpenSegment(LaneId),
-    /// The blocks, or the pages, of the open segments of the stream lanes and the late lane.
-    Tail(Level),
+    /// The pages of the lanes of one stream set, or the larger units that their candidates hold.
+    Tail { set: u8, level: Level },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,11 +51,18 @@ pub struct PieceUnits {
 
 impl UnitGroup {
     pub fn is_tail(self) -> bool {
-        matches!(self, Self::Tail(_))
+        matches!(self, Self::Tail { .. })
     }
 }
 
-fn classify_unit(genesis: &Genesis, unit: UnitId, segment: SegmentId) -> UnitGroup {
+fn classify_unit(state: &State, unit: UnitId, segment: SegmentId) -> UnitGroup {
+    let genesis = state.genesis();
+    if let Some(set) = unit.lane.get_stream_set()
+        && (unit.level != Level::Segment || state.is_segment_migrating(segment))
+    {
+        let level = unit.level.min(Level::Block);
+        return UnitGroup::Tail { set, level };
+    }
     let (lane, run) = (
         unit.lane,
         segment.index / u64::from(genesis.parameters().run_length),
@@ -68,10 +75,9 @@ fn classify_unit(genesis: &Genesis, unit: UnitId, segment: SegmentId) -> UnitGro
             index: segment.index,
         },
         (Level::Segment, _) => UnitGroup::Run { lane, run },
-        // A lane's candidates are the replica set of its first run.
-        (_, LaneId::Bulk(_)) if run == 0 => UnitGroup::Run { lane, run },
-        (_, LaneId::Bulk(_)) => UnitGroup::OpenSegment(lane),
-        (level, _) => UnitGroup::Tail(level),
+        // A bulk lane's candidates are the replica set of its first run.
+        _ if run == 0 => UnitGroup::Run { lane, run },
+        _ => UnitGroup::OpenSegment(lane),
     }
 }
 
@@ -84,7 +90,7 @@ pub fn partition_units(query: &AdmittedQuery) -> Result<Vec<PieceUnits>, RpcErro
             .unit
             .id
             .get_segment(state.genesis().geometry(), manifest.table);
-        let group = classify_unit(state.genesis(), stored.unit.id, segment);
+        let group = classify_unit(state, stored.unit.id, segment);
         groups.entry(group).or_default().push(PieceUnit {
             index,
             segment,
@@ -105,35 +111,35 @@ pub fn partition_units(query: &AdmittedQuery) -> Result<Vec<PieceUnits>, RpcErro
 /// Moves the other groups that the stream lanes' candidates hold into the group of their pages, as
 /// long as views make them cheaper to prove again at every version than to send as pieces.
 fn merge_short_groups(query: &AdmittedQuery, groups: &mut BTreeMap<UnitGroup, Vec<PieceUnit>>) {
-    let (geometry, tail) = (
-        query.compiled.circuit().geometry(),
-        UnitGroup::Tail(Level::Page),
-    );
-    let mut remaining_rows = (MAX_MERGED_BLOCKS * geometry.row_capacity(Level::Block)) as f64;
-    let mut merged = Vec::new();
+    let genesis = query.block.state.genesis();
+    let geometry = genesis.geometry();
+    let max_row_count = (MAX_MERGED_BLOCKS * geometry.row_capacity(Level::Block)) as f64;
+    let mut merged = BTreeMap::<u8, (f64, Vec<PieceUnit>)>::new();
     groups.retain(|group, units| {
-        let is_colocated = matches!(
-            group,
-            UnitGroup::Tail(Level::Block)
-                | UnitGroup::Run {
-                    lane: LaneId::Stream(_) | LaneId::Late,
-                    run: 0
-                }
-        );
-        if !is_colocated {
+        let set = match *group {
+            UnitGroup::Tail { set, level } => (level == Level::Block).then_some(set),
+            UnitGroup::Run { lane, run } if genesis.is_run_on_candidates(lane, run) => {
+                lane.get_stream_set()
+            }
+            _ => None,
+        };
+        let Some(set) = set else {
             return true;
-        }
-        let row_count = query.views.estimate_row_count(geometry, units);
-        let is_merged = row_count <= remaining_rows;
+        };
+        let (merged_row_count, merged_units) = merged.entry(set).or_default();
+        let row_count = *merged_row_count + query.views.estimate_row_count(geometry, units);
+        let is_merged = row_count <= max_row_count;
         if is_merged {
-            remaining_rows -= row_count;
-            merged.append(units);
+            *merged_row_count = row_count;
+            merged_units.append(units);
         }
         !is_merged
     });
-    if !merged.is_empty() {
-        let units = groups.entry(tail).or_default();
-        units.append(&mut merged);
+    merged.retain(|_, (_, units)| !units.is_empty());
+    for (set, (_, mut merged_units)) in merged {
+        let level = Level::Page;
+        let units = groups.entry(UnitGroup::Tail { set, level }).or_default();
+        units.append(&mut merged_units);
         units.sort_by_key(|unit| unit.index);
     }
 }

@@ -13,7 +13,9 @@ use tallyhouse_primitives::{Digest, I256, Identity, IntSlice, IntVector, Level, 
 use tallyhouse_schema::{DayRange, EncodedRows, Layout, UnitInfo, VectorIndex, encode_text};
 
 use crate::{
-    Object, Origin, StorageError, Store, WriterRun, concatenate_vectors,
+    Object, Origin, StorageError, Store, WriterRun,
+    block_check::check_block,
+    concatenate_vectors,
     object::{Kind, Metadata},
     packing::pack_vector,
     reader::VectorHints,
@@ -38,6 +40,9 @@ pub struct Append<'a> {
     pub seed: [u8; 32],
     /// Each batch with its writer. The rows must have been checked against `layout`.
     pub batches: &'a [(Identity, EncodedRows)],
+    /// Another node's untrusted [`BuiltUnits::block_hints`], or nothing. Right ones lower the cost,
+    /// and wrong ones fail the append.
+    pub block_hints: &'a [u8],
 }
 
 pub struct BuiltUnits {
@@ -45,6 +50,8 @@ pub struct BuiltUnits {
     pub units: Vec<Unit>,
     /// The new objects. A replica stores them before it signs.
     pub objects: Vec<Object>,
+    /// The unblinded commitments to the completed blocks. As secret as the rows.
+    pub block_hints: Vec<u8>,
 }
 
 /// Computes the units that `append` creates or changes. It reads from `store` and writes nothing.
@@ -55,12 +62,18 @@ pub fn build_units(
     append: &Append<'_>,
 ) -> Result<BuiltUnits, StorageError> {
     let texts = append.batches.iter().flat_map(|(_, rows)| &rows.long_texts);
+    let claimed_points = match append.block_hints {
+        [] => Ok(Vec::new()),
+        bytes => codec::decode(bytes),
+    };
     let mut builder = Builder {
         key,
         store,
         append,
         long_texts: texts.map(|text| (encode_text(text), text)).collect(),
         objects: Vec::new(),
+        block_points: Vec::new(),
+        claimed_points: claimed_points.map_err(|_| StorageError::WrongCommitments)?,
     };
     let row_count: usize = append.batches.iter().map(|(_, rows)| rows.row_count).sum();
     let end_row = append.first_row + row_count as u64;
@@ -70,6 +83,7 @@ pub fn build_units(
     Ok(BuiltUnits {
         units: store.record_corruption(units)?,
         objects: builder.objects,
+        block_hints: codec::encode(&builder.block_points),
     })
 }
 
@@ -79,6 +93,9 @@ struct Builder<'a> {
     append: &'a Append<'a>,
     long_texts: BTreeMap<I256, &'a String>,
     objects: Vec<Object>,
+    /// The hints of every vector of each completed block, in row order.
+    block_points: Vec<UnblindedCommitment>,
+    claimed_points: Vec<UnblindedCommitment>,
 }
 
 /// The part of one batch that falls in a unit.
@@ -210,26 +227,27 @@ impl<'a> Builder<'a> {
         let slices = self.slice_batches(id.first_row..id.first_row + u64::from(row_count));
         let stored_row_count =
             row_count as usize - slices.iter().map(|x| x.rows.len()).sum::<usize>();
-        let vectors = (0..self.append.layout.vector_count() as VectorIndex)
+        let min_task_vectors = MIN_TASK_VALUES.div_ceil(row_count as usize);
+        let (vectors, mut hints): (Vec<_>, Vec<_>) = (0..self.append.layout.vector_count()
+            as VectorIndex)
+            .into_par_iter()
+            .with_min_len(min_task_vectors)
             .map(|vector| join_vector(&pages, &slices, vector))
-            .collect::<Result<Vec<_>, _>>()?;
-        let runs = Vec::from_iter(
-            vectors
-                .iter()
-                .flat_map(|(values, _)| self.list_runs(id, stored_row_count, values.as_slice())),
-        );
-        let points = self.key.commit_runs(&runs);
-        let points = points.par_chunks(runs.len() / vectors.len());
-        let first_page = stored_row_count / self.key.geometry().row_capacity(Level::Page);
-        let vectors: Vec<_> = (vectors.into_par_iter().zip(points))
-            .with_min_len(MIN_TASK_VALUES.div_ceil(row_count as usize))
-            .map(|((values, mut hints), points)| {
-                extend_hints(&mut hints, id.level, first_page, points.to_vec());
-                (pack_vector(values.as_slice()), hints)
-            })
-            .collect();
+            .collect::<Result<_, _>>()?;
+        let vectors = Vec::from_iter(vectors.iter().map(IntVector::as_slice));
+        match self.claimed_points.get(self.block_points.len()..) {
+            Some(claims @ [_, ..]) if id.level == Level::Block => {
+                hints = check_block(self.key, id, &vectors, claims)?;
+            }
+            _ => self.commit_vectors(id, stored_row_count, &vectors, &mut hints),
+        }
+        if id.level == Level::Block {
+            (self.block_points).extend(hints.iter().flat_map(VectorHints::iter_points));
+        }
+        let vectors = vectors.into_par_iter().with_min_len(min_task_vectors);
+        let packed: Vec<_> = vectors.map(pack_vector).collect();
         let (mut sections, mut packings, mut unblinded) = (Vec::new(), Vec::new(), Vec::new());
-        for ((packing, bytes), hints) in vectors {
+        for ((packing, bytes), hints) in packed.into_iter().zip(hints) {
             packings.push(packing);
             unblinded.push(hints.block.map_or(hints.pages[0], |[block, _]| block));
             sections.extend([bytes, codec::encode(&hints)]);
@@ -292,6 +310,23 @@ impl<'a> Builder<'a> {
                     }
                 }
             }
+        }
+    }
+
+    /// Adds the new rows of `vectors` to the `hints` of their first `stored_row_count` rows.
+    fn commit_vectors(
+        &self,
+        id: UnitId,
+        stored_row_count: usize,
+        vectors: &[IntSlice<'_>],
+        hints: &mut [VectorHints],
+    ) {
+        let list_runs = |values| self.list_runs(id, stored_row_count, values);
+        let runs = Vec::from_iter(vectors.iter().copied().flat_map(list_runs));
+        let points = self.key.commit_runs(&runs);
+        let first_page = stored_row_count / self.key.geometry().row_capacity(Level::Page);
+        for (hints, points) in (hints.iter_mut()).zip(points.chunks(runs.len() / vectors.len())) {
+            extend_hints(hints, id.level, first_page, points.to_vec());
         }
     }
 

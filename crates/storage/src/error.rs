@@ -13,6 +13,8 @@ pub enum StorageError {
     Corrupt { digest: Digest, reason: String },
     #[error("object {digest:?} has no {part}")]
     NoSuchPart { digest: Digest, part: String },
+    #[error("another node's commitments do not match the rows")]
+    WrongCommitments,
     #[error("the disk is full; saved rows are intact, and writes resume when space is freed: {0}")]
     DiskFull(io::Error),
     #[error("cannot access the data directory: {0}")]

@@ -9,6 +9,7 @@
 
 mod append;
 mod batch;
+mod block_check;
 mod disk;
 mod error;
 #[cfg(feature = "testing")]

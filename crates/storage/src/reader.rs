@@ -16,7 +16,12 @@ use tallyhouse_commit::{UnblindedCommitment, UnitHint, derive_blinder};
 use tallyhouse_primitives::{Digest, I256, Identity, IntSlice, IntVector, Level, codec};
 use tallyhouse_schema::{UnitInfo, VectorIndex};
 
-use crate::{Object, StorageError, Store, StoredVector, object::Kind, packing::Packing};
+use crate::{
+    Object, StorageError, Store, StoredVector, concatenate_vectors, object::Kind, packing::Packing,
+};
+
+/// From this share of a unit's rows on, decoding all of them costs less than decoding each alone.
+const DENSE_GATHER_DIVISOR: usize = 8;
 
 /// Consecutive rows from one writer.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,7 +120,15 @@ impl UnitReader<'_> {
         Ok(UnitVector { parts })
     }
 
-    /// Returns the values of `vector` at `rows`, and decodes no others.
+    /// Returns all values of `vector` as one array.
+    pub fn read_dense_vector(&self, vector: VectorIndex) -> Result<IntVector, StorageError> {
+        let parts = self.parts.iter().map(|part| part.read_values(vector));
+        let parts: Vec<_> = self.store.record_corruption(parts.collect())?;
+        let parts = Vec::from_iter(parts.iter().map(StoredVector::as_slice));
+        Ok(concatenate_vectors(&parts))
+    }
+
+    /// Returns the values of `vector` at `rows`.
     ///
     /// # Panics
     ///
@@ -125,6 +138,9 @@ impl UnitReader<'_> {
         vector: VectorIndex,
         rows: &[u32],
     ) -> Result<IntVector, StorageError> {
+        if rows.len() >= self.info.row_count as usize / DENSE_GATHER_DIVISOR {
+            return Ok(select_rows(self.read_dense_vector(vector)?, rows));
+        }
         let part_row_count = self.info.row_count as usize / self.parts.len();
         let (mut min, mut max) = (I256::ZERO, I256::ZERO);
         let mut sections = Vec::with_capacity(self.parts.len());
@@ -197,6 +213,19 @@ impl UnitReader<'_> {
             runs.extend(self.store.record_corruption(part.read_writers())?);
         }
         Ok(runs)
+    }
+}
+
+fn select_rows(vector: IntVector, rows: &[u32]) -> IntVector {
+    fn select<T: Copy>(values: &[T], rows: &[u32]) -> Vec<T> {
+        rows.iter().map(|row| values[*row as usize]).collect()
+    }
+    match vector {
+        IntVector::U8(values) => IntVector::U8(select(&values, rows)),
+        IntVector::U16(values) => IntVector::U16(select(&values, rows)),
+        IntVector::I32(values) => IntVector::I32(select(&values, rows)),
+        IntVector::I64(values) => IntVector::I64(select(&values, rows)),
+        IntVector::Wide(values) => IntVector::Wide(select(&values, rows)),
     }
 }
 

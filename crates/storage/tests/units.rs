@@ -6,11 +6,11 @@ use std::{
 };
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tallyhouse_commit::ProverKey;
+use tallyhouse_commit::{ProverKey, UnblindedCommitment};
 use tallyhouse_curve::{CompressedPoint, G1Projective};
 use tallyhouse_fuzz::fuzz_decoder;
 use tallyhouse_ledger::{LaneId, TableId, Unit};
-use tallyhouse_primitives::{Geometry, I256, Identity, IntVector, Level};
+use tallyhouse_primitives::{Geometry, I256, Identity, IntVector, Level, codec};
 use tallyhouse_schema::{
     Column, DataType, Dictionaries, Dictionary, EncodedRows, Layout, Role, RowBatch, TableSchema,
     Value,
@@ -70,6 +70,18 @@ fn build_chunk(
     units: &[Arc<Unit>],
     batches: &[(Identity, EncodedRows)],
 ) -> BuiltUnits {
+    let built = build_with_hints(store, units, batches, &[]).unwrap();
+    let checked = build_with_hints(store, units, batches, &built.block_hints).unwrap();
+    assert_eq!(checked.units, built.units);
+    built
+}
+
+fn build_with_hints(
+    store: &Store,
+    units: &[Arc<Unit>],
+    batches: &[(Identity, EncodedRows)],
+    block_hints: &[u8],
+) -> Result<BuiltUnits, StorageError> {
     let open_start = units.partition_point(|unit| unit.id.level == Level::Segment);
     let append = Append {
         table: TableId(0),
@@ -80,8 +92,9 @@ fn build_chunk(
         layout: &Layout::new(&build_schema()),
         seed: [7; 32],
         batches,
+        block_hints,
     };
-    build_units(&KEY, store, &append).unwrap()
+    build_units(&KEY, store, &append)
 }
 
 /// Checks a unit's rows, commitments, hints, texts and writers against all appended batches.
@@ -173,6 +186,26 @@ fn every_version_of_every_unit_is_readable_after_reopening() {
         BTreeSet::from_iter(commitments.iter().map(|point| point.0)).len(),
         commitments.len()
     );
+}
+
+#[test]
+fn wrong_block_hints_are_refused() {
+    let store = open_memory_store(&MemoryDisk::default());
+    let (batches, built) = build_first_chunk(1_100);
+    let points: Vec<UnblindedCommitment> = codec::decode(&built.block_hints).unwrap();
+    let change_point = |index: usize| {
+        let mut changed = points.clone();
+        changed[index] += points[0];
+        codec::encode(&changed)
+    };
+    let malformed = [
+        codec::encode(&points[..points.len() - 1].to_vec()),
+        vec![1; 9],
+    ];
+    for hints in (0..points.len()).map(change_point).chain(malformed) {
+        let result = build_with_hints(&store, &[], &batches, &hints);
+        assert!(matches!(result, Err(StorageError::WrongCommitments)));
+    }
 }
 
 #[test]

@@ -30,7 +30,7 @@ const SECRET_ID: i64 = 7_777_777_777_123;
 const SECRET_DWELL: i64 = 1_987_654_321;
 const SECRET_NOTES: [&str; 2] = ["short secret", "longer than thirty bytes"];
 
-const NODE_METHODS: [&str; 9] = [
+const NODE_METHODS: [&str; 10] = [
     ProvePiece::METHOD,
     ReadTexts::METHOD,
     FetchObject::METHOD,
@@ -40,9 +40,13 @@ const NODE_METHODS: [&str; 9] = [
     GetCandidate::METHOD,
     ForwardRecord::METHOD,
     "/tallyhouse.v1.Views/Sign",
+    "/tallyhouse.v1.Views/GetCommitments",
 ];
 pub const TAIL_PIECE: PieceId = PieceId {
-    group: UnitGroup::Tail(Level::Page),
+    group: UnitGroup::Tail {
+        set: 0,
+        level: Level::Page,
+    },
     segment: None,
 };
 

@@ -82,7 +82,10 @@ async fn mutated_requests_leave_the_nodes_intact() {
 
     let request = fixture.sign_request(&fixture.owner, &snapshot, &build_plan());
     let piece = PieceId {
-        group: UnitGroup::Tail(Level::Page),
+        group: UnitGroup::Tail {
+            set: 0,
+            level: Level::Page,
+        },
         segment: None,
     };
     let (signed, digests) = (Arc::new(request.request.clone()), [[1; 32]].into());
@@ -236,6 +239,7 @@ async fn mutated_requests_leave_the_nodes_intact() {
         height,
         seed: [0; 32],
         batches: vec![sign_batch(info)],
+        block_hints: Default::default(),
     };
     send_mutations(
         &fixture.open_node_pool(state.get_sequencer()),

@@ -3,6 +3,7 @@
 //! includes them, and neither duplicates rows when it retries.
 
 mod encoder;
+mod lane_choice;
 mod load;
 mod outcome;
 mod receipt;

@@ -11,6 +11,8 @@ use crate::ClientError;
 pub struct BatchReceipt {
     pub lane: LaneId,
     pub row_count: u32,
+    /// The rows that `lane` has at `height`.
+    pub lane_row_count: u64,
     /// The height and timestamp of a finalized header whose state contains the batch.
     pub height: u64,
     pub timestamp_ms: u64,

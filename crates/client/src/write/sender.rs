@@ -374,6 +374,7 @@ impl SessionTask {
             let _ = reply.send(Ok(BatchReceipt {
                 lane: self.config.lane,
                 row_count: info.row_count,
+                lane_row_count: proven.lane.row_count,
                 height: proven.header.height,
                 timestamp_ms: proven.header.timestamp_ms,
                 head: head.clone(),

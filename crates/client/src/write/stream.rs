@@ -19,6 +19,7 @@ use tokio::sync::Semaphore;
 
 use super::{
     encoder::{BatchCutter, TableEncoder, convert_batch_error},
+    lane_choice::LaneChoice,
     outcome::{BatchOutcome, BatchReceipt, WriteError, insert_range},
     sender::BatchSender,
 };
@@ -47,6 +48,7 @@ pub struct PendingWrite {
     parts: Vec<WritePart>,
     outcomes: Vec<BoxFuture<'static, BatchOutcome>>,
     newest_day: Arc<AtomicI64>,
+    lane_choice: Arc<Mutex<LaneChoice>>,
 }
 
 struct LaneSession {
@@ -59,7 +61,7 @@ struct LaneSession {
 /// Writes to one table. Concurrent calls are pipelined, so share one writer and keep it open.
 pub struct TableWriter {
     encoder: Arc<TableEncoder>,
-    stream_lane: LaneId,
+    lane_choice: Arc<Mutex<LaneChoice>>,
     sessions: Mutex<BTreeMap<LaneId, LaneSession>>,
     buffer: Arc<Semaphore>,
     /// The newest day that the table is known to have.
@@ -108,7 +110,7 @@ impl TableWriter {
         let encoder = TableEncoder::open(session, name, timeout).await?;
         let lane_count = session.genesis().parameters().stream_lane_count;
         Ok(Self {
-            stream_lane: LaneId::Stream(rand::random_range(0..lane_count)),
+            lane_choice: Arc::new(Mutex::new(LaneChoice::new(lane_count, &mut rand::rng()))),
             sessions: Mutex::default(),
             buffer: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
             newest_day: Arc::new(AtomicI64::new(encoder.table.head.days.last.into())),
@@ -130,7 +132,7 @@ impl TableWriter {
     /// rows go to the late lane, so different blocks can save the parts. An error saves nothing.
     pub async fn submit_rows(&self, rows: RowBatch) -> Result<PendingWrite, ClientError> {
         let is_late = self.classify_rows(&rows)?;
-        let mut parts = [self.stream_lane, LaneId::Late].map(|lane| LaneRows {
+        let mut parts = [self.get_stream_lane(), LaneId::Late].map(|lane| LaneRows {
             lane,
             indexes: Vec::new(),
             rows: RowBatch {
@@ -162,7 +164,7 @@ impl TableWriter {
         let lane = if has_late_rows {
             LaneId::Late
         } else {
-            self.stream_lane
+            self.get_stream_lane()
         };
         let row_count = rows.row_count();
         let batches = self.cut_batches(LaneRows {
@@ -183,6 +185,10 @@ impl TableWriter {
             .wait_for_receipts()
             .await?
             .pop())
+    }
+
+    fn get_stream_lane(&self) -> LaneId {
+        self.lane_choice.lock().get_lane()
     }
 
     /// Validates `rows`, and returns for each whether it would widen a stream lane's day bounds.
@@ -247,6 +253,7 @@ impl TableWriter {
             parts: Vec::new(),
             outcomes: Vec::new(),
             newest_day: self.newest_day.clone(),
+            lane_choice: self.lane_choice.clone(),
         };
         for (lane, indexes, batch) in packed {
             let permit = self
@@ -313,6 +320,7 @@ impl PendingWrite {
                 Ok(receipt) => {
                     self.newest_day
                         .fetch_max(receipt.head.days.last.into(), Ordering::Relaxed);
+                    (self.lane_choice.lock()).record_receipt(&receipt, &mut rand::rng());
                     receipts.push(receipt);
                     &mut saved_rows
                 }

@@ -50,7 +50,8 @@ impl<'a> Msm<'a> {
 
 /// Evaluates `msms` on the calling thread. One call for many MSMs is faster than one call each.
 ///
-/// For bases outside G1, only the G1 component of a result is specified.
+/// For bases outside G1, only the G1 component of a result is specified, unless every scalar is 0
+/// or 1.
 pub fn compute_msms(msms: &[Msm<'_>]) -> Vec<G1Projective> {
     #[cfg(target_arch = "x86_64")]
     if let Some(ifma) = crate::ifma::Ifma::detect() {

@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use tallyhouse_ledger::{ChunkHeader, Lane, Rejection, State, StateReader, Unit};
 use tallyhouse_primitives::{Digest, Level, NodeId, Signature};
 use tallyhouse_rpc::{Misbehavior, RpcError, messages::ingest::ProposeChunk};
@@ -36,6 +37,8 @@ pub(super) struct SignedChunk {
     pub signature: Signature,
     pub signed_at_ms: u64,
     pub end: LanePrefix,
+    /// For [`ProposeChunk::block_hints`].
+    pub block_hints: Bytes,
 }
 
 /// A lane up to the end of some chunk.
@@ -69,7 +72,12 @@ pub(crate) async fn handle_proposal(
         )));
     }
     ChunkCapacity::new(&state, proposal.table)?.check_batches(&proposal.batches)?;
-    let byte_count = proposal.batches.iter().map(count_buffered_bytes).sum();
+    let byte_count = proposal
+        .batches
+        .iter()
+        .map(count_buffered_bytes)
+        .sum::<usize>()
+        + proposal.block_hints.len();
     let permit = node
         .proposal_budget
         .reserve_bytes(proposal.lane, byte_count)?;
@@ -186,7 +194,11 @@ pub(super) async fn sign_chunk(
     let (owner, prefix) = (node.clone(), open_units.clone());
     let parent_digest = proposal.parent;
     let build = move || build_chunk(&owner, &state, &proposal, &prefix);
-    let BuiltUnits { mut units, objects } = node.executor.run_compute(lane, build).await?;
+    let BuiltUnits {
+        mut units,
+        objects,
+        block_hints,
+    } = node.executor.run_compute(lane, build).await?;
     if !node.is_misbehaving(Misbehavior::DropData) {
         node.write_objects(objects).await?;
     }
@@ -223,6 +235,7 @@ pub(super) async fn sign_chunk(
             sequences,
         },
         header,
+        block_hints: block_hints.into(),
     });
     active
         .shared
@@ -292,6 +305,7 @@ fn build_chunk(
         layout: &Layout::new(&definition.schema),
         seed,
         batches: &batches,
+        block_hints: &proposal.block_hints,
     };
     build_units(&node.context.prover_key, &node.store, &append).map_err(convert_storage_error)
 }

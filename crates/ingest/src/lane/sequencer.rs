@@ -2,8 +2,13 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use tallyhouse_ledger::{Lane, LaneId, State};
-use tallyhouse_rpc::{Misbehavior, messages::ingest::ProposeChunk};
+use tallyhouse_primitives::Level;
+use tallyhouse_rpc::{
+    Misbehavior,
+    messages::ingest::{MAX_BLOCK_HINT_BYTES, ProposeChunk},
+};
 use tokio::time::Instant;
 
 use super::{
@@ -74,7 +79,7 @@ impl Sequencer {
             return None;
         }
         self.next_chunk_time = Some(Instant::now() + interval);
-        let proposal = Arc::new(ProposeChunk {
+        let mut proposal = Arc::new(ProposeChunk {
             table: lane.table,
             lane: lane.id,
             epoch: lane.epoch,
@@ -84,14 +89,26 @@ impl Sequencer {
             height: node.get_state().header().height,
             seed: node.executor.generate_seed(),
             batches,
+            block_hints: Bytes::new(),
         });
         if node.is_misbehaving(Misbehavior::Slow) {
             tokio::time::sleep(SLOW_DELAY).await;
         }
-        // The replicas compute the chunk at the same time as this node.
-        let signatures = request_signatures(node, active, lane, &proposal);
-        match sign_chunk(node, active, proposal).await {
+        // The replicas compute pages at the same time as this node, and check its blocks afterwards.
+        let row_count: u64 = (proposal.batches.iter())
+            .map(|batch| u64::from(batch.info.row_count))
+            .sum();
+        let block_bits = state.genesis().geometry().row_bits(Level::Block);
+        let signatures = (first_row >> block_bits == (first_row + row_count) >> block_bits)
+            .then(|| request_signatures(node, active, lane, &proposal));
+        match sign_chunk(node, active, proposal.clone()).await {
             Ok(chunk) => {
+                let signatures = signatures.unwrap_or_else(|| {
+                    if chunk.block_hints.len() <= MAX_BLOCK_HINT_BYTES {
+                        Arc::make_mut(&mut proposal).block_hints = chunk.block_hints.clone();
+                    }
+                    request_signatures(node, active, lane, &proposal)
+                });
                 self.pipeline.push_back(chunk.clone());
                 node.spawn_task(certify_chunk(
                     node.clone(),

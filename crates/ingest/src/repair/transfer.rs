@@ -3,7 +3,7 @@
 use std::{ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tallyhouse_ledger::{SegmentId, State, TableId, Unit};
+use tallyhouse_ledger::{TableId, Unit};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{
     Misbehavior, RpcError,
@@ -14,18 +14,6 @@ use tallyhouse_storage::{Object, ObjectMap};
 use crate::node::Node;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// Returns the holders of `segment`, followed by the other nodes of its replica set.
-fn list_assigned_nodes(state: &State, segment: SegmentId) -> Vec<NodeId> {
-    let mut nodes = state
-        .get_holders(segment)
-        .map(|holders| holders.nodes.clone())
-        .unwrap_or_default();
-    let mut replicas = state.list_replica_set(segment).unwrap_or_default();
-    replicas.retain(|replica| !nodes.contains(replica));
-    nodes.extend(replicas);
-    nodes
-}
 
 pub(crate) async fn handle_fetch(
     node: Arc<Node>,
@@ -42,7 +30,7 @@ pub(crate) async fn handle_fetch(
         return Ok(None);
     };
     let segment = summary.origin.get_segment(state.genesis().geometry());
-    if !peer.is_some_and(|peer| list_assigned_nodes(&state, segment).contains(&peer)) {
+    if !peer.is_some_and(|peer| state.list_assigned_nodes(segment).contains(&peer)) {
         return Err(RpcError::denied(format!(
             "the caller is not assigned to segment {segment}"
         )));
@@ -125,7 +113,7 @@ pub(crate) async fn download_units(
     };
     let state = node.get_state();
     let segment = first.id.get_segment(state.genesis().geometry(), table);
-    let mut sources = list_assigned_nodes(&state, segment);
+    let mut sources = state.list_assigned_nodes(segment);
     if let Some(holders) = state.get_holders(segment) {
         sources[..holders.nodes.len()].rotate_left(node.draw_index(holders.nodes.len()));
         // A node that was reported lost may be back, with the only copy.

@@ -61,6 +61,7 @@ impl Fixture {
             height: self.get_state().header().height,
             seed: [1; 32],
             batches,
+            block_hints: Default::default(),
         };
         self.network
             .create_pool(Some(caller))

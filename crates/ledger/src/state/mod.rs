@@ -224,6 +224,33 @@ impl State {
         Ok(holders.select_replica_set(&self.genesis, &lane, segment))
     }
 
+    /// Returns the holders of `segment`, followed by the other nodes of its replica set.
+    pub fn list_assigned_nodes(&self, segment: SegmentId) -> Vec<NodeId> {
+        let holders = self.get_holders(segment);
+        let mut nodes = holders.map_or_else(Vec::new, |holders| holders.nodes.clone());
+        let mut replicas = self.list_replica_set(segment).unwrap_or_default();
+        replicas.retain(|replica| !nodes.contains(replica));
+        nodes.extend(replicas);
+        nodes
+    }
+
+    /// Returns whether a full `segment` is still on its lane's candidates, because too few nodes of
+    /// its replica set have attested it.
+    pub fn is_segment_migrating(&self, segment: SegmentId) -> bool {
+        let lane = self.find_lane(segment.table, segment.lane);
+        let Some((lane, holders)) = lane.zip(self.get_holders(segment)) else {
+            return false;
+        };
+        let mut candidates = (holders.nodes.iter()).filter(|node| lane.candidates.contains(node));
+        if candidates.clone().next().is_none() {
+            return false;
+        }
+        let replica_set = holders.select_replica_set(&self.genesis, &lane, segment);
+        let assigned = (holders.nodes.iter()).filter(|node| replica_set.contains(node));
+        assigned.count() < self.genesis.append_quorum()
+            && candidates.any(|node| !replica_set.contains(node))
+    }
+
     /// Returns whether `node` may delete its copy of saved rows of `segment`: the table was
     /// dropped, or the node is neither holder nor replica and `f + 2` others hold the segment.
     ///

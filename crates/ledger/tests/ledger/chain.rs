@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyhouse_ledger::{testing::*, *};
-use tallyhouse_primitives::Digest;
+use tallyhouse_primitives::{Digest, NodeId};
 
 use crate::fixture::*;
 
@@ -218,9 +218,12 @@ fn replica_sets_have_distinct_clusters_and_spread_evenly() {
             let clusters = BTreeSet::from_iter(order.iter().map(|node| node.cluster));
             assert_eq!(clusters.len(), genesis.cluster_count());
             let lane = Lane::new(&genesis, table, LaneId::Bulk(index));
-            sequencer_clusters.insert(lane.get_sequencer().cluster);
-            for node in lane.candidates {
-                *set_counts.entry(node).or_insert(0) += 1;
+            for index in index..index + group_size {
+                let sequencer = Lane::new(&genesis, table, LaneId::Bulk(index)).get_sequencer();
+                sequencer_clusters.insert(sequencer.cluster);
+            }
+            for node in &lane.candidates[..genesis.append_quorum()] {
+                *set_counts.entry(*node).or_insert(0) += 1;
             }
         }
         assert_eq!(set_counts.len(), genesis.list_nodes().count());
@@ -239,6 +242,16 @@ fn replica_sets_have_distinct_clusters_and_spread_evenly() {
                 index,
             })
         };
+        let list_candidates = |lane| Lane::new(&genesis, table, lane).candidates;
+        let is_disjoint = |nodes: &[NodeId]| {
+            let candidates = list_candidates(STREAM);
+            nodes.iter().all(|node| !candidates.contains(node))
+        };
+        assert!(is_disjoint(&list_candidates(LaneId::Stream(2))));
+        assert_eq!(
+            is_disjoint(&get_order(0)[..genesis.candidate_count()]),
+            cluster_count == 60
+        );
         assert_eq!(get_order(8), get_order(15));
         assert_ne!(get_order(15), get_order(16));
     }

@@ -10,7 +10,7 @@ use tallyhouse_ledger::{
     ViewId,
     testing::{TestChain, build_genesis_config, derive_user_key},
 };
-use tallyhouse_materializer::{PreparedView, ViewData};
+use tallyhouse_materializer::{PreparedView, ViewCommitments, ViewData};
 use tallyhouse_plan::{
     Aggregate, AggregateFunction, Expr, QueryPlan, QueryResult, StepFunction, ViewDefinition,
     ViewKind,
@@ -20,7 +20,7 @@ use tallyhouse_schema::{
     Column, ColumnIndex, DataType, EncodedRows, Layout, MICROSECONDS_PER_DAY, Role, RowBatch,
     TableSchema, Value,
 };
-use tallyhouse_storage::{Append, Store, UnitVector, build_units};
+use tallyhouse_storage::{Append, StorageError, Store, UnitVector, build_units};
 use tallyhouse_verifier::{
     ANSWER_FORMAT_VERSION, Answer, AnswerError, CompiledQuery, NoCache, Piece, verify_answer,
 };
@@ -192,6 +192,7 @@ impl Fixture {
             layout: &layout,
             seed: [7; 32],
             batches: &[(owner.identity(), rows.clone())],
+            block_hints: &[],
         };
         let built = build_units(&KEY, &store, &append).unwrap();
         store.insert_objects(&built.objects).unwrap();
@@ -222,7 +223,7 @@ impl Fixture {
             chain.execute_operation(&owner, operation).unwrap();
             let mut attest_unit = |unit: &Unit| {
                 let reader = store.open_unit(unit.content).unwrap();
-                let data = ViewData::derive(&KEY, &reader, &view).unwrap();
+                let data = ViewData::derive(&KEY, &reader, &view, None).unwrap();
                 let views = vec![data.build_attestation(GEOMETRY, &view)];
                 let message = ViewBackfill {
                     table,
@@ -264,8 +265,19 @@ impl Fixture {
             &KEY,
             &self.store.open_unit(self.units[0].content).unwrap(),
             &view,
+            None,
         )
         .unwrap()
+    }
+
+    /// Derives `view` from the first segment, with another holder's `claims`.
+    pub fn check_view(
+        &self,
+        view: &PreparedView,
+        claims: ViewCommitments,
+    ) -> Result<ViewData, StorageError> {
+        let unit = self.store.open_unit(self.units[0].content).unwrap();
+        ViewData::derive(&KEY, &unit, view, Some(claims))
     }
 
     pub fn compile_query(&self, plan: &QueryPlan) -> CompiledQuery {

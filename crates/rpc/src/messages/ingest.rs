@@ -11,6 +11,8 @@ use crate::Rpc;
 
 /// The limit on a message that carries batches: their rows, and room for the rest.
 const MAX_BATCH_MESSAGE_BYTES: usize = 25 << 20;
+/// The limit on [`ProposeChunk::block_hints`].
+pub const MAX_BLOCK_HINT_BYTES: usize = 4 << 20;
 /// The limit on [`FetchObject::length`].
 pub const MAX_FETCH_BYTES: usize = 4 << 20;
 
@@ -131,8 +133,8 @@ impl Rpc for GetReceipt {
     type Response = ReceiptProof;
 }
 
-/// A sequencer's request to check, store and sign a chunk. It carries no commitments: the replica
-/// computes the `ChunkHeader` from the rows and returns its signature of that.
+/// A sequencer's request to check, store and sign a chunk. The replica builds the `ChunkHeader`
+/// from the rows, and returns its signature of that.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ProposeChunk {
     pub table: TableId,
@@ -145,11 +147,14 @@ pub struct ProposeChunk {
     /// The secret from which the chunk's blinders derive.
     pub seed: [u8; 32],
     pub batches: Vec<Batch>,
+    /// The sequencer's unblinded commitments to the blocks that the chunk completes, which cost less
+    /// to check than to compute. If it is empty, the replica computes them.
+    pub block_hints: Bytes,
 }
 
 impl Rpc for ProposeChunk {
     const METHOD: &'static str = "/tallyhouse.v1.Ingest/ProposeChunk";
-    const MAX_REQUEST_BYTES: usize = MAX_BATCH_MESSAGE_BYTES;
+    const MAX_REQUEST_BYTES: usize = MAX_BATCH_MESSAGE_BYTES + MAX_BLOCK_HINT_BYTES;
     const MAX_CONCURRENT_REQUESTS: usize = 256;
     const REQUIRES_NODE_KEY: bool = true;
     type Response = Signature;

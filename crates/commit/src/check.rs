@@ -1,0 +1,292 @@
+//! The check of another node's commitments against the rows, at a fraction of their cost.
+//!
+//! All pages share their bases, so a random combination of any number of pages takes one page-sized
+//! MSM. A block's commitment is the sum of its pages' times their secrets, and its term of a segment
+//! is the block's times one more secret, so pairings check both without reading a row.
+
+use rand::{Rng, RngExt};
+use tallyhouse_curve::{
+    CurveAffine, G1Affine, G2Affine, Msm, compute_msms, decompress_points, is_pairing_product_one,
+    normalize_points,
+};
+use tallyhouse_field::{Field, Scalar, ScalarExt};
+use tallyhouse_primitives::{I256, IntSlice, Level};
+
+use crate::{Commitment, ProverKey, UnblindedCommitment, reference_string::get_secret_range};
+
+/// A random subset's sum reveals a point outside G1 with a probability of at least one half.
+const SUBSET_COUNT: usize = 64;
+const LIMB_BITS: u32 = 32;
+const WIDE_LIMB_COUNT: usize = 8;
+
+/// Collects claimed commitments. If [`Self::verify`] accepts, each is exactly the point that
+/// [`ProverKey::commit_runs`] returns, except with a probability of about `2^-63`.
+///
+/// The weights are fresh secrets of the checking node, so a forger cannot search for a false claim
+/// that passes: each attempt takes a request.
+pub struct CommitmentCheck<'a> {
+    key: &'a ProverKey,
+    /// The weighted sum of all pages, as the sums of the values' 32-bit limbs.
+    limb_sums: Vec<Vec<i128>>,
+    /// The weighted points to pair with each secret, and last the claims.
+    terms: Vec<(Vec<G1Affine>, Vec<Scalar>)>,
+}
+
+impl<'a> CommitmentCheck<'a> {
+    pub fn new(key: &'a ProverKey) -> Self {
+        Self {
+            key,
+            limb_sums: Vec::new(),
+            terms: vec![Default::default(); key.verifier_key().g2_secrets.len() + 1],
+        }
+    }
+
+    /// Claims that `pages` are the commitments to the consecutive pages of `values`.
+    ///
+    /// # Panics
+    ///
+    /// If `values` is longer than those pages.
+    pub fn add_pages(&mut self, values: IntSlice<'_>, pages: &[UnblindedCommitment]) {
+        let page_rows = self.key.geometry().row_capacity(Level::Page);
+        assert!(values.len() <= pages.len() * page_rows);
+        for (index, page) in pages.iter().enumerate() {
+            let weight = self.add_claim(*page);
+            match values.slice(index * page_rows..(index + 1) * page_rows) {
+                IntSlice::U8(values) => self.add_limbs(0, weight, values, i64::from),
+                IntSlice::U16(values) => self.add_limbs(0, weight, values, i64::from),
+                IntSlice::I32(values) => self.add_limbs(0, weight, values, i64::from),
+                IntSlice::I64(values) => {
+                    self.add_limbs(0, weight, values, |value| (value as u32).into());
+                    self.add_limbs(1, weight, values, |value| value >> LIMB_BITS);
+                }
+                IntSlice::Wide(values) => {
+                    for limb in 0..WIDE_LIMB_COUNT {
+                        let shift = |value: I256| value >> (limb as u32 * LIMB_BITS);
+                        self.add_limbs(limb, weight, values, |value| {
+                            match limb + 1 == WIDE_LIMB_COUNT {
+                                true => shift(value).as_i64(),
+                                false => shift(value).as_u32().into(),
+                            }
+                        });
+                    }
+                }
+            }
+        }
+    }
+
+    /// Claims that `whole` commits to a unit of `level` that has `parts`, of the level below, from
+    /// the index `first_part` on, and zeros elsewhere.
+    ///
+    /// # Soundness
+    ///
+    /// Each of `parts` must be known to be right, or be claimed in this check.
+    ///
+    /// # Panics
+    ///
+    /// If `level` is that of pages, or the parts extend past the unit.
+    pub fn add_parts(
+        &mut self,
+        level: Level,
+        first_part: usize,
+        parts: &[UnblindedCommitment],
+        whole: UnblindedCommitment,
+    ) {
+        assert!(level != Level::Page);
+        let weight = Scalar::from(self.add_claim(whole));
+        let terms = &mut self.terms[get_secret_range(self.key.geometry(), level)];
+        for ((points, weights), part) in terms[first_part..][..parts.len()].iter_mut().zip(parts) {
+            points.push(part.0);
+            weights.push(weight);
+        }
+    }
+
+    /// Returns a check of the claims of both.
+    pub fn merge(mut self, other: Self) -> Self {
+        for (limb, other_sums) in other.limb_sums.iter().enumerate() {
+            let sums = self.get_limb_sums(limb).iter_mut();
+            sums.zip(other_sums).for_each(|(sum, other)| *sum += other);
+        }
+        for ((points, weights), other) in self.terms.iter_mut().zip(other.terms) {
+            points.extend(other.0);
+            weights.extend(other.1);
+        }
+        self
+    }
+
+    /// Returns whether all claims are right.
+    pub fn verify(self) -> bool {
+        let (claims, _) = self.terms.last().expect("the last terms are the claims");
+        if !are_in_subgroup(claims, &mut rand::rng()) {
+            return false;
+        }
+        let page_rows = self.key.geometry().row_capacity(Level::Page);
+        let radix = Scalar::from(1 << LIMB_BITS);
+        let values = Vec::from_iter((0..page_rows).map(|row| {
+            let limbs = self.limb_sums.iter().rev().map(|sums| sums[row]);
+            limbs.fold(Scalar::ZERO, |value, limb| {
+                value * radix + Scalar::from_i256(limb.into())
+            })
+        }));
+        let page_bases = self.key.get_bases(Level::Page, 0..page_rows);
+        let msms = (self.terms.iter())
+            .map(|(points, weights)| Msm::new(&points[..], &weights[..]))
+            .chain([Msm::new(page_bases, &values[..])]);
+        let mut sums = compute_msms(&Vec::from_iter(msms));
+        let page_sum = sums.pop().expect("the last MSM is that of the pages");
+        let claim_sum = sums.pop().expect("the last terms are the claims");
+        sums.push(page_sum - claim_sum);
+        let secrets = self.key.verifier_key().g2_secrets.iter().copied();
+        let g2_points = secrets.chain([G2Affine::generator()]);
+        is_pairing_product_one(normalize_points(&sums).into_iter().zip(g2_points))
+    }
+
+    /// Returns the claim's weight.
+    fn add_claim(&mut self, claim: UnblindedCommitment) -> u64 {
+        let weight = rand::random();
+        let (points, weights) = self.terms.last_mut().expect("there are terms");
+        points.push(claim.0);
+        weights.push(Scalar::from(weight));
+        weight
+    }
+
+    fn get_limb_sums(&mut self, limb: usize) -> &mut [i128] {
+        let page_rows = self.key.geometry().row_capacity(Level::Page);
+        let limb_count = self.limb_sums.len().max(limb + 1);
+        (self.limb_sums).resize_with(limb_count, || vec![0; page_rows]);
+        &mut self.limb_sums[limb]
+    }
+
+    /// A product has 96 bits, so the sums hold `2^31` pages.
+    fn add_limbs<T: Copy>(
+        &mut self,
+        limb: usize,
+        weight: u64,
+        values: &[T],
+        get_limb: impl Fn(T) -> i64,
+    ) {
+        for (sum, value) in self.get_limb_sums(limb).iter_mut().zip(values) {
+            *sum += i128::from(weight) * i128::from(get_limb(*value));
+        }
+    }
+}
+
+impl ProverKey {
+    /// Inverts [`Self::blind_commitments`]. Returns `None` unless each commitment is the canonical
+    /// encoding of a point of the curve. The points may lie outside G1.
+    pub fn unblind_commitments(
+        &self,
+        commitments: &[(Commitment, Scalar)],
+    ) -> Option<Vec<UnblindedCommitment>> {
+        let (encodings, blinders): (Vec<_>, Vec<_>) = commitments.iter().copied().unzip();
+        let points = decompress_points(&encodings).ok()?;
+        let is_canonical = points.iter().map(|x| Commitment::from(*x)).eq(encodings);
+        let masks = self.compute_masks(&blinders).into_iter();
+        let sums = Vec::from_iter(masks.zip(points).map(|(mask, point)| -mask + point));
+        let points = normalize_points(&sums).into_iter();
+        is_canonical.then(|| points.map(UnblindedCommitment).collect())
+    }
+}
+
+/// Without this test, a claim could differ from the right point by one of small order, and holders
+/// that compute the commitment later would get other bytes.
+fn are_in_subgroup(points: &[G1Affine], rng: &mut impl Rng) -> bool {
+    let masks = Vec::from_iter(points.iter().map(|_| rng.random::<u64>()));
+    let select_subset = |bit| Vec::from_iter(masks.iter().map(|mask| (mask >> bit & 1) as u8));
+    let subsets = Vec::from_iter((0..SUBSET_COUNT).map(select_subset));
+    let msms = (subsets.iter()).map(|subset| Msm::new(points, IntSlice::U8(subset)));
+    let sums = normalize_points(&compute_msms(&Vec::from_iter(msms)));
+    sums.iter().all(|sum| sum.is_torsion_free().into())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::StdRng};
+    use tallyhouse_curve::{CompressedPoint, G1Projective, Group};
+    use tallyhouse_primitives::{Geometry, IntVector};
+
+    use super::*;
+    use crate::RowRun;
+
+    /// Returns a point outside G1, and multiples of it that no pairing detects.
+    fn list_foreign_points() -> Vec<G1Affine> {
+        let decode_point = |x| {
+            let mut bytes = [0; 48];
+            (bytes[0], bytes[47]) = (0x80, x);
+            CompressedPoint(bytes).decompress().ok()
+        };
+        let point = (1..).find_map(decode_point).unwrap();
+        let multiply = |point: G1Affine, factor: &[u8]| {
+            let bits = (0..8 * factor.len()).rev();
+            G1Affine::from(bits.fold(G1Projective::identity(), |sum, bit| {
+                match factor[bit / 8] >> (bit % 8) & 1 {
+                    0 => sum.double(),
+                    _ => sum.double() + point,
+                }
+            }))
+        };
+        let torsion = multiply(point, &Scalar::char());
+        // The cofactor divided by 3.
+        let factor = 0x396c_8c00_5555_e156_8c00_aaab_0000_aaab_u128 / 3;
+        let points = vec![point, torsion, multiply(torsion, &factor.to_le_bytes())];
+        Vec::from_iter(points.into_iter().filter(|x| !bool::from(x.is_identity())))
+    }
+
+    #[test]
+    fn right_claims_pass_and_every_changed_claim_fails() {
+        let key = ProverKey::generate(Geometry::SMALLEST).unwrap();
+        let (geometry, rng) = (key.geometry(), &mut StdRng::seed_from_u64(1));
+        let [page_rows, block_rows] =
+            [Level::Page, Level::Block].map(|level| geometry.row_capacity(level));
+        let vectors = [0, 8, 16, 31, 63, 249].map(|bits: u32| {
+            let draw_value = |_| {
+                let value = I256::from_words(rng.random(), rng.random()) >> (255 - bits);
+                if bits > 16 { value } else { value.abs() / 2 }
+            };
+            IntVector::from_values(&Vec::from_iter((0..block_rows).map(draw_value)))
+        });
+        let commit_vector = |values: &IntVector| {
+            let values = values.as_slice();
+            let pages = (0..block_rows).step_by(page_rows).map(|start| RowRun {
+                level: Level::Page,
+                offset: 0,
+                values: values.slice(start..start + page_rows),
+            });
+            let wholes = [(Level::Block, 0), (Level::Segment, block_rows)];
+            let wholes = wholes.map(|(level, offset)| RowRun {
+                level,
+                offset,
+                values,
+            });
+            key.commit_runs(&Vec::from_iter(pages.chain(wholes)))
+        };
+        let claims = Vec::from_iter(vectors.iter().flat_map(commit_vector));
+        let verify_claims = |claims: &[UnblindedCommitment]| {
+            let check_vector = |(values, claims): (&IntVector, &[UnblindedCommitment])| {
+                let (pages, [block, term]) = claims.split_last_chunk().unwrap();
+                let mut check = CommitmentCheck::new(&key);
+                check.add_pages(values.as_slice(), pages);
+                check.add_parts(Level::Block, 0, pages, *block);
+                check.add_parts(Level::Segment, 1, &[*block], *term);
+                check
+            };
+            let checks = vectors.iter().zip(claims.chunks(geometry.fanout() + 2));
+            let check = checks.map(check_vector).reduce(CommitmentCheck::merge);
+            check.unwrap().verify()
+        };
+        assert!(verify_claims(&claims));
+
+        let shift = |claim: &mut UnblindedCommitment, error: G1Affine| {
+            claim.0 = (G1Projective::from(claim.0) + error).into();
+        };
+        for error in [vec![G1Affine::generator()], list_foreign_points()].concat() {
+            for index in 0..claims.len() {
+                let mut changed = claims.clone();
+                shift(&mut changed[index], error);
+                assert!(!verify_claims(&changed), "claim {index}");
+                // Errors that cancel in an unweighted sum.
+                shift(&mut changed[(index + 1) % claims.len()], -error);
+                assert!(!verify_claims(&changed), "claims from {index}");
+            }
+        }
+    }
+}

@@ -1,0 +1,39 @@
+//! A holder takes another's commitments only if they are those that it would compute.
+
+use tallyhouse_materializer::ViewCommitments;
+use tallyhouse_primitives::codec;
+use tallyhouse_storage::StorageError;
+
+use crate::fixture::Fixture;
+
+#[test]
+fn right_commitments_give_the_same_view_and_wrong_ones_are_refused() {
+    let fixture = Fixture::new(true);
+    let mut block_view_count = 0;
+    for (view, units) in &fixture.views {
+        let expected = units[0].as_ref().unwrap();
+        let claims = expected.list_commitments();
+        let actual = fixture.check_view(view, claims.clone()).unwrap();
+        assert!(codec::encode(&actual) == codec::encode(expected));
+
+        let mut changes: Vec<fn(&mut ViewCommitments)> = vec![
+            |claims| claims.parts.rotate_left(1),
+            |claims| claims.parts[0].0[47] ^= 1,
+            // The negated point.
+            |claims| claims.parts.last_mut().unwrap().0[0] ^= 0x20,
+            |claims| claims.parts.truncate(1),
+            |claims| claims.pages.push(Default::default()),
+        ];
+        if !claims.pages.is_empty() {
+            changes.push(|claims| claims.pages.reverse());
+            block_view_count += 1;
+        }
+        for change in changes.iter().filter(|_| !claims.parts.is_empty()) {
+            let mut changed = claims.clone();
+            change(&mut changed);
+            let result = fixture.check_view(view, changed);
+            assert!(matches!(result, Err(StorageError::WrongCommitments)));
+        }
+    }
+    assert!(block_view_count > 0);
+}
