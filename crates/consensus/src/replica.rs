@@ -1,6 +1,9 @@
 //! A node's copy of the finalized chain.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    sync::{Arc, OnceLock},
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
@@ -12,6 +15,8 @@ use tokio::sync::watch;
 /// A snapshot may decode to this multiple of its size, since a dictionary of small integers does.
 const SNAPSHOT_EXPANSION_FACTOR: usize = 16;
 const MIN_SNAPSHOT_HEAP_BYTES: usize = 1 << 30;
+/// Longer than the delay that one faulty leader causes.
+const MIN_LOGGED_GAP: Duration = Duration::from_millis(2_500);
 
 /// Holds the latest finalized state, whether it came from consensus, from a peer or from disk.
 pub(crate) struct Replica {
@@ -21,7 +26,8 @@ pub(crate) struct Replica {
     tip: watch::Sender<Arc<State>>,
     /// Empty at height 0, which has no certificate.
     publisher: OnceLock<ChainPublisher>,
-    publication_lock: Mutex<()>,
+    /// The time of the latest publication. Held during a publication.
+    published_at: Mutex<Option<Instant>>,
 }
 
 impl Replica {
@@ -32,7 +38,7 @@ impl Replica {
             clock,
             sink,
             publisher: OnceLock::new(),
-            publication_lock: Mutex::new(()),
+            published_at: Mutex::new(None),
         }
     }
 
@@ -74,9 +80,21 @@ impl Replica {
     ///
     /// `block.certified` is verified, and `block.state` is the state of its header.
     pub fn publish_block(&self, block: Finalized) {
-        let _guard = self.publication_lock.lock();
-        if block.height() <= self.get_header().height {
+        let (mut published_at, parent) = (self.published_at.lock(), self.get_header());
+        if block.height() <= parent.height {
             return;
+        }
+        let gap = published_at
+            .replace(Instant::now())
+            .map(|time| time.elapsed());
+        if let Some(gap) = gap.filter(|gap| *gap >= MIN_LOGGED_GAP) {
+            let (gap_ms, view) = (gap.as_millis(), block.header().view);
+            tracing::info!(
+                gap_ms,
+                parent_view = parent.view,
+                view,
+                "a signed header was late"
+            );
         }
         let block = Arc::new(block);
         let publisher = self.publisher.get_or_init(|| {
