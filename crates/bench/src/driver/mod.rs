@@ -18,7 +18,9 @@ pub use payments::PaymentAudit;
 pub use replay::{StreamSource, prepare_stream, read_queries};
 pub use run::{Driver, Timeline, execute_query};
 pub use schedule::{LoadOptions, ScheduledQuery, find_peak_ms, schedule_queries, schedule_writes};
-pub use setup::{MIN_GROUP_SIZE, SetupOptions, find_table, rank_clusters, set_up_tables};
+pub use setup::{
+    MIN_GROUP_SIZE, SetupOptions, find_table, format_grant_terms, rank_clusters, set_up_tables,
+};
 
 /// One of `count` processes that share a step.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]

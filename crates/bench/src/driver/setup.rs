@@ -145,16 +145,7 @@ pub async fn set_up_tables(
     let writers = derive_identities(table.writer_shares.value_count(), format_writer_name);
     let mut buyers = derive_identities(buyer_count, format_buyer_name);
     buyers.push(participants.derive_identity(AUDITOR_NAME));
-    let dimensions = table
-        .dimensions
-        .iter()
-        .map(|dimension| table.columns[dimension.column].name.into());
-    let terms = format!(
-        "WITH (min_group_size = {MIN_GROUP_SIZE}, price = {}, dimension_sets = '{}', max_cells = {MAX_CELLS}, \
-         distinct_counts = true, percentiles = true, min_max = true, measure_thresholds = true)",
-        options.price,
-        join_texts(dimensions, ", ")
-    );
+    let terms = format_grant_terms(table, options.price);
     let mut grants = vec![format!("GRANT SELECT ON {lookup} TO PUBLIC")];
     for (privilege, grantees, terms) in [("INSERT", &writers, ""), ("AGGREGATE", &buyers, &terms)] {
         grants.extend(grantees.chunks(GRANTEES_PER_STATEMENT).map(|chunk| {
@@ -250,4 +241,15 @@ async fn fund_accounts(owner: &Client, identities: Vec<Identity>) -> anyhow::Res
         }
     }
     Ok(())
+}
+
+/// Returns the `WITH` clause of the buyers' aggregate grants on `table`.
+pub fn format_grant_terms(table: &TableSpec, price: u64) -> String {
+    let dimensions = table.dimensions.iter();
+    let names = dimensions.map(|dimension| table.columns[dimension.column].name.into());
+    format!(
+        "WITH (min_group_size = {MIN_GROUP_SIZE}, price = {price}, dimension_sets = '{}', max_cells = {MAX_CELLS}, \
+         distinct_counts = true, percentiles = true, min_max = true, measure_thresholds = true)",
+        join_texts(names, ", ")
+    )
 }

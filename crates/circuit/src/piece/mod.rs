@@ -55,8 +55,10 @@ pub fn prove_piece(
         .collect::<Result<Vec<_>, _>>()?;
     let parts = Vec::from_iter(vectors.iter().map(|vector| vector.as_slice()));
     let builder = Builder::new(statement.geometry, Role::Prover { parts: &parts });
-    build_outputs(&builder, statement);
-    let circuit = builder.finish();
+    let circuit = tracing::trace_span!("witnesses").in_scope(|| {
+        build_outputs(&builder, statement);
+        builder.finish()
+    });
     let to_unit = |(input, commitment): (&InputData, &Commitment)| InputUnit {
         commitment: *commitment,
         hint: input.hint.clone(),

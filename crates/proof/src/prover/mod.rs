@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_commit::{Commitment, ProverKey, UnitHint};
 use tallyhouse_field::{Backend, Scalar};
 use tallyhouse_primitives::Level;
+use tracing::trace_span;
 
 use crate::{
     Assignment, LengthError, Program, ProgramError, Proof, Values,
@@ -127,8 +128,10 @@ impl Prover<'_> {
 
         let mut units = list_unit_values(&layout, assignment);
         let witness_values = units[commitments.len()..].iter().map(|unit| unit.values);
-        let witness_pages = sender.send_pages(&witness_values.collect::<Vec<_>>());
+        let witness_pages = trace_span!("commitments")
+            .in_scope(|| sender.send_pages(&witness_values.collect::<Vec<_>>()));
         let evaluations = reduction::prove_tables(&mut sender, &layout, assignment);
+        let _span = trace_span!("closing").entered();
         replay.messages.clone_from(&sender.messages);
         verifier::check_tables(&mut replay, &layout).expect(OWN_MESSAGES);
         closing::prove_products(&mut sender, &replay.tape, &evaluations);

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use tallyhouse_field::{Backend, Challenge, Field, Scalar};
+use tracing::trace_span;
 
 use super::{
     columns::DerivedColumns,
@@ -41,6 +42,7 @@ pub(super) fn prove_tables(
     layout: &Layout,
     assignment: &Assignment,
 ) -> Evaluations {
+    let _span = trace_span!("columns").entered();
     let derived = DerivedColumns::new(layout, assignment);
     let mut columns: Vec<_> = (0..layout.program.tables.len())
         .map(|table| derived.list_table_columns(layout, assignment, table))
@@ -65,7 +67,9 @@ pub(super) fn prove_tables(
     };
     sender.send_pad(layout.count_masked_messages());
     let challenges = BusChallenges::draw(&mut sender.transcript);
-    let point = prove_fraction_tree(sender, &tables.list_bus_segments(&challenges));
+    let point = trace_span!("buses")
+        .in_scope(|| prove_fraction_tree(sender, &tables.list_bus_segments(&challenges)));
+    let _span = trace_span!("rows").entered();
     let leaf_point = layout.extend_point(&mut sender.transcript, point);
     let mu = sender.transcript.draw_scalar();
     let polynomials = challenges.build_row_polynomials(layout, &leaf_point, mu);
@@ -191,6 +195,7 @@ impl Tables<'_> {
     }
 
     fn prove_pushforwards(&self, sender: &mut Sender, table_points: &[&[Scalar]]) {
+        let _span = trace_span!("pushforwards").entered();
         let groups = &self.layout.lookup_groups;
         let indexes: Vec<ColumnData> = (0..groups.len())
             .map(|group| self.derived.get_lookup_indexes(group))
@@ -203,6 +208,7 @@ impl Tables<'_> {
             .collect();
         sender.send_auxiliary(MessageKind::Pushforwards, &mut pushforwards);
 
+        let _span = trace_span!("lookups").entered();
         let challenges = LookupChallenges::draw(&mut sender.transcript);
         let mut denominators = challenges.list_entry_denominators(self.layout);
         (sender.interceptor)(MessageKind::EntryNumerators, &mut pushforwards);
