@@ -6,6 +6,7 @@ use crate::{Column, ColumnIndex, DataType, Role, TableSchema, value::DAY_LIMITS}
 
 /// A digit takes at most 2^11 values, so that a look-up table over it fits in a page.
 const MAX_DIGIT_BITS: u32 = 11;
+const DECIMAL_RADIX: i128 = 1000;
 
 /// The weights and radixes of a timestamp's microsecond, millisecond, second and minute of the day.
 const TIME_OF_DAY_DIGITS: [(i128, i128); 4] =
@@ -126,16 +127,33 @@ impl Layout {
             (min, max) = DAY_LIMITS.into_inner();
         }
         if !matches!(column.role, Role::Time | Role::Identifier) {
-            let mut remaining_bits = u128::BITS - max.abs_diff(min).leading_zeros();
-            while remaining_bits > MAX_DIGIT_BITS {
-                let bits = remaining_bits.div_ceil(remaining_bits.div_ceil(MAX_DIGIT_BITS));
-                digits.push(self.allocate_digit(weight, 0, (1 << bits) - 1));
-                (weight, min, max) = (weight << bits, min >> bits, max >> bits);
-                remaining_bits -= bits;
+            for radix in choose_radixes(min, max) {
+                digits.push(self.allocate_digit(weight, 0, radix - 1));
+                (weight, min, max) = (weight * radix, min.div_euclid(radix), max.div_euclid(radix));
             }
         }
         digits.push(self.allocate_digit(weight, min, max));
         digits
+    }
+}
+
+/// Returns the radix of each digit but the last of an integer in `min..=max`.
+///
+/// Digits are decimal unless that takes more of them. A comparison with a round constant, or a
+/// division by one, then does not read the lowest digit.
+fn choose_radixes(min: i128, max: i128) -> Vec<i128> {
+    let count_bits = |min: i128, max: i128| u128::BITS - max.abs_diff(min).leading_zeros();
+    let (mut binary, mut remaining_bits) = (Vec::new(), count_bits(min, max));
+    while remaining_bits > MAX_DIGIT_BITS {
+        let bits = remaining_bits.div_ceil(remaining_bits.div_ceil(MAX_DIGIT_BITS));
+        binary.push(1 << bits);
+        remaining_bits -= bits;
+    }
+    let weight = DECIMAL_RADIX.checked_pow(binary.len() as u32);
+    let count_last_bits = |weight| count_bits(min.div_euclid(weight), max.div_euclid(weight));
+    match weight.is_some_and(|weight| count_last_bits(weight) <= MAX_DIGIT_BITS) {
+        true => vec![DECIMAL_RADIX; binary.len()],
+        false => binary,
     }
 }
 

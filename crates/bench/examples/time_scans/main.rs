@@ -102,7 +102,10 @@ fn main() -> anyhow::Result<()> {
     let next_query = parking_lot::Mutex::new(queries.iter());
     let run_prover = || {
         let mut results = Vec::new();
-        let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build()?;
+        let pool = rayon::ThreadPoolBuilder::new()
+            .thread_name(|_| "prover".into())
+            .num_threads(1)
+            .build()?;
         while let Some((index, plan, sql)) = { next_query.lock().next() } {
             let figures = pool.install(|| time_query(&key, &table, plan, &options))?;
             print_figures(&index.to_string(), &figures, sql);
