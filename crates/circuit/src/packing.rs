@@ -42,10 +42,15 @@ impl Packing {
 
     /// Distributes `bounds` over one or more words, and returns each with its range of `bounds`.
     pub fn split_words(bounds: &[Interval]) -> Vec<(Range<usize>, Self)> {
+        Self::split_narrow_words(bounds, MAX_WORD_BITS)
+    }
+
+    /// As [`Self::split_words`], for words of at most `max_bits` bits.
+    pub fn split_narrow_words(bounds: &[Interval], max_bits: u32) -> Vec<(Range<usize>, Self)> {
         let mut ranges = Vec::new();
         let (mut start, mut bit_count) = (0, 0);
         for (index, field) in bounds.iter().enumerate() {
-            if bit_count > 0 && bit_count + field.count_bits() > MAX_WORD_BITS {
+            if bit_count > 0 && bit_count + field.count_bits() > max_bits {
                 ranges.push(start..index);
                 (start, bit_count) = (index, 0);
             }

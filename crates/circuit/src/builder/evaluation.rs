@@ -3,7 +3,7 @@
 //! Arithmetic wraps. Addition, subtraction and multiplication commute with truncation, so a result
 //! is exact whenever the result itself fits the lane, whatever the intermediate values are.
 
-use std::{ops::Range, sync::Arc};
+use std::{hash::Hash, ops::Range, sync::Arc};
 
 use rayon::prelude::*;
 use tallyhouse_field::{Backend, prefetch};
@@ -12,15 +12,32 @@ use tallyhouse_primitives::{I256, IntSlice, IntVector};
 use tallyhouse_proof::{Column, UnitShape, ValueVector, VectorId, program::Node};
 
 use super::{Role, TableRef, Wire};
-use crate::packing::Packing;
+use crate::packing::{MAX_WORD_BITS, Packing};
 
 /// Small enough for the buffers of a typical expression to stay in the L1 cache.
 const BLOCK_ROWS: usize = 512;
 const TASK_ROWS: usize = 1 << 15;
 
+/// Cuts `row_count` rows into one range for each thread, unless those would be short.
+pub(crate) fn split_tasks(row_count: usize) -> Vec<Range<usize>> {
+    let task_rows = (row_count.div_ceil(rayon::current_num_threads())).max(2 * TASK_ROWS);
+    let starts = (0..row_count).step_by(task_rows);
+    starts
+        .map(|start| start..row_count.min(start + task_rows))
+        .collect()
+}
+
 /// A wrapping integer type.
-pub(crate) trait Lane: Copy + Default + Ord + Send + Sync + From<i64> + Into<I256> {
+pub(crate) trait Lane:
+    Copy + Default + Hash + Ord + Send + Sync + From<i64> + Into<I256>
+{
+    /// The width of the words into which it packs keys.
+    const WORD_BITS: u32;
+    /// Holds the sum over all rows of a table.
+    type Sum: Lane;
+
     fn from_wide(value: I256) -> Self;
+    fn to_sum(self) -> Self::Sum;
     fn to_index(self) -> usize;
     fn add(self, other: Self) -> Self;
     fn subtract(self, other: Self) -> Self;
@@ -28,10 +45,16 @@ pub(crate) trait Lane: Copy + Default + Ord + Send + Sync + From<i64> + Into<I25
 }
 
 macro_rules! implement_lane {
-    ($lane:ty, $from_wide:expr, $to_index:expr) => {
+    ($lane:ty, $sum:ty, $word_bits:expr, $from_wide:expr, $to_index:expr) => {
         impl Lane for $lane {
+            const WORD_BITS: u32 = $word_bits;
+            type Sum = $sum;
+
             fn from_wide(value: I256) -> Self {
                 $from_wide(value)
+            }
+            fn to_sum(self) -> $sum {
+                self.into()
             }
             fn to_index(self) -> usize {
                 $to_index(self)
@@ -49,9 +72,15 @@ macro_rules! implement_lane {
     };
 }
 
-implement_lane!(i64, I256::as_i64, |value| value as usize);
-implement_lane!(i128, I256::as_i128, |value| value as usize);
-implement_lane!(I256, std::convert::identity, I256::as_usize);
+implement_lane!(i64, i128, 62, I256::as_i64, |value| value as usize);
+implement_lane!(i128, I256, 126, I256::as_i128, |value| value as usize);
+implement_lane!(
+    I256,
+    I256,
+    MAX_WORD_BITS,
+    std::convert::identity,
+    I256::as_usize
+);
 
 /// One node. Operands are indexes of earlier operations.
 enum Operation<'a> {
@@ -133,10 +162,11 @@ impl<'a> Evaluator<'a> {
     }
 
     /// Replaces the first wires, one for each of `key_bounds`, with the words that pack them.
-    /// Returns the number of words.
-    pub fn pack_keys(&mut self, key_bounds: &[Interval]) -> usize {
-        let mut words = Vec::new();
-        for (range, packing) in Packing::split_words(key_bounds) {
+    /// Returns the width of each word.
+    pub fn pack_keys<L: Lane>(&mut self, key_bounds: &[Interval]) -> Vec<u32> {
+        let (mut words, mut widths) = (Vec::new(), Vec::new());
+        for (range, packing) in Packing::split_narrow_words(key_bounds, L::WORD_BITS) {
+            widths.push(packing.count_bits());
             let offset = packing.pack_values(std::iter::repeat(I256::ZERO));
             let mut word = (offset != 0).then(|| self.push_operation(Operation::Constant(offset)));
             for (field, index) in packing.fields.iter().zip(range) {
@@ -149,9 +179,8 @@ impl<'a> Evaluator<'a> {
             }
             words.push(word.unwrap_or_else(|| self.push_operation(Operation::Constant(offset))));
         }
-        let word_count = words.len();
         self.roots.splice(..key_bounds.len(), words);
-        word_count
+        widths
     }
 
     fn push_operation(&mut self, operation: Operation<'a>) -> usize {
@@ -161,6 +190,18 @@ impl<'a> Evaluator<'a> {
 
     /// Calls `visit` for consecutive blocks of `rows`, with the values of each wire.
     pub fn visit_blocks<L: Lane>(&self, rows: Range<usize>, mut visit: impl FnMut(&[&[L]])) {
+        self.try_visit_blocks(rows, |values| {
+            visit(values);
+            Some(())
+        });
+    }
+
+    /// As [`Self::visit_blocks`], until `visit` returns `None`.
+    pub fn try_visit_blocks<L: Lane>(
+        &self,
+        rows: Range<usize>,
+        mut visit: impl FnMut(&[&[L]]) -> Option<()>,
+    ) -> Option<()> {
         let allocate_buffer = |operation: &Operation| match operation {
             Operation::Constant(value) => vec![L::from_wide(*value); BLOCK_ROWS.min(rows.len())],
             _ => vec![L::default(); BLOCK_ROWS.min(rows.len())],
@@ -170,8 +211,9 @@ impl<'a> Evaluator<'a> {
             let length = BLOCK_ROWS.min(rows.end - start);
             self.evaluate_block(start, length, &mut buffers);
             let values = self.roots.iter().map(|root| &buffers[*root][..length]);
-            visit(&Vec::from_iter(values));
+            visit(&Vec::from_iter(values))?;
         }
+        Some(())
     }
 
     fn evaluate_block<L: Lane>(&self, start: usize, length: usize, buffers: &mut [Vec<L>]) {

@@ -15,7 +15,7 @@ use std::{
 };
 
 pub(crate) use circuit::{Circuit, CircuitProof, FormatVersion};
-pub(crate) use evaluation::{Evaluator, Lane, copy_runs};
+pub(crate) use evaluation::{Evaluator, Lane, copy_runs, split_tasks};
 use rayon::prelude::*;
 use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{Geometry, I256, IntSlice, IntVector};

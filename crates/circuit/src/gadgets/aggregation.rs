@@ -7,16 +7,12 @@ use rayon::prelude::*;
 use tallyhouse_plan::Interval;
 use tallyhouse_primitives::I256;
 
-use super::{GroupShape, Rows};
+use super::{GroupShape, Rows, SlotMap, select_rows};
 use crate::{
-    builder::{Evaluator, Lane, Wire},
-    interval::count_bits,
-    packing::Packing,
+    builder::{Evaluator, Lane, Wire, split_tasks},
+    interval::{IntervalExt, count_bits},
+    packing::{MAX_WORD_BITS, Packing},
 };
-
-/// Keys of up to this many bits index an array.
-const MAX_ARRAY_BITS: u32 = 17;
-const MIN_TASK_ROWS: usize = 1 << 16;
 
 /// The keys that have a non-zero sum, in increasing order.
 pub(super) struct Groups {
@@ -63,49 +59,28 @@ impl Groups {
     }
 }
 
-/// Maps packed keys to slots. In the hashed forms, slot 0 absorbs the rows without weight.
-enum SlotMap {
-    Array { mask: usize },
-    Narrow(HashMap<usize, usize>),
-    Wide(HashMap<Vec<I256>, usize>),
-}
-
 /// Returns the groups of `sources`. It may return `None` early if there are more than `max_count`.
 pub(super) fn compute_groups(
     sources: &[Rows],
     shape: &GroupShape,
     max_count: usize,
 ) -> Option<Groups> {
-    let key_bits = Packing::new(shape.key_bounds.iter().copied()).count_bits();
-    let fits_lane = |bits| key_bits < 63 && shape.sum_bounds.iter().all(|sum| sum.fits_bits(bits));
-    let (fits_i64, fits_i128) = (fits_lane(63), fits_lane(127));
     let word_count = Packing::split_words(&shape.key_bounds).len();
     let mut values = Vec::new();
     for source in sources {
-        let mut evaluator =
-            Evaluator::new(source.table, &[&source.keys[..], &source.sums].concat());
-        evaluator.pack_keys(&shape.key_bounds);
-        let task = Task {
-            evaluator: &evaluator,
-            key_bits,
-            word_count,
-            sum_count: source.sums.len(),
-            max_count,
+        let fits_lane = |bits| {
+            word_count == 1
+                && shape.key_bounds.iter().all(|key| key.count_bits() < bits)
+                && source.sums.iter().all(|sum| sum.bounds.fits_bits(bits))
         };
-        let row_count = source.row_count;
-        let task_rows = (row_count.div_ceil(rayon::current_num_threads())).max(MIN_TASK_ROWS);
-        let starts = (0..row_count).into_par_iter().step_by(task_rows);
-        let parts = starts.map(|start| {
-            let rows = start..row_count.min(start + task_rows);
-            if fits_i64 {
-                task.sum_rows::<i64>(rows)
-            } else if fits_i128 {
-                task.sum_rows::<i128>(rows)
-            } else {
-                task.sum_rows::<I256>(rows)
-            }
-        });
-        for part in parts.collect::<Option<Vec<_>>>()? {
+        let parts = if fits_lane(63) {
+            sum_source::<i64>(source, shape, max_count)
+        } else if fits_lane(127) {
+            sum_source::<i128>(source, shape, max_count)
+        } else {
+            sum_source::<I256>(source, shape, max_count)
+        };
+        for part in parts? {
             if values.is_empty() {
                 values = part;
             } else {
@@ -121,107 +96,64 @@ pub(super) fn compute_groups(
     Some(groups.merge_duplicates())
 }
 
-/// Evaluates `word_count` key words, followed by `sum_count` weights.
-struct Task<'a> {
-    evaluator: &'a Evaluator<'a>,
-    key_bits: u32,
-    word_count: usize,
-    sum_count: usize,
+/// Returns the groups of each task's rows in any order, laid out as in [`Groups`].
+fn sum_source<L: Lane>(
+    source: &Rows,
+    shape: &GroupShape,
     max_count: usize,
-}
-
-impl Task<'_> {
-    /// Returns the groups of `rows` in any order, laid out as in [`Groups`].
-    fn sum_rows<L: Lane>(&self, rows: Range<usize>) -> Option<Vec<I256>> {
-        let mut slot_map = match self.key_bits {
-            bits @ ..=MAX_ARRAY_BITS => SlotMap::Array {
-                mask: (1 << bits) - 1,
-            },
-            ..63 => SlotMap::Narrow(HashMap::default()),
-            _ => SlotMap::Wide(HashMap::default()),
-        };
-        let mut totals = vec![Vec::<L>::new(); self.sum_count];
-        let mut slots = Vec::new();
-        self.evaluator.visit_blocks(rows, |values: &[&[L]]| {
-            if slot_map.count_hashed_keys() > self.max_count {
-                return;
-            }
-            let (words, weights) = values.split_at(self.word_count);
-            let slot_count = slot_map.assign_slots(words, weights, &mut slots);
-            for (totals, weights) in totals.iter_mut().zip(weights) {
-                totals.resize(slot_count, L::default());
-                for (slot, weight) in slots.iter().zip(*weights) {
-                    totals[*slot] = totals[*slot].add(*weight);
-                }
-            }
-        });
-        if slot_map.count_hashed_keys() > self.max_count {
-            return None;
-        }
-        let mut values = Vec::new();
-        let mut push_group = |words: &[I256], slot: usize| {
-            if totals.iter().any(|totals| totals[slot] != L::default()) {
+) -> Option<Vec<Vec<I256>>> {
+    let mut evaluator = Evaluator::new(source.table, &[&source.keys[..], &source.sums].concat());
+    let widths = evaluator.pack_keys::<L>(&shape.key_bounds);
+    let sum_count = source.sums.len();
+    let sum_task = |rows| {
+        let (slots, totals) = sum_rows::<L>(&evaluator, &widths, rows, max_count)?;
+        let mut values = Vec::with_capacity(totals.len() + slots.count_slots() * widths.len());
+        for (words, totals) in slots.iter_keys().zip(totals.chunks(sum_count)) {
+            let words = words.iter().map(|word| (*word).into());
+            if L::WORD_BITS == MAX_WORD_BITS {
                 values.extend(words);
-                values.extend(totals.iter().map(|totals| totals[slot].into()));
+            } else {
+                let join =
+                    |high: I256, (word, width): (I256, &u32)| (high << width).wrapping_add(word);
+                values.push(words.zip(&widths).fold(I256::ZERO, join));
             }
-        };
-        let to_words = |word: usize| [I256::from(word as u64)];
-        match slot_map {
-            SlotMap::Array { mask } => (0..=mask).for_each(|x| push_group(&to_words(x), x)),
-            SlotMap::Narrow(map) => map
-                .iter()
-                .for_each(|(x, slot)| push_group(&to_words(*x), *slot)),
-            SlotMap::Wide(map) => map
-                .iter()
-                .for_each(|(words, slot)| push_group(words, *slot)),
+            values.extend(totals.iter().map(|total| (*total).into()));
         }
         Some(values)
-    }
+    };
+    split_tasks(source.row_count)
+        .into_par_iter()
+        .map(sum_task)
+        .collect()
 }
 
-impl SlotMap {
-    fn count_hashed_keys(&self) -> usize {
-        match self {
-            Self::Array { .. } => 0,
-            Self::Narrow(map) => map.len(),
-            Self::Wide(map) => map.len(),
-        }
-    }
-
-    /// Replaces `slots` with the slot of each row of a block, and returns the number of slots.
-    fn assign_slots<L: Lane>(
-        &mut self,
-        words: &[&[L]],
-        weights: &[&[L]],
-        slots: &mut Vec<usize>,
-    ) -> usize {
-        slots.clear();
-        let row_count = words[0].len();
-        let has_weight = |row: &usize| weights.iter().any(|x| x[*row] != L::default());
-        match self {
-            Self::Array { mask } => {
-                slots.extend(words[0].iter().map(|word| word.to_index() & *mask));
-                *mask + 1
-            }
-            Self::Narrow(map) => {
-                slots.resize(row_count, 0);
-                for row in (0..row_count).filter(has_weight) {
-                    let new_slot = map.len() + 1;
-                    slots[row] = *map.entry(words[0][row].to_index()).or_insert(new_slot);
-                }
-                map.len() + 1
-            }
-            Self::Wide(map) => {
-                slots.resize(row_count, 0);
-                for row in (0..row_count).filter(has_weight) {
-                    let new_slot = map.len() + 1;
-                    let key = words.iter().map(|words| words[row].into()).collect();
-                    slots[row] = *map.entry(key).or_insert(new_slot);
-                }
-                map.len() + 1
+/// Returns the keys of `rows`, and their sums by slot. `evaluator` computes one key word for each
+/// of `widths`, followed by the weights.
+fn sum_rows<L: Lane>(
+    evaluator: &Evaluator,
+    widths: &[u32],
+    rows: Range<usize>,
+    max_count: usize,
+) -> Option<(SlotMap<L>, Vec<L::Sum>)> {
+    let mut slot_map = SlotMap::new(widths.len(), widths.iter().sum());
+    let (mut totals, mut selected, mut starts) = (Vec::new(), Vec::new(), Vec::new());
+    evaluator.try_visit_blocks(rows, |values: &[&[L]]| {
+        let (words, weights) = values.split_at(widths.len());
+        select_rows(weights, &mut selected);
+        let find_start =
+            |row: &u32| slot_map.assign_slot(|x| words[x][*row as usize]) * weights.len();
+        starts.clear();
+        starts.extend(selected.iter().map(find_start));
+        totals.resize(slot_map.count_slots() * weights.len(), L::Sum::default());
+        for (index, weights) in weights.iter().enumerate() {
+            for (row, start) in selected.iter().zip(&starts) {
+                let total = &mut totals[start + index];
+                *total = total.add(weights[*row as usize].to_sum());
             }
         }
-    }
+        (slot_map.count_slots() <= max_count).then_some(())
+    })?;
+    Some((slot_map, totals))
 }
 
 /// Finds the row of a table of groups that has a given key.
@@ -272,7 +204,7 @@ fn map_keys<'a, L: Lane, T: Clone + Send>(
     map: impl Fn(&[L]) -> Option<T> + Sync,
 ) -> Vec<Option<T>> {
     let mut evaluator = Evaluator::new(count.table, &[keys, &[count]].concat());
-    let word_count = evaluator.pack_keys(key_bounds);
+    let word_count = evaluator.pack_keys::<L>(key_bounds).len();
     evaluator.map_blocks(count.table.row_count(), |values: &[&[L]], results| {
         let mut words = Vec::new();
         for (row, result) in results.iter_mut().enumerate() {

@@ -147,14 +147,19 @@ fn find_extremes<'a, L: Lane>(
             locator.locate_rows(&rows.keys, rows.sums[0]),
         )
     };
+    let exact_flags = sources
+        .iter()
+        .map(|x| x.is_exact.map(evaluate_lanes::<i64>));
     let sources = Vec::from_iter(sources.iter().map(evaluate_source));
     let mut winners: Vec<Option<(L, usize, usize)>> = vec![None; target.table.row_count()];
-    for (source, (values, target_rows)) in sources.iter().enumerate() {
+    for (source, ((values, target_rows), flags)) in sources.iter().zip(exact_flags).enumerate() {
         for (row, (value, target_row)) in values.iter().copied().zip(target_rows).enumerate() {
             let Some(winner) = target_row.map(|row| &mut winners[row as usize]) else {
                 continue;
             };
+            let is_exact = || flags.as_ref().is_some_and(|flags| flags[row] == 1);
             if winner.is_none_or(|(best, ..)| match direction {
+                _ if value == best => is_exact(),
                 Direction::Min => value < best,
                 Direction::Max => value > best,
             }) {

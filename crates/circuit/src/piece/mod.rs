@@ -1,6 +1,7 @@
 //! Pieces: proofs that hidden, committed tables hold a query's partial results over some units.
 
 mod coarsening;
+mod code_search;
 mod emitter;
 mod input;
 mod narrowing;

@@ -4,7 +4,7 @@ use tallyhouse_plan::Interval;
 
 use super::{
     PieceStatement,
-    coarsening::{CoarseCells, coarsen_rows, list_spans},
+    coarsening::{CoarseCells, can_coarsen, coarsen_rows},
     scan::ScanRows,
 };
 use crate::{
@@ -19,7 +19,7 @@ use crate::{
 const COMPACTION_RATIO_WITH_EXTREMES: usize = 4;
 const COMPACTION_RATIO: usize = 16;
 /// The ratio at which exact cells cost less than the marks of coarse ones.
-const COMPACTION_RATIO_BEFORE_COARSENING: usize = 64;
+const COMPACTION_RATIO_BEFORE_COARSENING: usize = 128;
 
 /// The public description of one output table. Its committed columns are the keys (unless it is
 /// dense), then the sums, then the extremes.
@@ -102,7 +102,7 @@ pub(crate) fn build_outputs<'a>(
         let to_source = |source: &Rows<'a>| {
             let rows = source.select_columns(&group_keys, sums);
             match &coarse_cells {
-                Some(cells) => cells.build_source(rows, *direction, sample.argument),
+                Some(cells) => cells.build_source(rows, index),
                 None => ExtremeSource {
                     rows,
                     value: source.keys[sample.argument],
@@ -137,12 +137,12 @@ fn reduce_rows<'a>(
     if shape.key_bounds.len() == partials.group_key_count {
         return (sources, None);
     }
-    let spans = list_spans(scans, shape, partials);
+    let has_coarse_cells = can_coarsen(scans, shape, partials);
     let is_large = sources.iter().any(|rows| rows.table.is_large());
-    let ratio = match (&spans, is_large || partials.extremes.is_empty()) {
-        (Some(_), _) => COMPACTION_RATIO_BEFORE_COARSENING,
-        (None, true) => COMPACTION_RATIO,
-        (None, false) => COMPACTION_RATIO_WITH_EXTREMES,
+    let ratio = match (has_coarse_cells, is_large || partials.extremes.is_empty()) {
+        (true, _) => COMPACTION_RATIO_BEFORE_COARSENING,
+        (false, true) => COMPACTION_RATIO,
+        (false, false) => COMPACTION_RATIO_WITH_EXTREMES,
     };
     let row_count = sources.iter().map(|rows| rows.row_count).sum::<usize>();
     if row_count / ratio >= builder.get_least_capacity().min(shape.max_group_count) {
@@ -151,8 +151,10 @@ fn reduce_rows<'a>(
             return (vec![grouping.commit_groups(layout).rows], None);
         }
     }
-    let max_cell_count = 1 << (row_count / COMPACTION_RATIO).max(1).ilog2();
-    match spans.and_then(|x| coarsen_rows(builder, scans, shape, partials, x, max_cell_count)) {
+    match has_coarse_cells
+        .then(|| coarsen_rows(builder, scans, shape, partials))
+        .flatten()
+    {
         Some(cells) => (vec![cells.rows.clone()], Some(cells)),
         None => (sources, None),
     }

@@ -9,7 +9,8 @@ use tallyhouse_proof::{Column, UnitShape};
 use tallyhouse_schema::VectorIndex;
 
 use super::{
-    emitter::{Emitter, MIN_INDEX_BITS, choose_index_bits},
+    coarsening::FIRST_NEAR_CODE,
+    emitter::{Emitter, choose_index_bits},
     narrowing::narrow_comparisons,
     staging::choose_stages,
 };
@@ -248,7 +249,7 @@ impl<'a> ScanTable<'a> {
                 Kind::Variable(x)
                     if *factor == 1
                         && entry.bounds().min == 0
-                        && entry.bounds().fits_bits(MIN_INDEX_BITS) =>
+                        && entry.bounds().max < I256::from(FIRST_NEAR_CODE) =>
                 {
                     Some(self.variables[&x.vector].with_bounds(entry.bounds()))
                 }

@@ -113,7 +113,8 @@ fn a_wider_class_than_necessary_is_harmless() {
     let table = build_large_table(5, |row| Some(row * 7 % 5003));
     let plan = QueryPlan {
         filter: test_at_least(DWELL, 100),
-        ..build_plan(PORT, &[Max])
+        // A histogram rules out coarse cells, so the extreme has distances of a named width.
+        ..build_plan(PORT, &[Max, CountDistinct])
     };
     for label in ["range class", "width class"] {
         let outcome = run_cheat(&table, &plan, label, 200);
@@ -158,44 +159,94 @@ fn build_coarse_table() -> TestTable {
     ))
 }
 
-#[test]
-fn coarse_cells_are_proved() {
-    let (table, plan) = (build_coarse_table(), build_plan(PORT, &[Min, Max, Sum]));
-    let answer = table.prove_query(&plan, table.units.len());
-    assert_eq!(answer.verify(), Ok(()));
-    assert_eq!(answer.result, table.execute_reference(&plan));
-    let outcome = run_cheat(&table, &plan, "coarsening class", 1);
-    assert_eq!(outcome, Ok(answer.result));
+/// Runs `plan` with the coarsening class `class`, and changes the codes.
+fn run_coding(
+    table: &TestTable,
+    plan: &QueryPlan,
+    class: i32,
+    change_codes: impl Fn(&mut Vec<I256>),
+) -> Result<QueryResult, String> {
+    let tamper = |label: &'static str, values: &mut Vec<I256>| match label {
+        "coarsening class" => values[0] = class.into(),
+        "code" => change_codes(values),
+        _ => {}
+    };
+    let cheat = Cheat {
+        piece: Some(&tamper),
+        ..Cheat::default()
+    };
+    table.check_query(plan, 8, cheat)
+}
+
+/// Returns a table whose dwells have many upper digits in each of its groups.
+fn build_spread_table() -> TestTable {
+    build_large_table(8, |row| {
+        Some(row * 7919 % 3_000_000 - 1_000_000).filter(|_| row % 50 != 0)
+    })
 }
 
 #[test]
-fn the_end_of_a_coarse_cell_is_not_an_extreme() {
-    let table = build_coarse_table();
-    for (function, row) in [(Min, 0), (Max, 1)] {
-        for (mark, reason) in [(0, "an exact value attains"), (2, "boolean")] {
-            let tamper = |label: &'static str, values: &mut Vec<I256>| {
-                if label == "is_exact" {
-                    values[row] = I256::new(mark);
-                }
-            };
-            let cheat = Cheat {
-                piece: Some(&tamper),
-                ..Cheat::default()
-            };
-            let outcome = table.check_query(&build_plan(PORT, &[function]), 8, cheat);
-            let error = outcome.expect_err("the cheat was accepted");
-            assert!(
-                error.contains(reason),
-                "rejected for another reason: {error}"
-            );
+fn coarse_cells_are_proved_under_each_coding() {
+    let plan = build_plan(PORT, &[Min, Max, Sum]);
+    for table in [build_coarse_table(), build_spread_table()] {
+        let answer = table.prove_query(&plan, table.units.len());
+        assert_eq!(answer.verify(), Ok(()));
+        assert_eq!(answer.result, table.execute_reference(&plan));
+        for class in 0..3 {
+            let outcome = run_coding(&table, &plan, class, |_| {});
+            assert_eq!(outcome.as_ref(), Ok(&answer.result));
         }
     }
 }
 
 #[test]
+fn a_bound_that_is_not_exact_is_not_an_extreme() {
+    const OUT_OF_RANGE: &str = "on bus";
+    const NOT_ATTAINED: &str = "an exact value attains";
+    let table = build_coarse_table();
+    for (function, row) in [(Min, 0), (Max, 1)] {
+        for (class, code, reason) in [
+            (0, 0, NOT_ATTAINED),
+            (0, 2, "boolean"),
+            (1, 0, NOT_ATTAINED),
+            (1, 2047, NOT_ATTAINED),
+            (1, 2049, NOT_ATTAINED),
+            (1, 4096, OUT_OF_RANGE),
+            (1, -1, OUT_OF_RANGE),
+        ] {
+            let plan = build_plan(PORT, &[function]);
+            // An ordinary row shows that the range is checked for its own sake.
+            let row = if reason == OUT_OF_RANGE { 5 } else { row };
+            let outcome = run_coding(&table, &plan, class, |codes| codes[row] = I256::new(code));
+            let error = outcome.expect_err("the cheat was accepted");
+            assert!(error.contains(reason), "code {code}: {error}");
+        }
+    }
+}
+
+#[test]
+fn no_code_changes_an_extreme() {
+    let table = build_coarse_table();
+    let cases = [Min, Max].map(|x| [0, 1, 2, 2048, 2050, 4095].map(|code| (x, code)));
+    let is_accepted = cases.as_flattened().par_iter().map(|(function, code)| {
+        let plan = build_plan(PORT, &[*function]);
+        let outcome = run_coding(&table, &plan, 1, |codes| {
+            codes[2..60].fill(I256::new(*code))
+        });
+        outcome
+            .map(|result| assert_eq!(result, table.execute_reference(&plan)))
+            .is_ok()
+    });
+    let is_accepted: Vec<bool> = is_accepted.collect();
+    assert!(is_accepted.contains(&true) && is_accepted.contains(&false));
+}
+
+#[test]
 fn no_witness_of_coarse_cells_can_change_the_result() {
-    let (table, plan) = (build_coarse_table(), build_plan(PORT, &[Min, Max, Sum]));
-    assert!(perturb_witnesses(&table, &plan, Stage::Piece, 8, 0, usize::MAX) > 0);
+    let plan = build_plan(PORT, &[Min, Max, Sum]);
+    for table in [build_coarse_table(), build_spread_table()] {
+        assert!(perturb_witnesses(&table, &plan, Stage::Piece, 8, 0, usize::MAX) > 0);
+    }
 }
 
 #[test]
