@@ -366,3 +366,19 @@ pub async fn retry_until<T, F: Future<Output = Result<T, ClientError>>>(
         })
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_failed_verification_outlasts_later_errors() {
+        let mut errors = [ClientError::verification("a forged proof")].into_iter();
+        let attempt = || {
+            let error = errors.next().unwrap_or(ClientError::unavailable("down"));
+            std::future::ready(Err::<(), _>(error))
+        };
+        let result = retry_until(Instant::now() + Duration::from_secs(60), attempt).await;
+        assert_eq!(result.unwrap_err().kind, ErrorKind::Verification);
+    }
+}
