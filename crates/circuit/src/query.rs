@@ -1,7 +1,9 @@
 //! The decomposition of a plan into partial results that pieces compute and the final step merges.
 
 use serde::Serialize;
-use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan, StepFunction, TableBounds};
+use tallyhouse_plan::{
+    Aggregate, AggregateFunction, AggregatePolicy, Expr, QueryPlan, StepFunction, TableBounds,
+};
 use tallyhouse_primitives::{Digest, Geometry, I256, codec};
 use tallyhouse_proof::ProgramError;
 use tallyhouse_schema::{ColumnIndex, DayRange, Layout, TableSchema, VectorIndex};
@@ -26,6 +28,8 @@ pub struct QueryCircuit {
     pub(crate) aggregates: Vec<AggregateParts>,
     /// The index of the histogram of contributors.
     pub(crate) contributors: Option<usize>,
+    /// Whether the prover names no classes, which would tell a buyer about withheld rows.
+    pub(crate) has_fixed_classes: bool,
 }
 
 /// The tables that every piece of a query outputs: one of sums and extremes, then the histograms.
@@ -144,6 +148,7 @@ impl QueryCircuit {
             sums,
             aggregates,
             contributors,
+            has_fixed_classes: is_allowed_by_default(plan, schema),
         })
     }
 
@@ -219,6 +224,18 @@ impl Requirement {
             _ => None,
         }
     }
+}
+
+/// Returns whether an aggregate grant without opt-ins allows the validated `plan`. Other plans need
+/// classes to be affordable: the highest capacity of a histogram is one row for each table row.
+fn is_allowed_by_default(plan: &QueryPlan, schema: &TableSchema) -> bool {
+    plan.suppression.is_some_and(|suppression| {
+        let policy = AggregatePolicy {
+            suppression,
+            ..AggregatePolicy::default()
+        };
+        policy.check_plan(plan, schema).is_ok()
+    })
 }
 
 /// Returns the aggregate that counts the distinct non-zero values of `column`.

@@ -108,8 +108,9 @@ impl Genesis {
     }
 
     /// Returns the nodes that coordinate queries on a table of `row_count` rows in preference to its
-    /// stream lanes' candidates, which are busy with ingest. A coordinator sees partial results, so
-    /// there are none until the table has enough runs to reach every cluster.
+    /// stream lanes' candidates, which are busy with ingest. There are none until the table has
+    /// enough runs to reach every cluster, and [`State::is_coordinator`](crate::State) accepts only
+    /// those whose cluster it has reached.
     pub fn list_extra_coordinators(&self, table: TableId, row_count: u64) -> Vec<NodeId> {
         let (count, cluster_count) = (self.candidate_count(), self.cluster_count());
         let run_rows = self.geometry().row_capacity(Level::Segment) as u64

@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 
-use tallyhouse_ledger::{AggregateTerms, LaneId, Privilege, Rejection, State, StateReader, Table};
+use tallyhouse_ledger::{AggregateTerms, Privilege, Rejection, State, StateReader, Table};
 use tallyhouse_materializer::Materializer;
 use tallyhouse_primitives::Signed;
 use tallyhouse_rpc::{Chain, Finalized, RpcError, messages::query::QueryRequest};
@@ -64,14 +64,7 @@ pub async fn authorize_request(
                 .state
                 .check_privilege(table.id, request.signer, Privilege::Aggregate)
         })?;
-    if !latest
-        .state
-        .get_lane(table.id, LaneId::Stream(0))?
-        .candidates
-        .contains(&message.coordinator)
-        && !(genesis.list_extra_coordinators(table.id, table.head.row_count))
-            .contains(&message.coordinator)
-    {
+    if !latest.state.is_coordinator(table.id, message.coordinator)? {
         return Err(RpcError::unavailable(format!(
             "node {} is not a coordinator of table {}",
             message.coordinator, table.id

@@ -56,6 +56,7 @@ pub(crate) struct Builder<'a> {
 struct State {
     circuit: Circuit,
     bus_count: u32,
+    has_fixed_classes: bool,
     /// The bus and the prover's multiplicities of the range table of each bit width.
     range_tables: BTreeMap<u32, (u32, Vec<i64>)>,
     /// The bits that gadgets derived, by table, gadget label and input.
@@ -150,7 +151,16 @@ impl<'a> Builder<'a> {
         usize::from(class).min(max_class)
     }
 
+    /// If `is_fixed`, every later class is the highest one, which holds any rows. The program then
+    /// depends on public data alone.
+    pub fn set_fixed_classes(&self, is_fixed: bool) {
+        self.state.borrow_mut().has_fixed_classes = is_fixed;
+    }
+
     fn exchange_class(&self, typical_class: u8, get_class: impl FnOnce() -> u8) -> u8 {
+        if self.state.borrow().has_fixed_classes {
+            return u8::MAX;
+        }
         let class = match self.role {
             Role::Prover { .. } => get_class(),
             Role::Verifier { capacity_classes } => {

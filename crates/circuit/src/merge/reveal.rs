@@ -37,6 +37,7 @@ pub(crate) fn build_final<'a>(
     if let Some(index) = pieces.iter().position(|x| x.partials != query.partials) {
         return Err(CircuitError::ForeignPiece { index });
     }
+    builder.set_fixed_classes(query.has_fixed_classes);
     let instances = list_piece_tables(pieces);
     let inputs = Vec::from_iter(instances.iter().map(|x| MergedInput::new(builder, x)));
     let Some((totals, histograms)) = inputs.split_first() else {

@@ -55,6 +55,7 @@ pub(crate) fn build_outputs<'a>(
     if scans.is_empty() {
         return Vec::new();
     }
+    builder.set_fixed_classes(statement.has_fixed_classes);
     let shape = GroupShape::merge(Vec::from_iter(scans.iter().map(|x| x.compute_shape())).iter());
     let mut scan_rows = Vec::new();
     let mut first_part = 0;

@@ -85,7 +85,12 @@ impl RowTerms {
 
     fn compute_shape(&self, row_count: usize) -> GroupShape {
         let row_counts = Interval::new(0, row_count as u64);
-        let value_counts = self.keys.iter().map(Term::count_values);
+        let factors = self.filter.list_factors();
+        let count_values = |key: &Term| {
+            let restrictions = factors.iter().filter(|x| x.variables() == key.variables());
+            (restrictions.filter_map(count_passing_values)).fold(key.count_values(), usize::min)
+        };
+        let value_counts = self.keys.iter().map(count_values);
         GroupShape {
             key_bounds: self.keys.iter().map(Term::bounds).collect(),
             sum_bounds: (self.sums.iter())
@@ -287,6 +292,23 @@ impl<'a> ScanTable<'a> {
             has_unproved_sums: false,
         }
     }
+}
+
+/// If `factor` is a step function of one variable, returns at how many values it is not zero.
+fn count_passing_values(factor: &Term) -> Option<usize> {
+    let Kind::Step(input, function) = factor.kind() else {
+        return None;
+    };
+    let Kind::Variable(_) = input.kind() else {
+        return None;
+    };
+    let bounds = input.bounds();
+    let (mut start, mut value, mut count) = (bounds.min, function.initial_value(), I256::ZERO);
+    for (end, next_value) in function.iter_steps().chain([(bounds.max + 1, 0)]) {
+        count += (end - start) * I256::from(value != 0);
+        (start, value) = (end, next_value);
+    }
+    usize::try_from(count).ok()
 }
 
 /// Returns the value of `term` on a row whose committed vectors are all zero.

@@ -36,6 +36,7 @@ pub struct InputId {
 pub struct PieceStatement {
     pub(crate) geometry: Geometry,
     pub(crate) partials: Partials,
+    pub(crate) has_fixed_classes: bool,
     /// Empty if no row can pass the filter.
     pub(crate) scans: Vec<Scan>,
     /// One for each part of each scan, as are the next two lists.
@@ -90,10 +91,17 @@ impl QueryCircuit {
             get_commitment(unit, vector).ok_or(CircuitError::MissingCommitment { unit, vector })
         };
         let commitments = (inputs.iter().map(find_commitment)).collect::<Result<Vec<_>, _>>()?;
-        let content = (self.geometry, &self.partials, &scans, &commitments);
+        let content = (
+            self.geometry,
+            &self.partials,
+            self.has_fixed_classes,
+            &scans,
+            &commitments,
+        );
         Ok(PieceStatement {
             geometry: self.geometry,
             partials: self.partials.clone(),
+            has_fixed_classes: self.has_fixed_classes,
             digest: Digest::hash_value("tallyhouse/circuit/piece/v1", &content),
             scans,
             row_counts: (inputs.iter().map(|x| units[x.unit].row_count as usize)).collect(),

@@ -1,14 +1,18 @@
 //! The public interface, with real proofs: binding, sharing of pieces, secrets and proof shapes.
 
 use tallyhouse_commit::BatchVerifier;
-use tallyhouse_plan::{AggregateFunction::*, Fraction, QueryPlan};
+use tallyhouse_plan::{AggregateFunction::*, Expr, Fraction, QueryPlan};
 use tallyhouse_primitives::{IntSlice, codec};
 
 use super::{
-    fixture::{Answer, CONTEXT, GEOMETRY, KEY},
+    fixture::{Answer, CONTEXT, Cheat, GEOMETRY, KEY},
     shipments::*,
 };
-use crate::*;
+use crate::{
+    builder::{Builder, Role},
+    piece::outputs::build_outputs,
+    *,
+};
 
 fn prove_example() -> Answer {
     let units = [0, 1].map(|unit| {
@@ -160,6 +164,67 @@ fn proof_shapes_do_not_depend_on_hidden_rows() {
     });
     assert!(first.0.has_suppressed_groups);
     assert_eq!(first, second);
+}
+
+#[test]
+fn plans_of_the_default_grant_have_one_shape_for_any_number_of_hidden_groups() {
+    // The first unit gives both tables one dictionary, and the filter excludes it.
+    let registered = Vec::from_iter((0..300).map(|port| (port, None)));
+    let tables = [300, 37].map(|port_count| {
+        let shown = (0..40).map(|row| (299, Some(row)));
+        let hidden = (0..299).map(|row| (row % port_count, Some(row * port_count)));
+        build_table(&[registered.clone(), shown.chain(hidden).collect()])
+    });
+    let describe_answers = |functions| {
+        let plan = QueryPlan {
+            filter: test_at_least(DAY, 2),
+            ..require_size(build_plan(PORT, functions), 10)
+        };
+        tables.each_ref().map(|table| {
+            let answer = table.prove_query(&plan, 2);
+            assert_eq!(answer.verify(), Ok(()));
+            assert!(answer.result.has_suppressed_groups);
+            let proofs = [&answer.pieces[0].1.0, &answer.proof.0];
+            let shapes = proofs.map(|x| (codec::encode(x).len(), x.capacity_classes.clone()));
+            (answer.result, shapes)
+        })
+    };
+    let [first, second] = describe_answers(&[Sum]);
+    assert_eq!(first, second);
+    assert!(first.1.iter().all(|(_, classes)| classes.is_empty()));
+    // MAX needs an opt-in, and its classes tell these tables apart.
+    let [first, second] = describe_answers(&[Max]);
+    assert!(first.0 == second.0 && first.1 != second.1);
+}
+
+#[test]
+fn a_fixed_capacity_holds_every_group_that_the_filter_can_pass() {
+    let table = build_table(&vec![
+        Vec::from_iter(
+            (0..600).map(|row| (row / 2, Some(row)))
+        );
+        3
+    ]);
+    let get_capacity = |port_count: i32| {
+        let plan = QueryPlan {
+            filter: Expr::all([test_at_least(DAY, 2), !test_at_least(PORT, port_count + 1)]),
+            group_keys: vec![Expr::Value(PORT), Expr::Value(DAY)],
+            ..require_size(build_plan(PORT, &[Sum]), 1)
+        };
+        let result = table.check_query(&plan, 3, Cheat::default()).unwrap();
+        assert_eq!(result, table.execute_reference(&plan));
+        assert_eq!(result.rows.len(), 4 * port_count as usize);
+        let statement = table.build_statement(&table.compile_query(&plan).unwrap(), 0..3);
+        let builder = Builder::new(
+            GEOMETRY,
+            Role::Estimator {
+                is_worst_case: false,
+            },
+        );
+        build_outputs(&builder, &statement)[0].count_rows()
+    };
+    // The bounds of a code include 0.
+    assert_eq!([15, 16, 300].map(get_capacity), [64, 128, 2_048]);
 }
 
 #[test]

@@ -4,6 +4,7 @@ use std::{fs, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_client::{HeaderChoice, retry_until};
+use tallyhouse_deploy::NetworkOptions;
 use tallyhouse_ledger::{LaneId, ManifestQuery, StateQuery};
 use tallyhouse_plan::{Expr, QueryPlan};
 use tallyhouse_primitives::{Digest, Level, NodeId, codec};
@@ -12,6 +13,7 @@ use tallyhouse_rpc::{
     ErrorKind, Pool, Rpc, RpcError,
     messages::{
         ingest::{FetchObject, ProposeChunk},
+        query::QueryRequest,
         state::{ReadDictionary, ReadManifest, ReadState},
         sync::{ForwardRecord, GetBlocks, GetCandidate, GetSnapshot},
     },
@@ -252,4 +254,73 @@ async fn answers_state_views_errors_logs_and_metrics_contain_no_row() {
         assert!(metrics.contains("query_answer_requests"), "{metrics}");
         assert_has_no_secret("the metrics", metrics.as_bytes());
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_extra_coordinator_gets_partial_results_only_once_its_cluster_stores_rows() {
+    let mut options = NetworkOptions {
+        cluster_count: 12,
+        nodes_per_cluster: 1,
+        ..NetworkOptions::default()
+    };
+    options.parameters.run_length = 1;
+    let fixture = Fixture::start_network(options).await;
+    fixture.append_rows(0..100).await;
+    fixture.grant_aggregate("min_group_size = 10").await;
+    let (buyer, plan) = (&fixture.buyer, build_allowed_plan());
+    let table = fixture.read_table(buyer).await;
+    let extra = (fixture.network.genesis()).list_extra_coordinators(table.table.id, u64::MAX);
+    let worker = fixture.list_coordinators(&table)[0];
+    let sign_call = async |coordinator: NodeId, plan: &QueryPlan| {
+        let table = fixture.read_table(buyer).await;
+        let mut call = fixture.sign_request(buyer, &table, plan);
+        call.request = buyer.session().sign(QueryRequest {
+            coordinator,
+            ..call.request.message
+        });
+        call
+    };
+    let forward_plan = async |coordinator: NodeId, plan: &QueryPlan| {
+        let call = ProvePiece {
+            request: Arc::new(sign_call(coordinator, plan).await.request),
+            piece: TAIL_PIECE,
+        };
+        let pool = fixture.open_node_pool(coordinator);
+        pool.call(worker, &call, TIMEOUT).await.map(drop)
+    };
+    let expect_refusal = || async {
+        match forward_plan(extra[0], &plan).await.expect_err("a piece") {
+            error if error.message.contains("is not a coordinator") => Ok(()),
+            error => Err(error.into()),
+        }
+    };
+    (retry_until(Instant::now() + TIMEOUT, expect_refusal).await).unwrap();
+
+    // Full segments move to other clusters.
+    fixture.append_rows(100..2 * ROW_COUNT).await;
+    let request_answer = |coordinator: NodeId| {
+        let (sign_call, fixture, plan) = (&sign_call, &fixture, &plan);
+        async move {
+            let call = sign_call(coordinator, plan).await;
+            Ok((coordinator, fixture.send_request(&call).await?))
+        }
+    };
+    let mut nodes = extra.iter().cycle();
+    let attempt = || request_answer(*nodes.next().unwrap());
+    let (coordinator, reply) = (retry_until(Instant::now() + TIMEOUT, attempt).await).unwrap();
+    let result = codec::decode::<Answer>(&reply.answer).unwrap().result;
+    assert!(result.has_suppressed_groups && result.rows.len() == PORTS.len());
+    let unsuppressed = QueryPlan {
+        suppression: None,
+        ..plan.clone()
+    };
+    let attempt = || async { Ok(forward_plan(coordinator, &unsuppressed).await?) };
+    let error = (retry_until(Instant::now() + TIMEOUT, attempt).await).unwrap_err();
+    assert_eq!(error.kind, tallyhouse_client::ErrorKind::Denied);
+
+    // The client tries the extra coordinators first.
+    fixture.grant_aggregate("price = 5").await;
+    let sql = "SELECT port, count(*) FROM calls GROUP BY port ORDER BY port";
+    let lines = query_lines(buyer, sql).await;
+    assert_eq!(lines, ["AAA,3267", "BBB,3267", "CCC,3265"]);
 }

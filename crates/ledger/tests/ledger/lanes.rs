@@ -523,3 +523,37 @@ fn permanent_sessions_last_until_the_drop_and_leave_room_for_others() {
         None
     );
 }
+
+#[test]
+fn an_extra_coordinator_needs_a_segment_in_its_cluster() {
+    let mut config = testing::build_genesis_config(12, 2);
+    config.parameters.run_length = 1;
+    let mut fixture = Fixture::from_config(config);
+    let (table, genesis) = (fixture.table, fixture.chain.state.genesis().clone());
+    (0..4).for_each(|_| fixture.append_rows(STREAM, SEGMENT_ROWS));
+    let extra = genesis.list_extra_coordinators(table, (4 * SEGMENT_ROWS).into());
+    assert_eq!(extra.len(), 8);
+    let list_coordinators = |fixture: &Fixture| {
+        let nodes = genesis.list_nodes().map(|(node, _)| node);
+        Vec::from_iter(nodes.filter(|x| fixture.chain.state.is_coordinator(table, *x).unwrap()))
+    };
+    let mut expected = fixture.get_lane(STREAM).candidates;
+    expected.sort();
+    assert_eq!(list_coordinators(&fixture), expected);
+
+    let find_new_holder = |index| {
+        let segment = SegmentId {
+            table,
+            lane: STREAM,
+            index,
+        };
+        let holder = genesis.list_repair_order(segment)[0];
+        let coordinator = extra.iter().find(|x| x.cluster == holder.cluster)?;
+        Some((segment, holder, *coordinator))
+    };
+    let (segment, holder, coordinator) = (1..4).find_map(find_new_holder).unwrap();
+    attest_segment(&mut fixture, segment, holder, SEGMENT_ROWS).unwrap();
+    expected.push(coordinator);
+    expected.sort();
+    assert_eq!(list_coordinators(&fixture), expected);
+}
