@@ -1,7 +1,7 @@
 //! Coordination of a query: obtaining its pieces, and proving their merge.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -130,10 +130,12 @@ impl QueryService {
             covers: checked.proved.covers.clone(),
             proof: checked.proved.proof.clone(),
         };
-        let covers = pieces
-            .iter()
-            .flat_map(|(_, piece)| piece.proved.covers.iter().flatten());
-        let view_ids = BTreeSet::from_iter(covers.map(|cover| cover.view));
+        let covers = pieces.iter().flat_map(|(task, checked)| {
+            let units = task.piece.units.iter().zip(&checked.proved.covers);
+            units.filter_map(|(unit, cover)| Some((unit.unit.id, cover.as_ref()?.view)))
+        });
+        let unit_views = BTreeMap::from_iter(covers);
+        let view_ids = BTreeSet::from_iter(unit_views.values().copied());
         let views = query
             .views
             .bound
@@ -144,7 +146,8 @@ impl QueryService {
             (query.compiled).build_manifest_query(vectors.copied().collect(), !view_ids.is_empty());
         Ok(Answer {
             format_version: ANSWER_FORMAT_VERSION,
-            manifest: query.block.state.prove_manifest(&manifest_query)?,
+            manifest: (query.block.state)
+                .prove_sparse_manifest(&manifest_query, |id| unit_views.get(&id).copied())?,
             vectors: manifest_query.vectors,
             views: views
                 .map(|(id, view)| (*id, view.layout().clone()))

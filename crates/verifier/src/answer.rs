@@ -14,7 +14,7 @@ pub const ANSWER_FORMAT_VERSION: u8 = 1;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Answer {
     pub format_version: u8,
-    /// The units that the plan reads, with their commitments.
+    /// The units that the plan reads, each with its commitments or the attestation of its cover.
     pub manifest: ManifestProof,
     /// The vectors whose commitments the manifest has.
     pub vectors: BTreeSet<VectorIndex>,

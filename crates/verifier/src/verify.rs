@@ -57,7 +57,7 @@ pub fn verify_answer(
     }
     let answer: Answer = codec::decode(encoded_answer)?;
     let manifest_query = query.build_manifest_query(answer.vectors, !answer.views.is_empty());
-    let manifest = answer.manifest.verify(header, &manifest_query)?;
+    let manifest = answer.manifest.verify_sparse(header, &manifest_query)?;
     let (expected, actual) = (query.head_digest(), manifest.head.compute_digest());
     if actual != expected {
         return Err(AnswerError::WrongCommitment { expected, actual });

@@ -7,14 +7,20 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_schema::{DayRange, UnitInfo, VectorIndex};
 
+use super::manifest_columns::{Cell, ColumnProof, Shape, ShapeNode};
 use crate::{
     Header, ProofError, Rejection, State, StateProof, StateQuery, StateReader, TableHead, TableId,
-    Unit, UnitId, ViewAttestation,
+    Unit, UnitId, ViewAttestation, ViewId,
     state::{
-        manifest::{ManifestLeaf, ManifestSummary},
+        manifest::{
+            ManifestLeaf, ManifestSummary, VIEW_COLUMN_COUNT, get_view_column, list_column_views,
+        },
         trie::{Content, Node},
     },
 };
+
+const WRONG_SHAPE: ProofError =
+    ProofError::Malformed("the manifest does not have the shape of the query");
 
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ManifestQuery {
@@ -30,7 +36,8 @@ pub struct ManifestQuery {
 pub struct ManifestUnit {
     pub id: UnitId,
     pub info: UnitInfo,
-    /// One for each of the query's vectors, in ascending order of vector index.
+    /// One for each of the query's vectors, in ascending order of vector index. A sparse proof may
+    /// leave it empty.
     pub commitments: Vec<CompressedPoint>,
     /// Empty unless the query includes views. May name views that were dropped since.
     pub views: Vec<ViewAttestation>,
@@ -55,23 +62,14 @@ pub struct StoredUnit<'a> {
 pub struct ManifestProof {
     head: StateProof,
     /// The tree of units in post-order.
-    nodes: Vec<ProofNode>,
-    /// The root digests of the columns that the query does not select, in ascending order.
-    other_columns: Vec<Digest>,
-}
-
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-enum ProofNode {
-    Unit(Box<ManifestUnit>),
-    /// A subtree outside the day range, with the digests of the selected columns.
-    Pruned(Box<ManifestSummary>),
-    /// The parent of the two preceding subtrees.
-    Branch,
+    nodes: Vec<ShapeNode>,
+    /// One for each column of the table, unless it has no units.
+    columns: Vec<ColumnProof>,
 }
 
 enum Visit<'a> {
     Unit(&'a Arc<Unit>),
-    Pruned(&'a ManifestSummary),
+    Pruned,
     Branch,
 }
 
@@ -83,27 +81,26 @@ fn is_selected(query_days: Option<DayRange>, days: DayRange) -> bool {
 fn visit_subtree<'a>(
     node: &'a Node<ManifestLeaf>,
     days: Option<DayRange>,
-    visit: &mut impl FnMut(Visit<'a>),
+    visit: &mut impl FnMut(Visit<'a>, &'a ManifestSummary),
 ) {
     match &node.content {
-        _ if !is_selected(days, node.summarize().days) => visit(Visit::Pruned(node.summarize())),
-        Content::Leaf(leaf) => visit(Visit::Unit(&leaf.unit)),
+        _ if !is_selected(days, node.summarize().days) => visit(Visit::Pruned, node.summarize()),
+        Content::Leaf(leaf) => visit(Visit::Unit(&leaf.unit), node.summarize()),
         Content::Branch { children, .. } => {
             children
                 .iter()
                 .for_each(|child| visit_subtree(child, days, visit));
-            visit(Visit::Branch);
+            visit(Visit::Branch, node.summarize());
         }
     }
 }
 
 impl ManifestQuery {
-    /// Returns for each column of a table whether it is selected, or `None` if the query names a
-    /// vector that the table does not have.
-    fn build_column_mask(&self, vector_count: u16) -> Option<Vec<bool>> {
-        let vectors = (0..vector_count).map(|vector| self.vectors.contains(&vector));
-        let is_valid = self.vectors.last().is_none_or(|last| *last < vector_count);
-        is_valid.then(|| vectors.chain([self.includes_views, false]).collect())
+    fn selects_column(&self, vector_count: VectorIndex, column: usize) -> bool {
+        match column.checked_sub(vector_count.into()) {
+            None => self.vectors.contains(&(column as VectorIndex)),
+            Some(view_column) => self.includes_views && view_column < VIEW_COLUMN_COUNT,
+        }
     }
 
     /// Returns `unit` as the verifier of this query's proof sees it.
@@ -134,7 +131,7 @@ impl State {
     ) -> Result<Vec<StoredUnit<'_>>, Rejection> {
         let mut units = Vec::new();
         if let Some(root) = self.get_content(table)?.manifest.root() {
-            visit_subtree(root, days, &mut |visit| {
+            visit_subtree(root, days, &mut |visit, _| {
                 if let Visit::Unit(unit) = visit {
                     let holders =
                         self.get_holders(unit.id.get_segment(self.genesis.geometry(), table));
@@ -150,38 +147,74 @@ impl State {
     }
 
     pub fn prove_manifest(&self, query: &ManifestQuery) -> Result<ManifestProof, Rejection> {
+        self.prove_cells(query, |_, _| true)
+    }
+
+    /// As [`Self::prove_manifest`], with only what an answer reads: the attestation of the view
+    /// that `find_view` returns for a unit, or else the unit's commitments.
+    pub fn prove_sparse_manifest(
+        &self,
+        query: &ManifestQuery,
+        find_view: impl Fn(UnitId) -> Option<ViewId>,
+    ) -> Result<ManifestProof, Rejection> {
+        self.prove_cells(query, |unit, column| {
+            find_view(unit).map(get_view_column) == column
+        })
+    }
+
+    /// `is_opened` receives the index of a view column, or `None` for the commitments.
+    fn prove_cells(
+        &self,
+        query: &ManifestQuery,
+        is_opened: impl Fn(UnitId, Option<usize>) -> bool,
+    ) -> Result<ManifestProof, Rejection> {
         let content = self.get_content(query.table)?;
         let vector_count = content.vector_count;
-        let mask = query.build_column_mask(vector_count).ok_or_else(|| {
-            let last = query.vectors.last().unwrap_or(&0);
-            Rejection::InvalidInput(format!(
+        if let Some(last) = query.vectors.last().filter(|last| **last >= vector_count) {
+            return Err(Rejection::InvalidInput(format!(
                 "the query names vector {last}, expected less than {vector_count}"
-            ))
-        })?;
-        let filter_columns = |summary: &ManifestSummary, is_selected: bool| {
-            let columns = summary.columns.iter().zip(&mask);
-            columns
-                .filter(|(_, flag)| **flag == is_selected)
-                .map(|(digest, _)| *digest)
-                .collect()
-        };
+            )));
+        }
         let mut proof = ManifestProof {
             head: self.prove(&[StateQuery::TableHead(query.table)])?,
             nodes: Vec::new(),
-            other_columns: Vec::new(),
+            columns: Vec::new(),
         };
-        if let Some(root) = content.manifest.root() {
-            proof.other_columns = filter_columns(root.summarize(), false);
-            visit_subtree(root, query.days, &mut |visit| {
-                proof.nodes.push(match visit {
-                    Visit::Unit(unit) => ProofNode::Unit(Box::new(query.project_unit(unit))),
-                    Visit::Pruned(summary) => ProofNode::Pruned(Box::new(ManifestSummary {
-                        columns: filter_columns(summary, true),
-                        ..*summary
-                    })),
-                    Visit::Branch => ProofNode::Branch,
-                });
+        let Some(root) = content.manifest.root() else {
+            return Ok(proof);
+        };
+        let mut visits = Vec::new();
+        visit_subtree(root, query.days, &mut |visit, summary| {
+            proof.nodes.push(match visit {
+                Visit::Unit(unit) => ShapeNode::Unit(unit.id, unit.info()),
+                Visit::Pruned => ShapeNode::Pruned(summary.days, summary.description),
+                Visit::Branch => ShapeNode::Branch,
             });
+            visits.push((visit, summary));
+        });
+        for (column, root_digest) in root.summarize().columns.iter().enumerate() {
+            let view_column = column.checked_sub(vector_count.into());
+            let open_cell = |unit: &Unit| match view_column {
+                _ if !is_opened(unit.id, view_column) => None,
+                None => unit.commitments.get(column).copied().map(Cell::Commitment),
+                Some(index) => Some(Cell::Views(list_column_views(unit, index))),
+            };
+            let nodes = visits.iter().map(|(visit, summary)| {
+                let cell = match visit {
+                    Visit::Unit(unit) => open_cell(unit),
+                    _ => None,
+                };
+                (
+                    summary.columns.get(column).copied().unwrap_or_default(),
+                    cell,
+                )
+            });
+            proof
+                .columns
+                .push(match query.selects_column(vector_count, column) {
+                    true => ColumnProof::build(&proof.nodes, nodes),
+                    false => ColumnProof::from_digest(*root_digest),
+                });
         }
         Ok(proof)
     }
@@ -200,73 +233,93 @@ impl ManifestProof {
     ///
     /// The caller has verified `header`, and derives `query` itself.
     pub fn verify(&self, header: &Header, query: &ManifestQuery) -> Result<Manifest, ProofError> {
+        let (manifest, cell_count) = self.verify_cells(header, query)?;
+        let view_column_count = usize::from(query.includes_views) * VIEW_COLUMN_COUNT;
+        match cell_count == manifest.units.len() * (query.vectors.len() + view_column_count) {
+            true => Ok(manifest),
+            false => Err(WRONG_SHAPE),
+        }
+    }
+
+    /// As [`Self::verify`], but a unit may lack all of its commitments and any of its attestations.
+    pub fn verify_sparse(
+        &self,
+        header: &Header,
+        query: &ManifestQuery,
+    ) -> Result<Manifest, ProofError> {
+        Ok(self.verify_cells(header, query)?.0)
+    }
+
+    /// Also returns the number of opened cells.
+    fn verify_cells(
+        &self,
+        header: &Header,
+        query: &ManifestQuery,
+    ) -> Result<(Manifest, usize), ProofError> {
         let head = self
             .head
             .verify(header, |state| state.get_table_head(query.table).cloned())?;
         let head = head.ok_or(ProofError::UnknownTable(query.table))?;
-        let mask = query.build_column_mask(head.vector_count);
-        let mask = mask.ok_or(ProofError::Malformed(
-            "the query names a vector that the table does not have",
-        ))?;
-        let column_count = query.vectors.len() + usize::from(query.includes_views);
-        let malformed =
-            || ProofError::Malformed("the manifest does not have the shape of the query");
-
+        if query
+            .vectors
+            .last()
+            .is_some_and(|x| *x >= head.vector_count)
+        {
+            return Err(ProofError::Malformed(
+                "the query names a vector that the table does not have",
+            ));
+        }
         let mut units = Vec::new();
-        let mut stack: Vec<ManifestSummary> = Vec::new();
         for node in &self.nodes {
-            let summary = match node {
-                ProofNode::Unit(unit) => {
-                    let views = query.includes_views.then_some(unit.views.as_slice());
-                    if !is_selected(query.days, unit.info.days)
-                        || views.is_none() && !unit.views.is_empty()
-                    {
-                        return Err(malformed());
-                    }
-                    units.push(ManifestUnit::clone(unit));
-                    ManifestSummary::from_unit(unit.id, unit.info, &unit.commitments, views)
+            match *node {
+                ShapeNode::Unit(_, info) if !is_selected(query.days, info.days) => {
+                    return Err(WRONG_SHAPE);
                 }
-                ProofNode::Pruned(summary) if is_selected(query.days, summary.days) => {
+                ShapeNode::Pruned(days, _) if is_selected(query.days, days) => {
                     return Err(ProofError::Incomplete);
                 }
-                ProofNode::Pruned(summary) => ManifestSummary::clone(summary),
-                ProofNode::Branch => {
-                    let (right, left) = stack.pop().zip(stack.pop()).ok_or_else(malformed)?;
-                    ManifestSummary::join(&left, &right)
-                }
-            };
-            if summary.columns.len() != column_count {
-                return Err(malformed());
+                ShapeNode::Unit(id, info) => units.push(ManifestUnit {
+                    id,
+                    info,
+                    commitments: Vec::new(),
+                    views: Vec::new(),
+                }),
+                ShapeNode::Pruned(..) | ShapeNode::Branch => {}
             }
-            stack.push(summary);
         }
 
-        let actual = match stack.as_slice() {
-            [] if self.other_columns.is_empty() => Digest::default(),
-            [root] if column_count + self.other_columns.len() == mask.len() => {
-                let (mut selected, mut others) = (root.columns.iter(), self.other_columns.iter());
-                let columns = mask.iter().filter_map(|flag| {
-                    if *flag {
-                        selected.next()
-                    } else {
-                        others.next()
+        let (mut actual, mut cell_count) = (Digest::default(), 0);
+        if !self.nodes.is_empty() || !self.columns.is_empty() {
+            let (shape, mut root) = Shape::parse(&self.nodes).ok_or(WRONG_SHAPE)?;
+            for (column, proof) in self.columns.iter().enumerate() {
+                let is_selected = query.selects_column(head.vector_count, column);
+                let accept_cell = |unit_index: usize, cell: &Cell| {
+                    let unit = units.get_mut(unit_index).filter(|_| is_selected)?;
+                    match cell {
+                        Cell::Commitment(point) => unit.commitments.push(*point),
+                        Cell::Views(views) => unit.views.extend(views),
                     }
-                });
-                ManifestSummary {
-                    columns: columns.copied().collect(),
-                    ..*root
-                }
-                .compute_root()
+                    cell_count += 1;
+                    Some(())
+                };
+                let digest = proof.compute_root(&shape, accept_cell);
+                root.columns.push(digest.ok_or(WRONG_SHAPE)?);
             }
-            _ => return Err(malformed()),
-        };
+            actual = root.compute_root();
+        }
         if actual != head.manifest_root {
             return Err(ProofError::WrongRoot {
                 expected: head.manifest_root,
                 actual,
             });
         }
+        for unit in &mut units {
+            if ![0, query.vectors.len()].contains(&unit.commitments.len()) {
+                return Err(WRONG_SHAPE);
+            }
+            unit.views.sort_unstable_by_key(|x| x.view);
+        }
         units.sort_unstable_by_key(|unit| unit.id);
-        Ok(Manifest { head, units })
+        Ok((Manifest { head, units }, cell_count))
     }
 }

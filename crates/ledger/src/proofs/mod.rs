@@ -9,6 +9,7 @@
 )]
 
 mod manifest;
+mod manifest_columns;
 mod query;
 mod state;
 

@@ -1,21 +1,25 @@
 //! The tree of a table's units, ordered by last day and hashed column by column.
 //!
 //! Every node has one digest for the units' descriptions and a separate digest per column: one
-//! column for each vector, one for the view attestations and one for the content digests. The
-//! columns meet only in the root, so a proof pays nothing per unit for the columns that it omits.
+//! column for each vector, several for the view attestations and one for the content digests. The
+//! columns meet only in the root, so a proof pays nothing for the cells that it omits.
 
 use std::sync::Arc;
 
 use crate::CompressedPoint;
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::Digest;
+use tallyhouse_primitives::{Digest, codec};
 use tallyhouse_schema::{DayRange, UnitInfo};
 
 use super::trie::Item;
-use crate::{LaneId, Unit, UnitId, ViewAttestation};
+use crate::{LaneId, Unit, UnitId, ViewAttestation, ViewId};
+
+/// Views whose ids differ by a multiple of this number share a column.
+pub(crate) const VIEW_COLUMN_COUNT: usize = 16;
 
 // Keyed hashing separates the domains within one BLAKE3 compression, where a namespace takes two.
 const COMMITMENT_KEY: &[u8; 32] = b"tallyhouse/manifest-point/v1\0\0\0\0";
+const VIEWS_KEY: &[u8; 32] = b"tallyhouse/manifest-views/v1\0\0\0\0";
 const COLUMN_KEY: &[u8; 32] = b"tallyhouse/manifest-column/v1\0\0\0";
 
 pub(crate) struct ManifestLeaf {
@@ -23,7 +27,7 @@ pub(crate) struct ManifestLeaf {
     pub unit: Arc<Unit>,
 }
 
-/// The digests of a subtree, for all columns or for those that a proof selects.
+/// The digests of a subtree.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ManifestSummary {
     pub days: DayRange,
@@ -55,27 +59,39 @@ impl ManifestLeaf {
     }
 }
 
+pub(crate) fn get_view_column(view: ViewId) -> usize {
+    view.0 as usize % VIEW_COLUMN_COUNT
+}
+
+/// Returns the attestations of `unit` in the view column with the index `column`.
+pub(crate) fn list_column_views(unit: &Unit, column: usize) -> Vec<ViewAttestation> {
+    let views = unit.views.iter().copied();
+    Vec::from_iter(views.filter(|x| get_view_column(x.view) == column))
+}
+
+pub(crate) fn hash_commitment(point: &CompressedPoint) -> Digest {
+    Digest(blake3::keyed_hash(COMMITMENT_KEY, &point.0).into())
+}
+
+pub(crate) fn hash_views(views: &[ViewAttestation]) -> Digest {
+    Digest(blake3::keyed_hash(VIEWS_KEY, &codec::encode(&views)).into())
+}
+
+pub(crate) fn hash_column_pair(left: &Digest, right: &Digest) -> Digest {
+    Digest(blake3::keyed_hash(COLUMN_KEY, [left.0, right.0].as_flattened()).into())
+}
+
 impl ManifestSummary {
-    pub fn from_unit(
-        id: UnitId,
-        info: UnitInfo,
-        commitments: &[CompressedPoint],
-        views: Option<&[ViewAttestation]>,
-    ) -> Self {
-        let hash_point =
-            |point: &CompressedPoint| Digest(blake3::keyed_hash(COMMITMENT_KEY, &point.0).into());
-        let views = views.map(|views| Digest::hash_value("tallyhouse/manifest-views/v1", views));
+    /// Returns the summary of a unit, without columns.
+    pub fn from_unit(id: UnitId, info: UnitInfo) -> Self {
         Self {
             days: info.days,
             description: Digest::hash_value("tallyhouse/manifest-unit/v1", &(id, info)),
-            columns: commitments.iter().map(hash_point).chain(views).collect(),
+            columns: Vec::new(),
         }
     }
 
     pub fn join(left: &Self, right: &Self) -> Self {
-        let hash_pair = |(left, right): (&Digest, &Digest)| {
-            Digest(blake3::keyed_hash(COLUMN_KEY, [left.0, right.0].as_flattened()).into())
-        };
         let children = (left.days, left.description, right.days, right.description);
         Self {
             days: left.days.union(right.days),
@@ -84,7 +100,7 @@ impl ManifestSummary {
                 .columns
                 .iter()
                 .zip(&right.columns)
-                .map(hash_pair)
+                .map(|(left, right)| hash_column_pair(left, right))
                 .collect(),
         }
     }
@@ -103,10 +119,12 @@ impl Item for ManifestLeaf {
 
     fn summarize_leaf(&self) -> ManifestSummary {
         let unit = &self.unit;
-        let mut summary =
-            ManifestSummary::from_unit(unit.id, unit.info(), &unit.commitments, Some(&unit.views));
-        summary.columns.push(unit.content);
-        summary
+        let commitments = unit.commitments.iter().map(hash_commitment);
+        let views = (0..VIEW_COLUMN_COUNT).map(|x| hash_views(&list_column_views(unit, x)));
+        ManifestSummary {
+            columns: commitments.chain(views).chain([unit.content]).collect(),
+            ..ManifestSummary::from_unit(unit.id, unit.info())
+        }
     }
 
     fn summarize_branch(_bit: u16, [left, right]: [&ManifestSummary; 2]) -> ManifestSummary {

@@ -2,7 +2,7 @@
 
 use tallyhouse_fuzz::check_mutations;
 use tallyhouse_ledger::{testing::*, *};
-use tallyhouse_primitives::codec;
+use tallyhouse_primitives::{Level, codec};
 use tallyhouse_schema::DayRange;
 
 use crate::fixture::*;
@@ -216,7 +216,7 @@ fn manifest_of_another_range_vector_table_or_version_is_rejected() {
             vectors: [0, 2].into(),
             ..query.clone()
         }),
-        ProofError::WrongRoot { .. }
+        ProofError::Malformed(_)
     );
     assert_error!(
         verify_other(ManifestQuery {
@@ -258,6 +258,35 @@ fn changed_manifest_proof_is_rejected() {
     check_mutations(&original, |proof| {
         assert_eq!(
             proof.verify(chain.state.header(), &query).is_ok(),
+            proof == original
+        );
+    });
+}
+
+#[test]
+fn sparse_manifest_opens_only_the_cells_of_each_unit() {
+    let Fixture { chain, table, .. } = build_populated_fixture();
+    let (state, header) = (&chain.state, chain.state.header());
+    let query = ManifestQuery {
+        includes_views: true,
+        ..build_query(table, 3, 16)
+    };
+    let find_view = |id: UnitId| (id.level != Level::Page).then_some(ViewId(17));
+    let original = state.prove_sparse_manifest(&query, find_view).unwrap();
+    let complete = state.prove_manifest(&query).unwrap();
+    let mut expected = complete.verify(header, &query).unwrap();
+    let covered = expected
+        .units
+        .iter_mut()
+        .filter(|x| find_view(x.id).is_some());
+    let covered_count = covered.map(|unit| unit.commitments.clear()).count();
+    assert!(0 < covered_count && covered_count < expected.units.len());
+    assert_eq!(original.verify_sparse(header, &query), Ok(expected));
+    assert_error!(original.verify(header, &query), ProofError::Malformed(_));
+    assert!(codec::encode(&original).len() < codec::encode(&complete).len());
+    check_mutations(&original, |proof| {
+        assert_eq!(
+            proof.verify_sparse(header, &query).is_ok(),
             proof == original
         );
     });

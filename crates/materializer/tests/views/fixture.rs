@@ -366,10 +366,12 @@ impl Fixture {
         let pieces = [(&verified, &secret)];
         let (result, final_proof) =
             prove_final(&KEY, query.circuit(), &query.context().0, &pieces).unwrap();
-        let manifest = self
-            .chain
-            .state
-            .prove_manifest(&query.build_manifest_query(vectors.clone(), !views.is_empty()));
+        let find_view = |id| {
+            let index = units.iter().position(|unit| unit.id == id)?;
+            Some(covers[index].as_ref()?.view)
+        };
+        let manifest_query = query.build_manifest_query(vectors.clone(), !views.is_empty());
+        let manifest = (self.chain.state).prove_sparse_manifest(&manifest_query, find_view);
         Answer {
             format_version: ANSWER_FORMAT_VERSION,
             manifest: manifest.unwrap(),

@@ -67,6 +67,7 @@ fn forged_answers_are_rejected() {
 
     // One view's parts under the id and layout of another.
     assert!(is_wrong_root(forge(&from_index, &|x| {
+        x.manifest = from_rollup.manifest.clone();
         x.views.extend(from_rollup.views.clone());
         x.pieces[0].covers[0].as_mut().unwrap().view = ViewId(ROLLUP as u32);
     })));
