@@ -24,7 +24,7 @@ use tallyhouse_field::Scalar;
 use tallyhouse_primitives::{Digest, Geometry, Level};
 
 use crate::{
-    Commitment, LEVELS, VerifierKey,
+    Commitment, LEVELS, RowRun, VerifierKey,
     reference_string::{
         HIDING_INDEX, ReferenceString, Secrets, count_secrets, get_basis_range, get_secret_range,
     },
@@ -176,17 +176,29 @@ impl ProverKey {
 
     /// Applies [`Self::commit_page`] to each pair of values and blinder, faster than one by one.
     pub fn commit_pages(&self, pages: &[(Scalars<'_>, Scalar)]) -> Vec<Commitment> {
-        let (msms, blinders): (Vec<_>, Vec<_>) = pages
-            .iter()
-            .map(|(values, blinder)| {
-                let count = values.len();
-                (
-                    Msm::new(self.get_bases(Level::Page, 0..count), *values),
-                    *blinder,
-                )
-            })
-            .unzip();
-        self.blind_points(compute_msms(&msms), &blinders)
+        let (mut runs, mut msms) = (Vec::new(), Vec::new());
+        for (values, _) in pages {
+            match *values {
+                Scalars::Integers(values) => runs.push(RowRun {
+                    level: Level::Page,
+                    offset: 0,
+                    values,
+                }),
+                Scalars::Field(values) => {
+                    msms.push(Msm::new(
+                        self.get_bases(Level::Page, 0..values.len()),
+                        values,
+                    ));
+                }
+            }
+        }
+        let mut run_sums = self.commit_runs(&runs).into_iter();
+        let mut field_sums = compute_msms(&msms).into_iter();
+        let sums = pages.iter().filter_map(|(values, _)| match values {
+            Scalars::Integers(_) => run_sums.next().map(|sum| sum.0.into()),
+            Scalars::Field(_) => field_sums.next(),
+        });
+        self.blind_points(sums.collect(), &Vec::from_iter(pages.iter().map(|x| x.1)))
     }
 
     /// Returns `points[i] + blinders[i] * H`.

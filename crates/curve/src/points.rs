@@ -28,7 +28,13 @@ const EFFECTIVE_COFACTOR: u64 = 0xd201_0000_0001_0001;
 /// holds for the results exactly if it holds for the G1 components of `points`.
 pub fn clear_cofactors(points: &[G1Projective]) -> Vec<G1Affine> {
     let list_bit_sums = |point: G1Affine| -> Vec<_> {
-        let bits = (0..u64::BITS).map(|bit| EFFECTIVE_COFACTOR >> bit & 1 == 1);
+        // Unused secrets have the identity as their sum, and an empty list costs nothing.
+        let bit_count = if point.is_identity().into() {
+            0
+        } else {
+            u64::BITS
+        };
+        let bits = (0..bit_count).map(|bit| EFFECTIVE_COFACTOR >> bit & 1 == 1);
         bits.map(|is_set| if is_set { point } else { G1Affine::default() })
             .collect()
     };

@@ -4,7 +4,7 @@
 //! 2^-32. With the slope scaled by 2^-16, its square has that same factor, so no conversion
 //! multiplications are needed: an addition costs five multiplications and one squaring.
 
-use std::{array, marker::PhantomData, ptr};
+use std::{arch::x86_64::*, marker::PhantomData, ptr};
 
 use blst::{blst_fp, blst_fp_inverse, blst_fp_mul};
 use blstrs::G1Affine;
@@ -16,6 +16,7 @@ const PREFETCH_DISTANCE: usize = 6;
 
 /// An optional reference to a point, with the lowest address bit set if the point is negated.
 #[derive(Clone, Copy)]
+#[repr(transparent)]
 pub(super) struct PointRef<'a>(*const G1Affine, PhantomData<&'a G1Affine>);
 
 impl<'a> PointRef<'a> {
@@ -62,218 +63,220 @@ impl<'a> PointRef<'a> {
     }
 }
 
-/// Two operands, neither of them [`PointRef::NONE`], and the destination of their sum.
-#[derive(Clone, Copy)]
-pub(super) struct Addition<'a> {
-    pub operands: [PointRef<'a>; 2],
-    pub output: *mut G1Affine,
-}
+/// The operands of eight additions, none of them [`PointRef::NONE`].
+type Operands<'a, 'b> = [&'b [PointRef<'a>; LANE_COUNT]; 2];
 
-/// What the forward pass leaves for the backward pass, per eight additions.
-pub(super) struct GroupState {
+/// What the forward pass leaves for the later ones, per eight additions.
+struct GroupState {
     left_x: PackedField,
-    right_x: PackedField,
+    /// With its sign applied limb by limb.
+    left_y: PackedField,
+    /// `right_x - left_x + p`, except in the lanes of `irregular_mask`.
     denominator: PackedField,
-    /// The product of the denominators of all earlier groups.
-    prefix: PackedField,
-    doubling_mask: u8,
-    /// Lanes with an identity as an operand or as the result.
-    trivial_mask: u8,
+    /// The numerator times the denominators of all earlier groups, and later the slope.
+    slope: PackedField,
+    /// Doublings, and lanes with an identity as an operand or as the result.
+    irregular_mask: u8,
 }
 
-impl GroupState {
-    #[target_feature(enable = "avx512ifma")]
-    fn new() -> Self {
+/// A batch of additions between reading its operands and writing its sums.
+#[derive(Default)]
+pub(super) struct Adder {
+    /// Overwritten in place, because moving a state copies 2 KB.
+    states: Vec<GroupState>,
+    group_count: usize,
+    /// The sums that need no arithmetic, by index in the batch.
+    trivial_sums: Vec<(usize, G1Affine)>,
+}
+
+impl Adder {
+    /// Reads the operands, which may be overwritten afterwards, and computes the slopes.
+    ///
+    /// # Safety
+    ///
+    /// No operand is [`PointRef::NONE`].
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub unsafe fn read_operands(&mut self, [left, right]: [&[[PointRef<'_>; LANE_COUNT]]; 2]) {
         let zero = PackedField::zero();
-        Self {
+        self.group_count = left.len();
+        self.trivial_sums.clear();
+        let create_state = || GroupState {
             left_x: zero,
-            right_x: zero,
+            left_y: zero,
             denominator: zero,
-            prefix: zero,
-            doubling_mask: 0,
-            trivial_mask: 0,
+            slope: zero,
+            irregular_mask: 0,
+        };
+        (self.states).resize_with(self.states.len().max(left.len()), create_state);
+        let states = &mut self.states[..left.len()];
+        let mut product = PackedField::power_of_two::<416>();
+        for (index, state) in states.iter_mut().enumerate() {
+            for side in [left, right] {
+                prefetch_points(side.get(index + PREFETCH_DISTANCE).unwrap_or(&side[index]));
+            }
+            let operands = [&left[index], &right[index]];
+            // SAFETY: the caller guarantees that the operands are present.
+            let trivial_mask = unsafe { prepare_group(operands, state) };
+            for lane in list_set_bits(trivial_mask.into()) {
+                let sum = add_trivially(operands.map(|side| side[lane].read_point()));
+                self.trivial_sums.push((LANE_COUNT * index + lane, sum));
+            }
+            state.slope = state.slope.multiply(&product);
+            product = product.multiply(&state.denominator);
+        }
+        // blst's inverse of the integer t is 2^768 / t. The scaled slope needs 2^(832 - 16) / t.
+        let inverses = invert_lanes(product.to_words());
+        let mut inverse =
+            PackedField::load(inverses.each_ref()).multiply(&PackedField::power_of_two::<464>());
+        for state in states.iter_mut().rev() {
+            let next_inverse = inverse.multiply(&state.denominator);
+            state.slope = state.slope.multiply(&inverse);
+            inverse = next_inverse;
+        }
+    }
+
+    /// Writes the sums of the operands that were read last.
+    ///
+    /// # Safety
+    ///
+    /// Every output is valid for a write. Equal outputs belong to equal additions.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub unsafe fn write_sums(&mut self, outputs: &[[*mut G1Affine; LANE_COUNT]]) {
+        let states = &mut self.states[..self.group_count];
+        let list_outputs = |outputs: &[*mut G1Affine; LANE_COUNT], axis| {
+            outputs.map(|output| output.cast::<Words>().wrapping_add(axis))
+        };
+        // Separate loops keep consecutive multiplications independent, so that they overlap.
+        for (state, outputs) in states.iter_mut().zip(outputs) {
+            // The denominator of a doubling is not the distance of its operands.
+            let distance = (state.denominator).blend(state.irregular_mask, &PackedField::modulus());
+            let square = state.slope.square_lazily();
+            let x = PackedField::combine_canonical(
+                3,
+                [(1, &square), (-2, &state.left_x), (-1, &distance)],
+            );
+            // SAFETY: the outputs are writable points, each laid out as two `Words`.
+            unsafe { x.store(list_outputs(outputs, 0)) };
+            state.denominator =
+                PackedField::combine(1, [(1, &state.left_x), (-1, &x)]).shift_left_16();
+        }
+        for (state, outputs) in states.iter().zip(outputs) {
+            let product = state.slope.multiply_lazily(&state.denominator);
+            let y = PackedField::combine_canonical(1, [(1, &product), (-1, &state.left_y)]);
+            // SAFETY: as above.
+            unsafe { y.store(list_outputs(outputs, 1)) };
+        }
+        for (index, sum) in &self.trivial_sums {
+            // SAFETY: the caller guarantees that the output is writable.
+            unsafe { outputs.as_flattened()[*index].write(*sum) };
         }
     }
 }
 
-/// Performs `additions`. `states` is scratch space.
-///
-/// # Safety
-///
-/// No operand is [`PointRef::NONE`]. Every output is valid for a write and overlaps no operand.
-#[target_feature(enable = "avx512ifma,avx512dq")]
-pub(super) unsafe fn add_points(additions: &[Addition<'_>], states: &mut Vec<GroupState>) {
-    let (groups, remainder) = additions.as_chunks::<LANE_COUNT>();
-    // Spare lanes repeat an addition, which writes the same result again.
-    let padded = remainder
-        .first()
-        .map(|first| array::from_fn(|lane| *remainder.get(lane).unwrap_or(first)));
-    let get_group = |index: usize| groups.iter().chain(&padded).nth(index);
-    let group_count = additions.len().div_ceil(LANE_COUNT);
-    // States are overwritten in place, because moving one copies 2 KB.
-    states.resize_with(states.len().max(group_count), || GroupState::new());
-    let states = &mut states[..group_count];
-    let mut product = PackedField::power_of_two::<416>();
-    for (index, state) in states.iter_mut().enumerate() {
-        let group = get_group(index).expect("every state has a group");
-        if let Some(upcoming) = get_group(index + PREFETCH_DISTANCE) {
-            prefetch_operands(upcoming);
-        }
-        // SAFETY: the caller guarantees that the operands are present.
-        unsafe { prepare_group(group, &product, state) };
-        product = product.multiply(&state.denominator);
-    }
-    // blst's inverse of the integer t is 2^768 / t. The scaled slope needs 2^(832 - 16) / t.
-    let inverses = invert_lanes(product.to_words());
-    let mut inverse =
-        PackedField::load(inverses.each_ref()).multiply(&PackedField::power_of_two::<464>());
-    for (index, state) in states.iter().enumerate().rev() {
-        let group = get_group(index).expect("every state has a group");
-        let group_inverse = inverse.multiply(&state.prefix);
-        inverse = inverse.multiply(&state.denominator);
-        // SAFETY: the caller guarantees valid operands and outputs.
-        unsafe { finish_group(group, state, &group_inverse) };
+/// Adds points of which one is the identity, or that are opposite.
+fn add_trivially([left, right]: [G1Affine; 2]) -> G1Affine {
+    let identity = G1Affine::default();
+    match (left == identity, right == identity) {
+        (true, _) => right,
+        (_, true) => left,
+        _ => identity,
     }
 }
 
 #[inline]
 #[target_feature(enable = "avx512ifma")]
-fn prefetch_operands(group: &[Addition<'_>; LANE_COUNT]) {
-    use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-    for operand in group.iter().flat_map(|addition| addition.operands) {
-        let point = operand.as_pointer().cast::<i8>();
-        _mm_prefetch::<_MM_HINT_T0>(point);
-        _mm_prefetch::<_MM_HINT_T0>(point.wrapping_add(size_of::<G1Affine>() - 1));
+fn prefetch_points(points: &[PointRef<'_>; LANE_COUNT]) {
+    for point in points {
+        // The sign bit does not change the cache line of either end.
+        let start = point.0.cast::<i8>();
+        _mm_prefetch::<_MM_HINT_T0>(start);
+        _mm_prefetch::<_MM_HINT_T0>(start.wrapping_add(size_of::<G1Affine>() - 2));
     }
 }
 
-/// Loads coordinate `axis` (0 for x, 1 for y) of operand `side`, ignoring its sign.
+/// Loads coordinate `axis` (0 for x, 1 for y) of `points`, ignoring their signs.
 ///
 /// # Safety
 ///
-/// No operand is [`PointRef::NONE`].
+/// No point is [`PointRef::NONE`].
 #[inline]
 #[target_feature(enable = "avx512ifma")]
-unsafe fn load_coordinate(
-    group: &[Addition<'_>; LANE_COUNT],
-    side: usize,
-    axis: usize,
-) -> PackedField {
+unsafe fn load_coordinate(points: &[PointRef<'_>; LANE_COUNT], axis: usize) -> PackedField {
     let mut lanes = [&[0; 6]; LANE_COUNT];
-    for (lane, addition) in lanes.iter_mut().zip(group) {
-        // SAFETY: the operand is present, and a point is laid out as two `Words`.
-        *lane = &unsafe { &*addition.operands[side].as_pointer().cast::<[Words; 2]>() }[axis];
+    for (lane, point) in lanes.iter_mut().zip(points) {
+        // SAFETY: the point is present, and is laid out as two `Words`.
+        *lane = &unsafe { &*point.as_pointer().cast::<[Words; 2]>() }[axis];
     }
     PackedField::load(lanes)
 }
 
 #[inline]
-fn collect_sign_mask(group: &[Addition<'_>; LANE_COUNT], side: usize) -> u8 {
-    let signs = group
-        .iter()
-        .rev()
-        .map(|addition| addition.operands[side].is_negated());
-    signs.fold(0, |mask, is_negated| mask << 1 | u8::from(is_negated))
+#[target_feature(enable = "avx512ifma")]
+fn collect_sign_mask(points: &[PointRef<'_>; LANE_COUNT]) -> u8 {
+    // SAFETY: a `PointRef` is one address, so the array has 64 bytes.
+    let addresses = unsafe { _mm512_loadu_si512(points.as_ptr().cast()) };
+    _mm512_test_epi64_mask(addresses, _mm512_set1_epi64(1))
 }
 
+/// Fills `state`, with the numerator in place of the slope. Returns the lanes for [`add_trivially`].
+///
 /// # Safety
 ///
 /// No operand is [`PointRef::NONE`].
 #[inline]
 #[target_feature(enable = "avx512ifma,avx512dq")]
-unsafe fn prepare_group(
-    group: &[Addition<'_>; LANE_COUNT],
-    prefix: &PackedField,
-    state: &mut GroupState,
-) {
+unsafe fn prepare_group([left, right]: Operands<'_, '_>, state: &mut GroupState) -> u8 {
     // SAFETY: guaranteed by the caller.
-    let load = |side, axis| unsafe { load_coordinate(group, side, axis) };
-    let (left_x, right_x, zero) = (load(0, 0), load(1, 0), PackedField::zero());
-    let mut denominator = PackedField::combine(1, [(1, &right_x), (-1, &left_x)]);
-    let equal_mask = left_x.compare_equal(&right_x);
-    let (mut doubling_mask, mut trivial_mask) = (0, 0);
-    if equal_mask | left_x.compare_equal(&zero) | right_x.compare_equal(&zero) != 0 {
-        // The curve's order is odd, so only the identity has y = 0.
-        let (left_y, right_y) = (load(0, 1), load(1, 1));
-        let identity_mask = left_y.compare_equal(&zero) | right_y.compare_equal(&zero);
-        let left_signs = collect_sign_mask(group, 0);
-        let same_y_mask = left_y.compare_equal(&right_y) ^ left_signs ^ collect_sign_mask(group, 1);
-        doubling_mask = equal_mask & same_y_mask & !identity_mask;
-        trivial_mask = identity_mask | (equal_mask & !same_y_mask);
-        denominator = denominator
-            .blend(
-                doubling_mask,
-                &PackedField::combine(2, [(2, &left_y.negate_lanes(left_signs))]),
-            )
-            .blend(trivial_mask, &PackedField::power_of_two::<0>());
-    }
+    let (left_x, right_x) = unsafe { (load_coordinate(left, 0), load_coordinate(right, 0)) };
+    let zero = PackedField::zero();
+    let suspect_mask = left_x.compare_lowest_limbs(&right_x)
+        | left_x.compare_lowest_limbs(&zero)
+        | right_x.compare_lowest_limbs(&zero);
+    state.denominator = PackedField::combine(1, [(1, &right_x), (-1, &left_x)]);
     state.left_x = left_x;
-    state.right_x = right_x;
-    state.denominator = denominator;
-    state.prefix = *prefix;
-    (state.doubling_mask, state.trivial_mask) = (doubling_mask, trivial_mask);
+    // SAFETY: guaranteed by the caller.
+    let (left_y, right_y) = unsafe { (load_coordinate(left, 1), load_coordinate(right, 1)) };
+    let right_y = right_y.negate_lanes(collect_sign_mask(right));
+    state.left_y = left_y.negate_lanes(collect_sign_mask(left));
+    state.slope = PackedField::combine(2, [(1, &right_y), (-1, &state.left_y)]);
+    state.irregular_mask = 0;
+    match suspect_mask {
+        0 => 0,
+        // SAFETY: guaranteed by the caller.
+        _ => unsafe { prepare_irregular_lanes([left, right], state) },
+    }
 }
 
+/// Completes [`prepare_group`] if an x coordinate may be zero or equal to the other.
+///
 /// # Safety
 ///
-/// As for [`add_points`].
-#[inline]
+/// No operand is [`PointRef::NONE`].
+#[cold]
 #[target_feature(enable = "avx512ifma,avx512dq")]
-unsafe fn finish_group(
-    group: &[Addition<'_>; LANE_COUNT],
-    state: &GroupState,
-    inverse: &PackedField,
-) {
-    let load_y = |side| {
-        // SAFETY: guaranteed by the caller.
-        unsafe { load_coordinate(group, side, 1) }.negate_lanes(collect_sign_mask(group, side))
-    };
-    let (left_y, right_y) = (load_y(0), load_y(1));
-    let mut numerator = PackedField::combine(2, [(1, &right_y), (-1, &left_y)]);
-    if state.doubling_mask != 0 {
-        let square = state
-            .left_x
-            .square()
-            .multiply(&PackedField::power_of_two::<448>());
-        numerator = numerator.blend(
-            state.doubling_mask,
-            &PackedField::combine(0, [(3, &square)]),
-        );
+unsafe fn prepare_irregular_lanes([left, right]: Operands<'_, '_>, state: &mut GroupState) -> u8 {
+    // SAFETY: guaranteed by the caller.
+    let load = |points, axis| unsafe { load_coordinate(points, axis) };
+    let (left_y, right_y, zero) = (load(left, 1), load(right, 1), PackedField::zero());
+    let equal_mask = state.left_x.compare_equal(&load(right, 0));
+    // The curve's order is odd, so only the identity has y = 0.
+    let identity_mask = left_y.compare_equal(&zero) | right_y.compare_equal(&zero);
+    let same_y_mask =
+        left_y.compare_equal(&right_y) ^ collect_sign_mask(left) ^ collect_sign_mask(right);
+    let doubling_mask = equal_mask & same_y_mask & !identity_mask;
+    let trivial_mask = identity_mask | (equal_mask & !same_y_mask);
+    if doubling_mask != 0 {
+        let square = (state.left_x.square()).multiply(&PackedField::power_of_two::<448>());
+        state.slope = (state.slope).blend(doubling_mask, &PackedField::combine(0, [(3, &square)]));
     }
-    let slope = numerator.multiply(inverse);
-    let x = PackedField::combine_canonical(
-        2,
-        [
-            (1, &slope.square()),
-            (-1, &state.left_x),
-            (-1, &state.right_x),
-        ],
-    );
-    let run = PackedField::combine(1, [(1, &state.left_x), (-1, &x)]).shift_left_16();
-    let product = slope.multiply(&run);
-    let list_outputs = |axis| {
-        group
-            .each_ref()
-            .map(|addition| addition.output.cast::<Words>().wrapping_add(axis))
-    };
-    // SAFETY: the outputs are writable points, each laid out as two `Words`.
-    unsafe {
-        x.store(list_outputs(0));
-        PackedField::combine_canonical(1, [(1, &product), (-1, &left_y)]).store(list_outputs(1));
-    }
-    for lane in list_set_bits(state.trivial_mask.into()) {
-        let [left, right] = group[lane].operands.map(PointRef::read_point);
-        let identity = G1Affine::default();
-        let sum = if left == identity {
-            right
-        } else if right == identity {
-            left
-        } else {
-            identity
-        };
-        // SAFETY: the caller guarantees that the output is writable.
-        unsafe { group[lane].output.write(sum) };
-    }
+    state.denominator = (state.denominator)
+        .blend(
+            doubling_mask,
+            &PackedField::combine(2, [(2, &state.left_y)]),
+        )
+        .blend(trivial_mask, &PackedField::power_of_two::<0>());
+    state.irregular_mask = doubling_mask | trivial_mask;
+    trivial_mask
 }
 
 /// Lists the indexes of the set bits of `mask`.

@@ -58,6 +58,35 @@ macro_rules! unroll {
     ($index:ident => $body:expr; $($value:literal)*) => { [$({ let $index: usize = $value; $body }),*] };
 }
 
+/// The limbs of a Montgomery product, before carries. Macros, because a function with target
+/// features cannot be forced inline.
+macro_rules! multiply_limbs {
+    ($left:expr, $right:expr) => {{
+        let mut sums = [_mm512_setzero_si512(); 16];
+        unroll!(row => {
+            unroll!(column => add_product(&mut sums, row + column, $left[column], $right[row]));
+            eliminate_limb(&mut sums, row);
+        });
+        unroll!(limb => sums[8 + limb])
+    }};
+}
+
+macro_rules! square_limbs {
+    ($limbs:expr) => {{
+        let mut sums = [_mm512_setzero_si512(); 16];
+        unroll!(row => unroll!(column => if column > row {
+            add_product(&mut sums, row + column, $limbs[column], $limbs[row]);
+        }));
+        unroll!(limb => {
+            sums[2 * limb] = _mm512_slli_epi64::<1>(sums[2 * limb]);
+            sums[2 * limb + 1] = _mm512_slli_epi64::<1>(sums[2 * limb + 1]);
+            add_product(&mut sums, 2 * limb, $limbs[limb], $limbs[limb]);
+        });
+        unroll!(row => eliminate_limb(&mut sums, row));
+        unroll!(limb => sums[8 + limb])
+    }};
+}
+
 /// One non-negative integer per lane in eight 52-bit limbs, not necessarily below `p`.
 ///
 /// Multiplication divides by 2^416, so a Montgomery residue here is blst's (R = 2^384) times 2^32.
@@ -70,6 +99,12 @@ impl PackedField {
     #[target_feature(enable = "avx512ifma")]
     pub fn zero() -> Self {
         Self([_mm512_setzero_si512(); 8])
+    }
+
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn modulus() -> Self {
+        Self(unroll!(limb => broadcast(MODULUS_LIMBS[limb])))
     }
 
     /// Returns the integer `2^EXPONENT mod p` in every lane. Multiplying by it scales by
@@ -148,29 +183,28 @@ impl PackedField {
     #[inline]
     #[target_feature(enable = "avx512ifma")]
     pub fn multiply(&self, other: &Self) -> Self {
-        let mut sums = [_mm512_setzero_si512(); 16];
-        unroll!(row => {
-            unroll!(column => add_product(&mut sums, row + column, self.0[column], other.0[row]));
-            eliminate_limb(&mut sums, row);
-        });
-        Self::normalize(unroll!(limb => sums[8 + limb]))
+        Self::normalize(multiply_limbs!(self.0, other.0))
     }
 
     /// Equals `self.multiply(self)`.
     #[inline]
     #[target_feature(enable = "avx512ifma")]
     pub fn square(&self) -> Self {
-        let mut sums = [_mm512_setzero_si512(); 16];
-        unroll!(row => unroll!(column => if column > row {
-            add_product(&mut sums, row + column, self.0[column], self.0[row]);
-        }));
-        unroll!(limb => {
-            sums[2 * limb] = _mm512_slli_epi64::<1>(sums[2 * limb]);
-            sums[2 * limb + 1] = _mm512_slli_epi64::<1>(sums[2 * limb + 1]);
-            add_product(&mut sums, 2 * limb, self.0[limb], self.0[limb]);
-        });
-        unroll!(row => eliminate_limb(&mut sums, row));
-        Self::normalize(unroll!(limb => sums[8 + limb]))
+        Self::normalize(square_limbs!(self.0))
+    }
+
+    /// As [`Self::multiply`], with limbs below 2^58 that only [`Self::combine_canonical`] accepts.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn multiply_lazily(&self, other: &Self) -> Self {
+        Self(multiply_limbs!(self.0, other.0))
+    }
+
+    /// Equals `self.multiply_lazily(self)`.
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn square_lazily(&self) -> Self {
+        Self(square_limbs!(self.0))
     }
 
     /// Returns `offset * p` plus the sum of `coefficient * value`, which must not be negative.
@@ -196,7 +230,7 @@ impl PackedField {
             let mask = _mm512_cmpge_epi64_mask(limbs[7], threshold);
             limbs = unroll!(limb => _mm512_mask_sub_epi64(limbs[limb], mask, limbs[limb], broadcast(multiple * MODULUS_LIMBS[limb])));
         }
-        // The result is below 2p, and reaches p in about one lane of 2^13.
+        // The result is below 2p, and reaches p in about one lane of 2^12.
         let result = Self::normalize(limbs);
         match _mm512_cmpge_epi64_mask(result.0[7], broadcast(MODULUS_LIMBS[7])) {
             0 => result,
@@ -262,6 +296,13 @@ impl PackedField {
         let mut difference = _mm512_setzero_si512();
         unroll!(limb => difference = _mm512_or_si512(difference, _mm512_xor_si512(self.0[limb], other.0[limb])));
         _mm512_testn_epi64_mask(difference, difference)
+    }
+
+    /// Returns a mask that contains that of [`Self::compare_equal`].
+    #[inline]
+    #[target_feature(enable = "avx512ifma")]
+    pub fn compare_lowest_limbs(&self, other: &Self) -> u8 {
+        _mm512_cmpeq_epi64_mask(self.0[0], other.0[0])
     }
 
     /// Propagates signed carries. The top limb keeps the sign.

@@ -66,7 +66,7 @@ impl PackedPoint {
 impl Ifma {
     /// Applies [`evaluate_horner`] to each list.
     pub(crate) fn evaluate_horner(self, lists: &[Vec<G1Affine>]) -> Vec<G1Projective> {
-        let mut order: Vec<_> = (0..lists.len()).collect();
+        let mut order = Vec::from_iter((0..lists.len()).filter(|x| !lists[*x].is_empty()));
         order.sort_by_key(|index| lists[*index].len());
         let mut results = vec![G1Projective::identity(); lists.len()];
         for indexes in order.chunks(LANE_COUNT) {
