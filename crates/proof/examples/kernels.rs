@@ -10,12 +10,12 @@ use std::time::{Duration, Instant};
 
 use rand::RngExt;
 use tallyhouse_field::packed::{Kernel, LANE_COUNT, Packed};
-use tallyhouse_field::{Backend, Challenge, Field, Scalar};
+use tallyhouse_field::{Backend, Challenge, Field, Scalar, ScalarExt};
 use tallyhouse_primitives::IntSlice;
 use tallyhouse_proof::columns::ColumnData;
 use tallyhouse_proof::kernels::{
-    FractionTree, Leaves, Polynomial, RowSumcheck, Segment, combine_vectors, compute_pushforward,
-    evaluate_columns,
+    FractionTree, Indexes, Leaves, Polynomial, RowSumcheck, Segment, combine_vectors,
+    compute_pushforward, evaluate_columns,
 };
 use tallyhouse_proof::{Column, Expr, Table, Values, VectorId};
 
@@ -186,14 +186,14 @@ fn time_kernels(row_bits: u32, name_prefix: &str) {
         ("pushforward, 3 bits", 1, 8),
         ("pushforward, 11 bits", 2, 2048),
     ] {
+        let differences =
+            (0..row_count).map(|row| columns[column].get_value(row).to_i256().as_i32());
+        let indexes = Indexes {
+            offset: 0,
+            differences: differences.collect(),
+        };
         report(name, &|_| {
-            drop(compute_pushforward(
-                backend,
-                &columns[column],
-                &point,
-                row_count,
-                length,
-            ))
+            drop(compute_pushforward(backend, &indexes, &point, length))
         });
     }
     report("evaluate one column", &|_| {

@@ -103,38 +103,28 @@ pub(crate) fn evaluate_row(
     committed: &[ColumnData],
     row: usize,
 ) -> Result<Vec<Scalar>, CheckError> {
-    let mut columns: Vec<Scalar> = (table.columns().iter().zip(committed))
-        .map(|(column, data)| match column {
-            Column::Committed(_) => data.get_value(row),
-            Column::Next(_) => data.get_value(row + 1),
-            Column::Indicator(ranges) => u64::from(ranges.iter().any(|r| r.contains(&row))).into(),
-            Column::IndexBits { shift, width } => ((row as u64 >> shift) % (1 << width)).into(),
-            Column::Explicit(values) => Scalar::from_i256(values.as_slice().get_padded(row)),
-            Column::Lookup { .. } => Scalar::ZERO,
-        })
-        .collect();
-    let nodes = table.evaluate_nodes(|index| columns[index]);
-    let mut has_lookups = false;
-    for (column, value) in table.columns().iter().zip(&mut columns) {
-        if let Column::Lookup { index, values } = column {
+    let mut error = None;
+    let nodes = table.evaluate_nodes(|column, nodes| match &table.columns()[column] {
+        Column::Committed(_) => committed[column].get_value(row),
+        Column::Next(_) => committed[column].get_value(row + 1),
+        Column::Indicator(ranges) => u64::from(ranges.iter().any(|r| r.contains(&row))).into(),
+        Column::IndexBits { shift, width } => ((row as u64 >> shift) % (1 << width)).into(),
+        Column::Explicit(values) => Scalar::from_i256(values.as_slice().get_padded(row)),
+        Column::Derived(definition) => nodes[definition.index()],
+        Column::Lookup { index, values } => {
             let (index, length) = (nodes[index.index()].to_i256(), values.len());
             if index < 0 || index >= length as i128 {
-                return Err(CheckError::LookupIndex {
+                error.get_or_insert_with(|| CheckError::LookupIndex {
                     table: table.label.to_string(),
                     row,
                     index,
                     length,
                 });
             }
-            *value = Scalar::from_i256(values.as_slice().get_padded(index.as_usize()));
-            has_lookups = true;
+            Scalar::from_i256(values.as_slice().get_padded(index.as_usize()))
         }
-    }
-    Ok(if has_lookups {
-        table.evaluate_nodes(|index| columns[index])
-    } else {
-        nodes
-    })
+    });
+    error.map_or(Ok(nodes), Err)
 }
 
 fn check_constraints(table: &Table, nodes: &[Scalar], row: usize) -> Result<(), CheckError> {

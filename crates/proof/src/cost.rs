@@ -47,8 +47,9 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
         let column_bytes: u64 = table.columns().iter().map(count_derived_bytes).sum();
         let fused_bytes = INDEX_BYTES * list_fusible_nodes(table).len() as u64;
         derived_bytes += (column_bytes + fused_bytes) * row_count;
-        if layout.has_row_sumcheck(index) {
-            let product_count = count_products(table) * layout.table_degrees[index] as u64;
+        let degrees = layout.layers.iter().map(|layer| layer.tables[index].degree);
+        if let Some(degree @ 1..) = degrees.max() {
+            let product_count = count_products(table) * degree as u64;
             time_ns += ROW_PRODUCT_NS * product_count * row_count;
             sumcheck_bytes += estimate_row_sumcheck_bytes(table, row_count as usize) as u64;
         }
@@ -86,7 +87,7 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
 fn count_derived_bytes(column: &Column) -> u64 {
     match column {
         Column::Committed(_) | Column::Explicit(_) => 0,
-        Column::Indicator(_) => 1,
+        Column::Indicator(_) | Column::Derived(_) => 1,
         Column::IndexBits { .. } => INDEX_BYTES,
         Column::Next(_) => 8,
         Column::Lookup { values, .. } => {

@@ -3,6 +3,7 @@
 use tallyhouse_field::{Field, Scalar};
 
 use crate::{
+    layers::{Layer, TableLayer},
     layout::Layout,
     multilinear::iterate_powers,
     program::{Expr, Interaction},
@@ -83,6 +84,19 @@ impl BusChallenges {
     }
 }
 
+/// Returns each table's polynomial in the layer after `layer`: the definitions of all inputs, in
+/// order, times the powers of a challenge. The inputs' evaluations must be in `transcript`.
+pub(crate) fn combine_inputs(layer: &Layer, transcript: &mut Transcript) -> Vec<Combination> {
+    let mut powers = iterate_powers(transcript.draw_scalar());
+    let combine_table = |part: &TableLayer| Combination {
+        constant: Scalar::ZERO,
+        terms: (part.inputs.iter().zip(&mut powers))
+            .map(|([_, definition], power)| (power, *definition))
+            .collect(),
+    };
+    layer.tables.iter().map(combine_table).collect()
+}
+
 /// The challenges of the look-up identity, drawn after the pushforwards are committed.
 pub(crate) struct LookupChallenges {
     alpha: Scalar,
@@ -114,7 +128,8 @@ impl LookupChallenges {
             .collect()
     }
 
-    fn compute_offset(&self, group: usize) -> Scalar {
+    /// Returns the denominator of index 0 of `group`.
+    pub fn compute_offset(&self, group: usize) -> Scalar {
         self.alpha + self.delta * Scalar::from(group as u64)
     }
 }

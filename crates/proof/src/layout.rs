@@ -6,6 +6,7 @@ use tallyhouse_field::Scalar;
 use tallyhouse_primitives::{Geometry, I256, Level};
 
 use crate::kernels::iterate_binding_order;
+use crate::layers::{Layer, list_layers};
 use crate::multilinear::evaluate_eq_at_index;
 use crate::program::{
     Column, Expr, Interaction, MIN_ROW_BITS, Program, ProgramError, Table, UnitShape, VectorId,
@@ -52,8 +53,7 @@ pub(crate) struct Layout<'a> {
     pub bus_tree: Tree<(usize, &'a Interaction)>,
     pub lookup_groups: Vec<LookupGroup>,
     pub lookup_tree: Tree<LookupSource>,
-    /// The highest degree among each table's constraints and interactions.
-    pub table_degrees: Vec<usize>,
+    pub layers: Vec<Layer>,
     /// The variables of the largest unit, which are those of the final opening.
     pub opening_bits: usize,
 }
@@ -111,10 +111,6 @@ impl<'a> Layout<'a> {
             let row_bits = last.entries.end.next_power_of_two().ilog2();
             sources.push((LookupSource::Pushforwards, row_bits.max(MIN_ROW_BITS)));
         }
-        let find_degree = |table: &Table| {
-            let degrees = table.iterate_roots().map(|root| table.get_degree(root));
-            degrees.max().unwrap_or(0) as usize
-        };
         let top_level = units.iter().map(|unit| unit.level).max();
         Ok(Self {
             opening_bits: geometry.row_bits(top_level.unwrap_or(Level::Page)) as usize,
@@ -125,7 +121,7 @@ impl<'a> Layout<'a> {
             bus_tree: Tree::new(interactions.collect()),
             lookup_groups,
             lookup_tree: Tree::new(sources),
-            table_degrees: program.tables.iter().map(find_degree).collect(),
+            layers: list_layers(program),
         })
     }
 
@@ -159,42 +155,10 @@ impl<'a> Layout<'a> {
         row_bits.max().unwrap_or(0) as usize
     }
 
-    /// Returns whether `table` takes part in the row sumcheck. An affine table needs none.
-    pub fn has_row_sumcheck(&self, table: usize) -> bool {
-        self.table_degrees[table] > 1
-    }
-
-    /// Returns the coordinate and the degree of each round of the row sumcheck.
-    pub fn list_row_rounds(&self) -> Vec<(usize, usize)> {
-        iterate_binding_order(self.count_row_bits())
-            .filter_map(|coordinate| {
-                let degree = (self.program.tables.iter().zip(&self.table_degrees))
-                    .filter(|(table, _)| coordinate < table.row_bits as usize)
-                    .map(|(_, degree)| *degree)
-                    .max()?;
-                (degree > 1).then_some((coordinate, degree))
-            })
-            .collect()
-    }
-
     /// Extends the leaf point of the bus tree with challenges, to cover the largest table.
     pub fn extend_point(&self, transcript: &mut Transcript, mut point: Vec<Scalar>) -> Vec<Scalar> {
         point.extend(transcript.draw_point(self.count_row_bits().saturating_sub(point.len())));
         point
-    }
-
-    /// Returns the point at which the columns of each table are evaluated.
-    pub fn list_table_points<'p>(
-        &self,
-        leaf_point: &'p [Scalar],
-        row_point: &'p [Scalar],
-    ) -> Vec<&'p [Scalar]> {
-        (self.program.tables.iter().enumerate())
-            .map(|(index, table)| match self.has_row_sumcheck(index) {
-                true => &row_point[..table.row_bits as usize],
-                false => &leaf_point[..table.row_bits as usize],
-            })
-            .collect()
     }
 
     /// Returns the coordinate of each round of the closing sumcheck.
@@ -211,8 +175,7 @@ impl<'a> Layout<'a> {
 
     /// Returns the messages that the pad masks. The last is the cross term of the products.
     pub fn count_masked_messages(&self) -> usize {
-        let rounds = self.list_row_rounds();
-        let row_messages: usize = rounds.iter().map(|(_, degree)| degree).sum();
+        let row_messages: usize = self.layers.iter().map(Layer::count_messages).sum();
         self.bus_tree.count_messages() + row_messages + self.lookup_tree.count_messages() + 1
     }
 
@@ -272,6 +235,14 @@ pub(crate) fn find_column_end(
             let (_, terms) = table.expand_affine(*index);
             let columns = terms.iter().map(|(column, _)| &table.columns()[*column]);
             let ends = columns.map(|column| find_column_end(geometry, program, table, column));
+            ends.max().unwrap_or(0)
+        }
+        Column::Derived(definition) => {
+            let is_used = table.mark_dependencies([*definition]);
+            let columns = table.iterate_columns().filter(|(expression, column)| {
+                is_used[expression.index()] && !matches!(column, Column::Derived(_))
+            });
+            let ends = columns.map(|(_, column)| find_column_end(geometry, program, table, column));
             ends.max().unwrap_or(0)
         }
         Column::IndexBits { .. } | Column::Lookup { .. } => table.row_count(),

@@ -9,6 +9,7 @@ pub mod columns;
 mod cost;
 mod fractions;
 pub mod kernels;
+mod layers;
 mod layout;
 mod multilinear;
 pub mod program;

@@ -15,7 +15,7 @@ use super::{Role, TableRef, Wire};
 use crate::packing::{MAX_WORD_BITS, Packing};
 
 /// Small enough for the buffers of a typical expression to stay in the L1 cache.
-const BLOCK_ROWS: usize = 512;
+const BLOCK_ROWS: usize = 256;
 const TASK_ROWS: usize = 1 << 15;
 
 /// Cuts `row_count` rows into one range for each thread, unless those would be short.
@@ -124,23 +124,13 @@ impl<'a> Evaluator<'a> {
         };
 
         let roots = wires.iter().map(|wire| wire.expression);
-        let is_direct_operand = table.mark_operands(roots.clone());
-        let lookup_indexes = (table.nodes().iter().zip(is_direct_operand)).filter_map(|entry| {
-            let (Node::Column(column), true) = entry else {
-                return None;
-            };
-            match table.columns()[*column] {
-                Column::Lookup { index, .. } => Some(index),
-                _ => None,
-            }
-        });
-        let is_used = table.mark_operands(lookup_indexes.chain(roots.clone()));
+        let is_used = table.mark_dependencies(roots.clone());
 
         let mut operations = Vec::new();
         let mut slots = vec![0; table.nodes().len()];
         for (index, node) in table.nodes().iter().enumerate().filter(|x| is_used[x.0]) {
             slots[index] = operations.len();
-            operations.push(match *node {
+            let operation = match *node {
                 Node::Constant(value) => Operation::Constant(value),
                 Node::Add(x, y) => Operation::Add(slots[x.index()], slots[y.index()]),
                 Node::Sub(x, y) => Operation::Subtract(slots[x.index()], slots[y.index()]),
@@ -150,12 +140,17 @@ impl<'a> Evaluator<'a> {
                     Column::Next(vector) => read_vector(*vector, 1),
                     Column::Indicator(ranges) => Operation::Indicator(ranges.clone()),
                     Column::IndexBits { shift, width } => Operation::IndexBits(*shift, *width),
+                    Column::Derived(definition) => {
+                        slots[index] = slots[definition.index()];
+                        continue;
+                    }
                     Column::Explicit(values) => Operation::Explicit(values.clone()),
                     Column::Lookup { index, values } => {
                         Operation::Lookup(slots[index.index()], values.clone())
                     }
                 },
-            });
+            };
+            operations.push(operation);
         }
         let roots = roots.map(|root| slots[root.index()]).collect();
         Self { operations, roots }
@@ -202,27 +197,59 @@ impl<'a> Evaluator<'a> {
         rows: Range<usize>,
         mut visit: impl FnMut(&[&[L]]) -> Option<()>,
     ) -> Option<()> {
-        let allocate_buffer = |operation: &Operation| match operation {
-            Operation::Constant(value) => vec![L::from_wide(*value); BLOCK_ROWS.min(rows.len())],
-            _ => vec![L::default(); BLOCK_ROWS.min(rows.len())],
-        };
-        let mut buffers = Vec::from_iter(self.operations.iter().map(allocate_buffer));
+        let (targets, buffer_count) = self.assign_buffers();
+        let mut buffers = vec![vec![L::default(); BLOCK_ROWS.min(rows.len())]; buffer_count];
+        for (operation, target) in self.operations.iter().zip(&targets) {
+            if let Operation::Constant(value) = operation {
+                buffers[*target].fill(L::from_wide(*value));
+            }
+        }
         for start in rows.clone().step_by(BLOCK_ROWS) {
             let length = BLOCK_ROWS.min(rows.end - start);
-            self.evaluate_block(start, length, &mut buffers);
-            let values = self.roots.iter().map(|root| &buffers[*root][..length]);
+            self.evaluate_block(start..start + length, &targets, &mut buffers);
+            let values = self.roots.iter().map(|x| &buffers[targets[*x]][..length]);
             visit(&Vec::from_iter(values))?;
         }
         Some(())
     }
 
-    fn evaluate_block<L: Lane>(&self, start: usize, length: usize, buffers: &mut [Vec<L>]) {
+    /// Returns the buffer of each operation, and the number of buffers. Reusing them keeps a long
+    /// expression in the cache.
+    fn assign_buffers(&self) -> (Vec<usize>, usize) {
+        let mut last_uses = vec![None; self.operations.len()];
+        for (index, operation) in self.operations.iter().enumerate() {
+            (operation.list_operands().into_iter()).for_each(|x| last_uses[x] = Some(index));
+        }
+        self.roots.iter().for_each(|root| last_uses[*root] = None);
+        let is_constant = |index: usize| matches!(self.operations[index], Operation::Constant(_));
+        let (mut targets, mut free_buffers, mut buffer_count) = (Vec::new(), Vec::new(), 0);
+        for (index, operation) in self.operations.iter().enumerate() {
+            let reused = free_buffers.pop_if(|_| !is_constant(index));
+            targets.push(reused.unwrap_or(buffer_count));
+            buffer_count += usize::from(reused.is_none());
+            for operand in operation.list_operands() {
+                if last_uses[operand].take_if(|x| *x == index).is_some() && !is_constant(operand) {
+                    free_buffers.push(targets[operand]);
+                }
+            }
+        }
+        (targets, buffer_count)
+    }
+
+    fn evaluate_block<L: Lane>(
+        &self,
+        rows: Range<usize>,
+        targets: &[usize],
+        buffers: &mut [Vec<L>],
+    ) {
         Backend::default().vectorize(
             #[inline(always)]
             || {
-                for (index, operation) in self.operations.iter().enumerate() {
-                    let (operands, outputs) = buffers.split_at_mut(index);
-                    operation.apply(start, operands, &mut outputs[0][..length]);
+                for (operation, target) in self.operations.iter().zip(targets) {
+                    let mut output = std::mem::take(&mut buffers[*target]);
+                    let get_operand = |operand: &usize| &buffers[targets[*operand]][..];
+                    operation.apply(rows.start, get_operand, &mut output[..rows.len()]);
+                    buffers[*target] = output;
                 }
             },
         );
@@ -254,9 +281,22 @@ impl<'a> Evaluator<'a> {
 }
 
 impl Operation<'_> {
+    fn list_operands(&self) -> Vec<usize> {
+        match *self {
+            Self::Lookup(index, _) => vec![index],
+            Self::Add(x, y) | Self::Subtract(x, y) | Self::Multiply(x, y) => vec![x, y],
+            _ => Vec::new(),
+        }
+    }
+
     /// Writes the values from row `start` on to `output`.
     #[inline(always)]
-    fn apply<L: Lane>(&self, start: usize, operands: &[Vec<L>], output: &mut [L]) {
+    fn apply<'b, L: Lane + 'b>(
+        &self,
+        start: usize,
+        get_operand: impl Fn(&usize) -> &'b [L],
+        output: &mut [L],
+    ) {
         let end = start + output.len();
         match self {
             Self::Constant(_) => {}
@@ -281,15 +321,15 @@ impl Operation<'_> {
                 write_values(output, (start..end).map(extract));
             }
             Self::Lookup(index, table) => {
-                let indexes = operands[*index].iter().map(|index| index.to_index());
+                let indexes = get_operand(index).iter().map(|index| index.to_index());
                 gather_values(table.as_slice(), indexes, output);
             }
-            Self::Add(x, y) => combine_lanes(&operands[*x], &operands[*y], output, L::add),
+            Self::Add(x, y) => combine_lanes(get_operand(x), get_operand(y), output, L::add),
             Self::Subtract(x, y) => {
-                combine_lanes(&operands[*x], &operands[*y], output, L::subtract);
+                combine_lanes(get_operand(x), get_operand(y), output, L::subtract);
             }
             Self::Multiply(x, y) => {
-                combine_lanes(&operands[*x], &operands[*y], output, L::multiply);
+                combine_lanes(get_operand(x), get_operand(y), output, L::multiply);
             }
         }
     }
@@ -331,7 +371,7 @@ fn read_chunks<L: Lane>(chunks: &[(usize, IntSlice)], start: usize, output: &mut
         written_count = position + values.len();
         let output = &mut output[position..];
         match_lanes!(values, values, convert => {
-            prefetch(values, 2 * BLOCK_ROWS, values.len());
+            prefetch(values, 4 * BLOCK_ROWS, values.len());
             write_values(output, values.iter().map(convert));
         });
     }

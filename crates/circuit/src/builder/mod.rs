@@ -217,7 +217,7 @@ impl<'a> TableRef<'a> {
     }
 
     pub fn read_column(self, column: Column, bounds: Interval) -> Wire<'a> {
-        let is_lookup = matches!(column, Column::Lookup { .. });
+        let is_lookup = column.get_operand().is_some();
         let mut wire = Wire::new(self, self.edit(|table| table.add_column(column)), bounds);
         wire.reads_lookup = is_lookup;
         wire

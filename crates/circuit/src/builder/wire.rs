@@ -2,11 +2,13 @@
 
 use std::ops::{Add, Mul, Neg, Not, Sub};
 
+use rayon::prelude::*;
+use tallyhouse_field::Backend;
 use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{I256, IntVector};
 use tallyhouse_proof::{Column, Expr, Table, VectorId, program::Node};
 
-use super::{Evaluator, Lane, TableRef};
+use super::{Evaluator, Lane, TableRef, split_tasks};
 use crate::interval::IntervalExt;
 
 /// A value on every row of a table.
@@ -42,6 +44,15 @@ impl<'a> Wire<'a> {
 
     pub fn get_degree(self) -> u32 {
         self.table.edit(|table| table.get_degree(self.expression))
+    }
+
+    /// Returns the same values as a column of degree 1, which a further layer of the row sumcheck
+    /// proves. They should be small.
+    pub fn derive_column(self) -> Self {
+        match self.get_degree() {
+            0 | 1 => self,
+            _ => (self.table).read_column(Column::Derived(self.expression), self.bounds),
+        }
     }
 
     /// Constrains the value to 0 on every row.
@@ -96,8 +107,27 @@ impl<'a> Wire<'a> {
     /// Returns the least and the greatest value. Only the prover may call it.
     pub fn compute_range(self) -> Interval {
         fn find_range<L: Lane>(wire: Wire) -> Interval {
-            let [mut min, mut max] = [wire.bounds.max, wire.bounds.min].map(L::from_wide);
-            wire.visit_values(|value: L| (min, max) = (min.min(value), max.max(value)));
+            let evaluator = Evaluator::new(wire.table, &[wire]);
+            let empty_range = [wire.bounds.max, wire.bounds.min].map(L::from_wide);
+            let unite = |x: [L; 2], y: [L; 2]| [x[0].min(y[0]), x[1].max(y[1])];
+            let scan_rows = |rows| {
+                let mut range = empty_range;
+                evaluator.visit_blocks(rows, |values: &[&[L]]| {
+                    range = Backend::default().vectorize(
+                        #[inline(always)]
+                        || {
+                            values[0]
+                                .iter()
+                                .fold(range, |range, x| unite(range, [*x; 2]))
+                        },
+                    );
+                });
+                range
+            };
+            let ranges = split_tasks(wire.table.row_count())
+                .into_par_iter()
+                .map(scan_rows);
+            let [min, max] = ranges.reduce(|| empty_range, unite);
             Interval::new(min.into(), max.into())
         }
         match self.bounds.fits_bits(63) {

@@ -103,6 +103,16 @@ impl<'a> Emitter<'a> {
         wire
     }
 
+    /// Returns wires whose product is `term`.
+    pub fn emit_factors(&mut self, term: &Term) -> Vec<Wire<'a>> {
+        if self.find_domain(term).is_some() {
+            return vec![self.emit_term(term)];
+        }
+        let (buckets, rest) = self.partition_by_domain(&term.list_factors(), |factor| factor);
+        let products = buckets.into_iter().map(Term::from_product);
+        (products.chain(rest).map(|factor| self.emit_term(&factor))).collect()
+    }
+
     fn build_wire(&mut self, term: &Term) -> Wire<'a> {
         if let Some(wire) = self.tabulate_term(term) {
             return wire;
@@ -119,13 +129,7 @@ impl<'a> Emitter<'a> {
                         sum + self.emit_term(&term) * factor
                     })
             }
-            Kind::Product(factors) => {
-                let (buckets, rest) = self.partition_by_domain(factors, |factor| factor);
-                let products = buckets.into_iter().map(Term::from_product);
-                (products.chain(rest)).fold(self.table.add_constant(1), |product, factor| {
-                    multiply_wires(product, self.emit_term(&factor))
-                })
-            }
+            Kind::Product(_) => multiply_all(self.table, self.emit_factors(term)),
             Kind::Divide(dividend, divisor) => {
                 let (quotient, _) = self.emit_term(dividend).divide(self.emit_term(divisor));
                 quotient
@@ -182,6 +186,10 @@ impl<'a> Emitter<'a> {
         }
         (buckets.into_values().collect(), rest)
     }
+}
+
+pub(super) fn multiply_all<'a>(table: TableRef<'a>, factors: Vec<Wire<'a>>) -> Wire<'a> {
+    (factors.into_iter()).fold(table.add_constant(1), multiply_wires)
 }
 
 fn multiply_wires<'a>(mut left: Wire<'a>, mut right: Wire<'a>) -> Wire<'a> {

@@ -10,7 +10,7 @@ use tallyhouse_schema::VectorIndex;
 
 use super::{
     coarsening::FIRST_NEAR_CODE,
-    emitter::{Emitter, choose_index_bits},
+    emitter::{Emitter, choose_index_bits, multiply_all},
     narrowing::narrow_comparisons,
     staging::choose_stages,
 };
@@ -20,6 +20,9 @@ use crate::{
     interval::IntervalExt,
     term::{DigitColumn, Kind, Lowering, Term, Variable, VariableSet, VectorFill},
 };
+
+/// Above this degree, two sumchecks over a large table cost less than one.
+const MAX_LAYER_DEGREE: u32 = 3;
 
 /// Each row adds `filter * sums` to the group `keys`.
 ///
@@ -275,15 +278,20 @@ impl<'a> ScanTable<'a> {
             false => term.clone(),
         });
         let mut emitter = Emitter::for_committed(table, self.variables.clone(), terms.iter_terms());
-        let filter = emitter.emit_term(&terms.filter);
+        let mut filter = emitter.emit_factors(&terms.filter);
+        let mut sums = Vec::from_iter(terms.sums.iter().map(|sum| emitter.emit_factors(sum)));
+        if table.is_large() {
+            split_layers(&mut filter, &mut sums);
+        }
+        let filter = multiply_all(table, filter).with_bounds(terms.filter.bounds());
         let padding_filter = self.evaluate_padding(&terms.filter);
-        let mut emit_weight = |sum: &Term| {
+        let emit_weight = |(sum, factors): (&Term, _)| {
             // Subtracting the public weight of a padding row keeps an affine weight affine.
             let padding_weight = padding_filter.wrapping_mul(self.evaluate_padding(sum));
-            let weight = filter * emitter.emit_term(sum) - !self.presence * padding_weight;
+            let weight = filter * multiply_all(table, factors) - !self.presence * padding_weight;
             weight.with_bounds(sum.bounds().include_zero())
         };
-        let sums = terms.sums.iter().map(&mut emit_weight).collect();
+        let sums = terms.sums.iter().zip(sums).map(emit_weight).collect();
         Rows {
             table,
             row_count: self.row_count,
@@ -309,6 +317,27 @@ fn count_passing_values(factor: &Term) -> Option<usize> {
         (start, value) = (end, next_value);
     }
     usize::try_from(count).ok()
+}
+
+/// Derives the conditions among the factors of the filter and of each sum, and then the whole
+/// filter, if the weights' degree would otherwise exceed [`MAX_LAYER_DEGREE`].
+fn split_layers<'a>(filter: &mut Vec<Wire<'a>>, sums: &mut [Vec<Wire<'a>>]) {
+    let add_degrees = |factors: &Vec<Wire>| factors.iter().map(|x| x.get_degree()).sum::<u32>();
+    let sum_degree = sums.iter().map(add_degrees).max().unwrap_or(0);
+    if add_degrees(filter) + sum_degree <= MAX_LAYER_DEGREE {
+        return;
+    }
+    let derives_factors = add_degrees(filter) > MAX_LAYER_DEGREE;
+    let factors = filter.iter_mut().filter(|_| derives_factors);
+    for factor in factors
+        .chain(sums.iter_mut().flatten())
+        .filter(|x| x.bounds.is_boolean())
+    {
+        *factor = factor.derive_column();
+    }
+    if let Some(first) = filter.first() {
+        *filter = vec![multiply_all(first.table, filter.clone()).derive_column()];
+    }
 }
 
 /// Returns the value of `term` on a row whose committed vectors are all zero.

@@ -20,6 +20,8 @@ mod graph;
 mod grid;
 mod integer;
 mod memory;
+mod narrow_columns;
+mod node_values;
 mod packed_slices;
 mod parallel;
 #[cfg(test)]
@@ -32,6 +34,7 @@ mod vectors;
 
 use tallyhouse_field::packed::{Kernel, LANE_COUNT, Packed};
 use tallyhouse_field::{Backend, Challenge, Scalar};
+use tallyhouse_primitives::IntVector;
 
 use crate::columns::{ColumnData, Values};
 use crate::program::{Expr, Table};
@@ -179,17 +182,38 @@ impl<'a> RowSumcheck<'a> {
     }
 }
 
-/// Returns, for each `k` below `length`, the sum of `eq(point, row)` over the rows below `row_count`
-/// where `indexes` is `k`. Rows whose index is not below `length` are left out.
+/// The indexes of a look-up on the first rows of a table.
+#[derive(Debug, Clone)]
+pub struct Indexes {
+    pub offset: i32,
+    /// Each index minus `offset`, modulo 2^32.
+    pub differences: Vec<i32>,
+}
+
+/// Returns, for each `k` below `length`, the sum of `eq(point, row)` over the rows where `indexes`
+/// is `k`. Rows whose index is not below `length` are left out.
 pub fn compute_pushforward(
     backend: Backend,
-    indexes: &ColumnData,
+    indexes: &Indexes,
     point: &[Scalar],
-    row_count: usize,
     length: usize,
 ) -> Vec<Scalar> {
-    dispatch!(backend, <'a, P>(indexes: &'a ColumnData<'a>, point: &'a [Scalar], row_count: usize, length: usize) -> Vec<Scalar> {
-        vectors::compute_pushforward::<P>(indexes, point, row_count, length)
+    dispatch!(backend, <'a, P>(indexes: &'a Indexes, point: &'a [Scalar], length: usize) -> Vec<Scalar> {
+        vectors::compute_pushforward::<P>(indexes, point, length)
+    })
+}
+
+/// Returns `expression` on the first `row_count` rows of `table`, if its values fit an `i32` and
+/// those of its operands fit the integer kernels.
+pub fn evaluate_integers(
+    backend: Backend,
+    table: &Table,
+    columns: &[ColumnData],
+    expression: Expr,
+    row_count: usize,
+) -> Option<IntVector> {
+    dispatch!(backend, <'a, P>(table: &'a Table, columns: &'a [ColumnData<'a>], expression: Expr, row_count: usize) -> Option<IntVector> {
+        node_values::evaluate_integers::<P>(table, columns, expression, row_count)
     })
 }
 

@@ -1,6 +1,6 @@
 //! The definitions of the kernels, in scalar arithmetic.
 
-use tallyhouse_field::{Challenge, Field, Scalar, ScalarExt, build_eq_table};
+use tallyhouse_field::{Challenge, Field, Scalar, build_eq_table};
 
 use super::{LANE_BITS, Leaves, Polynomial, Segment};
 use crate::columns::ColumnData;
@@ -12,7 +12,9 @@ fn reorder<T: Copy>(values: &[T]) -> Vec<T> {
 }
 
 fn evaluate_polynomial(polynomial: &Polynomial, get_column: impl Fn(usize) -> Scalar) -> Scalar {
-    let nodes = polynomial.table.evaluate_nodes(get_column);
+    let nodes = polynomial
+        .table
+        .evaluate_nodes(|column, _| get_column(column));
     let terms = polynomial.terms.iter();
     terms.fold(polynomial.constant, |sum, (coefficient, expression)| {
         sum + nodes[expression.index()] * coefficient
@@ -205,14 +207,13 @@ impl<'a> RowSumcheck<'a> {
 }
 
 pub fn compute_pushforward(
-    indexes: &ColumnData,
+    indexes: &super::Indexes,
     point: &[Scalar],
-    row_count: usize,
     length: usize,
 ) -> Vec<Scalar> {
     let mut sums = vec![Scalar::ZERO; length];
-    for (row, weight) in build_eq_table(point).iter().enumerate().take(row_count) {
-        let index = usize::try_from(indexes.get_value(row).to_i256());
+    for (difference, weight) in indexes.differences.iter().zip(build_eq_table(point)) {
+        let index = usize::try_from(difference + indexes.offset);
         if let Some(sum) = index.ok().and_then(|index| sums.get_mut(index)) {
             *sum += weight;
         }

@@ -397,12 +397,17 @@ fn polynomials_with_many_terms_match_the_definition() {
 #[test]
 fn linear_functions_match_the_definition() {
     check_seeds(60, |rng, seed| {
-        let row_bits = rng.random_range(0..14);
+        let row_bits = if seed == 1 {
+            17
+        } else {
+            rng.random_range(0..14)
+        };
+        let widths = [ALL_WIDTHS, &[1, 8, 16, 31]][seed as usize % 2];
         let point = draw_scalars(rng, row_bits as usize);
         let weights = tallyhouse_field::build_eq_table(&point);
         let draw_column = |_| {
             let end = draw_end(rng, row_bits);
-            OwnedColumn::draw(rng, end, ALL_WIDTHS)
+            OwnedColumn::draw(rng, end, widths)
         };
         let owned: Vec<_> = (0..seed % 20).map(draw_column).collect();
         let columns: Vec<_> = owned.iter().map(OwnedColumn::borrow).collect();
@@ -427,10 +432,12 @@ fn linear_functions_match_the_definition() {
         };
         let combination: Vec<Scalar> = (0..length).map(combine).collect();
 
-        let (end, row_count) = (draw_end(rng, row_bits), draw_end(rng, row_bits));
-        let indexes = OwnedColumn::draw(rng, end, &[1, 3, 8, 11, 63, 255]);
-        let indexes = indexes.borrow();
-        let pushforward = reference::compute_pushforward(&indexes, &point, row_count, length);
+        let rows = 0..draw_end(rng, row_bits);
+        let indexes = Indexes {
+            offset: rng.random_range(0..100),
+            differences: rows.map(|_| rng.random_range(-100..1200)).collect(),
+        };
+        let pushforward = reference::compute_pushforward(&indexes, &point, length);
 
         for backend in Backend::list_supported() {
             assert_eq!(build_eq_table(backend, &point), weights, "seed {seed}");
@@ -441,7 +448,7 @@ fn linear_functions_match_the_definition() {
                 combination,
                 "seed {seed}"
             );
-            let actual = compute_pushforward(backend, &indexes, &point, row_count, length);
+            let actual = compute_pushforward(backend, &indexes, &point, length);
             assert_eq!(actual, pushforward, "seed {seed}");
         }
     });

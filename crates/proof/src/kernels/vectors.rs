@@ -2,14 +2,14 @@
 
 use tallyhouse_field::packed::{LANE_COUNT, Packed};
 use tallyhouse_field::{Field, Scalar, ScalarExt, prefetch};
-use tallyhouse_primitives::{IntSlice, match_int_slice};
 
-use super::LANE_BITS;
 use super::integer::{ColumnSource, Form, FormEvaluator, ProgramBuilder, sum_forms};
+use super::narrow_columns::{evaluate_narrow_columns, is_narrow};
 use super::packed_slices::{
     add_assign, build_lane_weights, build_weight_table, pack_lanes, unpack,
 };
 use super::parallel::map_ranges;
+use super::{Indexes, LANE_BITS};
 use crate::columns::{ColumnData, Values};
 
 /// The number of columns that are read side by side, so that their registers stay in the
@@ -23,6 +23,9 @@ pub fn build_eq_table<P: Packed>(point: &[Scalar]) -> Vec<Scalar> {
 }
 
 pub fn evaluate_columns<P: Packed>(columns: &[&ColumnData], point: &[Scalar]) -> Vec<Scalar> {
+    if columns.iter().all(|column| is_narrow(column)) {
+        return evaluate_narrow_columns::<P>(columns, point);
+    }
     let mut point = point.to_vec();
     point.resize(point.len().max(LANE_BITS), Scalar::ZERO);
     point.rotate_left(LANE_BITS);
@@ -114,9 +117,8 @@ type Digits = [u32; 8];
 struct Bucket([u64; 8]);
 
 pub fn compute_pushforward<P: Packed>(
-    indexes: &ColumnData,
+    indexes: &Indexes,
     point: &[Scalar],
-    row_count: usize,
     length: usize,
 ) -> Vec<Scalar> {
     // The rows of a span share the weight of the high variables, which is applied once per bucket.
@@ -136,14 +138,13 @@ pub fn compute_pushforward<P: Packed>(
         std::iter::successors(Some(unit), |weight| Some(weight * Scalar::from(1 << 32)));
     let digit_weights: P = pack_lanes(digit_weights);
 
-    let row_count = row_count.min(1 << point.len());
+    let row_count = indexes.differences.len().min(1 << point.len());
     let partial_sums = map_ranges(row_count.div_ceil(inner.len()), inner.len(), |spans| {
         let mut totals = vec![P::zero(); length.div_ceil(LANE_COUNT)];
         let mut buckets = vec![Bucket::default(); totals.len() * LANE_COUNT];
         for span in spans {
-            let first_row = span << span_bits;
-            let weights = &inner[..inner.len().min(row_count - first_row)];
-            fill_buckets::<P>(indexes, first_row, weights, &mut buckets);
+            let differences = &indexes.differences[span << span_bits..];
+            fill_buckets::<P>(indexes.offset, differences, &inner, &mut buckets[..length]);
             flush_buckets(&mut buckets, &digit_weights, outer[span], &mut totals);
         }
         totals
@@ -151,65 +152,28 @@ pub fn compute_pushforward<P: Packed>(
     unpack(&add_partial_sums(partial_sums), length)
 }
 
-/// Adds each of `weights` to the bucket that its row indexes, from `first_row` on.
+/// Adds each of `weights` to the bucket that its row indexes.
 fn fill_buckets<P: Packed>(
-    indexes: &ColumnData,
-    first_row: usize,
+    offset: i32,
+    differences: &[i32],
     weights: &[Digits],
     buckets: &mut [Bucket],
 ) {
-    let first_chunk =
-        (indexes.chunks).partition_point(|(start, values)| start + values.len() <= first_row);
-    let mut covered = 0;
-    for (start, values) in &indexes.chunks[first_chunk..] {
-        let offset = start.saturating_sub(first_row);
-        if offset >= weights.len() {
-            break;
-        }
-        scatter::<P, _>(
-            std::iter::repeat(0usize),
-            &weights[covered..offset],
-            buckets,
-        );
-        let values =
-            values.slice(first_row.saturating_sub(*start)..first_row + weights.len() - start);
-        let weights = &weights[offset..];
-        match values {
-            Values::Int(values) => scatter_integers::<P>(values, weights, buckets),
-            Values::Field(values) => {
-                scatter::<P, _>(values.iter().map(Scalar::to_i256), weights, buckets)
-            }
-        }
-        covered = offset + values.len();
-    }
-    scatter::<P, _>(std::iter::repeat(0usize), &weights[covered..], buckets);
-}
-
-fn scatter_integers<P: Packed>(indexes: IntSlice, weights: &[Digits], buckets: &mut [Bucket]) {
-    const STEP: usize = 256;
-    match_int_slice!(indexes, indexes => {
-        for (indexes, weights) in indexes.chunks(STEP).zip(weights.chunks(STEP)) {
-            prefetch(indexes, 2 * STEP, STEP);
-            scatter::<P, _>(indexes.iter().copied(), weights, buckets);
-        }
-    });
-}
-
-fn scatter<P: Packed, T: TryInto<usize>>(
-    indexes: impl Iterator<Item = T>,
-    weights: &[Digits],
-    buckets: &mut [Bucket],
-) {
+    const STEP: usize = 16;
     P::vectorize(
         #[inline(always)]
         || {
-            for (index, weight) in indexes.zip(weights) {
-                if let Some(bucket) = buckets.get_mut(index.try_into().unwrap_or(usize::MAX)) {
-                    let mut sums = bucket.0;
-                    for (sum, digit) in sums.iter_mut().zip(weight) {
-                        *sum = sum.wrapping_add((*digit).into());
+            for (differences, weights) in differences.chunks(STEP).zip(weights.chunks(STEP)) {
+                prefetch(differences, 32 * STEP, STEP);
+                for (difference, weight) in differences.iter().zip(weights) {
+                    if let Some(bucket) = buckets.get_mut(difference.wrapping_add(offset) as usize)
+                    {
+                        let mut sums = bucket.0;
+                        for (sum, digit) in sums.iter_mut().zip(weight) {
+                            *sum = sum.wrapping_add((*digit).into());
+                        }
+                        bucket.0 = sums;
                     }
-                    bucket.0 = sums;
                 }
             }
         },

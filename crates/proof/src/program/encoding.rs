@@ -30,6 +30,7 @@ impl Serialize for Column {
             Self::IndexBits { shift, width } => (3u8, shift, width).serialize(serializer),
             Self::Explicit(values) => (4u8, Integers(values)).serialize(serializer),
             Self::Lookup { index, values } => (5u8, index, Integers(values)).serialize(serializer),
+            Self::Derived(definition) => (6u8, definition).serialize(serializer),
         }
     }
 }

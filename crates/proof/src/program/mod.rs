@@ -69,9 +69,24 @@ pub enum Column {
     Explicit(Arc<IntVector>),
     /// Row `j` holds `values[index(j)]`.
     ///
-    /// `index` has degree at most 1 and reads no look-up. It is proved to be below `values.len()`
+    /// `index` has degree at most 1 and reads no look-up or derived column. It is proved to be below `values.len()`
     /// on every row, padding included. Look-ups with equal `index` and length share their cost.
     Lookup { index: Expr, values: Arc<IntVector> },
+    /// The values of an expression of degree 2 or more, which count as degree 1 from here on.
+    ///
+    /// Nothing is committed: a further sumcheck proves the column. That costs less than one
+    /// sumcheck of the combined degree if the values are small integers.
+    Derived(Expr),
+}
+
+impl Column {
+    /// Returns the expression from which the column is computed, if any.
+    pub fn get_operand(&self) -> Option<Expr> {
+        match self {
+            Self::Lookup { index: operand, .. } | Self::Derived(operand) => Some(*operand),
+            _ => None,
+        }
+    }
 }
 
 impl Program {

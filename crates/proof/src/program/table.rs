@@ -88,6 +88,16 @@ impl Table {
         &self.nodes
     }
 
+    /// Returns each column with the expression that reads it.
+    pub fn iterate_columns(&self) -> impl Iterator<Item = (Expr, &Column)> {
+        (0..)
+            .zip(&self.nodes)
+            .filter_map(|(index, node)| match node {
+                Node::Column(column) => Some((Expr(index), self.columns.get(*column)?)),
+                _ => None,
+            })
+    }
+
     pub fn row_count(&self) -> usize {
         1 << self.row_bits
     }
@@ -107,9 +117,20 @@ impl Table {
 
     /// Returns an expression with the values of `column`, which is added unless the table has it.
     ///
-    /// A look-up is stored minus its value on rows where all columns are zero, and that constant is
-    /// added back. The prover can then skip the table's padding rows.
+    /// A look-up or a derived column is stored minus its value on rows where all columns are zero,
+    /// and that constant is added back. The prover can then skip the table's padding rows.
     pub fn add_column(&mut self, column: Column) -> Expr {
+        if let Column::Derived(definition) = column
+            && let Some(offset) = self
+                .evaluate_nodes(|_, _| Scalar::ZERO)
+                .get(definition.index())
+            && *offset != Scalar::ZERO
+        {
+            let offset = self.add_constant(offset.to_i256());
+            let difference = self.subtract(offset, definition);
+            let difference = self.add_column(Column::Derived(difference));
+            return self.subtract(offset, difference);
+        }
         if let Column::Lookup { index, values } = &column
             && let Some(offset) = self.find_padding_value(*index, values)
             && offset != 0
@@ -215,29 +236,53 @@ impl Table {
         constraints.chain(tuples).copied()
     }
 
-    /// Returns, for each node, whether one of `roots` depends on it.
+    /// Returns, for each node, whether the polynomial of one of `roots` contains it.
     pub fn mark_operands(&self, roots: impl IntoIterator<Item = Expr>) -> Vec<bool> {
+        self.mark_nodes(roots, false)
+    }
+
+    /// As [`Self::mark_operands`], but also marks what look-ups and derived columns read.
+    pub fn mark_dependencies(&self, roots: impl IntoIterator<Item = Expr>) -> Vec<bool> {
+        self.mark_nodes(roots, true)
+    }
+
+    fn mark_nodes(
+        &self,
+        roots: impl IntoIterator<Item = Expr>,
+        follows_columns: bool,
+    ) -> Vec<bool> {
         let mut is_used = vec![false; self.nodes.len()];
         for root in roots {
             is_used[root.index()] = true;
         }
         for (index, node) in self.nodes.iter().enumerate().rev() {
-            if let (true, Node::Add(x, y) | Node::Sub(x, y) | Node::Mul(x, y)) =
-                (is_used[index], node)
-            {
-                is_used[x.index()] = true;
-                is_used[y.index()] = true;
+            match *node {
+                _ if !is_used[index] => {}
+                Node::Add(x, y) | Node::Sub(x, y) | Node::Mul(x, y) => {
+                    is_used[x.index()] = true;
+                    is_used[y.index()] = true;
+                }
+                Node::Column(column) if follows_columns => {
+                    if let Some(operand) = self.columns[column].get_operand() {
+                        is_used[operand.index()] = true;
+                    }
+                }
+                _ => {}
             }
         }
         is_used
     }
 
-    /// Returns the value of every node on a row, given the value of each column by index.
-    pub fn evaluate_nodes(&self, get_column: impl Fn(usize) -> Scalar) -> Vec<Scalar> {
+    /// Returns the value of every node on a row, given the value of each column from its index and
+    /// the values of the earlier nodes.
+    pub fn evaluate_nodes(
+        &self,
+        mut get_column: impl FnMut(usize, &[Scalar]) -> Scalar,
+    ) -> Vec<Scalar> {
         let mut values: Vec<Scalar> = Vec::with_capacity(self.nodes.len());
         for node in &self.nodes {
             values.push(match *node {
-                Node::Column(index) => get_column(index),
+                Node::Column(index) => get_column(index, &values),
                 Node::Constant(value) => Scalar::from_i256(value),
                 Node::Add(x, y) => values[x.index()] + values[y.index()],
                 Node::Sub(x, y) => values[x.index()] - values[y.index()],

@@ -8,6 +8,8 @@ use super::{Column, Expr, MIN_ROW_BITS, Node, Program, Table, UnitShape, VectorI
 pub mod limits {
     pub const ROW_BITS: usize = 30;
     pub const DEGREE: usize = 24;
+    /// Derived columns in a chain, of which each reads the one before.
+    pub const DERIVATION_DEPTH: usize = 3;
     pub const TABLE_COUNT: usize = 1 << 10;
     pub const VECTOR_COUNT: usize = 1 << 14;
     pub const COLUMN_COUNT: usize = 1 << 14;
@@ -152,7 +154,18 @@ impl Program {
             check_limit("a degree", table.get_degree(root) as usize, limits::DEGREE)?;
         }
 
-        let reads_lookup = mark_lookup_readers(table);
+        let is_forward_reference = |(expression, column): (Expr, &Column)| {
+            column
+                .get_operand()
+                .is_some_and(|operand| operand >= expression)
+        };
+        if table.iterate_columns().any(is_forward_reference) {
+            let table = table.label.to_string();
+            return Err(ProgramError::ForeignExpression { table });
+        }
+        let (reads_lookup, depths): (Vec<_>, Vec<_>) = trace_columns(table).into_iter().unzip();
+        let depth = depths.into_iter().max().unwrap_or(0);
+        check_limit("the derivation depth", depth, limits::DERIVATION_DEPTH)?;
         for (index, column) in table.columns().iter().enumerate() {
             if let Some(reason) = self.find_defect(geometry, table, column, &reads_lookup, totals) {
                 return Err(ProgramError::InvalidColumn {
@@ -163,6 +176,13 @@ impl Program {
             }
             if let Column::Lookup { values, .. } = column {
                 check_limit("a look-up's length", values.len(), limits::LOOKUP_LENGTH)?;
+            }
+            if let Column::Derived(definition) = column {
+                check_limit(
+                    "a degree",
+                    table.get_degree(*definition) as usize,
+                    limits::DEGREE,
+                )?;
             }
             totals.check_limits()?;
         }
@@ -209,6 +229,9 @@ impl Program {
                 totals.public_values += values.len();
                 (values.len() > table.row_count()).then_some(TOO_LONG)
             }
+            Column::Derived(definition) => {
+                (table.get_degree(*definition) < 2).then_some("its degree is below 2")
+            }
             Column::Lookup { index, values } => {
                 totals.public_values += values.len();
                 totals.lookups += 1;
@@ -216,25 +239,32 @@ impl Program {
                 if values.is_empty() {
                     Some("its look-up table is empty")
                 } else {
-                    (table.get_degree(*index) > 1 || reads_lookup[index.index()])
-                        .then_some("its index has a degree above 1 or reads a look-up")
+                    (table.get_degree(*index) > 1 || reads_lookup[index.index()]).then_some(
+                        "its index has a degree above 1 or reads a look-up or a derived column",
+                    )
                 }
             }
         }
     }
 }
 
-/// Returns, for each node, whether it depends on a look-up column.
-fn mark_lookup_readers(table: &Table) -> Vec<bool> {
-    let mut reads_lookup: Vec<bool> = Vec::with_capacity(table.nodes().len());
+/// Returns, for each node, whether it depends on a look-up or a derived column, and the longest
+/// chain of derived columns that it depends on.
+fn trace_columns(table: &Table) -> Vec<(bool, usize)> {
+    let mut facts: Vec<(bool, usize)> = Vec::with_capacity(table.nodes().len());
     for node in table.nodes() {
-        reads_lookup.push(match *node {
-            Node::Column(index) => matches!(table.columns()[index], Column::Lookup { .. }),
-            Node::Constant(_) => false,
+        facts.push(match *node {
+            Node::Column(index) => match table.columns()[index] {
+                Column::Lookup { .. } => (true, 0),
+                Column::Derived(definition) => (true, facts[definition.index()].1 + 1),
+                _ => (false, 0),
+            },
+            Node::Constant(_) => (false, 0),
             Node::Add(x, y) | Node::Sub(x, y) | Node::Mul(x, y) => {
-                reads_lookup[x.index()] || reads_lookup[y.index()]
+                let [x, y] = [facts[x.index()], facts[y.index()]];
+                (x.0 || y.0, x.1.max(y.1))
             }
         });
     }
-    reads_lookup
+    facts
 }

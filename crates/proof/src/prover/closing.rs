@@ -5,7 +5,6 @@ use tallyhouse_field::{Field, Scalar, compute_dot_product};
 
 use super::{
     folding::{Folder, UnitValues},
-    reduction::Evaluations,
     sender::{MessageKind, Sender},
 };
 use crate::{
@@ -14,12 +13,16 @@ use crate::{
     kernels::{build_eq_table, combine_vectors},
     layout::Layout,
     multilinear::iterate_powers,
-    relation::Relation,
+    relation::{Claim, Relation},
     tape::{Form, Tape},
 };
 
 /// Sends the messages that `verifier::check_products` reads.
-pub(crate) fn prove_products(sender: &mut Sender, tape: &Tape, evaluations: &Evaluations) {
+pub(crate) fn prove_products(
+    sender: &mut Sender,
+    tape: &Tape,
+    evaluate_claim: &dyn Fn(&Claim) -> Scalar,
+) {
     let factors = tape.evaluate_factors(|form| match form {
         Form::Slot(slot) => sender.auxiliary[*slot],
         Form::Auxiliary { start, weights } => {
@@ -27,8 +30,7 @@ pub(crate) fn prove_products(sender: &mut Sender, tape: &Tape, evaluations: &Eva
             let weights = combine_vectors(sender.backend, &[(Scalar::ONE, weights)], weights.len());
             compute_dot_product(&weights, &sender.auxiliary[*start..])
         }
-        // Only the row sumcheck multiplies columns.
-        Form::Vector(claim) => evaluations[&(claim.vector, claim.kind, claim.point.len())],
+        Form::Vector(claim) => evaluate_claim(claim),
     });
     let masks = sender.draw_secrets(factors.len());
     let results = factors.iter().map(|[left, right]| left * right);

@@ -1,28 +1,36 @@
-//! Builds the columns that no caller supplies: public columns, next rows and look-ups.
+//! Builds the columns that no caller supplies: public columns, next rows, look-ups and derived
+//! columns.
 
-use tallyhouse_field::{Scalar, ScalarExt};
+use rayon::prelude::*;
+use tallyhouse_field::{Backend, Scalar, ScalarExt, prefetch};
 use tallyhouse_primitives::{I256, IntSlice, IntVector};
 
+use super::sender::Sender;
 use crate::{
     Assignment, ValueVector, Values,
     columns::ColumnData,
-    layout::{Layout, LookupGroup},
-    program::{Column, Table},
+    kernels::{Indexes, evaluate_columns, evaluate_integers},
+    layout::{Layout, LookupGroup, find_column_end},
+    program::{Column, Expr, Table},
+    relation::{Claim, ClaimKind},
 };
 
 /// Stands for a look-up index that is out of range, which only a false witness has.
 const INVALID_INDEX: i32 = i32::MAX;
+/// Small enough for a block of indexes to stay in the first-level cache.
+const BLOCK_ROWS: usize = 1 << 10;
+const MIN_TASK_BLOCKS: usize = 64;
 
 /// The owned data behind the columns of all tables.
 pub(super) struct DerivedColumns {
     /// By table and column. `None` for a column that is borrowed as it is.
     columns: Vec<Vec<Option<ValueVector>>>,
     /// The index on the first `row_count` rows of each look-up group.
-    lookup_indexes: Vec<Vec<i32>>,
+    pub lookup_indexes: Vec<Indexes>,
 }
 
 impl DerivedColumns {
-    pub fn new(layout: &Layout, assignment: &Assignment) -> Self {
+    pub fn new(sender: &mut Sender, layout: &Layout, assignment: &Assignment) -> Self {
         let tables = &layout.program.tables;
         let derive_table = |table: &Table| {
             let columns = table.columns().iter();
@@ -35,7 +43,7 @@ impl DerivedColumns {
         for group in &layout.lookup_groups {
             let table = &tables[group.table];
             let data = derived.list_table_columns(layout, assignment, group.table);
-            let indexes = compute_indexes(table, &data, group);
+            let indexes = compute_indexes(sender.backend, table, &data, group);
             for (column, slot) in table
                 .columns()
                 .iter()
@@ -48,6 +56,18 @@ impl DerivedColumns {
                 }
             }
             derived.lookup_indexes.push(indexes);
+        }
+        for (table_index, table) in tables.iter().enumerate() {
+            for (index, column) in table.columns().iter().enumerate() {
+                if let Column::Derived(definition) = *column {
+                    let row_count = find_column_end(layout.geometry, layout.program, table, column);
+                    let data = derived.list_table_columns(layout, assignment, table_index);
+                    let values = evaluate_rows(sender.backend, table, &data, definition, row_count);
+                    #[cfg(test)]
+                    let values = intercept_column(sender, values);
+                    derived.columns[table_index][index] = Some(values);
+                }
+            }
         }
         derived
     }
@@ -71,9 +91,47 @@ impl DerivedColumns {
             .map(|column| clip_column(column, layout.program.tables[table].row_count()))
             .collect()
     }
+}
 
-    pub fn get_lookup_indexes(&self, group: usize) -> ColumnData<'_> {
-        Values::Int(IntSlice::I32(&self.lookup_indexes[group])).into()
+/// Returns the value of a claim that is a factor of a product: a column at a point.
+pub(super) fn evaluate_claim(
+    backend: Backend,
+    layout: &Layout,
+    assignment: &Assignment,
+    claim: &Claim,
+) -> Scalar {
+    let column = assignment.get_column(layout.geometry, layout.program, claim.vector);
+    let shifted = (claim.kind == ClaimKind::Next).then(|| shift_column(&column));
+    let column = shifted.as_ref().map_or(column, |x| x.as_values().into());
+    evaluate_columns(backend, &[&column], &claim.point)[0]
+}
+
+/// Returns `expression` on the first `row_count` rows. Values above 32 bits are far slower.
+fn evaluate_rows(
+    backend: Backend,
+    table: &Table,
+    columns: &[ColumnData],
+    expression: Expr,
+    row_count: usize,
+) -> ValueVector {
+    if let Some(values) = evaluate_integers(backend, table, columns, expression, row_count) {
+        return values.into();
+    }
+    let evaluate_row =
+        |row| table.evaluate_nodes(|x, _| columns[x].get_value(row))[expression.index()];
+    ValueVector::Field((0..row_count).into_par_iter().map(evaluate_row).collect())
+}
+
+#[cfg(test)]
+fn intercept_column(sender: &mut Sender, values: ValueVector) -> ValueVector {
+    let rows = 0..values.as_values().len();
+    let honest = Vec::from_iter(rows.map(|row| values.as_values().get_padded(row)));
+    let mut changed = honest.clone();
+    (sender.interceptor)(super::sender::MessageKind::DerivedColumn, &mut changed);
+    if changed == honest {
+        values
+    } else {
+        ValueVector::Field(changed)
     }
 }
 
@@ -107,7 +165,9 @@ fn derive_column(
             let values = (0..table.row_count() as i32).map(|row| (row >> shift) & mask);
             Some(IntVector::I32(values.collect()).into())
         }
-        Column::Committed(_) | Column::Explicit(_) | Column::Lookup { .. } => None,
+        Column::Committed(_) | Column::Explicit(_) | Column::Lookup { .. } | Column::Derived(_) => {
+            None
+        }
     }
 }
 
@@ -128,67 +188,115 @@ fn shift_column(column: &ColumnData) -> ValueVector {
     IntVector::from_values(integers.get(1..).unwrap_or_default()).into()
 }
 
-fn compute_indexes(table: &Table, columns: &[ColumnData], group: &LookupGroup) -> Vec<i32> {
+fn compute_indexes(
+    backend: Backend,
+    table: &Table,
+    columns: &[ColumnData],
+    group: &LookupGroup,
+) -> Indexes {
     let (constant, terms) = table.expand_affine(group.index);
-    let check_index = |index: Option<usize>| match index {
-        Some(index) if index < group.entries.len() => index as i32,
-        _ => INVALID_INDEX,
+    let to_index = |value: Scalar| i32::try_from(value.to_i256()).unwrap_or(INVALID_INDEX);
+    // The rows after `row_count` have the index `constant`. There are none unless it is in range.
+    let offset = if group.row_count < table.row_count() {
+        to_index(constant)
+    } else {
+        0
     };
-    if let Some(indexes) = compute_narrow_indexes(constant, &terms, columns, group.row_count) {
-        return indexes;
-    }
-    (0..group.row_count)
-        .map(|row| {
+    let first_term = constant - Scalar::from_i64(offset.into());
+    let differences = compute_narrow_sums(backend, first_term, &terms, columns, group.row_count);
+    let differences = differences.unwrap_or_else(|| {
+        let compute_row = |row| {
             let products = (terms.iter()).map(|(column, x)| columns[*column].get_value(row) * x);
-            check_index(
-                (products.sum::<Scalar>() + constant)
-                    .to_i256()
-                    .try_into()
-                    .ok(),
-            )
-        })
-        .collect()
+            to_index(products.sum::<Scalar>() + constant).wrapping_sub(offset)
+        };
+        (0..group.row_count).map(compute_row).collect()
+    });
+    Indexes {
+        offset,
+        differences,
+    }
 }
 
-/// Computes the indexes modulo 2^32, or returns `None` if a column holds field elements.
+/// Computes `constant` plus `terms` modulo 2^32, or returns `None` if a column is wider than 64 bits.
 ///
 /// An index that is in range as an integer is equal to its residue. For any other, the proof fails
 /// whatever this function returns.
-fn compute_narrow_indexes(
+fn compute_narrow_sums(
+    backend: Backend,
     constant: Scalar,
     terms: &[(usize, Scalar)],
     columns: &[ColumnData],
     row_count: usize,
 ) -> Option<Vec<i32>> {
     let narrow = |value: &Scalar| i64::try_from(value.to_i256()).ok().map(|x| x as i32);
-    let mut indexes = vec![narrow(&constant)?; row_count];
-    for (column, coefficient) in terms {
-        let coefficient = narrow(coefficient)?;
-        for (start, values) in &columns[*column].chunks {
-            let sums = indexes.get_mut(*start..).unwrap_or_default();
-            match values {
-                Values::Int(IntSlice::U8(x)) => add_scaled(sums, coefficient, x, i32::from),
-                Values::Int(IntSlice::U16(x)) => add_scaled(sums, coefficient, x, i32::from),
-                Values::Int(IntSlice::I32(x)) => add_scaled(sums, coefficient, x, |x| x),
-                Values::Int(IntSlice::I64(x)) => add_scaled(sums, coefficient, x, |x| x as i32),
-                Values::Int(IntSlice::Wide(_)) | Values::Field(_) => return None,
-            }
-        }
-    }
-    Some(indexes)
+    let constant = narrow(&constant)?;
+    let terms = terms
+        .iter()
+        .map(|(column, x)| Some((&columns[*column], narrow(x)?)));
+    let terms: Vec<_> = terms.collect::<Option<_>>()?;
+    let mut differences = vec![0; row_count];
+    let blocks = differences
+        .par_chunks_mut(BLOCK_ROWS)
+        .with_min_len(MIN_TASK_BLOCKS);
+    blocks.enumerate().try_for_each(|(block, sums)| {
+        backend.vectorize(
+            #[inline(always)]
+            || {
+                sums.fill(constant);
+                for (column, factor) in &terms {
+                    add_column(sums, block * BLOCK_ROWS, *factor, column)?;
+                }
+                Some(())
+            },
+        )
+    })?;
+    Some(differences)
 }
 
+/// Adds `factor` times the rows from `first_row` on to `sums`, unless the column is wide.
+#[inline(always)]
+fn add_column(sums: &mut [i32], first_row: usize, factor: i32, column: &ColumnData) -> Option<()> {
+    let end = first_row + sums.len();
+    let first = (column.chunks).partition_point(|(start, x)| start + x.len() <= first_row);
+    for (start, values) in column.chunks[first..].iter().take_while(|x| x.0 < end) {
+        let sums = &mut sums[start.saturating_sub(first_row)..];
+        match values.slice(first_row.saturating_sub(*start)..end - start) {
+            Values::Int(IntSlice::U8(x)) => add_scaled(sums, factor, x, i32::from),
+            Values::Int(IntSlice::U16(x)) => add_scaled(sums, factor, x, i32::from),
+            Values::Int(IntSlice::I32(x)) => add_scaled(sums, factor, x, |x| x),
+            Values::Int(IntSlice::I64(x)) => add_scaled(sums, factor, x, |x| x as i32),
+            Values::Int(IntSlice::Wide(_)) | Values::Field(_) => return None,
+        }
+    }
+    Some(())
+}
+
+#[inline(always)]
 fn add_scaled<T: Copy>(sums: &mut [i32], factor: i32, values: &[T], narrow: impl Fn(T) -> i32) {
+    prefetch(values, BLOCK_ROWS, values.len());
     for (sum, value) in sums.iter_mut().zip(values) {
         *sum = sum.wrapping_add(factor.wrapping_mul(narrow(*value)));
     }
 }
 
 /// Returns the look-up column of `values`. An index out of range reads zero.
-fn gather_values(values: &IntVector, indexes: &[i32]) -> IntVector {
-    fn gather<T: Copy + Default>(values: &[T], indexes: &[i32]) -> Vec<T> {
-        let read = |index: &i32| values.get(*index as usize).copied().unwrap_or_default();
-        indexes.iter().map(read).collect()
+fn gather_values(values: &IntVector, indexes: &Indexes) -> IntVector {
+    fn gather<T: Copy + Default + Send + Sync>(values: &[T], indexes: &Indexes) -> Vec<T> {
+        let mut results = vec![T::default(); indexes.differences.len()];
+        let blocks = results
+            .par_chunks_mut(BLOCK_ROWS)
+            .with_min_len(MIN_TASK_BLOCKS);
+        (blocks.zip(indexes.differences.par_chunks(BLOCK_ROWS))).for_each(
+            |(results, differences)| {
+                prefetch(differences, BLOCK_ROWS, BLOCK_ROWS);
+                let offset = indexes.offset;
+                for (result, difference) in results.iter_mut().zip(differences) {
+                    let index = difference.wrapping_add(offset) as usize;
+                    *result = values.get(index).copied().unwrap_or_default();
+                }
+            },
+        );
+        results
     }
     match values {
         IntVector::U8(values) => IntVector::U8(gather(values, indexes)),

@@ -8,6 +8,7 @@ mod columns;
 mod folding;
 pub(crate) mod fusion;
 pub(crate) mod reduction;
+mod rows;
 pub(crate) mod sender;
 
 use rand::{CryptoRng, SeedableRng};
@@ -130,11 +131,13 @@ impl Prover<'_> {
         let witness_values = units[commitments.len()..].iter().map(|unit| unit.values);
         let witness_pages = trace_span!("commitments")
             .in_scope(|| sender.send_pages(&witness_values.collect::<Vec<_>>()));
-        let evaluations = reduction::prove_tables(&mut sender, &layout, assignment);
+        reduction::prove_tables(&mut sender, &layout, assignment);
         let _span = trace_span!("closing").entered();
         replay.messages.clone_from(&sender.messages);
         verifier::check_tables(&mut replay, &layout).expect(OWN_MESSAGES);
-        closing::prove_products(&mut sender, &replay.tape, &evaluations);
+        closing::prove_products(&mut sender, &replay.tape, &|claim| {
+            columns::evaluate_claim(self.backend, &layout, assignment, claim)
+        });
         replay.messages.clone_from(&sender.messages);
         let relation = verifier::build_relation(&mut replay, &layout).expect(OWN_MESSAGES);
         sender.transcript = replay.transcript;

@@ -1,8 +1,7 @@
 //! The messages that reduce a program to linear assertions.
 
-use std::collections::HashMap;
-
-use tallyhouse_field::{Backend, Challenge, Field, Scalar};
+use tallyhouse_field::{Backend, Challenge, Field, Scalar, ScalarExt};
+use tallyhouse_primitives::IntSlice;
 use tracing::trace_span;
 
 use super::{
@@ -14,36 +13,25 @@ use crate::{
     Assignment, Values,
     columns::ColumnData,
     fractions::{BusChallenges, Combination, LookupChallenges},
-    kernels::{
-        FractionTree, LANE_BITS, Leaves, Polynomial, RowSumcheck, Segment, compute_pushforward,
-        evaluate_columns,
-    },
+    kernels::{FractionTree, LANE_BITS, Leaves, Polynomial, Segment, compute_pushforward},
     layout::{Layout, LookupSource},
-    program::{Column, Table, VectorId},
-    relation::ClaimKind,
+    program::Table,
 };
 
-/// The vectors that the row sumcheck reads, at its point truncated to a number of coordinates.
-pub(crate) type Evaluations = HashMap<(VectorId, ClaimKind, usize), Scalar>;
-
 /// The data of every column of a program.
-struct Tables<'a> {
-    backend: Backend,
-    layout: &'a Layout<'a>,
+pub(super) struct Tables<'a> {
+    pub backend: Backend,
+    pub layout: &'a Layout<'a>,
     derived: &'a DerivedColumns,
     /// The program's tables with their fused nodes, whose values follow the tables' own columns.
     fused_tables: Vec<Table>,
-    columns: Vec<Vec<ColumnData<'a>>>,
+    pub columns: Vec<Vec<ColumnData<'a>>>,
 }
 
 /// Sends the messages that `verifier::check_tables` reads after the witness commitments.
-pub(super) fn prove_tables(
-    sender: &mut Sender,
-    layout: &Layout,
-    assignment: &Assignment,
-) -> Evaluations {
+pub(super) fn prove_tables(sender: &mut Sender, layout: &Layout, assignment: &Assignment) {
     let _span = trace_span!("columns").entered();
-    let derived = DerivedColumns::new(layout, assignment);
+    let derived = DerivedColumns::new(sender, layout, assignment);
     let mut columns: Vec<_> = (0..layout.program.tables.len())
         .map(|table| derived.list_table_columns(layout, assignment, table))
         .collect();
@@ -73,9 +61,8 @@ pub(super) fn prove_tables(
     let leaf_point = layout.extend_point(&mut sender.transcript, point);
     let mu = sender.transcript.draw_scalar();
     let polynomials = challenges.build_row_polynomials(layout, &leaf_point, mu);
-    let row_point = tables.prove_rows(sender, polynomials, &leaf_point);
-    tables.prove_pushforwards(sender, &layout.list_table_points(&leaf_point, &row_point));
-    tables.evaluate_vectors(&row_point)
+    let table_points = tables.prove_rows(sender, polynomials, leaf_point);
+    tables.prove_pushforwards(sender, &table_points);
 }
 
 /// Proves that the fractions of `segments` sum to zero, and returns the leaf point.
@@ -105,13 +92,13 @@ pub(crate) fn prove_fraction_tree(sender: &mut Sender, segments: &[Segment]) -> 
     point
 }
 
-fn send_round(sender: &mut Sender, coefficients: &mut [Scalar]) -> Challenge {
+pub(super) fn send_round(sender: &mut Sender, coefficients: &mut [Scalar]) -> Challenge {
     sender.send_masked(MessageKind::Round, coefficients);
     sender.transcript.draw_challenge()
 }
 
 impl Tables<'_> {
-    fn bind_columns(&self, table: usize, combination: Combination) -> Polynomial<'_> {
+    pub fn bind_columns(&self, table: usize, combination: Combination) -> Polynomial<'_> {
         Polynomial {
             table: &self.fused_tables[table],
             columns: &self.columns[table],
@@ -135,75 +122,14 @@ impl Tables<'_> {
             .collect()
     }
 
-    /// Runs the sumchecks of all tables in shared rounds, and returns the point that they end at.
-    fn prove_rows(
-        &self,
-        sender: &mut Sender,
-        combinations: Vec<Combination>,
-        leaf_point: &[Scalar],
-    ) -> Vec<Scalar> {
-        let mut sumchecks: Vec<(usize, RowSumcheck)> = (combinations.into_iter().enumerate())
-            .filter(|(table, _)| self.layout.has_row_sumcheck(*table))
-            .map(|(table, combination)| {
-                let polynomial = self.bind_columns(table, combination);
-                let point = &leaf_point[..polynomial.table.row_bits as usize];
-                (
-                    point.len(),
-                    RowSumcheck::new(self.backend, &polynomial, point),
-                )
-            })
-            .collect();
-        let mut row_point = leaf_point.to_vec();
-        for (coordinate, degree) in self.layout.list_row_rounds() {
-            // A table without this coordinate adds a constant to the round's polynomial.
-            let mut active: Vec<&mut RowSumcheck> = (sumchecks.iter_mut())
-                .filter_map(|(row_bits, sumcheck)| (coordinate < *row_bits).then_some(sumcheck))
-                .collect();
-            let mut sums = vec![Scalar::ZERO; degree];
-            for sumcheck in &mut active {
-                (sums.iter_mut().zip(sumcheck.compute_round())).for_each(|(sum, x)| *sum += x);
-            }
-            let challenge = send_round(sender, &mut sums);
-            (active.into_iter()).for_each(|sumcheck| sumcheck.bind(challenge));
-            row_point[coordinate] = challenge.value();
-        }
-        row_point
-    }
-
-    fn evaluate_vectors(&self, row_point: &[Scalar]) -> Evaluations {
-        let mut evaluations = Evaluations::new();
-        let tables = self.layout.program.tables.iter().enumerate();
-        for (index, table) in tables.filter(|(index, _)| self.layout.has_row_sumcheck(*index)) {
-            let point = &row_point[..table.row_bits as usize];
-            let (keys, columns): (Vec<_>, Vec<_>) = (table
-                .columns()
-                .iter()
-                .zip(&self.columns[index]))
-            .filter_map(|(column, data)| match *column {
-                Column::Committed(id) => Some(((id, ClaimKind::Evaluation, point.len()), data)),
-                Column::Next(id) => Some(((id, ClaimKind::Next, point.len()), data)),
-                _ => None,
-            })
-            .unzip();
-            evaluations.extend(keys.into_iter().zip(evaluate_columns(
-                self.backend,
-                &columns,
-                point,
-            )));
-        }
-        evaluations
-    }
-
-    fn prove_pushforwards(&self, sender: &mut Sender, table_points: &[&[Scalar]]) {
+    fn prove_pushforwards(&self, sender: &mut Sender, table_points: &[Vec<Scalar>]) {
         let _span = trace_span!("pushforwards").entered();
         let groups = &self.layout.lookup_groups;
-        let indexes: Vec<ColumnData> = (0..groups.len())
-            .map(|group| self.derived.get_lookup_indexes(group))
-            .collect();
-        let mut pushforwards: Vec<Scalar> = (groups.iter().zip(&indexes))
+        let indexes = &self.derived.lookup_indexes;
+        let mut pushforwards: Vec<Scalar> = (groups.iter().zip(indexes))
             .flat_map(|(group, indexes)| {
-                let (point, length) = (table_points[group.table], group.entries.len());
-                compute_pushforward(self.backend, indexes, point, group.row_count, length)
+                let (point, length) = (&table_points[group.table], group.entries.len());
+                compute_pushforward(self.backend, indexes, point, length)
             })
             .collect();
         sender.send_auxiliary(MessageKind::Pushforwards, &mut pushforwards);
@@ -216,7 +142,9 @@ impl Tables<'_> {
         // Subtracting 1 makes the zeros past the end stand for the padding denominator.
         denominators.iter_mut().for_each(|x| *x -= Scalar::ONE);
         let entries = [&pushforwards, &denominators].map(|x| ColumnData::from(Values::Field(x)));
-        let read_entries = |constant, column| Leaves::Column {
+        let to_column = |indexes| ColumnData::from(Values::Int(IntSlice::I32(indexes)));
+        let differences = Vec::from_iter(indexes.iter().map(|x| to_column(&x.differences)));
+        let read_column = |constant, column| Leaves::Column {
             constant,
             factor: Scalar::ONE,
             column,
@@ -227,16 +155,16 @@ impl Tables<'_> {
                     LookupSource::Group(index) => {
                         let group = &groups[index];
                         let numerator = Leaves::Eq {
-                            point: table_points[group.table],
+                            point: &table_points[group.table],
                             row_count: group.row_count,
                         };
-                        let denominator = challenges.build_row_denominator(self.layout, index);
-                        let denominator = self.bind_columns(group.table, denominator);
-                        (numerator, Leaves::Polynomial(denominator))
+                        let offset = Scalar::from_i64(indexes[index].offset.into());
+                        let constant = challenges.compute_offset(index) + offset;
+                        (numerator, read_column(constant, &differences[index]))
                     }
                     LookupSource::Pushforwards => (
-                        read_entries(Scalar::ZERO, &entries[0]),
-                        read_entries(Scalar::ONE, &entries[1]),
+                        read_column(Scalar::ZERO, &entries[0]),
+                        read_column(Scalar::ONE, &entries[1]),
                     ),
                 };
                 Segment {

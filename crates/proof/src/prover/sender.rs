@@ -21,6 +21,10 @@ pub(crate) enum MessageKind {
     Root,
     Round,
     Children,
+    /// The values of a derived column, which are never sent.
+    #[cfg(test)]
+    DerivedColumn,
+    LayerInputs,
     Pushforwards,
     /// The leaves that the second tree has for the pushforwards, which are never sent.
     EntryNumerators,

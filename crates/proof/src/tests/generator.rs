@@ -132,6 +132,13 @@ impl Generator {
                 0 | 2 => table.add(x, y),
                 _ => table.subtract(x, y),
             });
+            let last = expressions[expressions.len() - 1];
+            let derived_count = (table.columns().iter())
+                .filter(|x| matches!(x, Column::Derived(_)))
+                .count();
+            if table.get_degree(last) > 1 && derived_count < 3 && self.rng.random_bool(0.4) {
+                expressions.extend([table.add_column(Column::Derived(last)); 3]);
+            }
         }
         expressions
     }

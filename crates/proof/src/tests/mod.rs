@@ -3,6 +3,7 @@
 mod completeness;
 mod generator;
 mod instance;
+mod layers;
 mod soundness;
 mod validation;
 mod zero_knowledge;

@@ -199,7 +199,7 @@ fn is_tree_accepted(numerators: [i64; 8], denominators: [i64; 8]) -> bool {
     receiver.messages.clone_from(&sender.messages);
     receiver.receive_pad(32).unwrap();
     check_fraction_tree(&mut receiver, 3).unwrap();
-    prove_products(&mut sender, &receiver.tape, &Default::default());
+    prove_products(&mut sender, &receiver.tape, &|_| Scalar::ZERO);
     receiver.messages.clone_from(&sender.messages);
     let program = Program::default();
     let relation =

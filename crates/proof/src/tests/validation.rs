@@ -24,7 +24,7 @@ fn add_lookup(program: &mut Program, index: Expr, length: i64) {
 
 #[test]
 fn the_verifier_refuses_invalid_programs() {
-    let cases: [(Change, &str); 17] = [
+    let cases: [(Change, &str); 21] = [
         (|p| p.tables[0].row_bits = 2, "expected at least 3"),
         (|p| p.tables[0].row_bits = u32::MAX, "row_bits is"),
         (
@@ -87,7 +87,33 @@ fn the_verifier_refuses_invalid_programs() {
         ),
         (
             |p| add_lookup(p, create_foreign_expression(), 1),
-            "degree above 1",
+            "another table",
+        ),
+        (
+            |p| add_column(p, Column::Derived(create_foreign_expression())),
+            "another table",
+        ),
+        (
+            |p| add_column(p, Column::Derived(p.tables[0].interactions[0].key[0])),
+            "degree is below 2",
+        ),
+        (
+            |p| {
+                let weight = p.tables[0].interactions[0].weights[0];
+                let index = p.tables[0].add_column(Column::Derived(weight));
+                add_lookup(p, index, 1);
+            },
+            "a derived column",
+        ),
+        (
+            |p| {
+                let table = &mut p.tables[0];
+                (0..4).fold(table.interactions[0].key[0], |value, _| {
+                    let square = table.multiply(value, value);
+                    table.add_column(Column::Derived(square))
+                });
+            },
+            "derivation depth is 4",
         ),
         (
             |p| p.tables[0].assert_zero("foreign", create_foreign_expression()),

@@ -12,11 +12,11 @@ use super::{
 };
 use crate::{
     ValueVector,
-    fractions::{BusChallenges, LookupChallenges},
+    fractions::{BusChallenges, Combination, LookupChallenges, combine_inputs},
     kernels::{build_eq_table, combine_vectors},
     layout::{Layout, LookupSource},
     multilinear::{iterate_powers, sum_eq_products_below},
-    program::VectorId,
+    program::{Expr, VectorId},
     relation::{Claim, ClaimKind, Group, Relation, Weight},
     tape::{Form, Value},
 };
@@ -33,35 +33,95 @@ pub(crate) fn check_tables(receiver: &mut Receiver, layout: &Layout) -> Result<(
     let leaf_point = layout.extend_point(&mut receiver.transcript, leaves.point);
     let mu = receiver.transcript.draw_scalar();
     let denominator = leaves.denominator - Scalar::ONE;
-    let mut claim = receiver.tape.add(leaves.numerator, denominator * mu);
-    let mut row_point = leaf_point.clone();
-    for (coordinate, degree) in layout.list_row_rounds() {
-        row_point[coordinate] = check_round(receiver, &mut claim, leaf_point[coordinate], degree)?;
-    }
+    let claim = receiver.tape.add(leaves.numerator, denominator * mu);
+    let polynomials = challenges.build_row_polynomials(layout, &leaf_point, mu);
+    let (layer_claims, table_points) =
+        check_layers(receiver, layout, claim, polynomials, leaf_point)?;
 
     let pushforwards = receiver.receive_auxiliary(layout.count_pushforward_entries())?;
-    let table_points = layout.list_table_points(&leaf_point, &row_point);
-    let polynomials = challenges.build_row_polynomials(layout, &leaf_point, mu);
-    let mut expected = Value::default();
-    for (table, polynomial) in polynomials.iter().enumerate() {
-        let evaluator = RowEvaluator {
-            layout,
-            table,
-            point: table_points[table].into(),
-            pushforward_start: pushforwards.start,
-        };
-        let value = evaluator.evaluate_combination(&mut receiver.tape, polynomial);
-        expected = receiver.tape.add(expected, value);
+    for LayerClaim { claim, summands } in layer_claims {
+        let mut expected = Value::default();
+        for (table, summand) in summands.into_iter().enumerate() {
+            let evaluator = RowEvaluator {
+                layout,
+                table,
+                point: summand.point,
+                pushforward_start: pushforwards.start,
+                inputs: &summand.inputs,
+            };
+            let value = evaluator.evaluate_combination(&mut receiver.tape, &summand.polynomial);
+            expected = receiver.tape.add(expected, value);
+        }
+        receiver.tape.assert_equal(claim, expected);
     }
-    receiver.tape.assert_equal(claim, expected);
     check_pushforwards(receiver, layout, &table_points, pushforwards)
+}
+
+/// What remains to be checked of one layer: that `claim` is the sum of one summand per table.
+struct LayerClaim {
+    claim: Value,
+    summands: Vec<Summand>,
+}
+
+/// `polynomial` on the columns' evaluations at `point`, of which the prover sent `inputs`.
+struct Summand {
+    polynomial: Combination,
+    point: Point,
+    inputs: Vec<(Expr, Value)>,
+}
+
+type Point = Rc<[Scalar]>;
+
+/// Reads the layers of the row sumcheck, of which the first shows that `polynomials` sum to
+/// `claim` at `point`. Returns their last claims, and the last point of each table.
+fn check_layers(
+    receiver: &mut Receiver,
+    layout: &Layout,
+    mut claim: Value,
+    mut polynomials: Vec<Combination>,
+    mut point: Vec<Scalar>,
+) -> Result<(Vec<LayerClaim>, Vec<Point>), VerifyError> {
+    let tables = layout.program.tables.iter();
+    let mut table_points =
+        Vec::from_iter(tables.map(|x| Point::from(&point[..x.row_bits as usize])));
+    let mut layer_claims = Vec::new();
+    for layer in &layout.layers {
+        for &(coordinate, degree) in &layer.rounds {
+            point[coordinate] = check_round(receiver, &mut claim, point[coordinate], degree)?;
+        }
+        let mut summands = Vec::new();
+        for ((part, polynomial), table_point) in
+            layer.tables.iter().zip(polynomials).zip(&mut table_points)
+        {
+            if part.degree > 0 {
+                *table_point = point[..table_point.len()].into();
+            }
+            let inputs =
+                (part.inputs.iter()).map(|[column, _]| Ok((*column, receiver.receive_masked()?)));
+            summands.push(Summand {
+                polynomial,
+                point: table_point.clone(),
+                inputs: inputs.collect::<Result<_, VerifyError>>()?,
+            });
+        }
+        polynomials = combine_inputs(layer, &mut receiver.transcript);
+        let terms = polynomials.iter().flat_map(|polynomial| &polynomial.terms);
+        let inputs = summands.iter().flat_map(|summand| &summand.inputs);
+        let next_claim = (terms.zip(inputs))
+            .fold(Value::default(), |sum, ((power, _), (_, value))| {
+                receiver.tape.add(sum, *value * *power)
+            });
+        layer_claims.push(LayerClaim { claim, summands });
+        claim = next_claim;
+    }
+    Ok((layer_claims, table_points))
 }
 
 /// Checks that each pushforward sums `eq(table point, row)` over the rows of each index.
 fn check_pushforwards(
     receiver: &mut Receiver,
     layout: &Layout,
-    table_points: &[&[Scalar]],
+    table_points: &[Point],
     pushforwards: Range<usize>,
 ) -> Result<(), VerifyError> {
     let challenges = LookupChallenges::draw(&mut receiver.transcript);
@@ -78,10 +138,12 @@ fn check_pushforwards(
                     table: group.table,
                     point: point.into(),
                     pushforward_start: pushforwards.start,
+                    inputs: &[],
                 };
                 let denominator = challenges.build_row_denominator(layout, index);
                 (
-                    sum_eq_products_below(table_points[group.table], point, group.row_count).into(),
+                    sum_eq_products_below(&table_points[group.table], point, group.row_count)
+                        .into(),
                     evaluator.evaluate_combination(tape, &denominator),
                 )
             }

@@ -11,7 +11,7 @@ use crate::{
     kernels::evaluate_columns,
     layout::Layout,
     multilinear::{evaluate_eq_at_index, sum_eq_below},
-    program::{Column, Node},
+    program::{Column, Expr, Node},
     relation::{Claim, ClaimKind},
     tape::{Form, Tape, Value},
 };
@@ -24,6 +24,9 @@ pub(super) struct RowEvaluator<'a> {
     pub point: Rc<[Scalar]>,
     /// The index of the first pushforward in the auxiliary vector.
     pub pushforward_start: usize,
+    /// The evaluations that the prover sent for some columns, sorted by column. They include every
+    /// derived column that is read.
+    pub inputs: &'a [(Expr, Value)],
 }
 
 impl RowEvaluator<'_> {
@@ -31,7 +34,12 @@ impl RowEvaluator<'_> {
         let table = &self.layout.program.tables[self.table];
         let is_used = table.mark_operands(combination.terms.iter().map(|(_, term)| *term));
         let mut values: Vec<Value> = Vec::with_capacity(is_used.len());
-        for (node, is_used) in table.nodes().iter().zip(is_used) {
+        let mut inputs = self.inputs.iter().peekable();
+        for (index, (node, is_used)) in table.nodes().iter().zip(is_used).enumerate() {
+            if let Some((_, value)) = inputs.next_if(|(column, _)| column.index() == index) {
+                values.push(*value);
+                continue;
+            }
             values.push(match *node {
                 _ if !is_used => Value::default(),
                 Node::Column(index) => self.evaluate_column(tape, &table.columns()[index]),
@@ -67,6 +75,7 @@ impl RowEvaluator<'_> {
                 (bits.fold(Scalar::ZERO, |sum, bit| sum.double() + bit)).into()
             }
             Column::Explicit(values) => evaluate_explicit(values, point).into(),
+            Column::Derived(_) => unreachable!("a layer's inputs include its derived columns"),
             Column::Lookup { index, values } => {
                 let group = (self.layout).find_lookup_group(self.table, *index, values.len());
                 let form = Form::Auxiliary {

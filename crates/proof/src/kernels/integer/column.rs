@@ -188,22 +188,18 @@ fn widen_integer(value: impl Into<I256>) -> I256 {
 #[inline(always)]
 fn widen<T: Copy + Into<i64>>(values: &[T], slot_bits: usize, blocks: &mut [Block]) {
     let (vectors, _) = values.as_chunks::<LANE_COUNT>();
-    let distance = vectors
-        .len()
-        .max(PREFETCH_BYTES / size_of::<[T; LANE_COUNT]>());
+    let distance = values.len().max(PREFETCH_BYTES / size_of::<T>());
+    let line_rows = 64 / size_of::<T>();
+    // Each slot fetches a share of the values that a later run reads.
+    let share = (values.len() >> slot_bits).next_multiple_of(line_rows);
     for (slot, block) in blocks.iter_mut().enumerate() {
-        let mut index = slot;
-        for target in &mut block.0 {
-            let Some(vector) = vectors.get(index) else {
-                break;
-            };
-            prefetch(vectors, index + distance, 1);
+        prefetch(values, distance + slot * share, share);
+        for (target, group) in block.0.iter_mut().zip(vectors.chunks_exact(1 << slot_bits)) {
             let mut lanes = [0; LANE_COUNT];
-            for (lane, value) in lanes.iter_mut().zip(vector) {
+            for (lane, value) in lanes.iter_mut().zip(&group[slot]) {
                 *lane = (*value).into();
             }
             *target = lanes;
-            index += 1 << slot_bits;
         }
     }
 }

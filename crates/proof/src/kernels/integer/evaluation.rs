@@ -1,12 +1,13 @@
 //! Evaluates forms on every group, or sums them with `eq` weights.
 
 use std::borrow::Cow;
+use std::collections::HashMap;
 
 use tallyhouse_field::packed::{LANE_COUNT, MAX_SMALL_TERMS, Packed};
 use tallyhouse_field::{Field, Scalar, ScalarExt, prefetch};
 
 use super::program::Program;
-use super::{BLOCK_LENGTH, Block, Form, ProgramBuilder};
+use super::{BLOCK_LENGTH, Block, Form, ProgramBuilder, Register};
 use crate::kernels::LANE_BITS;
 use crate::kernels::packed_slices::{
     add_weighted, build_lane_weights, build_weight_table, multiply, total_partial_sums,
@@ -31,12 +32,17 @@ struct Operand {
 impl Operand {
     #[inline(always)]
     fn load(self, blocks: &[Block], group: usize) -> [u64; LANE_COUNT] {
-        let mut lanes = [0; LANE_COUNT];
-        for (lane, value) in lanes.iter_mut().zip(&blocks[self.block].0[group]) {
-            *lane = value.wrapping_sub(self.offset) as u64;
-        }
-        lanes
+        subtract_offset(&blocks[self.block].0[group], self.offset)
     }
+}
+
+#[inline(always)]
+fn subtract_offset(values: &[i64; LANE_COUNT], offset: i64) -> [u64; LANE_COUNT] {
+    let mut lanes = [0; LANE_COUNT];
+    for (lane, value) in lanes.iter_mut().zip(values) {
+        *lane = value.wrapping_sub(offset) as u64;
+    }
+    lanes
 }
 
 /// Compiles the program of `forms`, and returns the operand of each of their terms in order.
@@ -206,49 +212,55 @@ pub fn sum_forms<P: Packed>(
     point: &[Scalar],
     group_count: usize,
 ) -> Vec<Scalar> {
-    let (program, term_operands) = compile_forms(builder, forms);
-    let mut operands = term_operands.clone();
-    operands.sort_by_key(|operand| operand.block);
-    operands.dedup_by_key(|operand| operand.block);
+    let mut index_by_register = HashMap::<Register, usize>::new();
+    let mut registers = Vec::new();
+    for (_, register) in forms.iter().flat_map(|form| &form.terms) {
+        index_by_register.entry(*register).or_insert_with(|| {
+            registers.push(*register);
+            registers.len() - 1
+        });
+    }
+    let program = builder.compile_stream(&registers);
+    let offsets = Vec::from_iter(registers.iter().map(|x| builder.get_bounds(*x).min.min(0)));
 
     let (group_point, lane_point) = point.split_at(point.len() - LANE_BITS);
     let (inner_point, outer_point) = group_point.split_at(group_point.len().min(SPAN_BITS));
     let inner = build_weight_table(inner_point, P::broadcast(P::get_small_scale()));
     let outer = build_weight_table(outer_point, build_lane_weights::<P>(lane_point));
-    let span_cost_ns = inner.len() * (program.count_operations() + 6 * operands.len()) / 3;
+    let span_cost_ns = inner.len() * (program.count_operations() + 6 * offsets.len()) / 3;
     let partial_sums = map_ranges(group_count.div_ceil(inner.len()), span_cost_ns, |spans| {
         let mut blocks = program.create_blocks();
-        let mut totals = vec![P::zero(); operands.len()];
+        let mut totals = vec![P::zero(); offsets.len()];
         for span in spans {
             let first_group = span * inner.len();
             let weights = &inner[..inner.len().min(group_count - first_group)];
-            let sums = sum_span(&program, &operands, first_group, weights, &mut blocks);
+            let sums = sum_span(&program, &offsets, first_group, weights, &mut blocks);
             add_weighted(&mut totals, &outer[span], &sums);
         }
         totals
     });
 
     let total_weight = sum_eq_below(group_point, group_count);
-    let mut sums = total_partial_sums(&partial_sums, operands.len());
-    for (sum, operand) in sums.iter_mut().zip(&operands) {
-        *sum += total_weight * Scalar::from_i64(operand.offset);
+    let mut sums = total_partial_sums(&partial_sums, offsets.len());
+    for (sum, offset) in sums.iter_mut().zip(&offsets) {
+        *sum += total_weight * Scalar::from_i64(*offset);
     }
-    let mut term_sums = (term_operands.iter())
-        .map(|term| sums[operands.partition_point(|operand| operand.block < term.block)]);
     let sum_form = |form: &Form| {
-        let terms = form.terms.iter().zip(term_sums.by_ref());
+        let terms = form.terms.iter();
         terms.fold(
             form.constant * total_weight,
-            |total, ((coefficient, _), sum)| total + coefficient * sum,
+            |total, (coefficient, register)| {
+                total + coefficient * sums[index_by_register[register]]
+            },
         )
     };
     forms.iter().map(sum_form).collect()
 }
 
-/// Returns the weighted sum of each of `operands` over one group per weight.
+/// Returns the weighted sum of each output of `program` minus its offset, over one group per weight.
 fn sum_span<P: Packed>(
     program: &Program,
-    operands: &[Operand],
+    offsets: &[i64],
     first_group: usize,
     weights: &[P],
     blocks: &mut [Block],
@@ -256,27 +268,43 @@ fn sum_span<P: Packed>(
     P::vectorize(
         #[inline(always)]
         || {
-            // Two sums at a time share the loads of the weights and hide each other's latency.
-            let operand_pairs: Vec<_> = (operands.chunks(2))
-                .map(|pair| [pair[0], pair[pair.len() - 1]])
-                .collect();
-            let mut sums = vec![[P::new_small_sum(&P::zero()); 2]; operand_pairs.len()];
+            // Even and odd groups have separate sums, which hide each other's latency.
+            let mut sums = vec![[P::new_small_sum(&P::zero()); 2]; offsets.len()];
             for (index, weights) in weights.chunks(BLOCK_LENGTH).enumerate() {
-                program.run::<P>(first_group + index * BLOCK_LENGTH, weights.len(), blocks);
-                for (stored, [first, second]) in sums.iter_mut().zip(&operand_pairs) {
-                    let mut pair = *stored;
-                    for (group, weight) in (0..BLOCK_LENGTH).zip(weights) {
-                        P::add_small_product(&mut pair[0], weight, &first.load(blocks, group));
-                        P::add_small_product(&mut pair[1], weight, &second.load(blocks, group));
-                    }
-                    *stored = pair;
-                }
+                let (weight_pairs, last_weight) = weights.as_chunks::<2>();
+                program.stream_outputs(
+                    first_group + index * BLOCK_LENGTH,
+                    weights.len(),
+                    blocks,
+                    #[inline(always)]
+                    |output, block| {
+                        let (mut pair, offset) = (sums[output], offsets[output]);
+                        for (weights, values) in weight_pairs.iter().zip(block.0.as_chunks::<2>().0)
+                        {
+                            P::add_small_product(
+                                &mut pair[0],
+                                &weights[0],
+                                &subtract_offset(&values[0], offset),
+                            );
+                            P::add_small_product(
+                                &mut pair[1],
+                                &weights[1],
+                                &subtract_offset(&values[1], offset),
+                            );
+                        }
+                        if let [weight] = last_weight {
+                            let values = subtract_offset(&block.0[weights.len() - 1], offset);
+                            P::add_small_product(&mut pair[0], weight, &values);
+                        }
+                        sums[output] = pair;
+                    },
+                );
             }
-            let mut values = Vec::with_capacity(2 * sums.len());
+            let mut values = Vec::with_capacity(sums.len());
             for pair in &sums {
-                values.extend(P::reduce_small_sums(pair.each_ref()));
+                let [even, odd] = P::reduce_small_sums(pair.each_ref());
+                values.push(even.add(&odd));
             }
-            values.truncate(operands.len());
             values
         },
     )

@@ -28,6 +28,10 @@ pub const BLOCK_LENGTH: usize = 16;
 pub struct Block([[i64; LANE_COUNT]; BLOCK_LENGTH]);
 
 impl Block {
+    pub fn as_values(&self) -> &[i64] {
+        self.0.as_flattened()
+    }
+
     const fn splat(value: i64) -> Self {
         Self([[value; LANE_COUNT]; BLOCK_LENGTH])
     }

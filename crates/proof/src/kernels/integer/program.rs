@@ -140,39 +140,64 @@ impl<'a> ProgramBuilder<'a> {
         })
     }
 
-    /// Returns the registers that `outputs` need, depth first, so that few are live at a time.
-    fn schedule_registers(&self, outputs: &[Register]) -> Vec<usize> {
+    /// Returns the steps that `outputs` need, depth first, so that few registers are live at a time.
+    fn schedule_steps(&self, outputs: &[Register]) -> Vec<Step> {
         let mut is_scheduled = vec![false; self.registers.len()];
-        let mut pending: Vec<_> = outputs.iter().rev().map(|output| output.0).collect();
-        let mut order = Vec::new();
-        while let Some(&index) = pending.last() {
-            match self.registers[index].0 {
-                Definition::Operation(_, left, _) if !is_scheduled[left.0] => pending.push(left.0),
-                Definition::Operation(_, _, right) if !is_scheduled[right.0] => {
-                    pending.push(right.0)
-                }
-                _ => {
-                    if !std::mem::replace(&mut is_scheduled[index], true) {
-                        order.push(index);
+        let mut steps = Vec::new();
+        for output in outputs {
+            let mut pending = vec![output.0];
+            while let Some(&index) = pending.last() {
+                match self.registers[index].0 {
+                    Definition::Operation(_, left, _) if !is_scheduled[left.0] => {
+                        pending.push(left.0)
                     }
-                    pending.pop();
+                    Definition::Operation(_, _, right) if !is_scheduled[right.0] => {
+                        pending.push(right.0)
+                    }
+                    _ => {
+                        if !std::mem::replace(&mut is_scheduled[index], true) {
+                            steps.push(Step::Define(index));
+                        }
+                        pending.pop();
+                    }
                 }
             }
+            steps.push(Step::Emit(output.0));
         }
-        order
+        steps
     }
 
     /// Returns a program that computes `outputs`, and the index of the block that holds each.
-    pub(super) fn compile(&self, outputs: &[Register]) -> (Program<'a>, Vec<usize>) {
-        let order = self.schedule_registers(outputs);
-        // The last register that reads each register. Outputs are kept to the end.
+    pub fn compile(&self, outputs: &[Register]) -> (Program<'a>, Vec<usize>) {
+        self.compile_steps(outputs, true)
+    }
+
+    /// Returns a program for [`Program::stream_outputs`]. It needs fewer blocks.
+    pub fn compile_stream(&self, outputs: &[Register]) -> Program<'a> {
+        self.compile_steps(outputs, false).0
+    }
+
+    fn compile_steps(
+        &self,
+        outputs: &[Register],
+        keeps_outputs: bool,
+    ) -> (Program<'a>, Vec<usize>) {
+        let steps = self.schedule_steps(outputs);
+        let list_operands = |step: &Step| match *step {
+            Step::Emit(index) => [Some(index), None],
+            Step::Define(index) => match self.registers[index].0 {
+                Definition::Operation(_, left, right) => {
+                    [Some(left.0), (left != right).then_some(right.0)]
+                }
+                _ => [None; 2],
+            },
+        };
+        // The last step that reads each register.
         let mut last_uses = vec![None; self.registers.len()];
-        for index in &order {
-            if let Definition::Operation(_, left, right) = self.registers[*index].0 {
-                (last_uses[left.0], last_uses[right.0]) = (Some(*index), Some(*index));
-            }
+        for (position, step) in steps.iter().enumerate() {
+            (list_operands(step).into_iter().flatten()).for_each(|x| last_uses[x] = Some(position));
         }
-        for output in outputs {
+        for output in outputs.iter().filter(|_| keeps_outputs) {
             last_uses[output.0] = None;
         }
         let mut program = Program {
@@ -182,7 +207,22 @@ impl<'a> ProgramBuilder<'a> {
         let mut source_blocks = vec![None; self.sources.len()];
         let mut blocks = vec![0; self.registers.len()];
         let mut free_blocks = Vec::new();
-        for index in order {
+        for (position, step) in steps.iter().enumerate() {
+            for operand in list_operands(step).into_iter().flatten() {
+                let is_constant = matches!(self.registers[operand].0, Definition::Constant(_));
+                if last_uses[operand] == Some(position) && !is_constant {
+                    free_blocks.push(blocks[operand]);
+                }
+            }
+            let index = match *step {
+                Step::Define(index) => index,
+                Step::Emit(index) => {
+                    program
+                        .outputs
+                        .push((program.instructions.len(), blocks[index]));
+                    continue;
+                }
+            };
             blocks[index] = match self.registers[index].0 {
                 Definition::Load { source, index } => {
                     let add_source = || program.add_source(self.sources[source]);
@@ -193,17 +233,7 @@ impl<'a> ProgramBuilder<'a> {
                     program.allocate_blocks(1)
                 }
                 Definition::Operation(operator, left, right) => {
-                    for operand in [left.0, right.0] {
-                        let is_constant =
-                            matches!(self.registers[operand].0, Definition::Constant(_));
-                        let is_released = last_uses[operand] == Some(index) && !is_constant;
-                        if is_released && free_blocks.last() != Some(&blocks[operand]) {
-                            free_blocks.push(blocks[operand]);
-                        }
-                    }
-                    let target = free_blocks
-                        .pop()
-                        .unwrap_or_else(|| program.allocate_blocks(1));
+                    let target = (free_blocks.pop()).unwrap_or_else(|| program.allocate_blocks(1));
                     let instruction = (operator, [target, blocks[left.0], blocks[right.0]]);
                     program.instructions.push(instruction);
                     target
@@ -215,9 +245,15 @@ impl<'a> ProgramBuilder<'a> {
     }
 }
 
+/// Both variants hold the index of a register.
+enum Step {
+    Define(usize),
+    Emit(usize),
+}
+
 /// Registers assigned to blocks, which are reused so that they stay in the first-level cache.
 #[derive(Default)]
-pub(super) struct Program<'a> {
+pub struct Program<'a> {
     slot_bits: usize,
     block_count: usize,
     /// Each source with its first block.
@@ -225,6 +261,8 @@ pub(super) struct Program<'a> {
     constants: Vec<(usize, i64)>,
     /// The target block and the two operand blocks.
     instructions: Vec<(Operator, [usize; 3])>,
+    /// For each output, the number of instructions that precede it, and its block.
+    outputs: Vec<(usize, usize)>,
 }
 
 impl<'a> Program<'a> {
@@ -261,27 +299,48 @@ impl<'a> Program<'a> {
     pub fn run<P: Packed>(&self, first_group: usize, group_count: usize, blocks: &mut [Block]) {
         P::vectorize(
             #[inline(always)]
-            || self.run_instructions(first_group, group_count, blocks),
+            || {
+                self.stream_outputs(
+                    first_group,
+                    group_count,
+                    blocks,
+                    #[inline(always)]
+                    |_, _| {},
+                )
+            },
         );
     }
 
+    /// As [`Self::run`], and calls `visit` with the index and the block of each output as soon as
+    /// it is known.
     #[inline(always)]
-    fn run_instructions(&self, first_group: usize, group_count: usize, blocks: &mut [Block]) {
+    pub fn stream_outputs(
+        &self,
+        first_group: usize,
+        group_count: usize,
+        blocks: &mut [Block],
+        mut visit: impl FnMut(usize, &Block),
+    ) {
         let group_rows = LANE_COUNT << self.slot_bits;
         let rows = first_group * group_rows..(first_group + group_count) * group_rows;
         for (first, source) in &self.sources {
             let blocks = &mut blocks[*first..][..source.limb_count() << self.slot_bits];
             source.load_rows(rows.clone(), self.slot_bits, blocks);
         }
-        for (operator, indexes) in &self.instructions {
-            // Groups past `group_count` hold stale values, which may overflow.
-            match operator {
-                Operator::Add => apply(blocks, *indexes, i64::wrapping_add),
-                Operator::Subtract => apply(blocks, *indexes, i64::wrapping_sub),
-                Operator::Multiply => apply(blocks, *indexes, i64::wrapping_mul),
-                Operator::ShiftRight => apply(blocks, *indexes, |x, y| x >> (y & 63)),
-                Operator::And => apply(blocks, *indexes, |x, y| x & y),
+        let mut start = 0;
+        for (index, &(end, block)) in self.outputs.iter().enumerate() {
+            for (operator, indexes) in &self.instructions[start..end] {
+                // Groups past `group_count` hold stale values, which may overflow.
+                match operator {
+                    Operator::Add => apply(blocks, *indexes, i64::wrapping_add),
+                    Operator::Subtract => apply(blocks, *indexes, i64::wrapping_sub),
+                    Operator::Multiply => apply(blocks, *indexes, i64::wrapping_mul),
+                    Operator::ShiftRight => apply(blocks, *indexes, |x, y| x >> (y & 63)),
+                    Operator::And => apply(blocks, *indexes, |x, y| x & y),
+                }
             }
+            visit(index, &blocks[block]);
+            start = end;
         }
     }
 }
