@@ -13,7 +13,9 @@ use tallyhouse_rpc::RpcError;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// How long freed memory is kept. A proof that has to fault its memory in again is much slower.
-const PURGE_DELAY_MS: std::ffi::c_long = 5_000;
+const PURGE_DELAY_MS: std::ffi::c_long = 900_000;
+/// Only larger blocks are returned to the system as soon as they are freed.
+const IMMEDIATE_PURGE_KIB: std::ffi::c_long = 1 << 20;
 
 /// The exit code of bad usage or input, and of every error without a code of its own.
 const INVALID_INPUT_CODE: u8 = 2;
@@ -36,7 +38,14 @@ fn find_exit_code(error: &anyhow::Error) -> u8 {
 }
 
 fn main() -> ExitCode {
-    mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    use mimalloc::{option_set, sys};
+    option_set(sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    option_set(
+        sys::mi_option_arena_purge_immediate_size,
+        IMMEDIATE_PURGE_KIB,
+    );
+    // A vector that grows stays in memory that has been touched.
+    option_set(sys::mi_option_remap_threshold, 0);
     match Arguments::parse().command.run() {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) if output::is_closed_pipe(&error) => ExitCode::SUCCESS,

@@ -35,8 +35,8 @@ use crate::{
     wallet::Wallet,
 };
 
-/// A plan is also sent to the next coordinator after this delay. Workers merge equal requests, so a
-/// needless hedge repeats only the short pieces and the final step.
+/// A plan is also sent to the next coordinator after this delay. That one defers a hedge that is too
+/// early for the plan's cost, and workers merge equal requests.
 const COORDINATOR_HEDGE_DELAY: Duration = Duration::from_millis(700);
 /// Repair replaces a coordinator after 30 s of failed audits, so a cached list misses at most one
 /// round of replacements.
@@ -255,8 +255,12 @@ impl<'a> RemoteSource<'a> {
         let claim_height = self.claim_dimension(table, plan).await?;
         let mut errors = Vec::new();
         while !coordinators.is_empty() {
-            let attempt =
-                |coordinator| self.fetch_reply(coordinator, table, plan, claim_height, &query);
+            let start = Instant::now();
+            let attempt = |coordinator| {
+                let waited = Some(start.elapsed()).filter(|x| *x >= COORDINATOR_HEDGE_DELAY);
+                let waited_ms = waited.unwrap_or_default().as_millis() as u32;
+                self.fetch_reply(coordinator, table, plan, claim_height, waited_ms, &query)
+            };
             let result = (self.session.failover())
                 .call_hedged(coordinators.clone(), COORDINATOR_HEDGE_DELAY, attempt)
                 .await;
@@ -296,6 +300,7 @@ impl<'a> RemoteSource<'a> {
         table: &TableSnapshot,
         plan: &QueryPlan,
         claim_height: u64,
+        waited_ms: u32,
         query: &Arc<CompiledQuery>,
     ) -> Result<Reply, ClientError> {
         let (table_id, terms) = (table.table.id, table.get_aggregate_terms());
@@ -314,6 +319,7 @@ impl<'a> RemoteSource<'a> {
         let call = AnswerQuery {
             request: self.session.sign(request),
             voucher: voucher.transpose()?,
+            waited_ms,
         };
         let timeout = self.deadline.saturating_duration_since(Instant::now());
         let reply = self

@@ -1,125 +1,153 @@
-//! A bounded, process-wide pool of large buffers.
+//! A process-wide arena of large buffers.
 //!
-//! The first touch of fresh memory can cost more than the proof that uses it, so buffers are backed
-//! by huge pages and kept for reuse.
+//! The first touch of fresh memory can cost more than the proof that uses it: up to 3 s per GiB in a
+//! virtual machine whose host takes free pages back. So buffers come from the lowest free addresses
+//! of one mapping, which has huge pages and is never released. See `journal/query-path.md`.
 
-#![allow(
-    unsafe_code,
-    reason = "resizes mappings and views them as packed elements"
-)]
+#![allow(unsafe_code, reason = "views ranges of a mapping as packed elements")]
 
-use std::alloc::{Layout, handle_alloc_error};
-use std::collections::VecDeque;
-use std::io;
+use std::{
+    alloc::{Layout, handle_alloc_error},
+    collections::BTreeMap,
+    ops::{Deref, DerefMut, Range},
+    sync::OnceLock,
+};
 
-use std::ops::{Deref, DerefMut};
-
-use memmap2::MmapMut;
+use memmap2::{MmapOptions, MmapRaw};
 use parking_lot::Mutex;
 
 use crate::packed::Packed;
 
-/// The default of [`set_idle_limit`].
-pub const DEFAULT_IDLE_LIMIT_BYTES: usize = 2 << 30;
-const HUGE_PAGE_BYTES: usize = 2 << 20;
-/// Buffers up to this size come from the allocator, because each mapping takes a huge page.
+const DEFAULT_CAPACITY_BYTES: usize = 4 << 30;
+/// Buffers up to this size come from the allocator.
 const MAX_HEAP_BYTES: usize = 128 << 10;
-/// A request takes only a mapping within this ratio of its size, and leaves the others to the
-/// requests that they suit.
-const MAX_SIZE_RATIO: usize = 8;
+/// Every range of the arena starts at a multiple of this, which is at most the size of a page.
+const ALIGNMENT_BYTES: usize = 4 << 10;
 
-static POOL: Mutex<Pool> = Mutex::new(Pool::new(DEFAULT_IDLE_LIMIT_BYTES));
+static ARENA: OnceLock<Arena> = OnceLock::new();
 
-/// Sets how many bytes of unused buffers the process keeps, and frees any excess.
-pub fn set_idle_limit(limit_bytes: usize) {
-    let mut pool = POOL.lock();
-    pool.limit_bytes = limit_bytes;
-    pool.evict_excess();
+/// Sets how many bytes of buffers the process keeps for reuse. It has no effect after the first call
+/// or the first large buffer. Buffers beyond the capacity are mapped and unmapped one by one.
+pub fn set_capacity(capacity_bytes: usize) {
+    ARENA.get_or_init(|| Arena::new(capacity_bytes));
 }
 
-struct Pool {
-    /// The least recently used mapping is first.
-    idle: VecDeque<MmapMut>,
-    limit_bytes: usize,
+/// Touches the first `size_bytes` of the arena, so that later buffers cause no page faults. It
+/// changes no contents, and does nothing on kernels other than Linux 5.14 or later.
+pub fn prefault_arena(size_bytes: usize) {
+    #[cfg(target_os = "linux")]
+    {
+        // The kernel holds the process's mapping lock for each call.
+        const STEP_BYTES: usize = 2 << 20;
+        let mapping = &get_arena().mapping;
+        for step in 0..size_bytes.min(mapping.len()) / STEP_BYTES {
+            let advice = memmap2::Advice::PopulateWrite;
+            let _ = mapping.advise_range(advice, step * STEP_BYTES, STEP_BYTES);
+        }
+    }
 }
 
-impl Pool {
-    const fn new(limit_bytes: usize) -> Self {
+fn get_arena() -> &'static Arena {
+    ARENA.get_or_init(|| Arena::new(DEFAULT_CAPACITY_BYTES))
+}
+
+fn map_memory(size_bytes: usize) -> MmapRaw {
+    let mapping = MmapOptions::new()
+        .len(size_bytes)
+        .no_reserve_swap()
+        .map_anon();
+    let layout = Layout::array::<u8>(size_bytes).expect("size_bytes fits in the address space");
+    let mapping = mapping.unwrap_or_else(|_| handle_alloc_error(layout));
+    // A kernel without transparent huge pages refuses the advice, which costs only time.
+    #[cfg(target_os = "linux")]
+    let _ = mapping.advise(memmap2::Advice::HugePage);
+    mapping.into()
+}
+
+struct Arena {
+    mapping: MmapRaw,
+    free_ranges: Mutex<FreeRanges>,
+}
+
+impl Arena {
+    fn new(capacity_bytes: usize) -> Self {
         Self {
-            idle: VecDeque::new(),
-            limit_bytes,
-        }
-    }
-
-    /// Removes the smallest mapping that holds `size_bytes`, or else the largest smaller one,
-    /// preferring the most recently used.
-    fn take_mapping(&mut self, size_bytes: usize) -> Option<MmapMut> {
-        let sizes = size_bytes / MAX_SIZE_RATIO..=size_bytes.saturating_mul(MAX_SIZE_RATIO);
-        let candidates = self.idle.iter().map(|mapping| mapping.len()).enumerate();
-        let suitable = candidates.rev().filter(|(_, size)| sizes.contains(size));
-        let (index, _) =
-            suitable.min_by_key(|(_, size)| (*size < size_bytes, size.abs_diff(size_bytes)))?;
-        self.idle.remove(index)
-    }
-
-    /// Removes mappings until the limit holds, and returns them so that the caller can unmap them
-    /// without the lock.
-    fn evict_excess(&mut self) -> Vec<MmapMut> {
-        let mut idle_bytes: usize = self.idle.iter().map(|mapping| mapping.len()).sum();
-        let mut evicted = Vec::new();
-        while idle_bytes > self.limit_bytes
-            && let Some(mapping) = self.idle.pop_front()
-        {
-            idle_bytes -= mapping.len();
-            evicted.push(mapping);
-        }
-        evicted
-    }
-}
-
-/// Returns a mapping of at least `size_bytes`.
-fn acquire_mapping(size_bytes: usize) -> io::Result<MmapMut> {
-    let reused = POOL.lock().take_mapping(size_bytes);
-    match reused {
-        Some(mapping) if mapping.len() >= size_bytes => Ok(mapping),
-        // Growing keeps the pages that were already touched.
-        #[cfg(target_os = "linux")]
-        Some(mut mapping) => {
-            // SAFETY: the mapping is anonymous, so the added range is valid and zero.
-            unsafe { mapping.remap(size_bytes, memmap2::RemapOptions::new().may_move(true))? };
-            Ok(mapping)
-        }
-        _ => {
-            let mapping = MmapMut::map_anon(size_bytes)?;
-            // A kernel without transparent huge pages refuses the advice, which costs only time.
-            #[cfg(target_os = "linux")]
-            let _ = mapping.advise(memmap2::Advice::HugePage);
-            Ok(mapping)
+            mapping: map_memory(capacity_bytes),
+            free_ranges: Mutex::new(FreeRanges(BTreeMap::from([(0, capacity_bytes)]))),
         }
     }
 }
 
-/// A slice of packed elements whose memory, unless small, returns to the pool when dropped.
+/// The end of each free range, by its start. No two are adjacent.
+struct FreeRanges(BTreeMap<usize, usize>);
+
+impl FreeRanges {
+    /// Removes the lowest range of `size_bytes`.
+    fn take_range(&mut self, size_bytes: usize) -> Option<Range<usize>> {
+        let (&start, &end) = (self.0.iter()).find(|(start, end)| *end - *start >= size_bytes)?;
+        self.0.remove(&start);
+        if start + size_bytes < end {
+            self.0.insert(start + size_bytes, end);
+        }
+        Some(start..start + size_bytes)
+    }
+
+    fn insert_range(&mut self, range: Range<usize>) {
+        let end = self.0.remove(&range.end).unwrap_or(range.end);
+        match self.0.range_mut(..range.start).next_back() {
+            Some((_, previous_end)) if *previous_end == range.start => *previous_end = end,
+            _ => drop(self.0.insert(range.start, end)),
+        }
+    }
+}
+
+/// Initialized, aligned bytes that nothing else refers to.
+enum Region {
+    Arena(Range<usize>),
+    Mapping(MmapRaw),
+}
+
+impl Region {
+    fn new(size_bytes: usize) -> Self {
+        let size_bytes = size_bytes.next_multiple_of(ALIGNMENT_BYTES);
+        let range = get_arena().free_ranges.lock().take_range(size_bytes);
+        range.map_or_else(|| Self::Mapping(map_memory(size_bytes)), Self::Arena)
+    }
+}
+
+impl Drop for Region {
+    fn drop(&mut self) {
+        if let Self::Arena(range) = self {
+            get_arena().free_ranges.lock().insert_range(range.clone());
+        }
+    }
+}
+
+/// A slice of packed elements whose memory, unless small, returns to the arena when dropped.
 pub struct Buffer<P: Packed>(Memory<P>);
 
 enum Memory<P> {
     Heap(Vec<P>),
-    /// A mapping and the number of elements in use.
-    Mapped(MmapMut, usize),
+    /// A region and the number of elements in use.
+    Mapped(Region, usize),
 }
 
 impl<P: Packed> Buffer<P> {
     /// Returns `length` elements with arbitrary contents: write each before reading it.
     pub fn new(length: usize) -> Self {
         let layout = Layout::array::<P>(length).expect("length fits in the address space");
-        if layout.size() <= MAX_HEAP_BYTES {
-            return Self(Memory::Heap(vec![P::zero(); length]));
+        Self(match layout.size() {
+            0..=MAX_HEAP_BYTES => Memory::Heap(vec![P::zero(); length]),
+            size_bytes => Memory::Mapped(Region::new(size_bytes), length),
+        })
+    }
+
+    fn get_pointer(region: &Region) -> *mut P {
+        match region {
+            Region::Arena(range) => get_arena().mapping.as_mut_ptr().wrapping_add(range.start),
+            Region::Mapping(mapping) => mapping.as_mut_ptr(),
         }
-        let mapping = acquire_mapping(layout.size().next_multiple_of(HUGE_PAGE_BYTES));
-        Self(Memory::Mapped(
-            mapping.unwrap_or_else(|_| handle_alloc_error(layout)),
-            length,
-        ))
+        .cast()
     }
 }
 
@@ -129,10 +157,10 @@ impl<P: Packed> Deref for Buffer<P> {
     fn deref(&self) -> &[P] {
         match &self.0 {
             Memory::Heap(values) => values,
-            // SAFETY: the mapping is page-aligned, initialized and holds `length` elements, and
-            // `Packed` is sealed to types for which every bit pattern is valid.
-            Memory::Mapped(mapping, length) => unsafe {
-                std::slice::from_raw_parts(mapping.as_ptr().cast(), *length)
+            // SAFETY: the region is aligned, initialized and holds `length` elements, and `Packed`
+            // is sealed to types for which every bit pattern is valid.
+            Memory::Mapped(region, length) => unsafe {
+                std::slice::from_raw_parts(Self::get_pointer(region), *length)
             },
         }
     }
@@ -142,27 +170,11 @@ impl<P: Packed> DerefMut for Buffer<P> {
     fn deref_mut(&mut self) -> &mut [P] {
         match &mut self.0 {
             Memory::Heap(values) => values,
-            // SAFETY: as in `deref`, and the mapping is borrowed exclusively.
-            Memory::Mapped(mapping, length) => unsafe {
-                std::slice::from_raw_parts_mut(mapping.as_mut_ptr().cast(), *length)
+            // SAFETY: as in `deref`. The region is borrowed exclusively, and overlaps no other.
+            Memory::Mapped(region, length) => unsafe {
+                std::slice::from_raw_parts_mut(Self::get_pointer(region), *length)
             },
         }
-    }
-}
-
-impl<P: Packed> Drop for Buffer<P> {
-    fn drop(&mut self) {
-        let Memory::Mapped(mapping, _) = std::mem::replace(&mut self.0, Memory::Heap(Vec::new()))
-        else {
-            return;
-        };
-        let mut pool = POOL.lock();
-        if mapping.len() <= pool.limit_bytes {
-            pool.idle.push_back(mapping);
-        }
-        let evicted = pool.evict_excess();
-        drop(pool);
-        drop(evicted);
     }
 }
 
@@ -170,36 +182,20 @@ impl<P: Packed> Drop for Buffer<P> {
 mod tests {
     use super::*;
 
-    fn create_pool(limit_bytes: usize, sizes: &[usize]) -> Pool {
-        let mut pool = Pool::new(limit_bytes);
-        pool.idle
-            .extend(sizes.iter().map(|size| MmapMut::map_anon(*size).unwrap()));
-        pool
-    }
-
     #[test]
-    fn the_closest_sufficient_mapping_is_reused_first() {
-        let mut pool = create_pool(usize::MAX, &[10, 100, 140, 300, 200, 1300]);
-        let sizes = [(); 5].map(|()| pool.take_mapping(150).map(|mapping| mapping.len()));
-        assert_eq!(sizes, [Some(200), Some(300), Some(140), Some(100), None]);
-    }
-
-    #[test]
-    fn a_reused_mapping_grows_to_the_requested_size() {
-        POOL.lock()
-            .idle
-            .push_back(MmapMut::map_anon(HUGE_PAGE_BYTES).unwrap());
-        let mut mapping = acquire_mapping(3 * HUGE_PAGE_BYTES).unwrap();
-        mapping.fill(1);
-        assert_eq!(mapping.len(), 3 * HUGE_PAGE_BYTES);
-        assert!(POOL.lock().idle.is_empty());
-    }
-
-    #[test]
-    fn oldest_mappings_are_evicted_down_to_the_limit() {
-        let mut pool = create_pool(500, &[100, 400, 200, 300]);
-        assert_eq!(pool.evict_excess().len(), 2);
-        let sizes: Vec<_> = pool.idle.iter().map(|mapping| mapping.len()).collect();
-        assert_eq!(sizes, [200, 300]);
+    fn ranges_are_lowest_first_disjoint_and_merged() {
+        let mut free_ranges = FreeRanges(BTreeMap::from([(0, 100)]));
+        let ranges = [10, 20, 30, 50, 40].map(|size| free_ranges.take_range(size));
+        assert_eq!(
+            ranges,
+            [Some(0..10), Some(10..30), Some(30..60), None, Some(60..100)]
+        );
+        free_ranges.insert_range(0..10);
+        free_ranges.insert_range(30..60);
+        assert_eq!(free_ranges.take_range(15), Some(30..45));
+        for range in [60..100, 10..30, 30..45] {
+            free_ranges.insert_range(range);
+        }
+        assert_eq!(free_ranges.0, BTreeMap::from([(0, 100)]));
     }
 }

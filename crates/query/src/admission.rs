@@ -1,6 +1,10 @@
 //! The checks that every node makes before it works on a request, cache hits included.
 
-use std::{collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 
@@ -26,6 +30,8 @@ pub struct AdmittedQuery {
     pub terms: Option<AggregateTerms>,
     /// The estimated cost of a piece without views, by its row count.
     pub scan_costs: Mutex<HashMap<u64, JobCost>>,
+    /// The coordinator's estimate for all missing pieces. It affects only their priority.
+    pub cpu_time: OnceLock<Duration>,
 }
 
 /// A fresh request whose signer has some grant on the table. Its plan has not been checked.
@@ -103,10 +109,24 @@ pub fn admit_query(
         compiled,
         terms,
         scan_costs: Mutex::default(),
+        cpu_time: OnceLock::new(),
     }))
 }
 
 impl AdmittedQuery {
+    /// Returns the number by which the logs of all nodes name the request.
+    pub fn get_log_id(&self) -> u32 {
+        u128::from_le_bytes(self.request.message.nonce) as u32
+    }
+
+    /// Returns `cost` as that of one of this query's pieces.
+    pub fn add_query_cost(&self, cost: JobCost) -> JobCost {
+        JobCost {
+            query_cpu_time: self.cpu_time.get().copied().unwrap_or_default(),
+            ..cost
+        }
+    }
+
     /// Fails if workers would refuse the request's header by now.
     pub fn check_header_age(&self, chain: &Chain) -> Result<(), RpcError> {
         check_freshness(

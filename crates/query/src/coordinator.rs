@@ -23,6 +23,7 @@ use tallyhouse_verifier::{ANSWER_FORMAT_VERSION, Answer, Piece};
 use crate::{
     admission::{AdmittedQuery, admit_query, authorize_request},
     assignment::{AssignedPiece, assign_pieces},
+    cache::Waiters,
     messages::{ProvePiece, ProvedPiece},
     partition::{PieceUnits, partition_units},
     scheduler::JobCost,
@@ -30,9 +31,13 @@ use crate::{
     worker::PieceTask,
 };
 
-/// A piece is also sent to a second worker after this delay plus twice its estimated CPU time.
-/// Probes detect a stopped worker sooner, and a shorter delay repeats long pieces under load.
-const MIN_HEDGE_DELAY: Duration = Duration::from_millis(600);
+/// A piece is also sent to a second worker after this delay, twice its estimated CPU time, and a
+/// quarter of its query's. Probes detect a stopped worker sooner, and a shorter delay repeats long
+/// pieces under load.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(900);
+/// A client's hedge is deferred until the client has waited for the query's estimated CPU time, and
+/// at most for this long. A busy coordinator always defers it for this long.
+const MAX_HEDGE_DEFERRAL: Duration = Duration::from_secs(3);
 const MIN_PIECE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A query whose missing pieces take more CPU time is a wide scan. Wide scans run one after another,
 /// because under overload each would get only some of its pieces proved before it times out.
@@ -71,6 +76,16 @@ impl QueryService {
         }
         let requester = call.request.signer;
         let request = authorize_request(&self.chain, Arc::new(call.request)).await?;
+        let hedge_start = (call.waited_ms > 0).then(Instant::now);
+        let defer_hedge = async |latency: Duration| {
+            if let Some(start) = hedge_start {
+                let waited = Duration::from_millis(call.waited_ms.into()) + start.elapsed();
+                tokio::time::sleep(latency.min(MAX_HEDGE_DEFERRAL).saturating_sub(waited)).await;
+            }
+        };
+        if self.slots.is_busy() {
+            defer_hedge(MAX_HEDGE_DEFERRAL).await;
+        }
         let _slot = self.slots.acquire_slot(requester)?;
         let query = admit_query(&self.chain, &self.materializer, request)?;
         let request_id = Digest::hash_value(
@@ -91,7 +106,12 @@ impl QueryService {
         let sale = self.billing.admit_sale(&query)?;
         self.metrics.answer_requests.inc();
         let query = self.corrupt_query(query).await;
-        let answer = self.corrupt_answer(self.prove_answer(&query).await?);
+        let groups = self.corrupt_partition(partition_units(&query)?);
+        let (service, admitted) = (self.clone(), query.clone());
+        let plan = tokio::task::spawn_blocking(move || service.plan_pieces(&admitted, groups));
+        let (groups, cpu_time) = plan.await.map_err(RpcError::internal)??;
+        defer_hedge(cpu_time).await;
+        let answer = self.corrupt_answer(self.prove_answer(&query, groups, cpu_time).await?);
         query.check_delivery(&self.chain)?;
         Ok(self.billing.build_reply(sale, codec::encode(&answer)))
     }
@@ -99,11 +119,10 @@ impl QueryService {
     async fn prove_answer(
         self: &Arc<Self>,
         query: &Arc<AdmittedQuery>,
+        groups: Vec<AssignedPiece>,
+        cpu_time: Duration,
     ) -> Result<Answer, RpcError> {
-        let groups = self.corrupt_partition(partition_units(query)?);
-        let (service, admitted) = (self.clone(), query.clone());
-        let plan = tokio::task::spawn_blocking(move || service.plan_pieces(&admitted, groups));
-        let (groups, cpu_time) = plan.await.map_err(RpcError::internal)??;
+        let start = Instant::now();
         let scan_guard = match cpu_time > WIDE_SCAN_TIME {
             true => Some(self.scan_lock.lock().await),
             false => None,
@@ -117,7 +136,9 @@ impl QueryService {
         .await?
         .concat();
         drop(scan_guard);
+        let obtained = start.elapsed();
         let proved = self.prove_result(query, &pieces).await?;
+        tracing::debug!(statement = query.get_log_id(), piece_count = pieces.len(), ?cpu_time, ?obtained, elapsed = ?start.elapsed(), "proved an answer");
         if let Some(terms) = &query.terms {
             terms
                 .policy
@@ -168,10 +189,11 @@ impl QueryService {
     ) -> Result<(Vec<AssignedPiece>, Duration), RpcError> {
         let (pieces, mut cpu_time) = (assign_pieces(query, groups)?, Duration::ZERO);
         for AssignedPiece { task, .. } in &pieces {
-            if !self.checked_pieces.contains_key(&task.cache_key) {
+            if self.checked_pieces.get_value(&task.cache_key).is_none() {
                 cpu_time += task.estimate_cost()?.cpu_time;
             }
         }
+        _ = query.cpu_time.set(cpu_time);
         Ok((pieces, cpu_time))
     }
 
@@ -183,7 +205,7 @@ impl QueryService {
     ) -> Result<Vec<ObtainedPiece>, RpcError> {
         let (task, parts) = (&group.task, group.task.piece.split_by_segment());
         let is_indivisible = parts.len() == 1;
-        let is_cached = self.checked_pieces.contains_key(&task.cache_key);
+        let is_cached = self.checked_pieces.get_value(&task.cache_key).is_some();
         if is_cached || is_indivisible || self.scheduler.fits_memory(task.estimate_cost()?) {
             match self.obtain_piece(group).await {
                 Err(error) if error.kind == ErrorKind::Unavailable && !is_indivisible => {}
@@ -200,7 +222,8 @@ impl QueryService {
         AssignedPiece { task, workers }: AssignedPiece,
     ) -> Result<ObtainedPiece, RpcError> {
         self.metrics.piece_requests.inc();
-        let compute = self.clone().request_piece(task.clone(), workers);
+        let request = self.clone().request_piece(task.clone(), workers);
+        let compute = async move |waiters: Arc<Waiters<_>>| waiters.run_cancellable(request).await;
         let checked = self
             .checked_pieces
             .get_or_compute(task.cache_key, compute)
@@ -213,7 +236,7 @@ impl QueryService {
         task: Arc<PieceTask>,
         mut workers: Vec<NodeId>,
     ) -> Result<(CheckedPiece, usize), RpcError> {
-        let cost = task.estimate_cost()?;
+        let cost = task.query.add_query_cost(task.estimate_cost()?);
         if cost.is_short()
             && task
                 .piece
@@ -224,7 +247,7 @@ impl QueryService {
             // A short piece costs less to prove here than to transfer and verify.
             workers.sort_by_key(|worker| *worker != self.node);
         }
-        let hedge_delay = MIN_HEDGE_DELAY + 2 * cost.cpu_time;
+        let hedge_delay = MIN_HEDGE_DELAY + 2 * cost.cpu_time + cost.query_cpu_time / 4;
         let attempt = |worker| {
             self.clone().request_piece_from(
                 worker,
@@ -263,7 +286,9 @@ impl QueryService {
         let proved = match worker == self.node {
             true => self.prove_local_piece(task.clone()).await?,
             false => {
+                let cpu_time = task.query.cpu_time.get().copied().unwrap_or_default();
                 let call = ProvePiece {
+                    query_cpu_ms: cpu_time.as_millis().try_into().unwrap_or(u32::MAX),
                     request: task.query.request.clone(),
                     piece: task.piece.id,
                 };
@@ -273,7 +298,7 @@ impl QueryService {
         let (service, requester) = (self.clone(), task.query.request.signer);
         let cost = JobCost {
             cpu_time: CHECK_TIME,
-            memory_bytes: 0,
+            ..JobCost::default()
         };
         let checked = self
             .scheduler
@@ -335,16 +360,18 @@ impl QueryService {
             &(query.compiled.context(), proof_digests),
         );
         let (service, query) = (self.clone(), query.clone());
-        let compute = async move {
+        let compute = async move |waiters: Arc<Waiters<_>>| {
             let outputs = Vec::from_iter(pieces.iter().map(|piece| &piece.verified));
             let cost = estimate_final_cost(query.compiled.circuit(), &outputs)
                 .map_err(RpcError::invalid)?
                 .into();
             let (scheduler, requester) = (service.scheduler.clone(), query.request.signer);
-            let proved = scheduler
-                .run_job(requester, cost, move || {
-                    service.run_final_prover(&query, &pieces)
-                })
+            let turn = scheduler.wait_for_turn(requester, cost);
+            let job = move || service.run_final_prover(&query, &pieces, cost);
+            let proved = waiters
+                .run_cancellable(turn)
+                .await?
+                .start_job(job)
                 .await??;
             let byte_count = codec::encode(&(&proved.result, &proved.proof)).len();
             // Decoded integers take 32 bytes each, and their encodings about 4.
@@ -357,6 +384,7 @@ impl QueryService {
         &self,
         query: &AdmittedQuery,
         pieces: &[Arc<CheckedPiece>],
+        estimate: JobCost,
     ) -> Result<ProvedResult, RpcError> {
         let (start, compiled) = (Instant::now(), &query.compiled);
         let inputs = Vec::from_iter(
@@ -375,7 +403,7 @@ impl QueryService {
         self.metrics
             .final_seconds
             .inc_by(start.elapsed().as_secs_f64());
-        tracing::debug!(piece_count = pieces.len(), elapsed = ?start.elapsed(), "proved a final step");
+        tracing::debug!(statement = query.get_log_id(), piece_count = pieces.len(), ?estimate, elapsed = ?start.elapsed(), "proved a final step");
         Ok(ProvedResult { result, proof })
     }
 }

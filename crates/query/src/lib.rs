@@ -7,8 +7,10 @@
 mod admission;
 mod assignment;
 mod billing;
+mod cache;
 mod coordinator;
 mod credit_account;
+mod memory;
 pub mod messages;
 mod metrics;
 mod misbehavior;

@@ -18,6 +18,8 @@ pub use crate::partition::{PieceId, UnitGroup};
 pub struct ProvePiece {
     pub request: Arc<Signed<QueryRequest>>,
     pub piece: PieceId,
+    /// The estimated CPU time of all missing pieces of the query. More lowers the priority.
+    pub query_cpu_ms: u32,
 }
 
 /// A piece's proof with its hidden partial result.

@@ -50,6 +50,7 @@ impl QueryService {
                     .ok()?;
             Some(Arc::new(AdmittedQuery {
                 scan_costs: Default::default(),
+                cpu_time: Default::default(),
                 views: UsableViews::new(&self.materializer, &block.state, &compiled),
                 request: query.request.clone(),
                 block,

@@ -1,8 +1,8 @@
 //! The queue in front of all proving on a node.
 //!
-//! Short and medium jobs each get a thread of their own, so the kernel's scheduler runs them beside long ones.
-//! Long jobs share Rayon's global pool, which has a lower priority. Within each class, jobs start in
-//! order of a virtual deadline that grows with their cost and with their requester's backlog.
+//! Each [`JobClass`] has its own threads, memory and nice value, so the kernel preempts the jobs of
+//! expensive queries for those of cheap ones, also between nodes that share a machine. Within a class,
+//! jobs start in order of a virtual deadline that grows with their cost and their requester's backlog.
 
 use std::{
     collections::{BTreeMap, HashMap},
@@ -18,28 +18,44 @@ use tokio::sync::oneshot;
 
 /// The largest estimated CPU time of a short job.
 const SHORT_JOB_LIMIT: Duration = Duration::from_millis(120);
-/// The largest of a medium job. Such a job, typically over an index, does not wait for a scan.
-const MEDIUM_JOB_LIMIT: Duration = Duration::from_millis(500);
-/// The nice values of short and medium jobs, which must not starve consensus and ingest.
-const NICENESS: [i32; 2] = [3, 7];
-/// A second long job uses the cores that the sequential phases of the first leave idle.
-const MAX_RUNNING_LONG_JOBS: usize = 2;
+/// The largest of a job that runs on one thread.
+const SERIAL_JOB_LIMIT: Duration = Duration::from_millis(400);
+/// The largest estimated CPU time of a query whose pieces may be short jobs.
+const SHORT_QUERY_LIMIT: Duration = Duration::from_secs(1);
+/// The largest of a query whose pieces may be long jobs.
+const LONG_QUERY_LIMIT: Duration = Duration::from_secs(4);
 /// A job is refused if the work ahead of it would take longer than this on all threads.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(4);
 /// A job is dropped if it has not started after this time, since its requester has moved on.
 const MAX_QUEUE_WAIT: Duration = Duration::from_secs(8);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-enum JobSize {
+enum JobClass {
     Short,
     Medium,
+    /// A parallel job.
     Long,
+    /// A parallel job that belongs to an expensive query, or exceeds the memory of long jobs.
+    Wide,
 }
 
-#[derive(Debug, Clone, Copy)]
+struct ClassLimits {
+    thread_name: &'static str,
+    /// Consensus and I/O run at 0.
+    niceness: i32,
+    /// The share of the scheduler's memory.
+    memory_tenths: u64,
+    /// Set if each job uses all of the node's threads. A second such job uses the cores that the
+    /// sequential phases of the first leave idle.
+    max_parallel_jobs: Option<usize>,
+}
+
+#[derive(Debug, Clone, Copy, Default)]
 pub struct JobCost {
     pub cpu_time: Duration,
     pub memory_bytes: u64,
+    /// The CPU time of all missing pieces of the job's query. It is 0 for the steps that follow them.
+    pub query_cpu_time: Duration,
 }
 
 #[derive(Clone)]
@@ -49,44 +65,54 @@ struct Shared {
     thread_count: usize,
     memory_budget_bytes: u64,
     state: Mutex<State>,
-    /// For short jobs, and for medium jobs.
-    idle_threads: [Mutex<Vec<ThreadPool>>; 2],
+    /// Indexed by [`JobClass`]. A running job has a pool to itself.
+    idle_pools: [Mutex<Vec<ThreadPool>>; 4],
 }
 
 #[derive(Default)]
 struct State {
-    /// Indexed by [`JobSize`].
-    classes: [JobClass; 3],
+    /// Indexed by [`JobClass`].
+    classes: [ClassState; 4],
     /// The CPU time of each requester's queued and running jobs.
     backlogs: HashMap<Identity, Duration>,
     next_sequence: u64,
 }
 
 #[derive(Default)]
-struct JobClass {
+struct ClassState {
     queue: BTreeMap<(Instant, u64), (JobCost, oneshot::Sender<()>)>,
     running_count: usize,
     running_bytes: u64,
 }
 
 /// A job's entry in the scheduler, from queueing to completion or cancellation.
-struct Ticket {
+pub struct Ticket {
     shared: Arc<Shared>,
     requester: Identity,
+    class: JobClass,
     cost: JobCost,
     queue_key: (Instant, u64),
 }
 
 impl JobCost {
     pub fn is_short(self) -> bool {
-        self.get_size() == JobSize::Short
+        self.cpu_time <= SHORT_JOB_LIMIT && self.query_cpu_time <= SHORT_QUERY_LIMIT
     }
+}
 
-    fn get_size(self) -> JobSize {
-        match self.cpu_time {
-            time if time <= SHORT_JOB_LIMIT => JobSize::Short,
-            time if time <= MEDIUM_JOB_LIMIT => JobSize::Medium,
-            _ => JobSize::Long,
+impl JobClass {
+    fn get_limits(self) -> ClassLimits {
+        let (thread_name, niceness, memory_tenths, max_parallel_jobs) = match self {
+            Self::Short => ("short-proof", 3, 1, None),
+            Self::Medium => ("medium-proof", 6, 2, None),
+            Self::Long => ("long-proof", 10, 2, Some(2)),
+            Self::Wide => ("wide-proof", 14, 5, Some(2)),
+        };
+        ClassLimits {
+            thread_name,
+            niceness,
+            memory_tenths,
+            max_parallel_jobs,
         }
     }
 }
@@ -97,13 +123,13 @@ impl Scheduler {
             thread_count,
             memory_budget_bytes,
             state: Mutex::default(),
-            idle_threads: Default::default(),
+            idle_pools: Default::default(),
         }))
     }
 
     /// Returns whether a job fits the memory budget. One that does not runs alone in its class.
     pub fn fits_memory(&self, cost: JobCost) -> bool {
-        cost.memory_bytes <= self.0.get_memory_limit(JobSize::Long)
+        cost.memory_bytes <= self.0.get_memory_limit(JobClass::Wide)
     }
 
     /// Queues `job`, and returns its result. Dropping the future cancels a job that has not started.
@@ -113,13 +139,16 @@ impl Scheduler {
         cost: JobCost,
         job: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, RpcError> {
-        let memory_bytes = cost
-            .memory_bytes
-            .min(self.0.get_memory_limit(cost.get_size()));
-        let cost = JobCost {
-            memory_bytes,
-            ..cost
-        };
+        let ticket = self.wait_for_turn(requester, cost).await?;
+        ticket.start_job(job).await
+    }
+
+    /// Queues a job, and returns when it may start. Dropping the future cancels it.
+    pub async fn wait_for_turn(
+        &self,
+        requester: Identity,
+        cost: JobCost,
+    ) -> Result<Ticket, RpcError> {
         let (ticket, start_signal) = self.enqueue_job(requester, cost)?;
         let start = tokio::time::timeout(MAX_QUEUE_WAIT, start_signal).await;
         let describe_timeout =
@@ -127,8 +156,7 @@ impl Scheduler {
         start
             .map_err(describe_timeout)?
             .map_err(RpcError::internal)?;
-        let task = tokio::task::spawn_blocking(move || ticket.run_job(job));
-        task.await.map_err(RpcError::internal)?
+        Ok(ticket)
     }
 
     fn enqueue_job(
@@ -136,11 +164,17 @@ impl Scheduler {
         requester: Identity,
         cost: JobCost,
     ) -> Result<(Ticket, oneshot::Receiver<()>), RpcError> {
+        let class = self.0.classify_job(cost);
+        let cost = JobCost {
+            memory_bytes: cost.memory_bytes.min(self.0.get_memory_limit(class)),
+            ..cost
+        };
         let mut state = self.0.state.lock();
         let backlog = state.backlogs.get(&requester).copied().unwrap_or_default() + cost.cpu_time;
         let thread_count = self.0.thread_count as u32;
-        let queue_key = (Instant::now() + backlog / thread_count, state.next_sequence);
-        let queue = &mut state.classes[cost.get_size() as usize].queue;
+        let delay = backlog.max(cost.query_cpu_time) / thread_count;
+        let queue_key = (Instant::now() + delay, state.next_sequence);
+        let queue = &mut state.classes[class as usize].queue;
         let delay = queue
             .range(..queue_key)
             .map(|(_, (cost, _))| cost.cpu_time)
@@ -157,11 +191,12 @@ impl Scheduler {
         queue.insert(queue_key, (cost, sender));
         state.next_sequence += 1;
         state.backlogs.insert(requester, backlog);
-        self.0.start_jobs(&mut state, cost.get_size());
+        self.0.start_jobs(&mut state, class);
         Ok((
             Ticket {
                 shared: self.0.clone(),
                 requester,
+                class,
                 cost,
                 queue_key,
             },
@@ -171,22 +206,32 @@ impl Scheduler {
 }
 
 impl Shared {
-    /// Each class has its own share of the memory, so that a long job cannot block short ones.
-    fn get_memory_limit(&self, size: JobSize) -> u64 {
-        self.memory_budget_bytes / 8 * if size == JobSize::Long { 6 } else { 1 }
+    fn classify_job(&self, cost: JobCost) -> JobClass {
+        let fits_class = |class| cost.memory_bytes <= self.get_memory_limit(class);
+        if cost.is_short() {
+            JobClass::Short
+        } else if cost.cpu_time <= SERIAL_JOB_LIMIT {
+            JobClass::Medium
+        } else if cost.query_cpu_time <= LONG_QUERY_LIMIT && fits_class(JobClass::Long) {
+            JobClass::Long
+        } else {
+            JobClass::Wide
+        }
     }
 
-    fn start_jobs(&self, state: &mut State, size: JobSize) {
-        let class = &mut state.classes[size as usize];
-        let max_running = match size {
-            JobSize::Short => self.thread_count,
-            JobSize::Medium => self.thread_count.div_ceil(2),
-            JobSize::Long => MAX_RUNNING_LONG_JOBS,
-        };
+    fn get_memory_limit(&self, class: JobClass) -> u64 {
+        self.memory_budget_bytes / 10 * class.get_limits().memory_tenths
+    }
+
+    fn start_jobs(&self, state: &mut State, class: JobClass) {
+        let max_running = (class.get_limits().max_parallel_jobs).unwrap_or(self.thread_count);
+        let (memory_limit, class) = (
+            self.get_memory_limit(class),
+            &mut state.classes[class as usize],
+        );
         while let Some(next) = class.queue.first_entry() {
             let running_bytes = class.running_bytes + next.get().0.memory_bytes;
-            let is_over_budget =
-                class.running_count > 0 && running_bytes > self.get_memory_limit(size);
+            let is_over_budget = class.running_count > 0 && running_bytes > memory_limit;
             if class.running_count >= max_running || is_over_budget {
                 break;
             }
@@ -198,25 +243,37 @@ impl Shared {
 }
 
 impl Ticket {
+    /// Runs `job` to completion, even if the future is dropped.
+    pub async fn start_job<T: Send + 'static>(
+        self,
+        job: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, RpcError> {
+        let task = tokio::task::spawn_blocking(move || self.run_job(job));
+        task.await.map_err(RpcError::internal)?
+    }
+
     fn run_job<T: Send>(self, job: impl FnOnce() -> T + Send) -> Result<T, RpcError> {
-        if self.cost.get_size() == JobSize::Long {
-            return Ok(rayon::scope(|_| job()));
-        }
-        // A pool of one thread keeps the job's parallel loops off the global pool.
-        let index = self.cost.get_size() as usize;
-        let idle_thread = self.shared.idle_threads[index].lock().pop();
-        let build_thread = || {
+        let (limits, idle_pools) = (
+            self.class.get_limits(),
+            &self.shared.idle_pools[self.class as usize],
+        );
+        let build_pool = || {
             ThreadPoolBuilder::new()
-                .num_threads(1)
-                .thread_name(move |_| ["short-proof", "medium-proof"][index].into())
-                .start_handler(move |_| _ = rustix::process::nice(NICENESS[index]))
+                .num_threads(
+                    limits
+                        .max_parallel_jobs
+                        .map_or(1, |_| self.shared.thread_count),
+                )
+                .thread_name(move |_| limits.thread_name.into())
+                .start_handler(move |_| _ = rustix::process::nice(limits.niceness))
                 .build()
         };
-        let thread = idle_thread
-            .map_or_else(build_thread, Ok)
+        let idle_pool = idle_pools.lock().pop();
+        let pool = idle_pool
+            .map_or_else(build_pool, Ok)
             .map_err(RpcError::internal)?;
-        let result = thread.install(job);
-        self.shared.idle_threads[index].lock().push(thread);
+        let result = pool.install(job);
+        idle_pools.lock().push(pool);
         Ok(result)
     }
 }
@@ -224,7 +281,7 @@ impl Ticket {
 impl Drop for Ticket {
     fn drop(&mut self) {
         let mut state = self.shared.state.lock();
-        let class = &mut state.classes[self.cost.get_size() as usize];
+        let class = &mut state.classes[self.class as usize];
         if class.queue.remove(&self.queue_key).is_none() {
             class.running_count -= 1;
             class.running_bytes -= self.cost.memory_bytes;
@@ -238,7 +295,7 @@ impl Drop for Ticket {
                 .backlogs
                 .insert(self.requester, backlog - self.cost.cpu_time);
         }
-        self.shared.start_jobs(&mut state, self.cost.get_size());
+        self.shared.start_jobs(&mut state, self.class);
     }
 }
 
@@ -255,6 +312,7 @@ mod tests {
         let cost = JobCost {
             cpu_time: Duration::from_secs_f64(seconds),
             memory_bytes,
+            ..JobCost::default()
         };
         scheduler.enqueue_job(Identity([requester; 32]), cost)
     }
@@ -274,6 +332,19 @@ mod tests {
             "a requester without a backlog goes first"
         );
         assert!(backlogged_start.try_recv().is_err());
+    }
+
+    #[test]
+    fn pieces_of_an_expensive_query_do_not_delay_a_cheaper_one() {
+        let scheduler = Scheduler::new(1, 400);
+        let cost = JobCost {
+            cpu_time: Duration::from_secs(1),
+            memory_bytes: 0,
+            query_cpu_time: Duration::from_secs(20),
+        };
+        let mut wide = [(); 3].map(|()| scheduler.enqueue_job(Identity([1; 32]), cost).unwrap());
+        assert!(wide[2].1.try_recv().is_err());
+        assert!(enqueue(&scheduler, 2, 1.0, 0).unwrap().1.try_recv().is_ok());
     }
 
     #[test]

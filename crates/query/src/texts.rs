@@ -81,7 +81,7 @@ impl QueryService {
         let (piece, store) = (find_piece(&query, call.piece)?, self.store.clone());
         let cost = JobCost {
             cpu_time: READ_TIME_PER_ROW.mul_f64(piece.count_rows() as f64),
-            memory_bytes: 0,
+            ..JobCost::default()
         };
         let read_texts = move || {
             let mut missing =

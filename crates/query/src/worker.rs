@@ -15,6 +15,7 @@ use tallyhouse_views::Cover;
 
 use crate::{
     admission::{AdmittedQuery, admit_query, authorize_request},
+    cache::Waiters,
     messages::{ProvePiece, ProvedPiece},
     partition::{PieceUnits, find_piece},
     scheduler::JobCost,
@@ -87,6 +88,7 @@ impl PieceTask {
             Ok(JobCost {
                 cpu_time: (cost.cpu_time).min(FIXED_PIECE_TIME + cost.cpu_time.mul_f64(share)),
                 memory_bytes: (cost.memory_bytes as f64 * share) as u64,
+                ..cost
             })
         };
         self.cost.get_or_init(estimate).clone()
@@ -98,6 +100,7 @@ impl From<tallyhouse_circuit::Cost> for JobCost {
         Self {
             cpu_time: Duration::from_nanos(cost.cpu_nanoseconds),
             memory_bytes: cost.memory_bytes,
+            query_cpu_time: Duration::ZERO,
         }
     }
 }
@@ -126,6 +129,9 @@ impl QueryService {
         call: ProvePiece,
     ) -> Result<Arc<ProvedPiece>, RpcError> {
         let query = self.admit_forwarded_query(peer, call.request).await?;
+        _ = query
+            .cpu_time
+            .set(Duration::from_millis(call.query_cpu_ms.into()));
         let piece = self.corrupt_piece(find_piece(&query, call.piece)?).await;
         let task = tokio::task::spawn_blocking(move || PieceTask::new(&query, piece));
         self.prove_local_piece(task.await.map_err(RpcError::internal)??)
@@ -137,7 +143,7 @@ impl QueryService {
         task: Arc<PieceTask>,
     ) -> Result<Arc<ProvedPiece>, RpcError> {
         let (service, key) = (self.clone(), task.cache_key);
-        let compute = async move {
+        let compute = async move |waiters: Arc<Waiters<_>>| {
             if let Some(missing) = task
                 .piece
                 .units
@@ -156,12 +162,18 @@ impl QueryService {
                     .statement
                     .estimate_cost()
                     .map_err(RpcError::invalid)?;
-                let job = move || service.run_prover(&task, &sources, cost.into());
-                Ok::<_, RpcError>((cost.into(), job))
+                let cost = task.query.add_query_cost(cost.into());
+                let job = move || service.run_prover(&task, &sources, cost);
+                Ok::<_, RpcError>((cost, job))
             };
             let planned = tokio::task::spawn_blocking(plan_job).await;
             let (cost, job) = planned.map_err(RpcError::internal)??;
-            let proved = scheduler.run_job(requester, cost, job).await??;
+            let turn = scheduler.wait_for_turn(requester, cost);
+            let proved = waiters
+                .run_cancellable(turn)
+                .await?
+                .start_job(job)
+                .await??;
             let byte_count = proved.count_bytes();
             Ok((proved, byte_count))
         };
@@ -182,7 +194,7 @@ impl QueryService {
             .piece_seconds
             .inc_by(start.elapsed().as_secs_f64());
         let views = BTreeSet::from_iter(proved.covers.iter().map(|x| Some(x.as_ref()?.view.0)));
-        tracing::debug!(piece = ?task.piece.id, row_count, ?views, ?estimate, elapsed = ?start.elapsed(), "proved a piece");
+        tracing::debug!(statement = task.query.get_log_id(), piece = ?task.piece.id, row_count, ?views, ?estimate, elapsed = ?start.elapsed(), "proved a piece");
         Ok(proved)
     }
 }

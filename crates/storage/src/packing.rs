@@ -97,23 +97,36 @@ impl Packing {
         self.format == Format::Constant && self.min == 0
     }
 
-    /// Decodes the value of one row of `bytes`, whose length the caller has checked.
-    #[inline]
-    pub(crate) fn read_value(&self, bytes: &[u8], width: usize, row: usize) -> I256 {
-        let read_unsigned = || match width {
-            1 => bytes[row].into(),
-            2 => u16::from_le_bytes([bytes[2 * row], bytes[2 * row + 1]]).into(),
-            _ => read_integer(&bytes[width * row..][..width]),
+    /// Appends the values at `rows` of `bytes`, whose length the caller has checked. `cast` must
+    /// keep every value of `min..=max`.
+    pub(crate) fn gather_values<T: Copy>(
+        &self,
+        bytes: &[u8],
+        width: usize,
+        rows: impl Iterator<Item = usize>,
+        output: &mut Vec<T>,
+        cast: impl Fn(I256) -> T,
+    ) {
+        let base = match self.format {
+            Format::Offset => self.min,
+            _ => I256::ZERO,
         };
-        match self.format {
-            Format::Constant => self.min,
-            Format::Bitmap => [self.min, self.max][usize::from(bytes[row / 8] >> (row % 8) & 1)],
-            Format::Offset => self.min.wrapping_add(read_unsigned()),
-            Format::Array => match width {
-                4 => read_unsigned().as_i32().into(),
-                8 => read_unsigned().as_i64().into(),
-                _ => read_unsigned(),
-            },
+        let read_wide = |row: usize| read_integer(&bytes[width * row..][..width]);
+        let add_base = |value: I256| cast(base.wrapping_add(value));
+        match (self.format, width) {
+            (Format::Constant, _) => output.extend(rows.map(|_| cast(self.min))),
+            (Format::Bitmap, _) => {
+                let values = [self.min, self.max].map(cast);
+                output.extend(rows.map(|row| values[usize::from(bytes[row / 8] >> (row % 8) & 1)]));
+            }
+            (_, 1) => output.extend(rows.map(|row| add_base(bytes[row].into()))),
+            (_, 2) => {
+                let (pairs, _) = bytes.as_chunks();
+                output.extend(rows.map(|row| add_base(u16::from_le_bytes(pairs[row]).into())));
+            }
+            (Format::Array, 4) => output.extend(rows.map(|x| cast(read_wide(x).as_i32().into()))),
+            (Format::Array, 8) => output.extend(rows.map(|x| cast(read_wide(x).as_i64().into()))),
+            _ => output.extend(rows.map(|row| add_base(read_wide(row)))),
         }
     }
 

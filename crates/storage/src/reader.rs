@@ -11,6 +11,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyhouse_commit::{UnblindedCommitment, UnitHint, derive_blinder};
 use tallyhouse_primitives::{Digest, I256, Identity, IntSlice, IntVector, Level, codec};
@@ -154,12 +155,32 @@ impl UnitReader<'_> {
             (min, max) = (min.min(packing.min), max.max(packing.max));
             sections.push((packing, bytes.len() / part_row_count, bytes));
         }
-        let part_bits = part_row_count.next_power_of_two().ilog2();
-        let values = rows.iter().map(|row| {
-            let (packing, width, bytes) = &sections[(row >> part_bits) as usize];
-            packing.read_value(bytes, *width, *row as usize & ((1 << part_bits) - 1))
-        });
-        Ok(IntVector::collect_in_range(values, min, max))
+        fn gather<T: Copy>(
+            sections: &[(&Packing, usize, Bytes)],
+            part_bits: u32,
+            rows: &[u32],
+            output: &mut Vec<T>,
+            cast: impl Fn(I256) -> T,
+        ) {
+            output.reserve_exact(rows.len());
+            for rows in rows.chunk_by(|left, right| (left ^ right) >> part_bits == 0) {
+                let (packing, width, bytes) = &sections[(rows[0] >> part_bits) as usize];
+                let offsets = rows
+                    .iter()
+                    .map(|row| (row & ((1 << part_bits) - 1)) as usize);
+                packing.gather_values(bytes, *width, offsets, output, &cast);
+            }
+        }
+        let bits = part_row_count.next_power_of_two().ilog2();
+        let mut values = IntVector::collect_in_range(std::iter::empty(), min, max);
+        match &mut values {
+            IntVector::U8(output) => gather(&sections, bits, rows, output, I256::as_u8),
+            IntVector::U16(output) => gather(&sections, bits, rows, output, I256::as_u16),
+            IntVector::I32(output) => gather(&sections, bits, rows, output, I256::as_i32),
+            IntVector::I64(output) => gather(&sections, bits, rows, output, I256::as_i64),
+            IntVector::Wide(output) => gather(&sections, bits, rows, output, |value| value),
+        }
+        Ok(values)
     }
 
     /// Returns a secret seed that all holders of the unit share, and that is unique to `label`.

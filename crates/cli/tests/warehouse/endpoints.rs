@@ -159,7 +159,11 @@ async fn worker_and_repair_calls_are_denied_to_all_but_the_assigned_nodes() {
                 };
                 pool.call(worker, &call, TIMEOUT).await.map(drop)
             } else {
-                let call = ProvePiece { request, piece };
+                let call = ProvePiece {
+                    request,
+                    piece,
+                    query_cpu_ms: 0,
+                };
                 pool.call(worker, &call, TIMEOUT).await.map(drop)
             };
             Ok(outcome?)

@@ -239,6 +239,7 @@ impl Fixture {
             plan: plan.clone(),
         };
         AnswerQuery {
+            waited_ms: 0,
             request: client.session().sign(request),
             voucher: None,
         }

@@ -95,6 +95,7 @@ async fn mutated_requests_leave_the_nodes_intact() {
         ProvePiece {
             request: signed.clone(),
             piece,
+            query_cpu_ms: 0,
         },
     )
     .await;

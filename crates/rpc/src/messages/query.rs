@@ -39,6 +39,9 @@ pub struct AnswerQuery {
     pub request: Signed<QueryRequest>,
     /// The buyer's latest voucher for the coordinator's cluster, in case it was not delivered.
     pub voucher: Option<Signed<Voucher>>,
+    /// For a hedge, how long the client has waited for other coordinators, and otherwise 0. The
+    /// coordinator defers a hedge for as long as it expects the query to take.
+    pub waited_ms: u32,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
