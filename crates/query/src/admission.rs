@@ -3,7 +3,7 @@
 use std::{
     collections::HashMap,
     sync::{Arc, OnceLock},
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use parking_lot::Mutex;
@@ -32,6 +32,7 @@ pub struct AdmittedQuery {
     pub scan_costs: Mutex<HashMap<u64, JobCost>>,
     /// The coordinator's estimate for all missing pieces. It affects only their priority.
     pub cpu_time: OnceLock<Duration>,
+    pub admitted_at: Instant,
 }
 
 /// A fresh request whose signer has some grant on the table. Its plan has not been checked.
@@ -110,6 +111,7 @@ pub fn admit_query(
         terms,
         scan_costs: Mutex::default(),
         cpu_time: OnceLock::new(),
+        admitted_at: Instant::now(),
     }))
 }
 
@@ -123,6 +125,14 @@ impl AdmittedQuery {
     pub fn add_query_cost(&self, cost: JobCost) -> JobCost {
         JobCost {
             query_cpu_time: self.cpu_time.get().copied().unwrap_or_default(),
+            ..self.add_query_age(cost)
+        }
+    }
+
+    /// Returns `cost` as that of a step that follows this query's pieces.
+    pub fn add_query_age(&self, cost: JobCost) -> JobCost {
+        JobCost {
+            query_age: self.admitted_at.elapsed(),
             ..cost
         }
     }

@@ -8,8 +8,9 @@ use tallyhouse_rpc::RpcError;
 
 use crate::{admission::AdmittedQuery, partition::PieceUnits, worker::PieceTask};
 
-/// The work of a stream lane's candidate, in pieces.
-const CANDIDATE_LOAD: usize = 4;
+/// The clusters of the stream lanes' candidates already ingest, derive views and prove the tail. They
+/// get no other piece if it has this many other holders. With fewer, those would become the hot spot.
+const MIN_OTHER_HOLDER_COUNT: usize = 3;
 
 /// A piece with its possible workers, in the order in which they are tried.
 pub struct AssignedPiece {
@@ -54,17 +55,21 @@ pub fn assign_pieces(
 ) -> Result<Vec<AssignedPiece>, RpcError> {
     pieces.sort_by_cached_key(|piece| Reverse(piece.units.iter().map(|x| x.unit.days.last).max()));
     let mut loads = WorkerLoads::default();
-    // The stream lanes' candidates already ingest, derive views and prove the tail.
     let table = query.request.message.table;
-    for node in (query.block.state.get_lane(table, LaneId::Stream(0))?).candidates {
-        (0..CANDIDATE_LOAD).for_each(|_| loads.add_load(node));
-    }
+    let candidates = (query.block.state.get_lane(table, LaneId::Stream(0))?).candidates;
+    let is_streaming = |node: &NodeId| candidates.iter().any(|x| x.cluster == node.cluster);
     let assign_piece = |piece| {
         let task = PieceTask::new(query, piece)?;
         let (mut workers, holder_count) = task.piece.rank_workers(query, task.statement.digest());
         // The tail changes with every version, and would change the assignment of all other pieces.
         if !task.piece.id.group.is_tail() {
-            loads.select_worker(&mut workers[..holder_count]);
+            let mut holders = &mut workers[..holder_count];
+            let other_count = holders.iter().filter(|node| !is_streaming(node)).count();
+            if other_count >= MIN_OTHER_HOLDER_COUNT {
+                holders.sort_by_key(is_streaming);
+                holders = &mut holders[..other_count];
+            }
+            loads.select_worker(holders);
         }
         Ok(AssignedPiece { task, workers })
     };

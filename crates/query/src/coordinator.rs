@@ -39,9 +39,6 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(900);
 /// at most for this long. A busy coordinator always defers it for this long.
 const MAX_HEDGE_DEFERRAL: Duration = Duration::from_secs(3);
 const MIN_PIECE_TIMEOUT: Duration = Duration::from_secs(10);
-/// A query whose missing pieces take more CPU time is a wide scan. Wide scans run one after another,
-/// because under overload each would get only some of its pieces proved before it times out.
-const WIDE_SCAN_TIME: Duration = Duration::from_secs(10);
 /// The CPU time of verifying a piece.
 const CHECK_TIME: Duration = Duration::from_millis(10);
 
@@ -123,10 +120,6 @@ impl QueryService {
         cpu_time: Duration,
     ) -> Result<Answer, RpcError> {
         let start = Instant::now();
-        let scan_guard = match cpu_time > WIDE_SCAN_TIME {
-            true => Some(self.scan_lock.lock().await),
-            false => None,
-        };
         query.check_header_age(&self.chain)?;
         let pieces = try_join_all(
             groups
@@ -135,7 +128,6 @@ impl QueryService {
         )
         .await?
         .concat();
-        drop(scan_guard);
         let obtained = start.elapsed();
         let proved = self.prove_result(query, &pieces).await?;
         tracing::debug!(statement = query.get_log_id(), piece_count = pieces.len(), ?cpu_time, ?obtained, elapsed = ?start.elapsed(), "proved an answer");
@@ -296,10 +288,10 @@ impl QueryService {
             }
         };
         let (service, requester) = (self.clone(), task.query.request.signer);
-        let cost = JobCost {
+        let cost = task.query.add_query_age(JobCost {
             cpu_time: CHECK_TIME,
             ..JobCost::default()
-        };
+        });
         let checked = self
             .scheduler
             .run_job(requester, cost, move || {
@@ -363,8 +355,8 @@ impl QueryService {
         let compute = async move |waiters: Arc<Waiters<_>>| {
             let outputs = Vec::from_iter(pieces.iter().map(|piece| &piece.verified));
             let cost = estimate_final_cost(query.compiled.circuit(), &outputs)
-                .map_err(RpcError::invalid)?
-                .into();
+                .map_err(RpcError::invalid)?;
+            let cost = query.add_query_age(cost.into());
             let (scheduler, requester) = (service.scheduler.clone(), query.request.signer);
             let turn = scheduler.wait_for_turn(requester, cost);
             let job = move || service.run_final_prover(&query, &pieces, cost);

@@ -51,6 +51,7 @@ impl QueryService {
             Some(Arc::new(AdmittedQuery {
                 scan_costs: Default::default(),
                 cpu_time: Default::default(),
+                admitted_at: query.admitted_at,
                 views: UsableViews::new(&self.materializer, &block.state, &compiled),
                 request: query.request.clone(),
                 block,

@@ -35,14 +35,14 @@ enum JobClass {
     Medium,
     /// A parallel job.
     Long,
-    /// A parallel job that belongs to an expensive query, or exceeds the memory of long jobs.
+    /// A parallel job that belongs to an expensive query.
     Wide,
 }
 
 struct ClassLimits {
     thread_name: &'static str,
-    /// Consensus and I/O run at 0.
-    niceness: i32,
+    /// Consensus and I/O run at 0. `None` is the kernel's idle policy.
+    niceness: Option<i32>,
     /// The share of the scheduler's memory.
     memory_tenths: u64,
     /// Set if each job uses all of the node's threads. A second such job uses the cores that the
@@ -56,12 +56,16 @@ pub struct JobCost {
     pub memory_bytes: u64,
     /// The CPU time of all missing pieces of the job's query. It is 0 for the steps that follow them.
     pub query_cpu_time: Duration,
+    /// How long the node has had the job's query. Its later steps do not queue behind newer queries.
+    pub query_age: Duration,
 }
 
 #[derive(Clone)]
 pub struct Scheduler(Arc<Shared>);
 
 struct Shared {
+    /// Deadlines count from this time.
+    origin: Instant,
     thread_count: usize,
     memory_budget_bytes: u64,
     state: Mutex<State>,
@@ -80,7 +84,7 @@ struct State {
 
 #[derive(Default)]
 struct ClassState {
-    queue: BTreeMap<(Instant, u64), (JobCost, oneshot::Sender<()>)>,
+    queue: BTreeMap<(Duration, u64), (JobCost, oneshot::Sender<()>)>,
     running_count: usize,
     running_bytes: u64,
 }
@@ -91,7 +95,7 @@ pub struct Ticket {
     requester: Identity,
     class: JobClass,
     cost: JobCost,
-    queue_key: (Instant, u64),
+    queue_key: (Duration, u64),
 }
 
 impl JobCost {
@@ -103,10 +107,10 @@ impl JobCost {
 impl JobClass {
     fn get_limits(self) -> ClassLimits {
         let (thread_name, niceness, memory_tenths, max_parallel_jobs) = match self {
-            Self::Short => ("short-proof", 3, 1, None),
-            Self::Medium => ("medium-proof", 6, 2, None),
-            Self::Long => ("long-proof", 10, 2, Some(2)),
-            Self::Wide => ("wide-proof", 14, 5, Some(2)),
+            Self::Short => ("short-proof", Some(3), 1, None),
+            Self::Medium => ("medium-proof", Some(6), 2, None),
+            Self::Long => ("long-proof", Some(10), 2, Some(2)),
+            Self::Wide => ("wide-proof", None, 5, Some(2)),
         };
         ClassLimits {
             thread_name,
@@ -117,9 +121,23 @@ impl JobClass {
     }
 }
 
+/// Under the idle policy a thread runs only on a core that nothing else needs. Unlike a nice value,
+/// it also makes the kernel wake other threads on such cores, and not on each other's.
+fn lower_thread_priority(niceness: Option<i32>) {
+    #[cfg(target_os = "linux")]
+    if niceness.is_none() {
+        use thread_priority::{NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy};
+        let policy = ThreadSchedulePolicy::Normal(NormalThreadSchedulePolicy::Idle);
+        let thread = thread_priority::thread_native_id();
+        _ = thread_priority::set_thread_priority_and_policy(thread, ThreadPriority::Min, policy);
+    }
+    _ = rustix::process::nice(niceness.unwrap_or(19));
+}
+
 impl Scheduler {
     pub fn new(thread_count: usize, memory_budget_bytes: u64) -> Self {
         Self(Arc::new(Shared {
+            origin: Instant::now(),
             thread_count,
             memory_budget_bytes,
             state: Mutex::default(),
@@ -164,7 +182,7 @@ impl Scheduler {
         requester: Identity,
         cost: JobCost,
     ) -> Result<(Ticket, oneshot::Receiver<()>), RpcError> {
-        let class = self.0.classify_job(cost);
+        let class = Shared::classify_job(cost);
         let cost = JobCost {
             memory_bytes: cost.memory_bytes.min(self.0.get_memory_limit(class)),
             ..cost
@@ -173,7 +191,8 @@ impl Scheduler {
         let backlog = state.backlogs.get(&requester).copied().unwrap_or_default() + cost.cpu_time;
         let thread_count = self.0.thread_count as u32;
         let delay = backlog.max(cost.query_cpu_time) / thread_count;
-        let queue_key = (Instant::now() + delay, state.next_sequence);
+        let deadline = (self.0.origin.elapsed() + delay).saturating_sub(cost.query_age);
+        let queue_key = (deadline, state.next_sequence);
         let queue = &mut state.classes[class as usize].queue;
         let delay = queue
             .range(..queue_key)
@@ -206,13 +225,12 @@ impl Scheduler {
 }
 
 impl Shared {
-    fn classify_job(&self, cost: JobCost) -> JobClass {
-        let fits_class = |class| cost.memory_bytes <= self.get_memory_limit(class);
+    fn classify_job(cost: JobCost) -> JobClass {
         if cost.is_short() {
             JobClass::Short
         } else if cost.cpu_time <= SERIAL_JOB_LIMIT {
             JobClass::Medium
-        } else if cost.query_cpu_time <= LONG_QUERY_LIMIT && fits_class(JobClass::Long) {
+        } else if cost.query_cpu_time <= LONG_QUERY_LIMIT {
             JobClass::Long
         } else {
             JobClass::Wide
@@ -265,7 +283,7 @@ impl Ticket {
                         .map_or(1, |_| self.shared.thread_count),
                 )
                 .thread_name(move |_| limits.thread_name.into())
-                .start_handler(move |_| _ = rustix::process::nice(limits.niceness))
+                .start_handler(move |_| lower_thread_priority(limits.niceness))
                 .build()
         };
         let idle_pool = idle_pools.lock().pop();
@@ -341,6 +359,7 @@ mod tests {
             cpu_time: Duration::from_secs(1),
             memory_bytes: 0,
             query_cpu_time: Duration::from_secs(20),
+            query_age: Duration::ZERO,
         };
         let mut wide = [(); 3].map(|()| scheduler.enqueue_job(Identity([1; 32]), cost).unwrap());
         assert!(wide[2].1.try_recv().is_err());

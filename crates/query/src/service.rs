@@ -32,8 +32,6 @@ pub(crate) struct QueryService {
     pub scheduler: Scheduler,
     pub slots: QuerySlots,
     pub failover: Failover,
-    /// Held by the one wide scan that this node coordinates at a time.
-    pub scan_lock: tokio::sync::Mutex<()>,
     pub billing: Arc<Billing>,
     pub metrics: Metrics,
     /// The pieces that this node proved, by [`PieceTask::cache_key`](crate::worker::PieceTask).
@@ -73,7 +71,6 @@ pub fn start_service(
         slots: QuerySlots::new(rayon::current_num_threads()),
         failover: Failover::new(context.genesis.max_faulty_clusters())
             .with_probes(context.pool.clone()),
-        scan_lock: Default::default(),
         metrics: Metrics::register(&mut context.metrics.lock()),
         proved_pieces: ProofCache::new(cache_bytes / 8 * 3),
         checked_pieces: ProofCache::new(cache_bytes / 2),

@@ -22,8 +22,10 @@ use crate::{
     worker::PieceTask,
 };
 
-/// The share of a view's pages that a coordinator expects a filter on its dimension to select.
-const ASSUMED_SELECTIVITY: f64 = 0.125;
+/// The least share of a view's pages that a coordinator expects a filter on its dimension to select.
+const MIN_SELECTIVITY: f64 = 0.125;
+/// Filters favor frequent values, so each code that passes counts as this many average ones.
+const ASSUMED_SKEW: f64 = 3.0;
 
 /// The views of a table that can answer a query.
 #[derive(Default)]
@@ -31,6 +33,8 @@ pub struct UsableViews {
     /// Each with the days within which a unit must lie.
     prepared: Vec<(Arc<PreparedView>, DayRange)>,
     pub bound: BTreeMap<ViewId, BoundView>,
+    /// The share of each view's pages that the query is expected to read.
+    selectivities: BTreeMap<ViewId, f64>,
 }
 
 /// A worker's choice for one piece.
@@ -52,6 +56,13 @@ impl UsableViews {
         let mut usable = Self::default();
         for view in materializer.list_views(state, query.table()) {
             if let Some((bound, days)) = query.bind_useful_view(&view.layout) {
+                let codes = view.layout.sort_column.zip(bound.filter().get_codes());
+                let selectivity = codes.map_or(1.0, |(column, codes)| {
+                    let code_count = query.table().head.get_dictionary(column).length.max(2);
+                    let share = ASSUMED_SKEW * codes.len() as f64 / f64::from(code_count);
+                    share.clamp(MIN_SELECTIVITY, 1.0)
+                });
+                usable.selectivities.insert(view.id, selectivity);
                 usable.bound.insert(view.id, bound);
                 usable.prepared.push((view, days));
             }
@@ -97,8 +108,8 @@ impl UsableViews {
     /// Estimates, from the state alone, the rows that a worker will prove for `units`.
     pub fn estimate_row_count(&self, geometry: Geometry, units: &[PieceUnit]) -> f64 {
         let estimate_rows = |unit: &Unit| {
-            let row_counts = self.list_candidates(unit).map(|(_, filter, attestation)| {
-                let share = filter.get_codes().map_or(1.0, |_| ASSUMED_SELECTIVITY);
+            let row_counts = self.list_candidates(unit).map(|(view, _, attestation)| {
+                let share = self.selectivities[&view.id];
                 let page_count = (f64::from(attestation.page_count) * share).ceil();
                 page_count * geometry.row_capacity(Level::Page) as f64
             });

@@ -100,7 +100,7 @@ impl From<tallyhouse_circuit::Cost> for JobCost {
         Self {
             cpu_time: Duration::from_nanos(cost.cpu_nanoseconds),
             memory_bytes: cost.memory_bytes,
-            query_cpu_time: Duration::ZERO,
+            ..Self::default()
         }
     }
 }
