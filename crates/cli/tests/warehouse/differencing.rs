@@ -129,6 +129,7 @@ async fn send_unclaimed_plan(fixture: &Fixture, plan: &QueryPlan) -> [Result<(),
         let table = fixture.read_table(&fixture.buyer).await;
         let nodes = fixture.list_coordinators(&table);
         let call = ProvePiece {
+            query_cpu_ms: 0,
             request: fixture
                 .sign_request(&fixture.buyer, &table, plan)
                 .request
