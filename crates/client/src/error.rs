@@ -4,11 +4,16 @@ use std::{fmt::Display, time::Duration};
 
 use tallyhouse_ledger::{CertificateError, ProofError, Rejection};
 use tallyhouse_rpc::{
-    AttemptError, FAILURE_PENALTY, FORGERY_PENALTY, RpcError, state_file::StateFileError,
+    AttemptError, FAILURE_PENALTY, FORGERY_PENALTY, OVERLOAD_PENALTY, RpcError,
+    state_file::StateFileError,
 };
 use tallyhouse_sql::{SqlError, SqlState};
 
 pub(crate) const DUPLICATE_TABLE_SQLSTATE: &str = "42P07";
+/// One node has too much work.
+pub(crate) const NODE_OVERLOADED_SQLSTATE: &str = "53300";
+/// More than `f` coordinators have too much work, and the statement will not be retried.
+pub(crate) const NETWORK_OVERLOADED_SQLSTATE: &str = "53000";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum ErrorKind {
@@ -114,6 +119,8 @@ impl AttemptError for ClientError {
     fn get_penalty(&self) -> Duration {
         if self.kind == ErrorKind::Verification {
             FORGERY_PENALTY
+        } else if self.sqlstate == NODE_OVERLOADED_SQLSTATE {
+            OVERLOAD_PENALTY
         } else {
             FAILURE_PENALTY
         }
@@ -129,6 +136,9 @@ impl From<RpcError> for ClientError {
         match error.kind {
             tallyhouse_rpc::ErrorKind::Invalid => Self::invalid(error),
             tallyhouse_rpc::ErrorKind::Denied => Self::denied(error),
+            tallyhouse_rpc::ErrorKind::Overloaded => {
+                Self::unavailable(error).with_sqlstate(NODE_OVERLOADED_SQLSTATE)
+            }
             _ => Self::unavailable(error),
         }
     }

@@ -22,6 +22,8 @@ pub(crate) type RemoteCatalog<'a> = RecordingCatalog<RemoteSource<'a>>;
 pub(crate) struct Attempt {
     pub delivery: Arc<Delivery>,
     pub minimum: HeaderMinimum,
+    /// The start of the statement.
+    pub start: Instant,
 }
 
 impl Attempt {
@@ -29,6 +31,7 @@ impl Attempt {
         Self {
             delivery: Arc::new(Delivery::new(&client.delivery_gate)),
             minimum: HeaderMinimum::default(),
+            start: Instant::now(),
         }
     }
 }
@@ -44,7 +47,11 @@ impl Client {
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        let Attempt { delivery, minimum } = attempt;
+        let Attempt {
+            delivery,
+            minimum,
+            start,
+        } = attempt;
         let start_ms = self.session().clock().now_ms();
         let (delivery, evaluate) = (&delivery, &evaluate);
         let attempt = |minimum| async move {
@@ -52,6 +59,7 @@ impl Client {
                 let attempt = Attempt {
                     delivery: delivery.clone(),
                     minimum,
+                    start,
                 };
                 let source = RemoteSource::new(self, attempt, deadline);
                 let catalog = Arc::new(RecordingCatalog::new(source, self.namespace()));

@@ -24,10 +24,11 @@ use tokio::{
 };
 
 use crate::{
-    Client, ClientError, Session, TableSnapshot,
+    Client, ClientError, ErrorKind, Session, TableSnapshot,
     catalog::{AnswerSource, PlanAnswer, compile_query, compute_plan_id},
     charge::Charge,
     delivery::Delivery,
+    error::{NETWORK_OVERLOADED_SQLSTATE, NODE_OVERLOADED_SQLSTATE},
     price_limit::PriceLimit,
     query::Attempt,
     session::CALL_TIMEOUT,
@@ -38,6 +39,9 @@ use crate::{
 /// A plan is also sent to the next coordinator after this delay. That one defers a hedge that is too
 /// early for the plan's cost, and workers merge equal requests.
 const COORDINATOR_HEDGE_DELAY: Duration = Duration::from_millis(700);
+/// A statement is retried on overloaded coordinators for its timeout divided by this. Retries until
+/// the timeout would only move the coordinators' queues into the clients.
+const OVERLOAD_TIMEOUT_DIVISOR: u32 = 10;
 /// Repair replaces a coordinator after 30 s of failed audits, so a cached list misses at most one
 /// round of replacements.
 const COORDINATOR_LIST_LIFETIME: Duration = Duration::from_secs(30);
@@ -121,6 +125,8 @@ pub(crate) struct RemoteSource<'a> {
     delivery: Arc<Delivery>,
     minimum: HeaderMinimum,
     deadline: Instant,
+    /// From this time on, overloaded coordinators end the statement.
+    overload_deadline: Instant,
     /// The first table that was read, and the height that it selected.
     header: Mutex<Option<(TableName, u64)>>,
     /// Read-locked by each plan that awaits its reply. No key is requested until all have one, since
@@ -131,7 +137,11 @@ pub(crate) struct RemoteSource<'a> {
 impl<'a> RemoteSource<'a> {
     pub fn new(
         client: &'a Client,
-        Attempt { delivery, minimum }: Attempt,
+        Attempt {
+            delivery,
+            minimum,
+            start,
+        }: Attempt,
         deadline: Instant,
     ) -> Self {
         Self {
@@ -142,6 +152,7 @@ impl<'a> RemoteSource<'a> {
             delivery,
             minimum,
             deadline,
+            overload_deadline: start + (deadline - start) / OVERLOAD_TIMEOUT_DIVISOR,
             header: Mutex::default(),
             pending_replies: RwLock::default(),
         }
@@ -286,8 +297,26 @@ impl<'a> RemoteSource<'a> {
                 }
             }
         }
-        let error =
-            ClientError::from_attempts(errors, self.session.genesis().max_faulty_clusters());
+        let max_faulty = self.session.genesis().max_faulty_clusters();
+        let overloads = Vec::from_iter(
+            errors
+                .iter()
+                .filter(|x| x.sqlstate == NODE_OVERLOADED_SQLSTATE)
+                .cloned(),
+        );
+        let error = ClientError::from_attempts(errors, max_faulty);
+        if let Some(overload) = overloads.get(max_faulty)
+            && error.kind == ErrorKind::Unavailable
+            && Instant::now() >= self.overload_deadline
+        {
+            let message = format!(
+                "{} coordinators are overloaded: {overload}",
+                overloads.len()
+            );
+            return Err(
+                ClientError::unavailable(message).with_sqlstate(NETWORK_OVERLOADED_SQLSTATE)
+            );
+        }
         if error.is_retryable() {
             self.caches.coordinators.invalidate(&table_id);
         }

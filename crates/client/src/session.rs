@@ -25,6 +25,7 @@ use tokio::time::Instant;
 
 use crate::{
     ClientError, ErrorKind,
+    error::NETWORK_OVERLOADED_SQLSTATE,
     high_water::{Advance, HighWaterMarks},
     tables::DictionaryCache,
 };
@@ -334,7 +335,7 @@ fn choose_read_nodes(genesis: &Genesis) -> Vec<NodeId> {
         .collect()
 }
 
-/// Repeats `attempt` until it succeeds, is refused, or `deadline` passes.
+/// Repeats `attempt` until it succeeds, is refused, reports an overloaded network, or `deadline` passes.
 pub async fn retry_until<T, F: Future<Output = Result<T, ClientError>>>(
     deadline: Instant,
     mut attempt: impl FnMut() -> F,
@@ -348,6 +349,11 @@ pub async fn retry_until<T, F: Future<Output = Result<T, ClientError>>>(
                 Err(error) if error.is_retryable() => {
                     let errors = last_error.take().into_iter().chain([error]);
                     last_error = errors.max_by_key(|error| error.kind);
+                    if let Some(error) =
+                        last_error.take_if(|x| x.sqlstate == NETWORK_OVERLOADED_SQLSTATE)
+                    {
+                        return Err(error);
+                    }
                 }
                 result => return result,
             }

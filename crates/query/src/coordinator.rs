@@ -38,6 +38,10 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(900);
 /// A client's hedge is deferred until the client has waited for the query's estimated CPU time, and
 /// at most for this long. A busy coordinator always defers it for this long.
 const MAX_HEDGE_DEFERRAL: Duration = Duration::from_secs(3);
+const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(50);
+/// New queries are refused beyond this. With a longer queue, a buyer's answers would be overtaken by
+/// those at the next release point and be proved again.
+const MAX_QUEUE_DELAY: Duration = Duration::from_millis(600);
 const MIN_PIECE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The CPU time of verifying a piece.
 const CHECK_TIME: Duration = Duration::from_millis(10);
@@ -80,8 +84,14 @@ impl QueryService {
                 tokio::time::sleep(latency.min(MAX_HEDGE_DEFERRAL).saturating_sub(waited)).await;
             }
         };
-        if self.slots.is_busy() {
+        if self.scheduler.measure_queue_delay() > BUSY_QUEUE_DELAY {
             defer_hedge(MAX_HEDGE_DEFERRAL).await;
+        }
+        let queue_delay = self.scheduler.measure_queue_delay();
+        if queue_delay > MAX_QUEUE_DELAY {
+            return Err(RpcError::overloaded(format!(
+                "short proofs have waited for {queue_delay:.1?}, and the node admits queries up to {MAX_QUEUE_DELAY:?}"
+            )));
         }
         let _slot = self.slots.acquire_slot(requester)?;
         let query = admit_query(&self.chain, &self.materializer, request)?;

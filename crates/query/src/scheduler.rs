@@ -150,6 +150,17 @@ impl Scheduler {
         cost.memory_bytes <= self.0.get_memory_limit(JobClass::Wide)
     }
 
+    /// Returns the longest time for which a short job has been waiting past its deadline. Unlike the
+    /// estimates of queued work, it reflects the speed that the node actually has.
+    pub fn measure_queue_delay(&self) -> Duration {
+        let state = self.0.state.lock();
+        let jobs = state.classes[JobClass::Short as usize].queue.iter();
+        let due_times = jobs.map(|((deadline, _), (cost, _))| *deadline + cost.query_age);
+        (due_times.min()).map_or(Duration::ZERO, |time| {
+            self.0.origin.elapsed().saturating_sub(time)
+        })
+    }
+
     /// Queues `job`, and returns its result. Dropping the future cancels a job that has not started.
     pub async fn run_job<T: Send + 'static>(
         &self,

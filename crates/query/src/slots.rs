@@ -32,11 +32,6 @@ impl QuerySlots {
         }
     }
 
-    /// Returns whether queries wait for the node's threads, so that more would slow the others.
-    pub fn is_busy(&self) -> bool {
-        self.used_counts.lock().values().sum::<usize>() > self.capacity / 8
-    }
-
     /// A requester gets a slot while it holds fewer than are free, so it never takes more than half.
     pub fn acquire_slot(&self, requester: Identity) -> Result<QuerySlot<'_>, RpcError> {
         let mut counts = self.used_counts.lock();

@@ -7,10 +7,12 @@ use parking_lot::Mutex;
 use tallyhouse_primitives::NodeId;
 use tokio::time::Instant;
 
-use crate::{Pool, RpcError, messages::chain::GetStatus};
+use crate::{ErrorKind, Pool, RpcError, messages::chain::GetStatus};
 
 /// How long a node is tried last after it failed, or after a later attempt finished before it.
 pub const FAILURE_PENALTY: Duration = Duration::from_secs(15);
+/// How long a node is tried last after it reported an overload, which soon passes.
+pub const OVERLOAD_PENALTY: Duration = Duration::from_secs(1);
 /// How long a node is tried last after its response failed verification.
 pub const FORGERY_PENALTY: Duration = Duration::from_secs(600);
 
@@ -52,7 +54,10 @@ struct Penalty {
 
 impl AttemptError for RpcError {
     fn get_penalty(&self) -> Duration {
-        FAILURE_PENALTY
+        match self.kind {
+            ErrorKind::Overloaded => OVERLOAD_PENALTY,
+            _ => FAILURE_PENALTY,
+        }
     }
 
     fn is_refusal(&self) -> bool {

@@ -25,7 +25,7 @@ pub use clock::Clock;
 pub use context::ServiceContext;
 pub use durability::sync_parent_directory;
 pub use error::{ErrorKind, RpcError};
-pub use failover::{AttemptError, FAILURE_PENALTY, FORGERY_PENALTY, Failover};
+pub use failover::{AttemptError, FAILURE_PENALTY, FORGERY_PENALTY, Failover, OVERLOAD_PENALTY};
 #[cfg(feature = "testing")]
 pub use local_chain::LocalChain;
 pub use misbehavior::{Misbehavior, MisbehaviorSwitch};

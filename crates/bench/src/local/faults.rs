@@ -251,6 +251,13 @@ fn copy_directory(source: &Path, destination: &Path) -> std::io::Result<()> {
     Ok(())
 }
 
+fn sync_files(directory: &Path) -> std::io::Result<()> {
+    fs::read_dir(directory)?.try_for_each(|entry| match entry?.path() {
+        path if path.is_dir() => sync_files(&path),
+        path => fs::File::open(path)?.sync_all(),
+    })
+}
+
 /// Inverts one byte of each file under `directory`. A running node may delete any of them meanwhile.
 fn corrupt_files(directory: &Path, rng: &mut impl RngExt) {
     for entry in fs::read_dir(directory).into_iter().flatten().flatten() {
@@ -416,6 +423,11 @@ impl FaultStep {
                     let result =
                         copy_directory(&directory, &directory.with_extension(SNAPSHOT_EXTENSION));
                     network.resume_nodes(&[*node]);
+                    // Writing the copy back during the timed load would stall every node's syncs.
+                    let result = result.and_then(|()| match self.offset_ms {
+                        None => sync_files(&directory.with_extension(SNAPSHOT_EXTENSION)),
+                        Some(_) => Ok(()),
+                    });
                     result.with_context(|| format!("cannot copy {}", directory.display()))
                 }),
             Action::Recover => recover_nodes(network, &nodes),
