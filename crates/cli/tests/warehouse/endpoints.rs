@@ -286,6 +286,7 @@ async fn an_extra_coordinator_gets_partial_results_only_once_its_cluster_stores_
     };
     let forward_plan = async |coordinator: NodeId, plan: &QueryPlan| {
         let call = ProvePiece {
+            query_cpu_ms: 0,
             request: Arc::new(sign_call(coordinator, plan).await.request),
             piece: TAIL_PIECE,
         };
