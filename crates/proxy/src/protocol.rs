@@ -240,8 +240,15 @@ impl QueryParser for Connection {
     where
         C: ClientInfo + Unpin + Send + Sync,
     {
-        if split_statements(sql).map_err(convert_error)?.is_empty() {
-            return Ok(None);
+        match split_statements(sql).map_err(convert_error)?.len() {
+            0 => return Ok(None),
+            1 => {}
+            count => {
+                let message = format!("a prepared statement has {count} commands, expected 1");
+                return Err(convert_error(
+                    ClientError::invalid(message).with_sqlstate("42601"),
+                ));
+            }
         }
         let request = Request::parse(sql).map_err(convert_error)?;
         let types = types
@@ -318,6 +325,10 @@ impl ExtendedQueryHandler for QueryHandler {
             description,
         } = &portal.statement.statement;
         self.0.record_statement_name(&portal.statement.id);
+        if description.columns.is_empty() {
+            // The library would run a portal without rows again at each Execute.
+            socket.portal_store().rm_portal(&portal.name);
+        }
         self.run_request(
             socket,
             request,

@@ -18,7 +18,7 @@ use pgwire::{
         cancel::{CancelHandler, DefaultCancelHandler},
         query::{ExtendedQueryHandler, SimpleQueryHandler},
     },
-    error::{PgWireError, PgWireResult},
+    error::{ErrorInfo, PgWireError, PgWireResult},
     messages::{PgWireBackendMessage, PgWireFrontendMessage},
     tokio::process_socket,
 };
@@ -151,10 +151,16 @@ impl StartupHandler for Authenticator {
         C::Error: fmt::Debug,
         PgWireError: From<C::Error>,
     {
-        match self {
+        let result = match self {
             Self::Password(handler) => handler.on_startup(socket, message).await,
             Self::Trust(handler) => handler.on_startup(socket, message).await,
-        }
+        };
+        // After any lesser error the library accepts queries, authenticated or not.
+        result.map_err(|error| {
+            let mut info = ErrorInfo::from(error);
+            info.severity = "FATAL".to_owned();
+            PgWireError::UserError(Box::new(info))
+        })
     }
 }
 
