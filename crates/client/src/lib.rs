@@ -9,6 +9,8 @@ mod delivery;
 mod error;
 mod high_water;
 mod listing;
+#[cfg(test)]
+mod lying_nodes;
 mod query;
 mod remote;
 mod response;

@@ -281,3 +281,27 @@ fn merge_terms(
         })
         .unzip()
 }
+
+#[cfg(test)]
+mod tests {
+    use tallyhouse_primitives::Geometry;
+
+    use super::*;
+    use crate::ProverKey;
+
+    /// A prover that knew the weights in advance could make two false equations cancel.
+    #[test]
+    fn every_weight_depends_on_every_equation() {
+        let key = ProverKey::generate(Geometry::SMALLEST).unwrap();
+        let derive_first_weight = |last_blinder| {
+            let mut batch = BatchVerifier::new(key.verifier_key());
+            batch.add_equality(&[], &[], Scalar::ZERO).unwrap();
+            batch.add_equality(&[], &[], last_blinder).unwrap();
+            batch.derive_weights().next()
+        };
+        assert_ne!(
+            derive_first_weight(Scalar::ZERO),
+            derive_first_weight(Scalar::ONE)
+        );
+    }
+}

@@ -80,6 +80,10 @@ fn verifier_key_decodes_only_valid_encodings() {
             "byte {index}"
         );
     }
+    // Another geometry with the same number of secrets.
+    let mut modified = bytes;
+    (modified[3], modified[4]) = (GEOMETRY.page_bits + 2, 0);
+    assert!(codec::decode::<VerifierKey>(&modified).is_err());
 }
 
 #[test]

@@ -199,6 +199,37 @@ fn cofactor_clearing_maps_the_curve_into_g1() {
     assert_eq!(cleared[10..], [G1Affine::identity(), expected.into()]);
 }
 
+/// blst normalizes the first 8 multiples of all bases of a short MSM with one inversion, which a
+/// point at infinity among them would corrupt. Order 3 does not decompress, and 11 is the next.
+#[test]
+fn bases_of_small_order_leave_the_g1_component_of_an_msm_unchanged() {
+    let mut order_three = [0; 48];
+    order_three[0] = 0x80;
+    assert!(decompress_points(&[CompressedPoint(order_three)]).is_err());
+    let encoding = hex::FromHex::from_hex(
+        "99b3e2c8c6bbf59d3c326b531fc1e639d29200c28624ac60\
+         4f251a12908c9b7f735318617f625954cc71cdf03229b1ef",
+    );
+    let torsion = CompressedPoint(encoding.unwrap()).decompress().unwrap();
+    let multiple: G1Projective = std::iter::repeat_n(G1Projective::from(torsion), 11).sum();
+    assert_eq!(multiple, G1Projective::identity());
+
+    let mut rng = ChaCha8Rng::seed_from_u64(9);
+    for count in [1, 2, 9, 31, 70] {
+        let (mut points, scalars) = (
+            generate_points(count, &mut rng),
+            generate_scalars(count, &mut rng),
+        );
+        let terms = points.iter().zip(&scalars).skip(1).step_by(2);
+        let expected = clear_cofactors(&[terms.map(|(point, value)| point * value).sum()]);
+        points.iter_mut().step_by(2).for_each(|x| *x = torsion);
+        let msm = Msm::new(&points[..], &scalars[..]);
+        for sum in [compute_msms(&[msm])[0], msm::portable::compute_msm(&msm)] {
+            assert_eq!(clear_cofactors(&[sum]), expected, "{count} bases");
+        }
+    }
+}
+
 #[test]
 fn pairing_products_follow_bilinearity() {
     let mut rng = ChaCha8Rng::seed_from_u64(7);

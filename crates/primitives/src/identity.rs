@@ -149,4 +149,13 @@ mod tests {
         signed.message = Amount(6);
         assert!(signed.verify_signature(&network).is_err());
     }
+
+    /// The neutral point, as key and as nonce, satisfies the equation for every message.
+    #[test]
+    fn a_key_of_small_order_signs_nothing() {
+        let (mut key, mut signature) = (Identity([0; 32]), Signature([0; 64]));
+        (key.0[0], signature.0[0]) = (1, 1);
+        let verdict = key.verify_signature(&Digest([1; 32]), &Amount(5), &signature);
+        assert!(verdict.is_err());
+    }
 }

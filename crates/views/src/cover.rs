@@ -303,6 +303,22 @@ mod tests {
                     replacements.push(vec![Node::Pruned(summary)]);
                     summary.bounds.max_code = 0;
                     replacements.push(vec![Node::Pruned(summary)]);
+                    for (vector, byte) in [(2, 0), (3, 1)] {
+                        let mut commitment = part.find_commitment(3).unwrap();
+                        commitment.0[0] ^= byte;
+                        let mut forged = part.clone();
+                        for node in &mut forged.vectors.0 {
+                            if let Node::Leaf(leaf) = node {
+                                *leaf = (vector, commitment);
+                            }
+                        }
+                        replacements.push(vec![Node::Leaf(forged)]);
+                    }
+                    // A part before the tree, which would be counted twice.
+                    let mut cover = honest.clone();
+                    cover.tree.0.insert(0, node.clone());
+                    let verdict = verify_cover(&tree, &cover, &filter);
+                    assert_eq!(verdict, Err(CoverError::Malformed));
                     part.level = Level::Block;
                     replacements.push(vec![Node::Leaf(part)]);
                 }

@@ -110,7 +110,7 @@ impl<'a> Wire<'a> {
     }
 
     /// Proves that the value lies exactly within `bounds`.
-    fn assert_within(self, bounds: Interval) {
+    pub(super) fn assert_within(self, bounds: Interval) {
         (self - bounds.min).assert_small(bounds.get_span());
         (-self + bounds.max).assert_small(bounds.get_span());
     }
@@ -221,7 +221,7 @@ impl<'a> Wire<'a> {
     /// Proves `|self * factor| <= max_product` over the integers, where the product of the two
     /// bounds exceeds the field. It extends a prefix of `self` by a few bits at a time, so that no
     /// step can wrap.
-    fn assert_exact_product(self, factor: Self, max_product: I256) {
+    pub(super) fn assert_exact_product(self, factor: Self, max_product: I256) {
         let step_bits = 251u32.saturating_sub(count_bits(max_product)).clamp(1, 24);
         let step_count = count_bits(self.bounds.get_magnitude()).div_ceil(step_bits);
         let mut previous: Option<Self> = None;

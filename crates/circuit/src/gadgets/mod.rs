@@ -7,6 +7,8 @@ mod functions;
 mod groups;
 mod order;
 mod slots;
+#[cfg(test)]
+mod tests;
 
 pub(crate) use aggregation::RowLocator;
 pub(crate) use extremes::{Direction, ExtremeSource, prove_extreme};

@@ -8,7 +8,7 @@ mod narrowing;
 pub(crate) mod outputs;
 mod rollup;
 mod scan;
-mod secret;
+pub(crate) mod secret;
 mod staging;
 mod statement;
 

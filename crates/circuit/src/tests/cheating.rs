@@ -196,6 +196,12 @@ fn a_percentile_cannot_be_off_by_one_rank() {
     for rows in [&[1, 5, 7], &[3, 5, 7], &[2, 6, 7], &[2, 4, 7]] {
         assert_rejected(&plan, Stage::Final, &select(rows), OUT_OF_RANGE);
     }
+    // The row before the median, with a lower end that takes in the median's position.
+    let widened: &[Replacement] = &[
+        ("selected row", 0, &[1, 5, 7]),
+        ("selected entry", 2, &[6, 2, 0]),
+    ];
+    assert_rejected(&plan, Stage::Final, widened, "on bus");
     let unsorted: &[Replacement] = &[
         ("group key", 1, &[-9, 7, 5, 11, 13, 1, 2, 100]),
         ("group sum", 2, &[1, 2, 1, 1, 1, 1, 1, 1]),

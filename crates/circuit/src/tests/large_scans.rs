@@ -151,6 +151,8 @@ fn build_coarse_table() -> TestTable {
     let get_dwell = |row| match row {
         0 => Some(-5),
         1 => Some(7 * 2048 + 9),
+        // Exact, and in the cell that row 1 falls into without its mark.
+        2 => Some(7 * 2048 + 3),
         _ => Some(2048 + row * 7919 % (6 * 2048)).filter(|_| row % 50 != 0),
     };
     let rows = Vec::from_iter((0..8 * UNIT_ROWS).map(|row| (1, get_dwell(row))));

@@ -1,6 +1,7 @@
 //! Tests against the reference executor, and against provers that cheat.
 
 mod cheating;
+pub(crate) mod claims;
 mod completeness;
 mod fixture;
 mod generator;

@@ -6,7 +6,7 @@ mod encoder;
 mod lane_choice;
 mod load;
 mod outcome;
-mod receipt;
+pub(crate) mod receipt;
 mod sender;
 mod stream;
 mod window;

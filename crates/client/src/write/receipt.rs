@@ -14,7 +14,7 @@ use crate::{ClientError, Session, session::CALL_TIMEOUT};
 pub(super) type SessionMark = tallyhouse_ledger::Session;
 
 /// A write session and its lane at one finalized header.
-pub(super) struct ProvenSession {
+pub(crate) struct ProvenSession {
     pub header: Header,
     /// `None` if the table has been dropped.
     pub head: Option<TableHead>,
@@ -82,7 +82,7 @@ fn verify_receipt(
 ///
 /// With a positive `request.wait_ms`, the state has more saved batches or a later epoch than
 /// `request`. A node cannot stall the writer with valid proofs that show no change.
-pub(super) async fn fetch_receipt(
+pub(crate) async fn fetch_receipt(
     session: &Session,
     request: GetReceipt,
     hedge_delay: Duration,

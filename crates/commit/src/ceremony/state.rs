@@ -214,6 +214,7 @@ mod tests {
     use tallyhouse_curve::{G2Projective, Group};
 
     use super::*;
+    use crate::ceremony::MAX_NAME_LENGTH;
 
     const GEOMETRY: Geometry = Geometry::SMALLEST;
 
@@ -280,6 +281,16 @@ mod tests {
             file.contributions[1].g1_secrets[0] = CompressedPoint::IDENTITY
         });
         assert_rejected("1791 monomials", &|file| file.monomials.truncate(1791));
+        assert_rejected("G2 secrets, expected", &|file| _ = file.g2_secrets.pop());
+        assert_rejected("responses, expected", &|file| {
+            file.contributions[0].responses.clear()
+        });
+        assert_rejected("bytes of a name", &|file| {
+            file.contributions[0].name = "x".repeat(MAX_NAME_LENGTH + 1)
+        });
+        assert_rejected("contributions exceed", &|file| {
+            file.contributions = vec![other.contributions[0].clone(); MAX_CONTRIBUTION_COUNT + 1]
+        });
         assert_rejected("not supported", &|file| file.geometry.page_bits = 200);
         assert_rejected("contribution 0", &|file| {
             file.contributions[0].name.push('x')
@@ -292,5 +303,27 @@ mod tests {
             file.contributions.extend(other.contributions.clone());
             (file.g2_secrets, file.monomials) = (other.g2_secrets.clone(), other.monomials.clone());
         });
+    }
+
+    #[test]
+    fn a_receipt_covers_its_contribution_and_the_earlier_ones() {
+        let contributions = run_ceremony(&[1, 2]).contributions;
+        let compute_digest = |index: usize, transcript| {
+            let receipt = contributions[index].compute_receipt(Digest([transcript; 32]));
+            receipt.digest
+        };
+        assert_ne!(compute_digest(0, 0), compute_digest(1, 0));
+        assert_ne!(compute_digest(0, 0), compute_digest(0, 1));
+    }
+
+    #[test]
+    fn a_ceremony_is_limited_in_geometry_and_length() {
+        let mut geometry = GEOMETRY;
+        geometry.page_bits = 1;
+        assert!(CeremonyFile::new(geometry).is_err());
+        let mut state = run_ceremony(&[1]).verify_state().unwrap();
+        state.contributions = vec![state.contributions[0].clone(); MAX_CONTRIBUTION_COUNT];
+        let outcome = state.add_contribution("name", &mut ChaCha8Rng::seed_from_u64(2));
+        assert!(matches!(outcome, Err(CeremonyError::LimitExceeded { .. })));
     }
 }

@@ -42,11 +42,11 @@ const GEOMETRY: Geometry = Geometry {
 };
 /// Two segments, a block, a page and a partial page.
 const ROW_COUNT: i64 = 2 * 4_096 + 1_024 + 300;
-static KEY: LazyLock<ProverKey> = LazyLock::new(|| ProverKey::generate(GEOMETRY).unwrap());
+pub static KEY: LazyLock<ProverKey> = LazyLock::new(|| ProverKey::generate(GEOMETRY).unwrap());
 
 pub struct Fixture {
-    chain: TestChain,
-    table: Table,
+    pub chain: TestChain,
+    pub table: Table,
     rows: EncodedRows,
     store: Store,
     units: Vec<Unit>,

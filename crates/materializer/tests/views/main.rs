@@ -4,3 +4,4 @@ mod answers;
 mod exchange;
 mod fixture;
 mod forgeries;
+mod verification;

@@ -1,5 +1,6 @@
 //! Tests of whole proofs, on the smallest geometry.
 
+mod binding;
 mod completeness;
 mod generator;
 mod instance;

@@ -24,7 +24,14 @@ fn add_lookup(program: &mut Program, index: Expr, length: i64) {
 
 #[test]
 fn the_verifier_refuses_invalid_programs() {
-    let cases: [(Change, &str); 21] = [
+    let cases: [(Change, &str); 22] = [
+        (
+            |p| {
+                let key = p.tables[0].interactions[0].key[0];
+                p.tables[0].add(key, create_foreign_expression());
+            },
+            "another table",
+        ),
         (|p| p.tables[0].row_bits = 2, "expected at least 3"),
         (|p| p.tables[0].row_bits = u32::MAX, "row_bits is"),
         (
@@ -196,4 +203,91 @@ fn the_digest_depends_on_public_values_but_not_on_their_storage_width() {
     });
     assert_eq!(narrow, wide);
     assert_ne!(narrow, other);
+}
+
+#[test]
+fn every_size_limit_is_enforced() {
+    fn add_lookups(program: &mut Program, lengths: impl Iterator<Item = usize>) {
+        let index = program.tables[0].interactions[0].key[0];
+        for values in lengths.map(|length| IntVector::U8(vec![0; length]).into()) {
+            add_column(program, Column::Lookup { index, values });
+        }
+    }
+    fn repeat_table(program: &mut Program, count: usize, edit: fn(&mut Table)) {
+        let mut table = Table::new("repeated", MIN_ROW_BITS);
+        edit(&mut table);
+        program.tables = vec![table; count];
+    }
+    let cases: [(Change, &str); 10] = [
+        (
+            |p| repeat_table(p, limits::TABLE_COUNT + 1, |_| ()),
+            "the table count",
+        ),
+        (
+            |p| p.inputs.resize(limits::VECTOR_COUNT, Vec::new()),
+            "the vector count",
+        ),
+        (
+            |p| {
+                repeat_table(p, limits::COLUMN_COUNT / 16 / 2 + 1, |table| {
+                    for value in 0..32 {
+                        table.add_column(Column::Explicit(create_integers([value]).into()));
+                    }
+                })
+            },
+            "the column count",
+        ),
+        (
+            |p| {
+                repeat_table(p, 1, |table| {
+                    (0..=limits::NODE_COUNT as u64).for_each(|x| _ = table.add_constant(x))
+                })
+            },
+            "the node count",
+        ),
+        (
+            |p| p.tables[0].interactions = vec![p.tables[0].interactions[0].clone(); 1 << 15],
+            "the term count",
+        ),
+        (
+            |p| {
+                p.tables.clear();
+                p.witnesses[0].row_count = limits::UNIT_COUNT * PAGE;
+            },
+            "the unit count",
+        ),
+        (
+            |p| {
+                p.tables[1].row_bits = limits::ROW_BITS as u32;
+                p.tables[1].interactions = vec![p.tables[1].interactions[0].clone(); 4];
+            },
+            "the leaf count",
+        ),
+        (
+            |p| {
+                p.tables.truncate(1);
+                add_lookups(p, 1..=limits::LOOKUP_COUNT);
+            },
+            "the look-up count",
+        ),
+        (
+            |p| add_lookups(p, [limits::LOOKUP_LENGTH + 1].into_iter()),
+            "a look-up's length",
+        ),
+        (
+            |p| add_lookups(p, (0..17).map(|x| limits::LOOKUP_LENGTH - x)),
+            "the public value count",
+        ),
+    ];
+    let example = create_example().program;
+    for (change, expected) in cases {
+        let mut program = example.clone();
+        change(&mut program);
+        let message = program.validate(GEOMETRY).unwrap_err().to_string();
+        assert!(message.contains(expected), "`{message}` lacks `{expected}`");
+    }
+    let mut geometry = GEOMETRY;
+    geometry.page_bits = 1;
+    let expected = ProgramError::UnsupportedGeometry(geometry);
+    assert_eq!(example.validate(geometry), Err(expected));
 }

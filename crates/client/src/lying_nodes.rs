@@ -1,0 +1,318 @@
+//! The client against a network in which every node sends the same false or late reply.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use serde::Serialize;
+use tallyhouse_circuit::prove_final;
+use tallyhouse_commit::ProverKey;
+use tallyhouse_ledger::{
+    BatchInfo, LaneId, SessionId, State, StateQuery, StateReader, TableId,
+    testing::{TestChain, build_genesis_config, derive_user_key},
+};
+use tallyhouse_primitives::{Digest, Geometry, NodeId, codec};
+use tallyhouse_rpc::{
+    Clock, Pool, Rpc, RpcError, Transport,
+    messages::{
+        ingest::{GetReceipt, ReceiptProof},
+        query::{AnswerQuery, QueryReply},
+        state::{HeaderChoice, ReadState, StateEvidence},
+    },
+};
+use tallyhouse_schema::{Column, DataType, DayRange, Role, TableSchema};
+use tallyhouse_verifier::{ANSWER_FORMAT_VERSION, Answer, CompiledQuery};
+use tempfile::TempDir;
+
+use crate::{
+    Client, ClientError, ErrorKind, QueryResponse, SavedAnswer, Session, StatementOptions,
+    high_water::HighWaterMarks, write::receipt::fetch_receipt,
+};
+
+const LANE: LaneId = LaneId::Stream(0);
+const SESSION: SessionId = SessionId {
+    expires_at_ms: SessionId::NEVER_EXPIRES,
+    nonce: [0; 16],
+};
+
+/// Answers from the last block of `chain`, whatever header a request asks for.
+struct Network {
+    chain: TestChain,
+    key: ProverKey,
+    /// The state before the last block, which saves the first batch of [`SESSION`] in table `c`.
+    parent: State,
+    clock: Clock,
+    directory: TempDir,
+    edits: Edits,
+    query_count: Mutex<usize>,
+}
+
+#[derive(Clone, Copy)]
+struct Edits {
+    evidence: fn(&mut StateEvidence),
+    receipt: fn(&mut ReceiptProof),
+    /// Runs while a query is being answered.
+    during_query: fn(&Network),
+}
+
+const HONEST: Edits = Edits {
+    evidence: |_| (),
+    receipt: |_| (),
+    during_query: |_| (),
+};
+
+fn encode_reply(reply: impl Serialize) -> Bytes {
+    codec::encode(&Ok::<_, RpcError>(reply)).into()
+}
+
+impl Network {
+    /// Returns a client of a network with the empty tables `a` and `b`, and the table `c`.
+    fn start(edits: Edits) -> (Arc<Self>, Client) {
+        let (key, owner) = (
+            ProverKey::generate(Geometry::SMALLEST).unwrap(),
+            derive_user_key(0),
+        );
+        let mut config = build_genesis_config(4, 1);
+        config.verifier_key = codec::encode(key.verifier_key());
+        let mut chain = TestChain::from_config(config);
+        let schema = TableSchema::new(vec![Column::new("x", DataType::Integer, Role::Measure)]);
+        let [.., table] =
+            ["a", "b", "c"].map(|name| chain.create_table(&owner, name, schema.clone().unwrap()));
+        let batch = BatchInfo {
+            writer: owner.identity(),
+            session: SESSION,
+            sequence: 0,
+            content_digest: Digest::default(),
+            row_count: 1,
+        };
+        let (parent, mut lane) = (
+            chain.state.clone(),
+            chain.state.get_lane(table, LANE).unwrap(),
+        );
+        let chunk = chain.build_synthetic_chunk(&mut lane, vec![batch], |_| DayRange::EMPTY);
+        chain.commit_record(chain.certify_chunk(chunk)).unwrap();
+        let network = Arc::new(Self {
+            clock: Clock::from_tokio_time(chain.state.header().timestamp_ms),
+            directory: TempDir::new().unwrap(),
+            query_count: Mutex::default(),
+            chain,
+            key,
+            parent,
+            edits,
+        });
+        let (genesis, namespace) = (network.chain.genesis.clone(), owner.identity());
+        let pool = Pool::from_transport(network.clone());
+        let session = Session::new(genesis, pool, owner, network.directory.path());
+        let session = Arc::new(session.with_clock(network.clock.clone()));
+        (network, Client::new(session, namespace).unwrap())
+    }
+
+    fn prove_state(&self, request: ReadState) -> StateEvidence {
+        let mut evidence = StateEvidence {
+            certified: self.chain.certify_head(),
+            proof: self.chain.state.prove(&request.queries).unwrap(),
+        };
+        (self.edits.evidence)(&mut evidence);
+        evidence
+    }
+
+    fn prove_receipt(&self, request: GetReceipt) -> ReceiptProof {
+        let GetReceipt {
+            table,
+            lane,
+            writer,
+            session,
+            ..
+        } = request;
+        let session = StateQuery::Session {
+            table,
+            writer,
+            session,
+        };
+        let queries = [session, StateQuery::Lane { table, lane }];
+        let mut receipt = ReceiptProof {
+            certified: self.chain.certify_head(),
+            proof: self.chain.state.prove(&queries).unwrap(),
+            parent: Some((*self.parent.header(), self.parent.prove(&queries).unwrap())),
+        };
+        (self.edits.receipt)(&mut receipt);
+        receipt
+    }
+
+    /// Answers a query on an empty table, which needs no pieces.
+    fn prove_answer(&self, call: AnswerQuery) -> QueryReply {
+        *self.query_count.lock() += 1;
+        (self.edits.during_query)(self);
+        let (request, state) = (call.request.message, &self.chain.state);
+        let table = state.get_table(request.table).unwrap();
+        let query = CompiledQuery::new(&self.chain.genesis, &table, &request.plan).unwrap();
+        let (result, final_proof) =
+            prove_final(&self.key, query.circuit(), &query.context().0, &[]).unwrap();
+        let answer = Answer {
+            format_version: ANSWER_FORMAT_VERSION,
+            manifest: state.prove_manifest(query.manifest_query()).unwrap(),
+            vectors: query.manifest_query().vectors.clone(),
+            views: Default::default(),
+            pieces: Vec::new(),
+            result,
+            long_texts: Vec::new(),
+            final_proof,
+        };
+        QueryReply {
+            answer: codec::encode(&answer).into(),
+            voucher: None,
+            ticket: None,
+        }
+    }
+}
+
+impl Transport for Network {
+    fn send_request(
+        &self,
+        _: NodeId,
+        method: &'static str,
+        body: Bytes,
+        _: usize,
+    ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
+        let reply = match method {
+            ReadState::METHOD => Ok(encode_reply(
+                self.prove_state(codec::decode(&body).unwrap()),
+            )),
+            GetReceipt::METHOD => Ok(encode_reply(
+                self.prove_receipt(codec::decode(&body).unwrap()),
+            )),
+            AnswerQuery::METHOD => Ok(encode_reply(
+                self.prove_answer(codec::decode(&body).unwrap()),
+            )),
+            _ => Err(RpcError::unavailable(method)),
+        };
+        Box::pin(async { reply })
+    }
+}
+
+async fn run_query(client: &Client, sql: &str) -> Result<QueryResponse, ClientError> {
+    client.query(sql, &StatementOptions::default()).await
+}
+
+async fn get_query_error(edits: Edits) -> ErrorKind {
+    let (_, client) = Network::start(edits);
+    let outcome = run_query(&client, "SELECT count(*) FROM a").await;
+    outcome.expect_err("the answer was delivered").kind
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_state_needs_a_certificate_and_the_requested_header() {
+    let forged_time = Edits {
+        evidence: |x| x.certified.header.timestamp_ms += 1,
+        ..HONEST
+    };
+    assert_eq!(get_query_error(forged_time).await, ErrorKind::Verification);
+
+    let (network, client) = Network::start(HONEST);
+    let header = *network.chain.state.header();
+    let choose_latest = |is_release_point, min_height, min_timestamp_ms| HeaderChoice::Latest {
+        is_release_point,
+        min_height,
+        min_timestamp_ms,
+    };
+    for (choice, is_accepted) in [
+        (
+            choose_latest(false, header.height, header.timestamp_ms),
+            true,
+        ),
+        (choose_latest(false, header.height + 1, 0), false),
+        (choose_latest(false, 0, header.timestamp_ms + 1), false),
+        (choose_latest(true, 0, 0), false),
+        (HeaderChoice::AtHeight(header.height - 1), false),
+    ] {
+        let read = client
+            .session()
+            .read_state(choice, Vec::new(), |_| ())
+            .await;
+        assert_eq!(read.is_ok(), is_accepted, "{choice:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_that_expires_or_is_overtaken_on_its_way_is_not_delivered() {
+    let overtake = |network: &Network| {
+        let (genesis, state) = (&network.chain.genesis, &network.chain.state);
+        let directory = (network.directory.path()).join(genesis.network_id().to_string());
+        let mut head = state.get_table_head(TableId(0)).unwrap().clone();
+        head.version += 1;
+        let marks = HighWaterMarks::new(directory);
+        marks
+            .advance_marks(state.header().height + 1, &[head])
+            .unwrap();
+    };
+    let events: [fn(&Network); 2] = [|network| network.clock.add_offset(9_001), overtake];
+    for during_query in events {
+        let edits = Edits {
+            during_query,
+            ..HONEST
+        };
+        assert_eq!(get_query_error(edits).await, ErrorKind::Unavailable);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_plan_and_table_of_a_query_has_its_own_answer() {
+    let (network, client) = Network::start(HONEST);
+    let sql = "SELECT count(*) FROM a UNION ALL SELECT count(*) FROM b \
+               UNION ALL SELECT count(x) FROM a";
+    run_query(&client, sql).await.unwrap();
+    assert_eq!(*network.query_count.lock(), 3);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_saved_answer_needs_its_checksum_network_and_certificate() {
+    let (network, client) = Network::start(HONEST);
+    let response = run_query(&client, "SELECT count(*) FROM a").await.unwrap();
+    let (saved, genesis) = (response.saved_answer.unwrap(), &network.chain.genesis);
+    assert!(saved.verify(genesis).await.is_ok());
+    let flip_bit = |mut bytes: Vec<u8>, part: &[u8]| {
+        let start = bytes.windows(part.len()).position(|x| x == part).unwrap();
+        bytes[start] ^= 0x20;
+        bytes
+    };
+    assert!(SavedAnswer::from_bytes(&flip_bit(saved.to_bytes(), b"SELECT")).is_err());
+    let signature = network.chain.certify_head().finalization.signature;
+    for part in [&genesis.network_id().0[..], &signature] {
+        let changed: SavedAnswer = codec::decode(&flip_bit(codec::encode(&saved), part)).unwrap();
+        let error = changed.verify(genesis).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Verification);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_receipt_needs_a_certificate_its_own_parent_and_progress() {
+    let fetch = async |receipt, change_request: fn(&mut GetReceipt)| {
+        let (_, client) = Network::start(Edits { receipt, ..HONEST });
+        let mut request = GetReceipt {
+            table: TableId(2),
+            lane: LANE,
+            writer: client.namespace(),
+            session: SESSION,
+            saved_count: 0,
+            epoch: 0,
+            min_height: 0,
+            wait_ms: 1_000,
+        };
+        change_request(&mut request);
+        let proven = fetch_receipt(client.session(), request, Duration::from_secs(1)).await;
+        (proven.map(|proven| proven.mark.next_sequence)).map_err(|error| error.kind)
+    };
+    assert_eq!(fetch(|_| (), |_| ()).await, Ok(1));
+    let forgeries: [fn(&mut ReceiptProof); 2] = [
+        |x| x.certified.header.timestamp_ms += 1,
+        |x| x.parent.as_mut().unwrap().0.timestamp_ms += 1,
+    ];
+    for forgery in forgeries {
+        assert_eq!(fetch(forgery, |_| ()).await, Err(ErrorKind::Verification));
+    }
+    let later_requests: [fn(&mut GetReceipt); 2] = [|x| x.min_height = 99, |x| x.saved_count = 1];
+    for change in later_requests {
+        assert_eq!(fetch(|_| (), change).await, Err(ErrorKind::Unavailable));
+    }
+}

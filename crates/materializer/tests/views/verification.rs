@@ -1,0 +1,125 @@
+//! The steps of `verify_answer` that no change to a cover reaches.
+
+use std::{
+    cell::{self, RefCell},
+    collections::BTreeMap,
+};
+
+use tallyhouse_circuit::VerifiedPiece;
+use tallyhouse_commit::CompressedPoint;
+use tallyhouse_ledger::{Table, TableId, ViewId, testing::TestChain};
+use tallyhouse_plan::{Aggregate, Cell, Expr, QueryPlan, ViewDefinition};
+use tallyhouse_primitives::{Digest, codec};
+use tallyhouse_verifier::{Answer, AnswerError, CompiledQuery, PieceCache, verify_answer};
+use tallyhouse_views::{LayoutError, ViewLayout};
+
+use crate::fixture::*;
+
+#[derive(Default)]
+struct Cache {
+    pieces: RefCell<BTreeMap<Digest, VerifiedPiece>>,
+    hit_count: cell::Cell<usize>,
+}
+
+impl PieceCache for Cache {
+    fn get_piece(&self, key: &Digest) -> Option<VerifiedPiece> {
+        let piece = self.pieces.borrow().get(key).cloned();
+        piece.inspect(|_| self.hit_count.update(|count| count + 1))
+    }
+
+    fn insert_piece(&self, key: Digest, piece: VerifiedPiece) {
+        self.pieces.borrow_mut().insert(key, piece);
+    }
+}
+
+fn count_port(port: i64) -> QueryPlan {
+    let aggregates = vec![Aggregate::COUNT_ROWS];
+    build_plan(test_codes(PORT, [port]), Vec::new(), aggregates)
+}
+
+/// Replaces the last point of `proof`, which only the batch of openings reads.
+fn break_opening<T: serde::Serialize + serde::de::DeserializeOwned>(proof: &mut T) {
+    let mut bytes = codec::encode(proof);
+    *bytes.last_chunk_mut().unwrap() = CompressedPoint::IDENTITY.0;
+    *proof = codec::decode(&bytes).unwrap();
+}
+
+#[test]
+fn every_part_of_an_answer_is_checked_even_if_its_pieces_are_cached() {
+    let (fixture, plan, cache) = (Fixture::new(false), count_port(3), Cache::default());
+    let honest = fixture.prove_answer(&plan, |_| None);
+    let verify = |query: &CompiledQuery, change: &dyn Fn(&mut Answer)| {
+        let mut answer = honest.clone();
+        change(&mut answer);
+        let (header, bytes) = (fixture.chain.state.header(), codec::encode(&answer));
+        verify_answer(KEY.verifier_key(), header, query, &bytes, &cache)
+    };
+    let query = fixture.compile_query(&plan);
+    let reject = |change: &dyn Fn(&mut Answer)| verify(&query, change).unwrap_err();
+
+    let error = reject(&|x| break_opening(&mut x.pieces[0].proof));
+    assert!(matches!(error, AnswerError::Opening(_)), "{error}");
+    assert!(cache.pieces.borrow().is_empty());
+    let result = verify(&query, &|_| ()).unwrap().result;
+    assert_eq!(result, fixture.execute_reference(&plan));
+    assert_eq!(cache.pieces.borrow().len(), 1);
+
+    for error in [
+        reject(&|x| break_opening(&mut x.pieces[0].proof)),
+        reject(&|x| break_opening(&mut x.final_proof)),
+    ] {
+        assert!(matches!(error, AnswerError::Opening(_)), "{error}");
+    }
+    let error = reject(&|x| x.result.rows[0].cells[0] = Cell::Value(1.into()));
+    assert!(matches!(error, AnswerError::Circuit(_)), "{error}");
+    let error = reject(&|x| _ = x.pieces[0].unit_indexes.pop());
+    assert!(matches!(error, AnswerError::OmittedUnit(_)), "{error}");
+    let error = reject(&|x| x.long_texts.push("x".repeat(40)));
+    assert!(matches!(error, AnswerError::WrongTexts), "{error}");
+
+    // The same proof for another filter must miss the cache.
+    assert!(cache.hit_count.take() > 0);
+    assert!(verify(&fixture.compile_query(&count_port(4)), &|_| ()).is_err());
+    assert_eq!(cache.hit_count.get(), 0);
+
+    let mut table = fixture.table.clone();
+    table.head.version += 1;
+    let other_version = CompiledQuery::new(&fixture.chain.genesis, &table, &plan).unwrap();
+    let error = verify(&other_version, &|_| ()).unwrap_err();
+    assert!(matches!(error, AnswerError::WrongCommitment { .. }));
+}
+
+#[test]
+fn the_number_of_views_in_an_answer_is_limited() {
+    let (fixture, plan) = (Fixture::new(false), count_port(3));
+    let mut answer = fixture.prove_answer(&plan, |views| views.first().copied());
+    let layout = &fixture.views[0].0.layout;
+    (answer.views).extend((100..116).map(|id| (ViewId(id), layout.clone())));
+    let error = fixture.verify_answer(&plan, &answer).unwrap_err();
+    assert!(matches!(error, AnswerError::TooManyViews { .. }), "{error}");
+
+    let (geometry, schema) = (KEY.geometry(), &fixture.table.definition.schema);
+    let on_measure = ViewDefinition::for_index(String::new(), DWELL);
+    let layout = ViewLayout::new(geometry, schema, &on_measure);
+    assert_eq!(layout, Err(LayoutError::NotDimension));
+}
+
+#[test]
+fn the_context_of_the_final_proof_names_the_whole_question() {
+    let (fixture, plan) = (Fixture::new(false), count_port(3));
+    let expected = fixture.compile_query(&plan).context();
+    let changes: [fn(&mut Table, &mut QueryPlan); 4] = [
+        |table, _| table.id = TableId(9),
+        |table, _| table.head.days.last += 1,
+        |table, _| table.head.dictionaries.get_mut(&PORT).unwrap().digest = Digest::default(),
+        |_, plan| plan.filter = Expr::TRUE,
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        let (mut table, mut plan) = (fixture.table.clone(), plan.clone());
+        change(&mut table, &mut plan);
+        let query = CompiledQuery::new(&fixture.chain.genesis, &table, &plan).unwrap();
+        assert_ne!(query.context(), expected, "change {index}");
+    }
+    let elsewhere = CompiledQuery::new(&TestChain::new(5, 1).genesis, &fixture.table, &plan);
+    assert_ne!(elsewhere.unwrap().context(), expected);
+}
