@@ -3,7 +3,8 @@
 import json
 import os
 import subprocess
-from collections.abc import Iterator
+import time
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -28,6 +29,13 @@ def run_command(*arguments: object, stdin: str = "", expected_code: int = 0) -> 
     )
     assert result.returncode == expected_code, result.stderr
     return result
+
+
+def wait_until(condition: Callable[[], object]) -> None:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not condition():
+        assert time.monotonic() < deadline, f"the condition is false after {TIMEOUT_SECONDS} s"
+        time.sleep(0.1)
 
 
 @dataclass
@@ -77,9 +85,8 @@ class Network:
     writer: User
     buyer: User
 
-    def set_misbehavior(self, mode: str) -> None:
-        """Apply `mode` to all four clusters."""
-        flags = [f"--misbehave={cluster}={mode}" for cluster in range(4)]
+    def set_misbehavior(self, mode: str, clusters: Iterable[int] = range(4)) -> None:
+        flags = [f"--misbehave={cluster}={mode}" for cluster in clusters]
         run_command("localnet", "up", "--dir", self.directory, *flags)
 
 

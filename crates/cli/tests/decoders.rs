@@ -11,7 +11,7 @@ use tallyhouse_primitives::Signed;
 use tallyhouse_query::messages::{ProvePiece, ReadTexts};
 use tallyhouse_rpc::{
     Rpc, RpcError,
-    messages::{chain::*, ingest::*, query::*, state::*, sync::*},
+    messages::{chain::*, health::*, ingest::*, query::*, state::*, sync::*},
 };
 use tallyhouse_verifier::Answer;
 
@@ -31,6 +31,7 @@ fuzz_calls! {
     chain_calls: SubmitRecord, GetHeader, GetStatus;
     ingest_calls: SubmitBatches, GetReceipt, ProposeChunk, FetchObject;
     query_calls: AnswerQuery, GetAnswerKey, PayVoucher, ProvePiece, ReadTexts;
+    health_calls: GetStorageHealth, ListAvoidedWorkers;
     state_calls: ReadState, ReadDictionary, ReadManifest;
     sync_calls: GetBlocks, GetSnapshot, GetCandidate, GetRecoveryReport, ForwardRecord;
     view_calls: SignViews;

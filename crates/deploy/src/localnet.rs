@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::Genesis;
 use tallyhouse_node::NodeConfig;
 use tallyhouse_primitives::{ClusterId, NodeId};
-use tallyhouse_rpc::{Pool, RpcError, credentials::read_genesis_file};
+use tallyhouse_rpc::{Pool, RpcError, credentials::read_genesis_file, messages::chain::GetStatus};
 
 use crate::{
     bundle::{
@@ -244,7 +244,7 @@ impl LocalNetwork {
         let pool = Pool::new(self.genesis.clone(), None);
         let mut waiting = nodes.to_vec();
         loop {
-            let mut statuses = query_statuses(&pool, &waiting, STATUS_TIMEOUT)
+            let mut statuses = query_statuses(&pool, &waiting, &GetStatus, STATUS_TIMEOUT)
                 .await
                 .into_iter();
             waiting.retain(|node| {

@@ -1,9 +1,14 @@
 //! The counters that operators monitor.
 
+use std::collections::BTreeSet;
+
+use parking_lot::Mutex;
 use prometheus_client::{
     metrics::{counter::Counter, gauge::Gauge},
     registry::Registry,
 };
+use tallyhouse_primitives::NodeId;
+use tallyhouse_rpc::messages::health::StorageHealth;
 
 #[derive(Default)]
 pub(crate) struct Metrics {
@@ -13,9 +18,19 @@ pub(crate) struct Metrics {
     pub downloaded_bytes: Counter,
     pub stored_bytes: Gauge,
     pub incomplete_segments: Gauge,
+    /// The peers that failed their latest audit of some segment.
+    pub failing_peers: Mutex<BTreeSet<NodeId>>,
 }
 
 impl Metrics {
+    pub fn get_health(&self) -> StorageHealth {
+        StorageHealth {
+            stored_bytes: self.stored_bytes.get().unsigned_abs(),
+            incomplete_segment_count: self.incomplete_segments.get().unsigned_abs(),
+            failing_peers: self.failing_peers.lock().iter().copied().collect(),
+        }
+    }
+
     pub fn register(registry: &mut Registry) -> Self {
         let metrics = Self::default();
         let registry = registry.sub_registry_with_prefix("ingest");

@@ -12,7 +12,9 @@ use std::{
 use parking_lot::Mutex;
 use tallyhouse_ledger::{LaneId, NodeSigned, Record, State, TableId};
 use tallyhouse_primitives::Signable;
-use tallyhouse_rpc::{Finalized, Misbehavior, RpcError, ServiceContext};
+use tallyhouse_rpc::{
+    Finalized, Misbehavior, RpcError, ServiceContext, messages::health::GetStorageHealth,
+};
 use tallyhouse_storage::{MAX_BATCH_BYTES, Object, StorageError, Store};
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
@@ -125,6 +127,9 @@ impl Node {
         router.register_method(&node, lane::handle_proposal);
         router.register_method(&node, receipt::handle_receipt_request);
         router.register_method(&node, repair::handle_fetch);
+        router.register_method(&node, async |node: Arc<Self>, _, _: GetStorageHealth| {
+            Ok(node.metrics.get_health())
+        });
         node.spawn_task(node.clone().follow_chain());
         node.spawn_task(repair::maintain_copies(node.clone()));
         node.spawn_task(repair::audit_peers(node.clone()));

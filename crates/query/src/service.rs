@@ -5,7 +5,10 @@ use std::{sync::Arc, time::Duration};
 use tallyhouse_commit::ProverKey;
 use tallyhouse_materializer::Materializer;
 use tallyhouse_primitives::Digest;
-use tallyhouse_rpc::{Chain, Failover, MisbehaviorSwitch, Pool, ServiceContext};
+use tallyhouse_rpc::{
+    Chain, Failover, MisbehaviorSwitch, Pool, ServiceContext,
+    messages::health::ListAvoidedWorkers,
+};
 use tallyhouse_storage::Store;
 
 use crate::{
@@ -89,5 +92,11 @@ pub fn start_service(
     context
         .router
         .register_method(&service, QueryService::serve_texts);
+    context.router.register_method(
+        &service,
+        async |service: Arc<QueryService>, _, _: ListAvoidedWorkers| {
+            Ok(service.failover.list_avoided_nodes())
+        },
+    );
     Ok(())
 }

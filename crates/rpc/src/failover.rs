@@ -101,6 +101,15 @@ impl Failover {
         );
     }
 
+    /// Returns the nodes that have the longest penalty now.
+    pub fn list_avoided_nodes(&self) -> Vec<NodeId> {
+        let (now, penalties) = (Instant::now(), self.penalties.lock());
+        (penalties.iter())
+            .filter(|(_, penalty)| penalty.until > now && penalty.duration >= FORGERY_PENALTY)
+            .map(|(node, _)| *node)
+            .collect()
+    }
+
     /// Moves penalized nodes to the end, and keeps the order of the others.
     fn rank_nodes(&self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
         let (now, penalties) = (Instant::now(), self.penalties.lock());

@@ -1,6 +1,8 @@
 //! `tallyhouse status`.
 
 use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt::Display,
     io::{self, Write},
     path::PathBuf,
     sync::Arc,
@@ -10,7 +12,15 @@ use std::{
 use anyhow::ensure;
 use tallyhouse_client::Profile;
 use tallyhouse_deploy::query_statuses;
-use tallyhouse_rpc::{Pool, RpcError, credentials::read_genesis_file};
+use tallyhouse_primitives::NodeId;
+use tallyhouse_rpc::{
+    Pool, RpcError,
+    credentials::read_genesis_file,
+    messages::{
+        chain::GetStatus,
+        health::{GetStorageHealth, ListAvoidedWorkers},
+    },
+};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -22,6 +32,26 @@ pub struct Arguments {
     genesis: Option<PathBuf>,
 }
 
+/// Returns one line for each known node that a report names. `reports` has an entry for each of `nodes`.
+fn describe_reports(
+    nodes: &[NodeId],
+    reports: impl IntoIterator<Item = Result<Vec<NodeId>, RpcError>>,
+    fault: &str,
+) -> Vec<String> {
+    let mut reporters = BTreeMap::from_iter(nodes.iter().map(|node| (*node, BTreeSet::new())));
+    for (reporter, subjects) in nodes.iter().zip(reports) {
+        for subject in subjects.unwrap_or_default() {
+            reporters.get_mut(&subject).map(|set| set.insert(reporter));
+        }
+    }
+    reporters.retain(|_, set| !set.is_empty());
+    let describe = |(subject, set): (NodeId, BTreeSet<&NodeId>)| {
+        let names = Vec::from_iter(set.iter().map(ToString::to_string));
+        format!("node {subject} {fault}, according to {}", names.join(", "))
+    };
+    reporters.into_iter().map(describe).collect()
+}
+
 impl Arguments {
     /// Prints the nodes' own reports, and fails as unavailable unless every node is ready.
     pub async fn run(self) -> anyhow::Result<()> {
@@ -30,30 +60,85 @@ impl Arguments {
             None => Arc::new(read_genesis_file(&self.genesis.unwrap_or_default())?),
         };
         let nodes = Vec::from_iter(genesis.list_nodes().map(|(node, _)| node));
-        let statuses =
-            query_statuses(&Pool::new(genesis.clone(), None), &nodes, STATUS_TIMEOUT).await;
+        let pool = Pool::new(genesis.clone(), None);
+        let (statuses, storages, avoided_workers) = tokio::join!(
+            query_statuses(&pool, &nodes, &GetStatus, STATUS_TIMEOUT),
+            query_statuses(&pool, &nodes, &GetStorageHealth, STATUS_TIMEOUT),
+            query_statuses(&pool, &nodes, &ListAvoidedWorkers, STATUS_TIMEOUT),
+        );
         let mut output = io::stdout().lock();
-        writeln!(
-            output,
-            "{:<8} {:<24} {:<12} {:<7} {:>10} {:>8}",
-            "node", "address", "state", "voting", "height", "age_ms"
-        )?;
-        let mut ready_count = 0;
-        for ((node, config), status) in genesis.list_nodes().zip(statuses) {
-            write!(output, "{:<8} {:<24} ", node.to_string(), config.address)?;
+        let mut print_row = |[
+            node,
+            address,
+            state,
+            voting,
+            height,
+            age,
+            stored,
+            incomplete,
+        ]: [&dyn Display; 8]| {
+            writeln!(
+                output,
+                "{node:<8} {address:<24} {state:<12} {voting:<7} {height:>10} {age:>8} {stored:>11} {incomplete:>19}"
+            )
+        };
+        print_row([
+            &"node",
+            &"address",
+            &"state",
+            &"voting",
+            &"height",
+            &"age_ms",
+            &"stored_mib",
+            &"incomplete_segments",
+        ])?;
+        let (mut ready_count, mut notes) = (0, Vec::new());
+        for (((node, config), status), storage) in genesis.list_nodes().zip(statuses).zip(&storages)
+        {
+            let (node, address) = (node.to_string(), &config.address);
             match status {
                 Ok(status) => {
                     ready_count += usize::from(status.is_ready);
                     let state = if status.is_ready { "ready" } else { "behind" };
-                    let (is_voting, height, age_ms) =
-                        (status.is_voting, status.height, status.header_age_ms);
-                    writeln!(
-                        output,
-                        "{state:<12} {is_voting:<7} {height:>10} {age_ms:>8}"
-                    )?;
+                    let [stored, incomplete] = match storage {
+                        Ok(storage) => {
+                            [storage.stored_bytes >> 20, storage.incomplete_segment_count]
+                                .map(|value| value.to_string())
+                        }
+                        Err(_) => ["-", "-"].map(String::from),
+                    };
+                    print_row([
+                        &node,
+                        address,
+                        &state,
+                        &status.is_voting,
+                        &status.height,
+                        &status.header_age_ms,
+                        &stored,
+                        &incomplete,
+                    ])?;
                 }
-                Err(error) => writeln!(output, "unreachable  {}", error.message.escape_debug())?,
+                Err(error) => {
+                    print_row([&node, address, &"unreachable", &"-", &"-", &"-", &"-", &"-"])?;
+                    notes.push(format!("node {node}: {}", error.message.escape_debug()));
+                }
             }
+        }
+        let failing_peers = storages
+            .into_iter()
+            .map(|storage| Ok(storage?.failing_peers));
+        notes.extend(describe_reports(
+            &nodes,
+            failing_peers,
+            "fails storage audits",
+        ));
+        notes.extend(describe_reports(
+            &nodes,
+            avoided_workers,
+            "sent an invalid proof or keeps failing to prove",
+        ));
+        for note in notes {
+            writeln!(output, "{note}")?;
         }
         let summary = format!("{ready_count} of {} nodes are ready", nodes.len());
         ensure!(ready_count == nodes.len(), RpcError::unavailable(summary));

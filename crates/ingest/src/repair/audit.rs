@@ -73,6 +73,10 @@ pub(crate) async fn audit_peers(node: Arc<Node>) {
                 &mut last_peer,
             )
             .await;
+            let failing = suspects
+                .iter()
+                .filter(|(_, suspect)| suspect.report_at_ms.is_some());
+            *node.metrics.failing_peers.lock() = failing.map(|((peer, _), _)| *peer).collect();
         }
         tokio::time::sleep(interval).await;
     }

@@ -1,6 +1,7 @@
 //! The calls, one file per service.
 
 pub mod chain;
+pub mod health;
 pub mod ingest;
 pub mod query;
 pub mod state;

@@ -1,0 +1,32 @@
+//! A node's unverified reports about its storage and its peers.
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::NodeId;
+
+use crate::Rpc;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GetStorageHealth;
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StorageHealth {
+    pub stored_bytes: u64,
+    /// The node's segments that have too few holders, or a damaged local copy.
+    pub incomplete_segment_count: u64,
+    /// The peers that failed their latest audit of some segment.
+    pub failing_peers: Vec<NodeId>,
+}
+
+impl Rpc for GetStorageHealth {
+    const METHOD: &'static str = "/tallyhouse.v1.Health/GetStorageHealth";
+    type Response = StorageHealth;
+}
+
+/// Asks for the workers that a coordinator avoids, after an invalid proof or repeated failures.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ListAvoidedWorkers;
+
+impl Rpc for ListAvoidedWorkers {
+    const METHOD: &'static str = "/tallyhouse.v1.Health/ListAvoidedWorkers";
+    type Response = Vec<NodeId>;
+}

@@ -1,0 +1,99 @@
+"""`status`, monitoring and the systemd unit, on a network of their own."""
+
+import configparser
+import http.client
+import json
+import os
+import re
+import shlex
+import shutil
+import signal
+import subprocess
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from network import EXECUTABLE, REPOSITORY, TIMEOUT_SECONDS, Network, run_network, wait_until
+
+UNIT_PATH = REPOSITORY / "packaging/tallyhouse@.service"
+INSTALLED_EXECUTABLE = "/usr/local/bin/tallyhouse"
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    directory = tmp_path_factory.mktemp("operations") / "network"
+    with run_network(directory, "--small-geometry") as running_network:
+        yield running_network
+    shutil.rmtree(directory)
+
+
+def read_status(network: Network) -> subprocess.CompletedProcess[str]:
+    command = [str(EXECUTABLE), "status", "--genesis", str(network.directory / "genesis.json")]
+    return subprocess.run(command, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
+
+
+def fetch_page(address: str, path: str) -> str:
+    """Return the body of a successful response, or the empty string."""
+    connection = http.client.HTTPConnection(address, timeout=TIMEOUT_SECONDS)
+    try:
+        connection.request("GET", path)
+        response = connection.getresponse()
+        return response.read().decode() if response.status == 200 else ""
+    except ConnectionError:
+        return ""
+    finally:
+        connection.close()
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
+def test_systemd_accepts_the_unit(tmp_path: Path) -> None:
+    path = tmp_path / "tallyhouse@example.service"
+    path.write_text(UNIT_PATH.read_text().replace(INSTALLED_EXECUTABLE, str(EXECUTABLE)))
+    result = subprocess.run(["systemd-analyze", "verify", path], capture_output=True, text=True)
+    assert result.returncode == 0 and path.name not in result.stderr, result.stderr
+
+
+def test_unit_command_replaces_a_node_and_stops_gracefully(
+    network: Network, tmp_path: Path
+) -> None:
+    nodes = json.loads((network.directory / "nodes.json").read_text())
+    [pid] = [node["pid"] for node in nodes if (node["cluster"], node["node"]) == (3, 1)]
+    os.kill(pid, signal.SIGKILL)
+    wait_until(lambda: re.search(r"^3\.1 .* unreachable", read_status(network).stdout, re.M))
+    assert read_status(network).returncode == 4
+
+    unit = configparser.ConfigParser(interpolation=None)
+    unit.read(UNIT_PATH)
+    node_directory = network.directory / "nodes/3.1"
+    command = unit["Service"]["ExecStart"].replace("%i", "node")
+    for installed_path, local_path in [
+        (INSTALLED_EXECUTABLE, EXECUTABLE),
+        ("/etc/tallyhouse", node_directory),
+        ("/var/lib/tallyhouse", tmp_path),
+    ]:
+        command = command.replace(installed_path, shlex.quote(str(local_path)))
+    [address] = re.findall(r'metrics_listen = "(.*)"', (node_directory / "node.toml").read_text())
+    log_path = tmp_path / "log"
+    with (
+        log_path.open("w") as log,
+        subprocess.Popen([*shlex.split(command), "--log-json"], stderr=log) as process,
+    ):
+        try:
+            wait_until(lambda: fetch_page(address, "/health") == "ready\n")
+            wait_until(lambda: "tallyhouse_node_ready 1" in fetch_page(address, "/metrics"))
+            wait_until(lambda: read_status(network).returncode == 0)
+        finally:
+            process.send_signal(signal.Signals[unit["Service"].get("KillSignal", "SIGTERM")])
+    assert process.returncode == 0
+    events = [json.loads(line) for line in log_path.read_text().splitlines()]
+    assert any("caught up" in event["fields"]["message"] for event in events)
+
+
+def test_status_names_a_node_that_withholds_its_data(network: Network) -> None:
+    network.set_misbehavior("none")
+    network.owner.run_sql("CREATE TABLE audited (a INT); INSERT INTO audited VALUES (1), (2)")
+    assert "incomplete_segments" in read_status(network).stdout
+    network.set_misbehavior("drop-data", clusters=[0, 1])
+    pattern = r"^node [01]\.\d fails storage audits, according to .*[23]\.\d"
+    wait_until(lambda: re.search(pattern, read_status(network).stdout, re.M))
