@@ -367,7 +367,12 @@ impl<'a> PlanChecker<'a> {
                     if argument_columns.contains(&index)
                         && aggregate.function != AggregateFunction::Count => {}
                 Expr::IsValid(index) if aggregate.function == AggregateFunction::Count => {
-                    if self.get_column(index).role != Role::Measure {
+                    // The average of a named expression counts the rows in which it is not NULL.
+                    let role = self.get_column(index).role;
+                    let is_named = role != Role::Dimension
+                        && (self.policy.expressions.iter())
+                            .any(|named| named.list_columns().contains(&index));
+                    if role != Role::Measure && !is_named {
                         self.check_classifier(&conjunct)?;
                     }
                 }

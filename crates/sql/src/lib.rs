@@ -18,7 +18,7 @@ mod value;
 
 pub use catalog::{Access, Bindings, Catalog, NamedRelation, PlanOutput, TableInfo, TableName};
 pub use error::{SqlError, SqlState};
-pub use local::MAX_ROWS;
+pub use lower::MAX_FULL_READ_ROWS;
 pub use output::{Description, Explanation, OutputColumn, QueryOutput};
 pub use statement::{
     GrantStatement, Insert, MAX_STATEMENT_BYTES, Query, Statement, parse_statement,

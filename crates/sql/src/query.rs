@@ -15,7 +15,9 @@ use crate::{
     error::bail,
     explain,
     local::{Context, Evaluator, Rows},
-    logical::{ColumnId, ColumnSet, Node, Relation, fold, prune::prune_columns},
+    logical::{
+        ColumnId, ColumnSet, Node, Relation, fold, limit::narrow_limits, prune::prune_columns,
+    },
     lower::{Planner, Request},
 };
 
@@ -178,6 +180,7 @@ impl Execution {
     fn prepare(&mut self, bindings: Option<&Bindings>) -> Result<(), SqlError> {
         self.relation
             .visit_scalars(&mut |scalar| fold::substitute_bindings(scalar, bindings))?;
+        narrow_limits(&mut self.relation, &mut self.allocator);
         let columns = ColumnSet::from_iter(self.relation.list_columns());
         prune_columns(&mut self.relation, &columns);
         Ok(())

@@ -9,8 +9,8 @@ use tallyhouse_plan::QueryPlan;
 use tallyhouse_primitives::{Identity, codec};
 use tallyhouse_schema::Value;
 use tallyhouse_sql::{
-    Bindings, Catalog, Datum, MAX_ROWS, MAX_STATEMENT_BYTES, PlanOutput, SqlError, SqlState,
-    SqlType, Statement, TableInfo, TableName, parse_statement, split_statements,
+    Bindings, Catalog, Datum, MAX_FULL_READ_ROWS, MAX_STATEMENT_BYTES, PlanOutput, SqlError,
+    SqlState, SqlType, Statement, TableInfo, TableName, parse_statement, split_statements,
 };
 use tallyhouse_testkit::{ReferenceDatabase, SqlSystem, User};
 
@@ -294,7 +294,7 @@ impl Catalog for LargeCatalog {
 
     async fn get_table(&self, _: &TableName) -> Result<Arc<TableInfo>, SqlError> {
         Ok(TableInfo {
-            row_count: MAX_ROWS as u64 + 1,
+            row_count: MAX_FULL_READ_ROWS + 1,
             ..TableInfo::clone(&self.0)
         }
         .into())
@@ -319,7 +319,10 @@ fn reading_a_large_table_in_full_is_refused_by_name() {
         block_on(query.execute(&catalog, &Bindings::default()))
     };
     let refused = [
-        ("SELECT * FROM t LIMIT 5", "a SELECT without aggregation"),
+        (
+            "SELECT * FROM t ORDER BY v LIMIT 5",
+            "a SELECT without aggregation",
+        ),
         (
             "SELECT DISTINCT ON (k) k, v FROM t ORDER BY k, at DESC",
             "latest row per key",

@@ -21,8 +21,8 @@ use crate::{
     logical::ColumnId,
 };
 
-/// The most rows of a result, of an intermediate result, and of a table that is read in full.
-pub const MAX_ROWS: usize = 1 << 20;
+/// The most rows of a result and of an intermediate result.
+const MAX_ROWS: usize = 1 << 22;
 const MAX_CELLS: usize = 1 << 25;
 /// The most operator applications in one evaluation: some seconds of CPU time.
 const MAX_STEPS: u64 = 1 << 28;

@@ -1,8 +1,10 @@
 //! Evaluation of relational operators.
 
 use std::{
+    borrow::Cow,
     cmp::Ordering,
     collections::{HashMap, HashSet},
+    ops::Range,
 };
 
 use sqlparser::ast::SetOperator;
@@ -11,19 +13,18 @@ use super::{Context, Evaluator, Row, Rows, check_result_size};
 use crate::{
     Datum,
     error::{Result, bail},
-    logical::{ColumnId, ColumnSet, Node, Relation, Scalar, SortKey},
+    logical::{ColumnSet, Node, Relation, Scalar, SortKey},
 };
 
 impl Evaluator<'_> {
     /// Evaluates a relation that has no scans.
     pub fn run(&self, relation: &Relation, outer: &Context) -> Result<Rows> {
-        let inputs = relation
-            .inputs
-            .iter()
-            .map(|input| self.run(input, outer))
+        let inputs = (relation.inputs.iter())
+            .map(|input| self.run_input(input, &relation.node, outer))
             .collect::<Result<Vec<_>>>()?;
         let mut inputs = inputs.into_iter();
         let input = inputs.next().unwrap_or_default();
+        let mut inputs = inputs.map(Cow::into_owned);
         let rows = match &relation.node {
             Node::Scan(scan) => bail!(Internal, "the scan of {} was not planned", scan.name),
             Node::Proved { index, .. } => self.results[*index].rows.clone(),
@@ -35,48 +36,51 @@ impl Evaluator<'_> {
                 .get(&self.evaluate(key, outer)?)
                 .cloned()
                 .unwrap_or_default(),
-            Node::Filter(conjuncts) => {
-                filter_rows(input, outer, |context| self.accepts(conjuncts, context))?
-            }
+            Node::Filter(conjuncts) => filter_rows(input.into_owned(), outer, |context| {
+                self.accepts(conjuncts, context)
+            })?,
             Node::Project(outputs) => {
                 check_result_size(input.rows.len(), outputs.len())?;
-                self.map_rows(&input, outputs.iter().map(|(_, scalar)| scalar), outer)?
+                let scalars = outputs.iter().map(|(_, scalar)| scalar);
+                match input {
+                    Cow::Borrowed(input) => self.map_rows(input, scalars, outer)?,
+                    // Each input row is freed at once, so that the next output row reuses its memory.
+                    Cow::Owned(Rows { columns, rows }) => (rows.into_iter())
+                        .map(|row| {
+                            self.evaluate_all(scalars.clone(), &outer.with_row(&columns, &row))
+                        })
+                        .collect::<Result<_>>()?,
+                }
             }
             Node::Join(kind, conjuncts) => self.run_join(
                 *kind,
                 conjuncts,
-                input,
+                input.into_owned(),
                 inputs.next().unwrap_or_default(),
                 outer,
             )?,
             Node::Aggregate(grouping) => self.run_grouping(grouping, &input, outer)?,
-            Node::Window(calls) => self.run_windows(calls, input, outer)?,
+            Node::Window(calls) => self.run_windows(calls, input.into_owned(), outer)?,
             Node::Sort(keys) => {
-                let mut keyed = Vec::from_iter(
-                    self.map_rows(&input, keys.iter().map(|key| &key.value), outer)?
-                        .into_iter()
-                        .zip(input.rows),
-                );
-                keyed.sort_by(|left, right| compare_keys(keys, &left.0, &right.0));
-                keyed.into_iter().map(|(_, row)| row).collect()
+                self.sort_rows(keys, input.into_owned(), usize::MAX, outer)?
+                    .rows
             }
             Node::DistinctOn(keys) => {
                 let mut seen = HashSet::new();
-                filter_rows(input, outer, |context| {
+                filter_rows(input.into_owned(), outer, |context| {
                     Ok(seen.insert(self.evaluate_all(keys, context)?))
                 })?
             }
             Node::Limit { offset, limit } => {
-                let (offset, limit) = (
-                    self.evaluate_count(offset, outer)?,
-                    self.evaluate_count(limit, outer)?,
-                );
-                input
-                    .rows
-                    .into_iter()
-                    .skip(offset.unwrap_or(0))
-                    .take(limit.unwrap_or(usize::MAX))
-                    .collect()
+                let range = self.evaluate_range(offset, limit, outer)?;
+                Vec::from_iter(
+                    input
+                        .into_owned()
+                        .rows
+                        .into_iter()
+                        .take(range.end)
+                        .skip(range.start),
+                )
             }
             Node::SetOperation {
                 operator,
@@ -84,15 +88,77 @@ impl Evaluator<'_> {
             } => combine_sets(
                 *operator,
                 *keeps_duplicates,
-                input.rows,
+                input.into_owned().rows,
                 inputs.flat_map(|other| other.rows).collect(),
             ),
-            Node::Repeat(count) => self.repeat_rows(count, &input.columns, input.rows)?,
+            Node::Repeat(count) => self.repeat_rows(count, input.into_owned())?,
         };
         let columns = relation.list_columns();
         check_result_size(rows.len(), columns.len())?;
         self.count_steps(rows.len() * (1 + columns.len()))?;
         Ok(Rows { columns, rows })
+    }
+
+    /// Evaluates an input of `parent`. It borrows a proved result, and sorts only as many rows as a
+    /// `LIMIT` keeps.
+    fn run_input(&self, input: &Relation, parent: &Node, outer: &Context) -> Result<Cow<'_, Rows>> {
+        Ok(match (&input.node, parent) {
+            (Node::Proved { index, .. }, _) => {
+                let rows = &self.results[*index];
+                self.count_steps(rows.rows.len() * (1 + rows.columns.len()))?;
+                Cow::Borrowed(rows)
+            }
+            (Node::Sort(keys), Node::Limit { offset, limit }) => {
+                let unsorted = self.run(&input.inputs[0], outer)?;
+                let range = self.evaluate_range(offset, limit, outer)?;
+                Cow::Owned(self.sort_rows(keys, unsorted, range.end, outer)?)
+            }
+            _ => Cow::Owned(self.run(input, outer)?),
+        })
+    }
+
+    /// Returns the first `count` rows in the order of `keys`. The sort is stable.
+    fn sort_rows(
+        &self,
+        keys: &[SortKey],
+        mut input: Rows,
+        count: usize,
+        outer: &Context,
+    ) -> Result<Rows> {
+        let mut values = Vec::with_capacity(input.rows.len());
+        for row in &input.rows {
+            for key in keys {
+                values.push(self.evaluate(&key.value, &outer.with_row(&input.columns, row))?);
+            }
+        }
+        let get_values = |index: usize| &values[index * keys.len()..][..keys.len()];
+        let compare = |left: &usize, right: &usize| {
+            compare_keys(keys, get_values(*left), get_values(*right)).then(left.cmp(right))
+        };
+        let mut indexes = Vec::from_iter(0..input.rows.len());
+        if count < indexes.len() {
+            indexes.select_nth_unstable_by(count, compare);
+            indexes.truncate(count);
+        }
+        indexes.sort_unstable_by(compare);
+        input.rows = Vec::from_iter(
+            indexes
+                .into_iter()
+                .map(|index| std::mem::take(&mut input.rows[index])),
+        );
+        Ok(input)
+    }
+
+    /// Returns the indexes of the rows that `OFFSET` and `LIMIT` keep.
+    fn evaluate_range(
+        &self,
+        offset: &Scalar,
+        limit: &Scalar,
+        outer: &Context,
+    ) -> Result<Range<usize>> {
+        let start = self.evaluate_count(offset, outer)?.unwrap_or(0);
+        let length = self.evaluate_count(limit, outer)?.unwrap_or(usize::MAX);
+        Ok(start..start.saturating_add(length))
     }
 
     /// Indexes the input of a filter that has an equality with an enclosing query, so that a
@@ -163,16 +229,11 @@ impl Evaluator<'_> {
         }
     }
 
-    fn repeat_rows(
-        &self,
-        count: &Scalar,
-        columns: &[ColumnId],
-        rows: Vec<Row>,
-    ) -> Result<Vec<Row>> {
+    fn repeat_rows(&self, count: &Scalar, Rows { columns, rows }: Rows) -> Result<Vec<Row>> {
         let mut repeated = Vec::with_capacity(rows.len());
         for row in rows {
             let count = self
-                .evaluate_count(count, &Context::default().with_row(columns, &row))?
+                .evaluate_count(count, &Context::default().with_row(&columns, &row))?
                 .unwrap_or(0);
             check_result_size(repeated.len().saturating_add(count), columns.len())?;
             repeated.extend(std::iter::repeat_n(row, count));

@@ -1,6 +1,7 @@
 //! Typed, name-resolved queries.
 
 pub mod fold;
+pub mod limit;
 pub mod predicate;
 pub mod prune;
 mod relation;

@@ -36,7 +36,7 @@ pub fn prune_columns(relation: &mut Relation, used: &ColumnSet) {
     }
 }
 
-fn find_filtered_scan(relation: &Relation) -> Option<&Scan> {
+pub(super) fn find_filtered_scan(relation: &Relation) -> Option<&Scan> {
     match &relation.node {
         Node::Scan(scan) => Some(scan),
         Node::Filter(_) => find_filtered_scan(&relation.inputs[0]),

@@ -437,7 +437,7 @@ impl Lowerer<'_> {
             if matches.len() > 1 {
                 bail!(
                     Unsupported,
-                    "a join in which one key matches several rows cannot be proved"
+                    "a join in which one key matches several rows (unlike IN or EXISTS) cannot be proved"
                 );
             }
             row.truncate(kept_count);

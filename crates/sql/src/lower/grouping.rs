@@ -6,9 +6,12 @@ use super::{Lowerer, Request, request::RequestBuilder, source::Source};
 use crate::{
     Access, SqlError, SqlState,
     error::{Result, bail},
-    local::{Evaluator, MAX_ROWS},
+    local::Evaluator,
     logical::{AggregateCall, AggregateKind, ColumnId, Grouping, JoinKind, Node, Relation, Scalar},
 };
+
+/// The most rows of a table that is read in full.
+pub const MAX_FULL_READ_ROWS: u64 = 1 << 20;
 
 /// Plans one source, and the aggregation or projection above it.
 pub struct SourcePlanner<'a> {
@@ -132,11 +135,11 @@ impl SourcePlanner<'_> {
         }
         if matches!(node, Node::Project(_))
             && *filter == Expr::TRUE
-            && table.row_count > MAX_ROWS as u64
+            && table.row_count > MAX_FULL_READ_ROWS
         {
             bail!(
                 Unsupported,
-                "{consumer} is not supported: it reads all {} rows of {name}, and the limit is {MAX_ROWS}; filter or aggregate first",
+                "{consumer} is not supported: it reads all {} rows of {name}, and the limit is {MAX_FULL_READ_ROWS}; filter or aggregate first, or use LIMIT in the order of the time column",
                 table.row_count
             );
         }

@@ -26,6 +26,7 @@ use tallyhouse_plan::{AggregatePolicy, Expr, TableBounds};
 use tallyhouse_schema::{Column, ColumnIndex, DayRange, TableSchema};
 
 pub use decode::Request;
+pub use grouping::MAX_FULL_READ_ROWS;
 pub use planner::Planner;
 
 use crate::{

@@ -44,6 +44,10 @@ impl Insert {
         })
     }
 
+    pub fn row_count(&self) -> usize {
+        self.rows.len()
+    }
+
     /// Infers the types of the parameters that `declared_types` leaves open.
     pub fn infer_parameter_types(
         &self,

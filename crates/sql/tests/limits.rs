@@ -1,0 +1,73 @@
+//! `LIMIT` over the rows of a table that is too large to read in one plan.
+
+use futures::executor::block_on;
+use tallyhouse_sql::{Catalog, TableName};
+use tallyhouse_testkit::{Postgres, ReferenceDatabase, SqlSystem, User, compare_outputs};
+
+const ROW_COUNT: usize = 18_000;
+
+/// Three rows share each time, and one row in 1,000 has none.
+fn format_row(id: usize) -> String {
+    let (day, minute) = (1 + id % 20, id / 60);
+    match id % 1_000 {
+        0 => format!("({id}, NULL)"),
+        _ => format!(
+            "({id}, '2024-01-{day:02} {}:{}:07')",
+            minute / 60,
+            minute % 60
+        ),
+    }
+}
+
+#[test]
+fn limits_in_time_order_read_few_rows_and_match_postgresql() {
+    let (mut database, mut oracle) = (ReferenceDatabase::default(), Postgres::start().unwrap());
+    let rows = Vec::from_iter((0..ROW_COUNT).map(format_row)).join(", ");
+    for (table, time_type, max_row_count) in [
+        ("times", "TIMESTAMP", 120),
+        ("zoned", "TIMESTAMPTZ", 120),
+        ("dates", "DATE", 2_000),
+    ] {
+        for sql in [
+            format!(
+                "CREATE TABLE {table} (id INTEGER NOT NULL, at {time_type}) WITH (time_column = 'at')"
+            ),
+            format!("INSERT INTO {table} VALUES {rows}"),
+        ] {
+            database.run_statement(User::Owner, &sql).unwrap();
+            oracle.run_statement(User::Owner, &sql).unwrap();
+        }
+        for template in [
+            "SELECT * FROM $ ORDER BY at, id LIMIT 10",
+            "SELECT id FROM $ ORDER BY at DESC, id LIMIT 5",
+            "SELECT id FROM $ ORDER BY at DESC, id LIMIT 5 OFFSET 16",
+            "SELECT at AS t, -id FROM $ WHERE id % 7 = 3 ORDER BY t DESC NULLS LAST, 2 LIMIT 100",
+            "SELECT * FROM $ WHERE id < 50 ORDER BY at, id LIMIT 1000",
+            "SELECT * FROM $ ORDER BY at NULLS FIRST, id FETCH FIRST 18 ROWS ONLY",
+            "SELECT * FROM $ ORDER BY at LIMIT 0",
+            "SELECT count(*) FROM (SELECT id, at FROM $ LIMIT 33) AS sample",
+            "SELECT count(*) FROM ((SELECT id FROM $ LIMIT 40) UNION (SELECT id FROM $ LIMIT 40 OFFSET 40)) AS pages",
+        ] {
+            let sql = template.replace('$', table);
+            database.executed_plans.lock().clear();
+            let actual = database.run_statement(User::Owner, &sql).unwrap();
+            let expected = oracle.run_statement(User::Owner, &sql).unwrap();
+            assert_eq!(compare_outputs(&actual, &expected), Ok(()), "{sql}");
+
+            // The last plan reads the rows.
+            let plan = database.executed_plans.lock().pop().unwrap();
+            let read_count = block_on(database.get_catalog(User::Owner).execute_plan(
+                &TableName {
+                    namespace: None,
+                    name: table.into(),
+                },
+                &plan,
+            ))
+            .unwrap()
+            .result
+            .rows
+            .len();
+            assert!(read_count <= max_row_count, "{sql} reads {read_count} rows");
+        }
+    }
+}
