@@ -1,4 +1,4 @@
-"""`sql`, `verify`, `credits`, the shell and the demo."""
+"""`sql`, `verify`, the shell and the demo."""
 
 import json
 import os
@@ -8,7 +8,7 @@ import signal
 import subprocess
 from pathlib import Path
 
-from network import EXECUTABLE, TIMEOUT_SECONDS, Network, User, run_command
+from network import EXECUTABLE, TIMEOUT_SECONDS, User, run_command
 
 PORT_QUERY = (
     "SELECT port, count(*) AS n, sum(cost) AS cost FROM shipments GROUP BY port ORDER BY port"
@@ -83,19 +83,6 @@ def test_saved_answer_verifies_until_it_is_changed(buyer: User, tmp_path: Path) 
     )
     path.write_bytes(path.read_bytes().replace(b"NLRTM", b"DEHAM"))
     assert buyer.run_command("verify", path, expected_code=5).stdout == ""
-
-
-def test_transfer_moves_credits(network: Network) -> None:
-    def get_balance() -> int:
-        account = json.loads(network.writer.run_command("credits", "show", "--format=json").stdout)
-        return int(account["rows"][0][account["columns"].index("balance")])
-
-    initial_balance = get_balance()
-    network.owner.run_command("credits", "transfer", network.writer.get_identity(), 7)
-    assert get_balance() == initial_balance + 7
-    network.writer.run_command(
-        "credits", "transfer", network.owner.get_identity(), 2**62, expected_code=3
-    )
 
 
 def test_shell_runs_statements_and_keeps_history(owner: User, buyer: User) -> None:

@@ -4,6 +4,7 @@ import subprocess
 from collections.abc import Iterator
 from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
+from pathlib import Path
 from typing import Any
 
 import pandas as pd
@@ -68,6 +69,15 @@ def test_password_is_required_by_default(owner: User, uri: str) -> None:
         assert run_psql(open_uri, "SELECT 1") == ["1"]
 
 
+def test_address_other_than_loopback_is_refused(tmp_path: Path) -> None:
+    # Without a profile, the proxy cannot listen even if the check is missing.
+    user = User(tmp_path / "missing.toml")
+    error = user.run_command("proxy", "--listen", "0.0.0.0:0", expected_code=2).stderr
+    assert "expected a loopback address or --allow-remote" in error
+    error = user.run_command("proxy", "--allow-remote", "--no-password", expected_code=2).stderr
+    assert "cannot be used with" in error
+
+
 @pytest.mark.parametrize("is_binary", [False, True])
 def test_values_survive_a_round_trip(connection: Connection, is_binary: bool) -> None:
     decimals = ["0", "0.00", "-12345.6789", "0.00001", "100000000", "9" * 38, "1.50"]
@@ -90,6 +100,36 @@ def test_prepared_statement_takes_new_parameters(connection: Connection) -> None
         assert [column.type_display for column in cursor.description or []] == ["int8", "numeric"]
     connection.rollback()
     assert connection.execute("SELECT 1").fetchall() == [(1,)]
+
+
+def test_pipelined_inserts_are_saved_together(connection: Connection, owner: User) -> None:
+    connection.execute("CREATE TABLE pipelined (id INTEGER NOT NULL, note VARCHAR)")
+    insert, totals = (
+        "INSERT INTO pipelined VALUES (%s, %s)",
+        "SELECT count(*), sum(id) FROM pipelined",
+    )
+    cursor = connection.cursor()
+    cursor.executemany(insert, [(index, f"n{index}") for index in range(500)])
+    assert cursor.rowcount == 500
+    answer = owner.query_json(totals)
+    assert answer["rows"] == [[500, sum(range(500))]]
+    assert answer["commitments"][0]["version"] == 2
+
+    # The rows before an invalid one are saved, and a later statement of a pipeline reads them.
+    with pytest.raises(psycopg.errors.IntegrityError):
+        cursor.executemany(insert, [(0, ""), (0, ""), (0, ""), (None, ""), (0, "")])
+    with connection.pipeline():
+        cursor.executemany(insert, [(0, "")] * 4)
+        assert connection.execute(totals).fetchall() == [(507, sum(range(500)))]
+
+
+def test_failed_save_of_a_pipeline_is_an_error(buyer: User) -> None:
+    with buyer.run_proxy("--timeout", TIMEOUT_SECONDS) as uri, psycopg.connect(uri) as connection:
+        with pytest.raises(psycopg.errors.InsufficientPrivilege), connection.pipeline():
+            connection.execute("SELECT 1")
+            connection.execute("INSERT INTO shipments (id) VALUES (%s)", [1])
+        connection.rollback()
+        assert connection.execute("SELECT count(*) FROM shipments").fetchall() == [(34,)]
 
 
 def test_rollback_warns_that_writes_stay(connection: Connection) -> None:

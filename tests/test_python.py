@@ -1,5 +1,6 @@
 """The Python package."""
 
+import pickle
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from datetime import date, datetime, timedelta, timezone
@@ -44,6 +45,17 @@ def test_answer_converts_and_verifies_offline(buyer: User, tmp_path: Path) -> No
     path.write_bytes(path.read_bytes()[:-1])
     with pytest.raises(tallyhouse.VerificationError):
         tallyhouse.verify(path, buyer.profile)
+
+
+def test_answer_can_be_pickled_with_its_proofs(buyer: User, tmp_path: Path) -> None:
+    with tallyhouse.connect(buyer.profile) as connection:
+        connection.accept_price("shipments", 4)
+        with pytest.raises(tallyhouse.DeniedError, match="accepted price is 4"):
+            connection.query("SELECT count(*) FROM shipments", timeout=TIMEOUT_SECONDS)
+        connection.accept_price("shipments", 5)
+        answer = connection.query("SELECT count(*) FROM shipments", timeout=TIMEOUT_SECONDS)
+    pickle.loads(pickle.dumps(answer)).save(tmp_path / "answer")
+    assert tallyhouse.verify(tmp_path / "answer", buyer.profile).rows == [(34,)]
 
 
 def test_parameters_keep_their_types(owner: User) -> None:

@@ -96,6 +96,14 @@ impl Client {
         self.wallet.flush_tasks().await;
     }
 
+    pub(crate) fn create_bindings(&self, options: &StatementOptions) -> Bindings {
+        Bindings {
+            now_microseconds: self.session.clock().now_ms() as i64 * 1_000,
+            parameters: options.parameters.clone(),
+            parameter_types: options.parameter_types.clone(),
+        }
+    }
+
     /// Executes one statement.
     pub async fn execute(
         &self,
@@ -103,11 +111,7 @@ impl Client {
         options: &StatementOptions,
     ) -> Result<Response, ClientError> {
         let deadline = Instant::now() + options.timeout;
-        let bindings = Bindings {
-            now_microseconds: self.session.clock().now_ms() as i64 * 1_000,
-            parameters: options.parameters.clone(),
-            parameter_types: options.parameter_types.clone(),
-        };
+        let bindings = self.create_bindings(options);
         let rows = match parse_statement(sql)? {
             Statement::Query(query) => self.run_query(sql, &query, &bindings, deadline).await?,
             Statement::Explain(query) => self.explain_query(&query, &bindings, deadline).await?,
@@ -194,7 +198,7 @@ impl Client {
                     query.describe(catalog.as_ref(), types).await
                 };
                 return Ok(self
-                    .evaluate_at_header(Attempt::new(self), deadline, describe)
+                    .evaluate_at_header(Attempt::new(self)?, deadline, describe)
                     .await?
                     .0);
             }

@@ -86,6 +86,7 @@ impl Client {
     ) -> Result<(), ClientError> {
         let session = self.session();
         let header = session.execute_transaction(operations, deadline).await?;
+        session.advance_write_height(header.height)?;
         session.advance_catalog_mark(header.height).await
     }
 
@@ -214,7 +215,7 @@ impl Client {
             ))
         };
         let ((table, definition), _) = self
-            .evaluate_at_header(Attempt::new(self), deadline, define)
+            .evaluate_at_header(Attempt::new(self)?, deadline, define)
             .await?;
         self.submit_view(&table, name, definition, if_not_exists, deadline)
             .await?;

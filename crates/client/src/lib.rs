@@ -8,6 +8,7 @@ mod definition;
 mod delivery;
 mod error;
 mod high_water;
+mod insert_buffer;
 mod listing;
 #[cfg(test)]
 mod lying_nodes;
@@ -25,6 +26,7 @@ pub use catalog::resolve_name;
 pub use client::{Client, DEFAULT_TIMEOUT, StatementOptions, parse_table_name};
 pub use error::{ClientError, ErrorKind};
 pub use high_water::Advance;
+pub use insert_buffer::InsertBuffer;
 pub use response::{QueryResponse, Response, TableCommitment};
 pub use saved::SavedAnswer;
 pub use session::{Session, StateRead, retry_until};

@@ -269,7 +269,7 @@ impl Client {
             Ok(lines)
         };
         let (lines, _) = self
-            .evaluate_at_header(Attempt::new(self), deadline, explain)
+            .evaluate_at_header(Attempt::new(self)?, deadline, explain)
             .await?;
         Ok(Listing::Plan.build_response(lines.into_iter().map(|line| vec![to_text(line)])))
     }

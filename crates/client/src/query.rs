@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyhouse_sql::{Bindings, Query, QueryOutput};
+use tallyhouse_sql::{Bindings, Query, QueryOutput, TableName};
 use tallyhouse_verifier::check_freshness;
 use tokio::time::Instant;
 
@@ -27,13 +27,38 @@ pub(crate) struct Attempt {
 }
 
 impl Attempt {
-    pub fn new(client: &Client) -> Self {
-        Self {
+    pub fn new(client: &Client) -> Result<Self, ClientError> {
+        Ok(Self {
             delivery: Arc::new(Delivery::new(&client.delivery_gate)),
-            minimum: HeaderMinimum::default(),
             start: Instant::now(),
+            minimum: HeaderMinimum {
+                height: client.session().get_write_height()?,
+                timestamp_ms: 0,
+            },
+        })
+    }
+}
+
+/// Returns whether everything that `record` read is the same in `catalog`. A result that became stale
+/// while it was computed is then valid at the catalog's header too.
+async fn has_equal_tables(
+    catalog: &RemoteCatalog<'_>,
+    record: &QueryRecord,
+) -> Result<bool, ClientError> {
+    if !record.views.is_empty() {
+        return Ok(false);
+    }
+    for (name, (old, _)) in &record.tables {
+        let name = TableName {
+            namespace: Some(name.namespace),
+            name: name.name.clone(),
+        };
+        let (new, _) = catalog.open_table(&name).await?;
+        if (&new.table.head, &new.access) != (&old.table.head, &old.access) {
+            return Ok(false);
         }
     }
+    Ok(true)
 }
 
 impl Client {
@@ -102,14 +127,27 @@ impl Client {
         deadline: Instant,
     ) -> Result<QueryResponse, ClientError> {
         let session = self.session();
-        let mut attempt = Attempt::new(self);
+        let mut attempt = Attempt::new(self)?;
+        let mut stale: Option<(QueryOutput, QueryRecord)> = None;
         loop {
+            let stale_record = stale.as_ref().map(|(_, record)| record);
             let execute = |catalog: Arc<RemoteCatalog<'a>>| async move {
-                query.execute(catalog.as_ref(), bindings).await
+                match stale_record {
+                    Some(record) if has_equal_tables(&catalog, record).await? => Ok(None),
+                    _ => query.execute(catalog.as_ref(), bindings).await.map(Some),
+                }
             };
-            let (output, mut record): (QueryOutput, _) = self
+            let (output, mut record) = self
                 .evaluate_at_header(attempt.clone(), deadline, execute)
                 .await?;
+            let output = match (output, stale.take()) {
+                (Some(output), _) => output,
+                (None, None) => continue,
+                (None, Some((output, stale_record))) => {
+                    record.answers = stale_record.answers;
+                    output
+                }
+            };
             let mut response = QueryResponse::new(output, &record);
             let Some((first_table, _)) = record.tables.values().next() else {
                 return Ok(response);
@@ -146,6 +184,7 @@ impl Client {
                 }
                 (_, Err(error)) => {
                     attempt.minimum.height = header.height + 1;
+                    stale = Some((response.output, record));
                     error.to_string()
                 }
             };

@@ -20,6 +20,7 @@ use tallyhouse_rpc::{
         chain::SubmitRecord,
         state::{HeaderChoice, ReadState, StateEvidence},
     },
+    state_file::StateFile,
 };
 use tokio::time::Instant;
 
@@ -37,6 +38,7 @@ const STATE_WAIT_MS: u32 = 2_000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const RESUBMIT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_TRANSACTION_LIFETIME: Duration = Duration::from_secs(300);
+const WRITE_HEIGHT_FILE: &str = "write.height";
 const VERIFIED_HEADER_CAPACITY: usize = 64;
 
 /// A value that was read from the state of a finalized header.
@@ -69,14 +71,17 @@ impl<T> StateRead<T> {
 }
 
 impl Session {
-    /// Sessions that share `state_directory` share their high-water marks, and so act as one client.
+    /// Sessions with one `key` and `state_directory` share their high-water marks, and so act as one
+    /// client. With different keys, a query only includes the writes that were reported before it.
     pub fn new(genesis: Arc<Genesis>, pool: Pool, key: SigningKey, state_directory: &Path) -> Self {
         let state_directory = state_directory.join(genesis.network_id().to_string());
         Self {
             failover: Failover::new(genesis.max_faulty_clusters()).with_probes(pool.clone()),
             read_nodes: Mutex::new(choose_read_nodes(&genesis)),
             verified_headers: Mutex::default(),
-            marks: Arc::new(HighWaterMarks::new(state_directory.clone())),
+            marks: Arc::new(HighWaterMarks::new(
+                state_directory.join(key.identity().to_string()),
+            )),
             state_directory,
             dictionaries: DictionaryCache::default(),
             clock: Clock::default(),
@@ -235,6 +240,18 @@ impl Session {
         let marks = self.marks.clone();
         let task = tokio::task::spawn_blocking(move || marks.advance_marks(height, &heads));
         task.await.map_err(ClientError::unavailable)?
+    }
+
+    /// Returns the height of the newest write that any key has reported in this state directory.
+    pub(crate) fn get_write_height(&self) -> Result<u64, ClientError> {
+        let file = StateFile::lock(&self.state_directory, WRITE_HEIGHT_FILE)?;
+        Ok(file.value.unwrap_or(0))
+    }
+
+    /// The file is not synced: after a power loss, every fresh header is newer than it.
+    pub(crate) fn advance_write_height(&self, height: u64) -> Result<(), ClientError> {
+        let mut file = StateFile::lock(&self.state_directory, WRITE_HEIGHT_FILE)?;
+        Ok(file.write_value(&height.max(file.value.unwrap_or(0)))?)
     }
 
     /// Keeps later queries from reading the definitions as they were before `height`.

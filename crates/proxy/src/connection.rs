@@ -8,7 +8,7 @@ use sqlparser::{
     tokenizer::{Token, Tokenizer},
 };
 use tallyhouse_client::{
-    Client, ClientError, QueryResponse, Response, StatementOptions,
+    Client, ClientError, InsertBuffer, QueryResponse, Response, StatementOptions,
     sql::{
         Datum, Description, OutputColumn, QueryOutput, SqlError, SqlState, SqlType, parse_statement,
     },
@@ -56,6 +56,8 @@ pub(crate) enum Outcome {
 pub(crate) struct Connection {
     client: Arc<Client>,
     state: Mutex<State>,
+    /// `Some` from the first statement of an extended-protocol pipeline until its Sync.
+    pipeline: tokio::sync::Mutex<Option<InsertBuffer>>,
 }
 
 struct State {
@@ -145,6 +147,7 @@ impl Connection {
         Self {
             client,
             state: Mutex::new(state),
+            pipeline: Default::default(),
         }
     }
 
@@ -188,6 +191,32 @@ impl Connection {
         })
     }
 
+    /// Saves the rows that a pipeline has buffered. As in PostgreSQL, its statements count as
+    /// committed only once its Sync is answered.
+    pub async fn end_pipeline(&self) -> Result<(), ClientError> {
+        match self.pipeline.lock().await.take() {
+            Some(mut buffer) => buffer.save_rows().await,
+            None => Ok(()),
+        }
+    }
+
+    /// Buffers `request` if it is a single-row `INSERT` that follows another statement of its
+    /// pipeline. Otherwise saves the buffered rows, and returns `false`.
+    async fn buffer_request(
+        &self,
+        request: &Request,
+        options: &StatementOptions,
+    ) -> Result<bool, ClientError> {
+        let mut pipeline = self.pipeline.lock().await;
+        if let Some((Request::Statement(sql), buffer)) = Some(request).zip(pipeline.as_mut())
+            && self.client.buffer_insert(sql, options, buffer).await?
+        {
+            return Ok(true);
+        }
+        pipeline.get_or_insert_default().save_rows().await?;
+        Ok(false)
+    }
+
     /// Returns the outcome, and a warning for the user.
     pub async fn execute_request(
         &self,
@@ -196,13 +225,17 @@ impl Connection {
         types: &[SqlType],
         is_in_transaction: bool,
     ) -> Result<(Outcome, Option<&'static str>), ClientError> {
+        let options = StatementOptions {
+            timeout: self.get_timeout(),
+            parameters,
+            parameter_types: types.iter().copied().map(Some).collect(),
+        };
+        if self.buffer_request(request, &options).await? {
+            self.state.lock().has_written_in_transaction |= is_in_transaction;
+            return Ok((Outcome::Command("INSERT 0 1".to_owned()), None));
+        }
         let outcome = match request {
             Request::Statement(sql) => {
-                let options = StatementOptions {
-                    timeout: self.get_timeout(),
-                    parameters,
-                    parameter_types: types.iter().copied().map(Some).collect(),
-                };
                 return self
                     .execute_statement(sql, &options, is_in_transaction)
                     .await;
@@ -221,7 +254,7 @@ impl Connection {
                     tables: &tables,
                     last_answer: &state.last_answer,
                     settings: &state.settings,
-                    parameters: &parameters,
+                    parameters: &options.parameters,
                 };
                 Outcome::Rows(query.execute(&catalog)?)
             }

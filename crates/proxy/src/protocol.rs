@@ -6,17 +6,22 @@ use async_trait::async_trait;
 use futures::{Sink, SinkExt, stream};
 use pgwire::{
     api::{
-        ClientInfo, ClientPortalStore, Type,
+        ClientInfo, ClientPortalStore, DEFAULT_NAME, Type,
         portal::{Format, Portal},
         query::{
             ExtendedQueryHandler, SimpleQueryHandler, send_execution_response, send_query_response,
+            send_ready_for_query,
         },
         results::{FieldFormat, FieldInfo, QueryResponse, Response, Tag},
         stmt::QueryParser,
         store::PortalStore,
     },
     error::{ErrorInfo, PgWireError, PgWireResult},
-    messages::{PgWireBackendMessage, extendedquery::Execute, response::TransactionStatus},
+    messages::{
+        PgWireBackendMessage,
+        extendedquery::{Execute, Flush, Sync as SyncMessage},
+        response::TransactionStatus,
+    },
 };
 use tallyhouse_client::{
     ClientError,
@@ -205,10 +210,13 @@ impl SimpleQueryHandler for QueryHandler {
             .map_err(convert_error)?;
         for request in &requests {
             let status = socket.transaction_status();
-            let (tag, status) = match self
+            // Each statement of a script is final before the next one runs.
+            self.0.end_pipeline().await.map_err(convert_error)?;
+            let response = self
                 .run_request(socket, request, Vec::new(), None, &Format::UnifiedText)
-                .await?
-            {
+                .await;
+            self.0.end_pipeline().await.map_err(convert_error)?;
+            let (tag, status) = match response? {
                 Response::Query(rows) => {
                     send_query_response(socket, rows, true).await?;
                     continue;
@@ -293,6 +301,35 @@ impl ExtendedQueryHandler for QueryHandler {
 
     fn query_parser(&self) -> Arc<Connection> {
         self.0.clone()
+    }
+
+    async fn on_flush<C>(&self, socket: &mut C, _: Flush) -> PgWireResult<()>
+    where
+        C: ClientInfo + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        self.0.end_pipeline().await.map_err(convert_error)?;
+        Ok(socket.flush().await?)
+    }
+
+    async fn on_sync<C>(&self, socket: &mut C, _: SyncMessage) -> PgWireResult<()>
+    where
+        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::PortalStore: PortalStore<Statement = PreparedStatement>,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        // After a returned error, the library would wait for another Sync.
+        if let Err(error) = self.0.end_pipeline().await {
+            let info = build_error_info("ERROR", error.sqlstate, &error.message);
+            socket
+                .feed(PgWireBackendMessage::ErrorResponse(info.into()))
+                .await?;
+        }
+        socket.portal_store().rm_portal(DEFAULT_NAME);
+        let status = socket.transaction_status();
+        send_ready_for_query(socket, status).await
     }
 
     async fn on_execute<C>(&self, socket: &mut C, mut message: Execute) -> PgWireResult<()>

@@ -7,7 +7,7 @@ use std::{path::PathBuf, pin::pin, process, sync::Arc, time::Duration};
 use arrow::ipc::writer::StreamWriter;
 use pyo3::{
     prelude::*,
-    types::{PyBytes, PyDict},
+    types::{PyBytes, PyDict, PyType},
 };
 use tallyhouse_client::{
     Client, ClientError, ErrorKind, Profile, QueryResponse, Response, SavedAnswer,
@@ -31,6 +31,22 @@ struct Connection {
     client: Arc<Client>,
     runtime: Runtime,
     process_id: u32,
+}
+
+/// A saved answer that is encoded only on demand, since it contains the table's dictionaries.
+#[pyclass(frozen)]
+struct Proofs(SavedAnswer);
+
+#[pymethods]
+impl Proofs {
+    fn __bytes__<'py>(&self, python: Python<'py>) -> Bound<'py, PyBytes> {
+        PyBytes::new(python, &python.detach(|| self.0.to_bytes()))
+    }
+
+    /// It is pickled and copied as its bytes.
+    fn __reduce__<'py>(&self, python: Python<'py>) -> (Bound<'py, PyType>, (Bound<'py, PyBytes>,)) {
+        (python.get_type::<PyBytes>(), (self.__bytes__(python),))
+    }
 }
 
 #[derive(FromPyObject)]
@@ -118,14 +134,10 @@ fn encode_rows(response: &QueryResponse) -> Result<Vec<u8>, ClientError> {
 
 fn convert_response<'py>(
     python: Python<'py>,
-    response: &QueryResponse,
+    mut response: QueryResponse,
 ) -> PyResult<Bound<'py, PyDict>> {
-    let (rows, saved_answer) = python.detach(|| {
-        (
-            encode_rows(response),
-            response.saved_answer.as_ref().map(SavedAnswer::to_bytes),
-        )
-    });
+    let rows = python.detach(|| encode_rows(&response));
+    let proofs = response.saved_answer.take().map(Proofs);
     let commitments = response.commitments.iter().map(|commitment| {
         let (table, digest) = (&commitment.table, commitment.digest.to_string());
         (
@@ -140,10 +152,7 @@ fn convert_response<'py>(
     });
     let fields = PyDict::new(python);
     fields.set_item("rows", PyBytes::new(python, &rows.map_err(convert_error)?))?;
-    fields.set_item(
-        "saved_answer",
-        saved_answer.map(|bytes| PyBytes::new(python, &bytes)),
-    )?;
+    fields.set_item("saved_answer", proofs)?;
     fields.set_item("commitments", Vec::from_iter(commitments))?;
     fields.set_item(
         "has_suppressed_groups",
@@ -230,8 +239,8 @@ impl Connection {
             .unwrap_or_else(|| Err(ClientError::unavailable("the statement's task failed")))
             .map_err(convert_error)?
         {
-            Response::Rows(response) => convert_response(python, &response),
-            Response::Command { .. } => convert_response(python, &QueryResponse::default()),
+            Response::Rows(response) => convert_response(python, *response),
+            Response::Command { .. } => convert_response(python, QueryResponse::default()),
         }
     }
 
@@ -304,6 +313,11 @@ impl Connection {
         ))
     }
 
+    fn accept_price(&self, python: Python<'_>, table: &str, price: u64) -> PyResult<()> {
+        let accept = || self.client.accept_price(&parse_table_name(table)?, price);
+        python.detach(accept).map_err(convert_error)
+    }
+
     fn flush_payments(&self, python: Python<'_>) -> PyResult<()> {
         match process::id() == self.process_id {
             true => self.run_operation(python, self.client.flush_payments()),
@@ -327,7 +341,7 @@ fn verify_file(python: Python<'_>, profile: PathBuf, path: PathBuf) -> PyResult<
         run_interruptibly(python, &Runtime::new()?, verify)?.map_err(convert_error)?;
     let fields = convert_response(
         python,
-        &QueryResponse {
+        QueryResponse {
             saved_answer: Some(answer.clone()),
             ..response
         },

@@ -6,8 +6,7 @@ use tallyhouse_commit::ProverKey;
 use tallyhouse_materializer::Materializer;
 use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::{
-    Chain, Failover, MisbehaviorSwitch, Pool, ServiceContext,
-    messages::health::ListAvoidedWorkers,
+    Chain, Failover, MisbehaviorSwitch, Pool, ServiceContext, messages::health::ListAvoidedWorkers,
 };
 use tallyhouse_storage::Store;
 

@@ -126,6 +126,7 @@ pub(crate) async fn fetch_receipt(
         .clone()
         .filter(|_| proven.mark.next_sequence > 0)
     {
+        session.advance_write_height(proven.header.height)?;
         session
             .advance_marks(proven.header.height, vec![head])
             .await?;

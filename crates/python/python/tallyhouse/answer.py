@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from datetime import datetime, timedelta, timezone
 from os import PathLike
 from pathlib import Path
-from typing import TYPE_CHECKING, Any
+from typing import TYPE_CHECKING, Any, SupportsBytes
 
 import pyarrow as pa
 
@@ -46,7 +46,7 @@ class Answer:
     proof_bytes: int
     verify_ms: float
     _table: pa.Table = field(repr=False)
-    _saved_answer: bytes | None = field(repr=False)
+    _saved_answer: SupportsBytes | bytes | None = field(repr=False, compare=False)
 
     @property
     def columns(self) -> list[str]:
@@ -92,7 +92,7 @@ class Answer:
         """Write the query and its proofs, for `verify` or `tallyhouse verify`."""
         if self._saved_answer is None:
             raise InvalidRequestError("the statement read no table, so it has no proof to save")
-        Path(path).write_bytes(self._saved_answer)
+        Path(path).write_bytes(bytes(self._saved_answer))
 
 
 def build_answer(fields: dict[str, Any]) -> Answer:

@@ -136,6 +136,10 @@ class Connection:
             pq.write_table(_convert_to_arrow(data), path)
             return Receipt(*self._get_open_native().append_file(table, path, options, timeout))
 
+    def accept_price(self, table: str, price: int) -> None:
+        """Agree to pay up to `price` credits for each answer from `table`."""
+        self._get_open_native().accept_price(table, price)
+
     def close(self) -> None:
         """Deliver outstanding payments. This also happens when the interpreter exits."""
         self._finalizer()
