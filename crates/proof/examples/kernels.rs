@@ -10,12 +10,12 @@ use std::time::{Duration, Instant};
 
 use rand::RngExt;
 use tallyhouse_field::packed::{Kernel, LANE_COUNT, Packed};
-use tallyhouse_field::{Backend, Challenge, Field, Scalar, ScalarExt};
+use tallyhouse_field::{Backend, Challenge, Field, Scalar};
 use tallyhouse_primitives::IntSlice;
 use tallyhouse_proof::columns::ColumnData;
 use tallyhouse_proof::kernels::{
-    FractionTree, Indexes, Leaves, Polynomial, RowSumcheck, Segment, combine_vectors,
-    compute_pushforward, evaluate_columns,
+    FractionTree, Indexes, Leaves, LookupRows, LookupSumcheck, Polynomial, RowSumcheck, Segment,
+    combine_vectors, compute_pushforward, evaluate_columns,
 };
 use tallyhouse_proof::{Column, Expr, Table, Values, VectorId};
 
@@ -81,6 +81,23 @@ fn run_tree(segments: &[Segment], end_step: EndStep) {
     }
 }
 
+fn run_lookups(rows: LookupRows, end_step: EndStep) {
+    run_tree(&[Segment::Lookups(rows)], end_step);
+    for (merged_bits, create) in [
+        (2, LookupSumcheck::over_nodes as fn(_, _, &_, _) -> _),
+        (1, LookupSumcheck::over_pairs),
+    ] {
+        let point = &rows.point[merged_bits..];
+        end_step();
+        let mut sumcheck = create(Backend::default(), rows, point, draw_scalar());
+        for _ in point {
+            end_step();
+            black_box(sumcheck.compute_round());
+            sumcheck.bind(draw_challenge());
+        }
+    }
+}
+
 fn run_row_sumcheck(polynomial: &Polynomial, point: &[Scalar], end_step: EndStep) {
     let mut sumcheck = RowSumcheck::new(Backend::default(), polynomial, point);
     for _ in point {
@@ -139,36 +156,29 @@ fn time_kernels(row_bits: u32, name_prefix: &str) {
             .collect(),
     };
     let point: Vec<_> = (0..row_bits).map(|_| draw_scalar()).collect();
-    let create_segment = |weights: Option<&[Expr]>, keys: &[Expr]| Segment {
+    let create_segment = |weights: &[Expr], keys: &[Expr]| Segment::Fractions {
         row_bits,
-        numerator: weights.map_or(
-            Leaves::Eq {
-                point: &point,
-                row_count,
-            },
-            |weights| Leaves::Polynomial(combine(weights)),
-        ),
+        numerator: Leaves::Polynomial(combine(weights)),
         denominator: Leaves::Polynomial(combine(keys)),
     };
 
     let backend = Backend::default();
     report(ROOFLINE_NAME, &|_| backend.run(Products(row_count)));
     for (name, weights, keys) in [
-        ("tree, count and sum", Some(&[value][..]), &[key][..]),
-        ("tree, five filters", Some(&[product, filtered]), &[key]),
+        ("tree, count and sum", &[value][..], &[key][..]),
+        ("tree, five filters", &[product, filtered], &[key]),
         (
             "tree, 4 weights and 3 keys",
-            Some(&[a, value, value2, value3]),
+            &[a, value, value2, value3],
             &[key, key2, key3],
         ),
-        ("tree, look-up", None, &[key3]),
     ] {
         report(name, &|end_step| {
             run_tree(&[create_segment(weights, keys)], end_step)
         });
     }
     if row_bits <= 13 {
-        let create_check = |index: usize| create_segment(Some(&[]), &[digits[index % 6]]);
+        let create_check = |index: usize| create_segment(&[], &[digits[index % 6]]);
         let checks: Vec<_> = (0..32).map(create_check).collect();
         report("tree, 32 range checks", &|end_step| {
             run_tree(&checks, end_step)
@@ -182,18 +192,24 @@ fn time_kernels(row_bits: u32, name_prefix: &str) {
             run_row_sumcheck(&combine(&terms), &point, end_step)
         });
     }
-    for (name, column, length) in [
-        ("pushforward, 3 bits", 1, 8),
-        ("pushforward, 11 bits", 2, 2048),
-    ] {
-        let differences =
-            (0..row_count).map(|row| columns[column].get_value(row).to_i256().as_i32());
-        let indexes = Indexes {
+    for bits in [3, 11, 15, 17] {
+        let length = 1usize << bits;
+        let differences = (0..row_count).map(|_| rand::random_range(0..length as i32));
+        let indexes = &Indexes {
             offset: 0,
             differences: differences.collect(),
         };
-        report(name, &|_| {
-            drop(compute_pushforward(backend, &indexes, &point, length))
+        report(&format!("pushforward, {bits} bits"), &|_| {
+            drop(compute_pushforward(backend, indexes, &point, length))
+        });
+        let rows = LookupRows {
+            indexes,
+            length,
+            shift: draw_scalar(),
+            point: &point,
+        };
+        report(&format!("look-up, {bits} bits"), &|end_step| {
+            run_lookups(rows, end_step)
         });
     }
     report("evaluate one column", &|_| {
@@ -211,8 +227,8 @@ fn time_kernels(row_bits: u32, name_prefix: &str) {
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut arguments = std::env::args().skip(1);
     let row_bits: u32 = arguments.next().ok_or(USAGE)?.parse()?;
-    if !(3..=28).contains(&row_bits) {
-        return Err(format!("ROW_BITS must be from 3 to 28, not {row_bits}").into());
+    if !(5..=28).contains(&row_bits) {
+        return Err(format!("ROW_BITS must be from 5 to 28, not {row_bits}").into());
     }
     let thread_count = arguments.next().map_or(Ok(1), |count| count.parse())?;
     let name_prefix = arguments.next().unwrap_or_default();

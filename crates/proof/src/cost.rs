@@ -5,7 +5,9 @@ use std::time::Duration;
 use tallyhouse_primitives::{Geometry, Level, match_int_slice};
 
 use crate::{
-    kernels::{estimate_row_sumcheck_bytes, estimate_tree_bytes},
+    kernels::{
+        LARGE_TREE_BYTES, estimate_lookup_bytes, estimate_row_sumcheck_bytes, estimate_tree_bytes,
+    },
     layout::{Layout, find_column_end},
     program::{Column, Node, Program, ProgramError, Table},
     prover::fusion::list_fusible_nodes,
@@ -70,12 +72,11 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
     let page_capacity = geometry.row_capacity(Level::Page);
     let closing_bytes = 4 * 32 * page_capacity * program.witnesses.len().min(page_capacity);
     // The two trees and the sumchecks run one after the other.
-    let has_small_leaves = (layout.lookup_groups.iter())
-        .all(|group| group.entries.len() <= 1 << 15 && group.row_count >= 1 << 18);
-    let tree_bytes = estimate_tree_bytes(bus_leaves as usize, false).max(estimate_tree_bytes(
-        lookup_leaves as usize,
-        has_small_leaves,
-    )) as u64;
+    let lookup_bytes = (layout.lookup_groups.iter())
+        .map(|group| estimate_lookup_bytes(group.row_count, group.entries.len()))
+        .sum::<usize>();
+    let lookup_bytes = lookup_bytes + lookup_bytes.min(LARGE_TREE_BYTES);
+    let tree_bytes = estimate_tree_bytes(bus_leaves as usize).max(lookup_bytes) as u64;
     let phase_bytes = tree_bytes.max(sumcheck_bytes).max(closing_bytes as u64);
     Ok(ProverCost {
         cpu_time: Duration::from_nanos(time_ns),

@@ -103,6 +103,27 @@ pub(crate) struct LookupChallenges {
     delta: Scalar,
 }
 
+/// The challenges that combine the claims on all look-ups' pairs, drawn after those are sent.
+pub(crate) struct PairChallenges {
+    /// Between the two pairs of a node.
+    pub selector: Scalar,
+    /// The weight of the numerator.
+    pub lambda: Scalar,
+    /// Its powers weigh the groups.
+    pub base: Scalar,
+}
+
+impl PairChallenges {
+    pub fn draw(transcript: &mut Transcript) -> Self {
+        let [selector, lambda, base] = std::array::from_fn(|_| transcript.draw_scalar());
+        Self {
+            selector,
+            lambda,
+            base,
+        }
+    }
+}
+
 impl LookupChallenges {
     pub fn draw(transcript: &mut Transcript) -> Self {
         let [alpha, delta] = std::array::from_fn(|_| transcript.draw_scalar());

@@ -5,7 +5,7 @@ use std::{cmp::Reverse, collections::BTreeMap, ops::Range};
 use tallyhouse_field::Scalar;
 use tallyhouse_primitives::{Geometry, I256, Level};
 
-use crate::kernels::iterate_binding_order;
+use crate::kernels::{LOOKUP_ROW_ALIGNMENT, SLOT_BITS, iterate_binding_order};
 use crate::layers::{Layer, list_layers};
 use crate::multilinear::evaluate_eq_at_index;
 use crate::program::{
@@ -37,7 +37,7 @@ pub(crate) struct LookupGroup {
 }
 
 pub(crate) enum LookupSource {
-    /// The rows of an entry of [`Layout::lookup_groups`].
+    /// The nodes, of four rows each, of an entry of [`Layout::lookup_groups`].
     Group(usize),
     Pushforwards,
 }
@@ -104,7 +104,7 @@ impl<'a> Layout<'a> {
         let mut sources: Vec<_> = (lookup_groups.iter().enumerate())
             .map(|(index, group)| {
                 let row_bits = program.tables[group.table].row_bits;
-                (LookupSource::Group(index), row_bits)
+                (LookupSource::Group(index), row_bits - SLOT_BITS as u32)
             })
             .collect();
         if let Some(last) = lookup_groups.last() {
@@ -173,10 +173,33 @@ impl<'a> Layout<'a> {
         (self.lookup_groups.last()).map_or(0, |group| group.entries.end)
     }
 
+    /// Returns the variables of the nodes of the largest look-up group.
+    pub fn count_node_bits(&self) -> usize {
+        let tables = (self.lookup_groups.iter()).map(|group| &self.program.tables[group.table]);
+        (tables
+            .map(|table| table.row_bits as usize - SLOT_BITS)
+            .max())
+        .unwrap_or(0)
+    }
+
+    /// Returns the messages of the look-ups' tree, and of the sumchecks over nodes and pairs.
+    fn count_lookup_messages(&self) -> usize {
+        let (node_bits, group_count) = (self.count_node_bits(), self.lookup_groups.len());
+        match group_count {
+            0 => 0,
+            _ => {
+                self.lookup_tree.count_messages()
+                    + 3 * node_bits
+                    + 2 * (node_bits + 1)
+                    + 6 * group_count
+            }
+        }
+    }
+
     /// Returns the messages that the pad masks. The last is the cross term of the products.
     pub fn count_masked_messages(&self) -> usize {
         let row_messages: usize = self.layers.iter().map(Layer::count_messages).sum();
-        self.bus_tree.count_messages() + row_messages + self.lookup_tree.count_messages() + 1
+        self.bus_tree.count_messages() + row_messages + self.count_lookup_messages() + 1
     }
 
     pub fn find_lookup_group(&self, table: usize, index: Expr, length: usize) -> &LookupGroup {
@@ -193,7 +216,9 @@ fn list_lookup_groups(geometry: Geometry, program: &Program) -> Vec<LookupGroup>
     for (table_index, table) in program.tables.iter().enumerate() {
         for column in table.columns() {
             if let Column::Lookup { index, values } = column {
-                let end = find_column_end(geometry, program, table, column);
+                let end = find_column_end(geometry, program, table, column)
+                    .next_multiple_of(LOOKUP_ROW_ALIGNMENT)
+                    .min(table.row_count());
                 let key = (table_index, *index, values.len());
                 let row_count = row_counts.entry(key).or_insert(end);
                 *row_count = end.max(*row_count);

@@ -27,7 +27,8 @@ pub use check::{CheckError, check_program};
 pub use columns::{ValueVector, Values};
 pub use cost::{ProverCost, estimate_cost};
 pub use program::{
-    Column, Expr, MIN_ROW_BITS, Program, ProgramError, Table, UnitShape, VectorId, WitnessShape,
+    Column, Expr, MIN_LOOKUP_ROW_BITS, MIN_ROW_BITS, Program, ProgramError, Table, UnitShape,
+    VectorId, WitnessShape,
 };
 pub use proof::Proof;
 pub use prover::{CommittedPage, InputUnit, ProveError, ProverOutput, prove};

@@ -106,6 +106,18 @@ pub trait Packed: sealed::PlainData + Copy + Send + Sync + 'static {
     fn add_product(sum: &mut Self::ProductSum, left: &Self, right: &Self);
     fn reduce_product_sum(sum: &Self::ProductSum) -> Self;
 
+    /// Returns `left - right` modulo 2^64. Unlike a plain loop, it always uses the backend's vectors.
+    #[inline(always)]
+    fn subtract_integers(left: [u64; LANE_COUNT], right: [u64; LANE_COUNT]) -> [u64; LANE_COUNT] {
+        std::array::from_fn(|lane| left[lane].wrapping_sub(right[lane]))
+    }
+
+    /// Returns `left * right` modulo 2^64, as [`Packed::subtract_integers`] does.
+    #[inline(always)]
+    fn multiply_integers(left: [u64; LANE_COUNT], right: [u64; LANE_COUNT]) -> [u64; LANE_COUNT] {
+        std::array::from_fn(|lane| left[lane].wrapping_mul(right[lane]))
+    }
+
     /// Returns the constant that [`Packed::reduce_small_sums`] divides by. Callers multiply their
     /// factors by it in advance.
     fn get_small_scale() -> Scalar;

@@ -1,6 +1,7 @@
 //! How much the kernels store instead of recomputing it, and the memory that this takes.
 
-use super::LANE_BITS;
+use super::lookup::MAX_NARROW_LENGTH;
+use super::{LANE_BITS, SLOT_BITS};
 
 use crate::program::Table;
 
@@ -8,8 +9,9 @@ use crate::program::Table;
 const ELEMENT_BYTES: usize = 40;
 /// A tree of this size stays in the processor's caches, so recomputing gains nothing.
 const CACHED_TREE_BYTES: usize = 8 << 20;
-/// Above this size, a tree recomputes a further level even if that takes longer.
-const LARGE_TREE_BYTES: usize = 256 << 20;
+/// Above this size, a tree recomputes a further level. That takes about as long as reading it from
+/// a busy memory bus, and far less than touching fresh memory.
+pub const LARGE_TREE_BYTES: usize = 32 << 20;
 const MAX_FIRST_STORED_LEVEL: usize = 3;
 /// A row sumcheck recomputes its inputs until they fit the larger of these two sizes.
 const ROW_SUMCHECK_BYTES_PER_ROW: usize = 48;
@@ -43,6 +45,11 @@ pub(super) fn choose_first_stored_level(leaf_count: usize, has_cheap_parents: bo
     (fastest..last).find(fits).unwrap_or(last)
 }
 
+/// Returns the lowest level that a tree of `node_count` look-up nodes stores.
+pub(super) fn choose_first_lookup_level(node_count: usize) -> usize {
+    usize::from(count_level_bytes(node_count, 0) > LARGE_TREE_BYTES)
+}
+
 /// Returns the first round in which a row sumcheck may store its `input_count` inputs.
 pub(super) fn choose_first_stored_round(vector_count: usize, input_count: usize) -> usize {
     let row_count = vector_count << LANE_BITS;
@@ -54,14 +61,25 @@ pub(super) fn choose_first_stored_round(vector_count: usize, input_count: usize)
 }
 
 /// Estimates the peak memory of a [`FractionTree`](super::FractionTree) with `leaf_count` leaves
-/// that are not padding. `has_small_leaves` tells that most of them are in long segments, and are
-/// one integer of at most 15 bits each.
-pub fn estimate_tree_bytes(leaf_count: usize, has_small_leaves: bool) -> usize {
-    let level = 1 + usize::from(has_small_leaves);
-    let [fastest, smaller] = [level, level + 1].map(|level| count_level_bytes(leaf_count, level));
-    let cached = count_level_bytes(leaf_count, 1).min(CACHED_TREE_BYTES);
-    let stored_bytes = fastest.min(LARGE_TREE_BYTES).max(smaller).max(cached);
+/// that are not padding or look-up nodes.
+pub fn estimate_tree_bytes(leaf_count: usize) -> usize {
+    let [fastest, smaller] = [1, 2].map(|level| count_level_bytes(leaf_count, level));
+    let stored_bytes = fastest.min(LARGE_TREE_BYTES).max(smaller);
     stored_bytes.saturating_add(leaf_count.saturating_mul(OVERHEAD_BYTES_PER_ROW))
+}
+
+/// Estimates the peak memory of the tree and the sumchecks of a look-up of `row_count` rows in a
+/// table of `length` entries, besides the [`LARGE_TREE_BYTES`] that a whole tree may add.
+pub fn estimate_lookup_bytes(row_count: usize, length: usize) -> usize {
+    // Without a grid, the sumcheck over nodes holds all its rows and then half of them.
+    let node_bytes = match length <= MAX_NARROW_LENGTH {
+        true => 2 * ELEMENT_BYTES,
+        false => 6 * ELEMENT_BYTES,
+    };
+    let row_bytes = (node_bytes >> SLOT_BITS) + OVERHEAD_BYTES_PER_ROW;
+    row_count
+        .saturating_mul(row_bytes)
+        .saturating_add(count_level_bytes(length, 0))
 }
 
 /// Estimates the peak memory of a [`RowSumcheck`](super::RowSumcheck) over `table`, whose columns
@@ -81,12 +99,11 @@ mod tests {
     #[test]
     fn the_estimate_covers_the_levels_that_a_tree_stores() {
         for leaf_count in (3..30).flat_map(|bits| [2 << bits, 3 << bits]) {
+            let bytes = count_level_bytes(leaf_count, choose_first_lookup_level(leaf_count));
+            assert!(bytes <= LARGE_TREE_BYTES + estimate_lookup_bytes(leaf_count << SLOT_BITS, 1));
             for has_cheap_parents in [false, true] {
                 let level = choose_first_stored_level(leaf_count, has_cheap_parents);
-                for has_small_leaves in [false, has_cheap_parents] {
-                    let estimate = estimate_tree_bytes(leaf_count, has_small_leaves);
-                    assert!(count_level_bytes(leaf_count, level) <= estimate);
-                }
+                assert!(count_level_bytes(leaf_count, level) <= estimate_tree_bytes(leaf_count));
             }
         }
     }

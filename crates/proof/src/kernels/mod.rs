@@ -19,6 +19,7 @@ mod dot_products;
 mod graph;
 mod grid;
 mod integer;
+mod lookup;
 mod memory;
 mod narrow_columns;
 mod node_values;
@@ -39,7 +40,10 @@ use tallyhouse_primitives::IntVector;
 use crate::columns::{ColumnData, Values};
 use crate::program::{Expr, Table};
 
-pub use memory::{estimate_row_sumcheck_bytes, estimate_tree_bytes};
+pub use lookup::{LOOKUP_ROW_ALIGNMENT, LookupRows, SLOT_BITS, split_slots};
+pub use memory::{
+    LARGE_TREE_BYTES, estimate_lookup_bytes, estimate_row_sumcheck_bytes, estimate_tree_bytes,
+};
 
 /// Evaluates `$body` on `$backend`, with `$packed` as its packed type. The listed local variables
 /// are moved into the body.
@@ -75,12 +79,6 @@ pub struct Polynomial<'a> {
 #[derive(Debug, Clone)]
 pub enum Leaves<'a> {
     Polynomial(Polynomial<'a>),
-    /// `eq(point, row)` below `row_count`, and zero from there on. `point` is in index order and has
-    /// one coordinate per row bit.
-    Eq {
-        point: &'a [Scalar],
-        row_count: usize,
-    },
     /// `constant + factor * column[row]`.
     Column {
         constant: Scalar,
@@ -89,13 +87,27 @@ pub enum Leaves<'a> {
     },
 }
 
-/// `2^row_bits` consecutive leaves of a [`FractionTree`].
+/// A power of two of consecutive leaves of a [`FractionTree`].
 #[derive(Debug, Clone)]
-pub struct Segment<'a> {
-    /// At least [`LANE_BITS`].
-    pub row_bits: u32,
-    pub numerator: Leaves<'a>,
-    pub denominator: Leaves<'a>,
+pub enum Segment<'a> {
+    Fractions {
+        /// At least [`LANE_BITS`].
+        row_bits: u32,
+        numerator: Leaves<'a>,
+        denominator: Leaves<'a>,
+    },
+    /// One leaf for each node of four rows.
+    Lookups(LookupRows<'a>),
+}
+
+impl Segment<'_> {
+    /// Returns log2 of the number of leaves.
+    pub fn count_leaf_bits(&self) -> usize {
+        match self {
+            Self::Fractions { row_bits, .. } => *row_bits as usize,
+            Self::Lookups(rows) => rows.point.len() - SLOT_BITS,
+        }
+    }
 }
 
 /// The GKR prover for a sum of fractions.
@@ -109,7 +121,7 @@ pub struct Segment<'a> {
 pub struct FractionTree<'a>(Box<dyn TreeRounds + Send + 'a>);
 
 impl<'a> FractionTree<'a> {
-    /// Builds the tree. `segments` must be in descending order of `row_bits`.
+    /// Builds the tree. `segments` must be in descending order of size.
     pub fn new(backend: Backend, segments: &[Segment<'a>]) -> Self {
         Self::with_first_stored_level(backend, segments, None)
     }
@@ -179,6 +191,52 @@ impl<'a> RowSumcheck<'a> {
 
     pub fn bind(&mut self, challenge: Challenge) {
         self.0.bind(challenge);
+    }
+}
+
+/// The prover for one of the two layers below the leaves of a [`Segment::Lookups`]. Points are in
+/// index order. A challenge of 0, or another event of probability 2^-128, may make it wrong.
+pub struct LookupSumcheck<'a>(Box<dyn lookup::LookupRounds + Send + 'a>);
+
+impl<'a> LookupSumcheck<'a> {
+    /// Proves `sum_node eq(point, node) * (E * P + lambda * Q)`, in rounds of degree 3. The children
+    /// are `[p0, p1, q0, q1]`.
+    pub fn over_nodes(
+        backend: Backend,
+        rows: LookupRows<'a>,
+        point: &[Scalar],
+        lambda: Scalar,
+    ) -> Self {
+        dispatch!(backend, <'a, 'b, P>(rows: LookupRows<'a>, point: &'b [Scalar], lambda: Scalar) -> LookupSumcheck<'a> {
+            LookupSumcheck(Box::new(lookup::PairSumcheck::<P>::new(rows, point, lambda)))
+        })
+    }
+
+    /// Proves `sum_pair eq(point, pair) * (q + lambda * p)`, in rounds of degree 2, where `p` is not
+    /// cleared on padding rows. The children are `[a0, a1]`.
+    pub fn over_pairs(
+        backend: Backend,
+        rows: LookupRows<'a>,
+        point: &[Scalar],
+        lambda: Scalar,
+    ) -> Self {
+        dispatch!(backend, <'a, 'b, P>(rows: LookupRows<'a>, point: &'b [Scalar], lambda: Scalar) -> LookupSumcheck<'a> {
+            LookupSumcheck(Box::new(lookup::LeafSumcheck::<P>::new(rows, point, lambda)))
+        })
+    }
+
+    /// Returns `[c1, .., cd]` of the current round. Call it once before each [`Self::bind`].
+    pub fn compute_round(&mut self) -> Vec<Scalar> {
+        self.0.compute_round()
+    }
+
+    pub fn bind(&mut self, challenge: Challenge) {
+        self.0.bind(challenge);
+    }
+
+    /// Call it once, after the last round.
+    pub fn compute_children(&mut self) -> Vec<Scalar> {
+        self.0.compute_children()
     }
 }
 

@@ -2,7 +2,7 @@
 
 use tallyhouse_field::{Challenge, Field, Scalar, build_eq_table};
 
-use super::{LANE_BITS, Leaves, Polynomial, Segment};
+use super::{LANE_BITS, Leaves, LookupRows, Polynomial, Segment};
 use crate::columns::ColumnData;
 
 /// Permutes `values` from index order to binding order.
@@ -29,11 +29,6 @@ fn list_leaves(leaves: &Leaves, row_bits: u32) -> Vec<Scalar> {
                 evaluate_polynomial(polynomial, |index| polynomial.columns[index].get_value(row))
             })
             .collect(),
-        Leaves::Eq { point, row_count } => {
-            let mut weights = build_eq_table(point);
-            weights[*row_count..].fill(Scalar::ZERO);
-            weights
-        }
         Leaves::Column {
             constant,
             factor,
@@ -42,6 +37,23 @@ fn list_leaves(leaves: &Leaves, row_bits: u32) -> Vec<Scalar> {
             .map(|row| column.get_value(row) * factor + constant)
             .collect(),
     }
+}
+
+/// Adds up the fractions of each four rows that differ in bits 3 and 4.
+fn list_nodes(rows: &LookupRows) -> [Vec<Scalar>; 2] {
+    let mut nodes = [Scalar::ZERO, Scalar::ONE].map(|x| vec![x; 1 << (rows.point.len() - 2)]);
+    for (row, weight) in build_eq_table(rows.point).into_iter().enumerate() {
+        let difference = rows.indexes.differences.get(row);
+        let index = rows.indexes.offset + difference.unwrap_or(&0);
+        let (p, q) = (
+            difference.map_or(Scalar::ZERO, |_| weight),
+            rows.shift + Scalar::from(index as u64),
+        );
+        let node = row / 32 * 8 + row % 8;
+        nodes[0][node] = nodes[0][node] * q + p * nodes[1][node];
+        nodes[1][node] *= q;
+    }
+    nodes
 }
 
 /// A sumcheck over explicit vectors in binding order.
@@ -107,8 +119,14 @@ impl FractionTree {
     pub fn new(segments: &[Segment]) -> Self {
         let mut leaves = Vec::new();
         for segment in segments {
-            let numerators = list_leaves(&segment.numerator, segment.row_bits);
-            let denominators = list_leaves(&segment.denominator, segment.row_bits);
+            let [numerators, denominators] = match segment {
+                Segment::Fractions {
+                    row_bits,
+                    numerator,
+                    denominator,
+                } => [numerator, denominator].map(|leaves| list_leaves(leaves, *row_bits)),
+                Segment::Lookups(rows) => list_nodes(rows),
+            };
             leaves.extend(numerators.into_iter().zip(denominators).map(<[_; 2]>::from));
         }
         let length = leaves.len().next_power_of_two().max(1 << LANE_BITS);

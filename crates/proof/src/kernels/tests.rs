@@ -177,7 +177,7 @@ fn check_tree(rng: &mut StdRng, segments: &[Segment], seed: u64) {
         FractionTree::with_first_stored_level(
             backend,
             segments,
-            rng.random_bool(0.8).then(|| rng.random_range(1..5)),
+            rng.random_bool(0.8).then(|| rng.random_range(0..5)),
         )
     };
     let mut trees: Vec<_> = Backend::list_supported().into_iter().map(create).collect();
@@ -217,25 +217,51 @@ fn check_tree(rng: &mut StdRng, segments: &[Segment], seed: u64) {
     }
 }
 
+/// Returns the indexes, the length and the point of a look-up. Many indexes are extreme.
+fn draw_lookups(rng: &mut StdRng, row_bits: u32) -> (Indexes, usize, Vec<Scalar>) {
+    let length = 1 << [0, 11, 12, 13, 15, 16, 20].choose(rng).unwrap();
+    let offset = rng.random_range(0..length);
+    let row_count = draw_end(rng, row_bits).next_multiple_of(LOOKUP_ROW_ALIGNMENT);
+    let draw_difference =
+        |_| [0, length - 1, rng.random_range(0..length)][rng.random_range(0..3)] - offset;
+    let differences = (0..row_count.min(1 << row_bits))
+        .map(draw_difference)
+        .collect();
+    (
+        Indexes {
+            offset,
+            differences,
+        },
+        length as usize,
+        draw_scalars(rng, row_bits as usize),
+    )
+}
+
 fn check_random_tree(rng: &mut StdRng, seed: u64, row_bits: &[u32]) {
     let tables: Vec<_> = row_bits
         .iter()
         .map(|bits| RandomTable::draw(rng, *bits))
         .collect();
     let columns: Vec<_> = tables.iter().map(RandomTable::borrow_columns).collect();
-    let points: Vec<_> = row_bits
+    let lookups: Vec<_> = row_bits
         .iter()
-        .map(|bits| draw_scalars(rng, *bits as usize))
+        .map(|bits| draw_lookups(rng, bits + 2))
         .collect();
     let mut segments = Vec::new();
-    for ((table, columns), point) in tables.iter().zip(&columns).zip(&points) {
+    for ((table, columns), (indexes, length, point)) in tables.iter().zip(&columns).zip(&lookups) {
+        if rng.random_bool(0.4) {
+            let (length, shift) = (*length, Scalar::random(&mut *rng));
+            segments.push(Segment::Lookups(LookupRows {
+                indexes,
+                length,
+                shift,
+                point,
+            }));
+        }
         let row_bits = table.table.row_bits;
         for _ in 0..rng.random_range(1..3) {
-            let [numerator, denominator] = [0.3, 0.03].map(|eq_probability| {
-                if rng.random_bool(eq_probability) {
-                    let row_count = draw_end(rng, row_bits);
-                    Leaves::Eq { point, row_count }
-                } else if rng.random_bool(0.2) {
+            let [numerator, denominator] = [(); 2].map(|()| {
+                if rng.random_bool(0.2) {
                     let (constant, column) = (Scalar::random(&mut *rng), &columns[0]);
                     Leaves::Column {
                         constant,
@@ -251,7 +277,7 @@ fn check_random_tree(rng: &mut StdRng, seed: u64, row_bits: &[u32]) {
                     })
                 }
             });
-            segments.push(Segment {
+            segments.push(Segment::Fractions {
                 row_bits,
                 numerator,
                 denominator,

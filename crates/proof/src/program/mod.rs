@@ -14,6 +14,8 @@ pub use validation::{ProgramError, limits};
 
 /// The least [`Table::row_bits`]: one row for each SIMD lane of the prover.
 pub const MIN_ROW_BITS: u32 = 3;
+/// The least [`Table::row_bits`] of a table with a [`Column::Lookup`]: four rows for each lane.
+pub const MIN_LOOKUP_ROW_BITS: u32 = 5;
 
 /// A statement about committed vectors.
 ///

@@ -2,7 +2,9 @@
 
 use tallyhouse_primitives::{Geometry, Level};
 
-use super::{Column, Expr, MIN_ROW_BITS, Node, Program, Table, UnitShape, VectorId};
+use super::{
+    Column, Expr, MIN_LOOKUP_ROW_BITS, MIN_ROW_BITS, Node, Program, Table, UnitShape, VectorId,
+};
 
 /// Inclusive upper bounds that [`Program::validate`] enforces. Counts are totals over all tables.
 pub mod limits {
@@ -238,6 +240,8 @@ impl Program {
                 totals.leaves += table.row_count();
                 if values.is_empty() {
                     Some("its look-up table is empty")
+                } else if table.row_bits < MIN_LOOKUP_ROW_BITS {
+                    Some("a look-up needs a table of at least 32 rows")
                 } else {
                     (table.get_degree(*index) > 1 || reads_lookup[index.index()]).then_some(
                         "its index has a degree above 1 or reads a look-up or a derived column",

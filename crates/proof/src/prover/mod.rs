@@ -7,6 +7,7 @@ pub(crate) mod closing;
 mod columns;
 mod folding;
 pub(crate) mod fusion;
+mod lookups;
 pub(crate) mod reduction;
 mod rows;
 pub(crate) mod sender;

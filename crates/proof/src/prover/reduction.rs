@@ -1,20 +1,20 @@
 //! The messages that reduce a program to linear assertions.
 
-use tallyhouse_field::{Backend, Challenge, Field, Scalar, ScalarExt};
-use tallyhouse_primitives::IntSlice;
+use tallyhouse_field::{Backend, Challenge, Field, Scalar};
 use tracing::trace_span;
 
 use super::{
     columns::DerivedColumns,
     fusion::fuse_nodes,
+    lookups::prove_pushforwards,
     sender::{MessageKind, Sender},
 };
 use crate::{
     Assignment, Values,
     columns::ColumnData,
-    fractions::{BusChallenges, Combination, LookupChallenges},
-    kernels::{FractionTree, LANE_BITS, Leaves, Polynomial, Segment, compute_pushforward},
-    layout::{Layout, LookupSource},
+    fractions::{BusChallenges, Combination},
+    kernels::{FractionTree, LANE_BITS, Leaves, Polynomial, Segment},
+    layout::Layout,
     program::Table,
 };
 
@@ -22,7 +22,6 @@ use crate::{
 pub(super) struct Tables<'a> {
     pub backend: Backend,
     pub layout: &'a Layout<'a>,
-    derived: &'a DerivedColumns,
     /// The program's tables with their fused nodes, whose values follow the tables' own columns.
     fused_tables: Vec<Table>,
     pub columns: Vec<Vec<ColumnData<'a>>>,
@@ -49,7 +48,6 @@ pub(super) fn prove_tables(sender: &mut Sender, layout: &Layout, assignment: &As
     let tables = Tables {
         backend: sender.backend,
         layout,
-        derived: &derived,
         fused_tables,
         columns,
     };
@@ -62,7 +60,7 @@ pub(super) fn prove_tables(sender: &mut Sender, layout: &Layout, assignment: &As
     let mu = sender.transcript.draw_scalar();
     let polynomials = challenges.build_row_polynomials(layout, &leaf_point, mu);
     let table_points = tables.prove_rows(sender, polynomials, leaf_point);
-    tables.prove_pushforwards(sender, &table_points);
+    prove_pushforwards(sender, layout, &derived.lookup_indexes, &table_points);
 }
 
 /// Proves that the fractions of `segments` sum to zero, and returns the leaf point.
@@ -113,67 +111,12 @@ impl Tables<'_> {
                 let (table, interaction) = segment.source;
                 let [numerator, denominator] = (challenges.build_fraction(interaction))
                     .map(|part| Leaves::Polynomial(self.bind_columns(table, part)));
-                Segment {
+                Segment::Fractions {
                     row_bits: segment.row_bits,
                     numerator,
                     denominator,
                 }
             })
             .collect()
-    }
-
-    fn prove_pushforwards(&self, sender: &mut Sender, table_points: &[Vec<Scalar>]) {
-        let _span = trace_span!("pushforwards").entered();
-        let groups = &self.layout.lookup_groups;
-        let indexes = &self.derived.lookup_indexes;
-        let mut pushforwards: Vec<Scalar> = (groups.iter().zip(indexes))
-            .flat_map(|(group, indexes)| {
-                let (point, length) = (&table_points[group.table], group.entries.len());
-                compute_pushforward(self.backend, indexes, point, length)
-            })
-            .collect();
-        sender.send_auxiliary(MessageKind::Pushforwards, &mut pushforwards);
-
-        let _span = trace_span!("lookups").entered();
-        let challenges = LookupChallenges::draw(&mut sender.transcript);
-        let mut denominators = challenges.list_entry_denominators(self.layout);
-        (sender.interceptor)(MessageKind::EntryNumerators, &mut pushforwards);
-        (sender.interceptor)(MessageKind::EntryDenominators, &mut denominators);
-        // Subtracting 1 makes the zeros past the end stand for the padding denominator.
-        denominators.iter_mut().for_each(|x| *x -= Scalar::ONE);
-        let entries = [&pushforwards, &denominators].map(|x| ColumnData::from(Values::Field(x)));
-        let to_column = |indexes| ColumnData::from(Values::Int(IntSlice::I32(indexes)));
-        let differences = Vec::from_iter(indexes.iter().map(|x| to_column(&x.differences)));
-        let read_column = |constant, column| Leaves::Column {
-            constant,
-            factor: Scalar::ONE,
-            column,
-        };
-        let segments: Vec<Segment> = (self.layout.lookup_tree.segments.iter())
-            .map(|segment| {
-                let (numerator, denominator) = match segment.source {
-                    LookupSource::Group(index) => {
-                        let group = &groups[index];
-                        let numerator = Leaves::Eq {
-                            point: &table_points[group.table],
-                            row_count: group.row_count,
-                        };
-                        let offset = Scalar::from_i64(indexes[index].offset.into());
-                        let constant = challenges.compute_offset(index) + offset;
-                        (numerator, read_column(constant, &differences[index]))
-                    }
-                    LookupSource::Pushforwards => (
-                        read_column(Scalar::ZERO, &entries[0]),
-                        read_column(Scalar::ONE, &entries[1]),
-                    ),
-                };
-                Segment {
-                    row_bits: segment.row_bits,
-                    numerator,
-                    denominator,
-                }
-            })
-            .collect();
-        prove_fraction_tree(sender, &segments);
     }
 }

@@ -29,6 +29,10 @@ pub(crate) enum MessageKind {
     /// The leaves that the second tree has for the pushforwards, which are never sent.
     EntryNumerators,
     EntryDenominators,
+    /// The indexes that the look-up tree, and then the sumcheck over pairs, reads. Never sent.
+    #[cfg(test)]
+    Indexes,
+    LookupChildren,
     Products,
     CrossTerm,
 }

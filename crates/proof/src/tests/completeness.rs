@@ -1,5 +1,6 @@
 //! True programs have proofs that verify.
 
+use rand::RngExt;
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_field::Backend;
 use tallyhouse_primitives::{Level, codec};
@@ -31,7 +32,7 @@ fn empty_programs_tables_and_vectors_verify() {
     instance.program.tables.push(Table::new("unused", 5));
     assert!(instance.is_provable());
 
-    let mut table = Table::new("empty", MIN_ROW_BITS);
+    let mut table = Table::new("empty", MIN_LOOKUP_ROW_BITS);
     let no_units = table.add_column(Column::Committed(instance.add_input(vec![])));
     let no_rows = instance.add_input(vec![(Level::Page, create_integers([]))]);
     let no_rows = table.add_column(Column::Next(no_rows));
@@ -117,15 +118,49 @@ fn an_output_is_the_input_of_a_later_program_in_one_batch() {
 }
 
 #[test]
+fn look_ups_of_every_width_and_height_share_one_proof() {
+    let mut instance = Instance::default();
+    let shapes = [
+        (13, 8192, 1 << 12),
+        (14, 9000, 1 << 13),
+        (11, 1500, 1 << 15),
+        (10, 0, 2),
+        (10, 300, 40_000),
+        (6, 64, 9),
+    ];
+    for (row_bits, row_count, length) in shapes {
+        let (mut table, mut rng) = (Table::new("rows", row_bits), create_rng(row_count));
+        // Extreme indexes have the largest products on a grid.
+        let draw_index = |_| [0, length - 1, rng.random_range(0..length)][rng.random_range(0..3)];
+        let indexes = Vec::from_iter((0..row_count).map(draw_index));
+        let difference = instance.add_column(&mut table, indexes.iter().map(|x| x - 1));
+        let one = table.add_constant(1);
+        let (index, values) = (
+            table.add(difference, one),
+            create_integers((0..length).map(|x| (x - 1) % 7)).into(),
+        );
+        let value = table.add_column(Column::Lookup { index, values });
+        let claimed = instance.add_column(&mut table, indexes.iter().map(|x| (x - 1) % 7));
+        let error = table.subtract(value, claimed);
+        table.assert_zero("value", error);
+        instance.program.tables.push(table);
+    }
+    for backend in Backend::list_supported() {
+        let output = instance.prove_with(backend, &mut |_, _| {});
+        assert_eq!(instance.verify(&output.proof).err(), None);
+    }
+}
+
+#[test]
 fn a_look_up_has_its_table_value_on_padding_rows() {
-    // The input has three rows, so rows 3 to 7 read the index `offset`.
+    // The input has three rows, so the others read the index `offset`.
     for (offset, expected) in [
         (0, [8, 9, 7, 7, 7, 7, 7, 7]),
         (1, [9, -4, 8, 8, 8, 8, 8, 8]),
     ] {
         for error in [0, 1] {
             let mut instance = Instance::default();
-            let mut table = Table::new("rows", MIN_ROW_BITS);
+            let mut table = Table::new("rows", 8);
             let input = instance.add_input(vec![(Level::Page, create_integers([1, 2, 0]))]);
             let (code, offset) = (
                 table.add_column(Column::Committed(input)),
@@ -136,8 +171,9 @@ fn a_look_up_has_its_table_value_on_padding_rows() {
                 create_integers([7, 8, 9, -4]).into(),
             );
             let value = table.add_column(Column::Lookup { index, values });
-            let mut claimed = expected;
-            claimed[7] += error;
+            let mut claimed = expected.to_vec();
+            claimed.resize(256, expected[7]);
+            claimed[255] += error;
             let claimed = instance.add_column(&mut table, claimed);
             let difference = table.subtract(value, claimed);
             table.assert_zero("value", difference);

@@ -117,7 +117,12 @@ impl Generator {
             expressions.push(table.add_column(column));
         }
         let small_columns = expressions.clone();
-        for _ in 0..self.rng.random_range(0..=2) {
+        let max_lookup_count = if table.row_bits < MIN_LOOKUP_ROW_BITS {
+            0
+        } else {
+            2
+        };
+        for _ in 0..self.rng.random_range(0..=max_lookup_count) {
             expressions.extend(self.generate_lookup(table, &small_columns));
         }
         let count = self.generate_count(table.row_count());

@@ -139,7 +139,13 @@ impl Instance {
 /// holds the sums.
 pub fn create_filtered_sum(keys: &[i64], values: &[i64]) -> Instance {
     let mut instance = Instance::default();
-    let mut rows = Table::new("rows", keys.len().next_power_of_two().ilog2());
+    let mut rows = Table::new(
+        "rows",
+        keys.len()
+            .next_power_of_two()
+            .ilog2()
+            .max(MIN_LOOKUP_ROW_BITS),
+    );
     let [key, value] = [keys, values].map(|column| {
         let units = vec![(Level::Page, create_integers(column.iter().copied()))];
         rows.add_column(Column::Committed(instance.add_input(units)))

@@ -12,7 +12,7 @@ const VALUES: [i64; 6] = [5, 7, 11, 13, 17, 19];
 /// first reads the look-up too. A table without derived columns shares the first layer.
 fn create_instance(results: [i64; 6]) -> Instance {
     let mut instance = create_example();
-    let mut table = Table::new("layers", 4);
+    let mut table = Table::new("layers", 6);
     let [key, value, result] = [KEYS, VALUES, results].map(|x| instance.add_column(&mut table, x));
     let is_odd = table.add_column(Column::Lookup {
         index: key,

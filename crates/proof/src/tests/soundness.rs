@@ -144,6 +144,22 @@ fn a_look_up_tree_that_sums_to_zero_over_false_leaves_is_rejected() {
 }
 
 #[test]
+fn a_look_up_that_is_proved_over_a_false_index_is_rejected() {
+    // Row 0 has the index 1, which looks up the same value as 3. If the pairs use the
+    // false index too, only the last check notices. Otherwise only that of the pairs does.
+    for pair_index in [3, 1] {
+        let (instance, mut indexes) = (create_example(), [3, pair_index].into_iter());
+        let output = instance.prove_with(Backend::default(), &mut |kind, values| {
+            if kind == MessageKind::Indexes {
+                values[0] = Scalar::from(indexes.next().unwrap());
+            }
+        });
+        assert_eq!(indexes.len(), 0);
+        assert_eq!(Some(instance.verify(&output.proof).map(drop)), REJECTED);
+    }
+}
+
+#[test]
 fn false_products_with_the_right_sum_are_rejected() {
     // The linear check of the first layer reads only the sum of products 1 and 2.
     let verdict = verify_changed(&create_example(), (MessageKind::Products, 0), |results| {
@@ -157,7 +173,7 @@ fn false_products_with_the_right_sum_are_rejected() {
 fn every_false_masked_message_is_rejected() {
     use MessageKind::*;
     let instance = create_example();
-    for kind in [Root, Round, Children, CrossTerm] {
+    for kind in [Root, Round, Children, LookupChildren, CrossTerm] {
         let verdicts: Vec<_> = (0..)
             .map_while(|ordinal| {
                 let change = |values: &mut [Scalar]| values[ordinal % values.len()] += Scalar::ONE;
@@ -181,7 +197,7 @@ fn is_tree_accepted(numerators: [i64; 8], denominators: [i64; 8]) -> bool {
         factor: Scalar::ONE,
         column,
     });
-    let segment = Segment {
+    let segment = Segment::Fractions {
         row_bits: 3,
         numerator,
         denominator,

@@ -24,7 +24,7 @@ fn add_lookup(program: &mut Program, index: Expr, length: i64) {
 
 #[test]
 fn the_verifier_refuses_invalid_programs() {
-    let cases: [(Change, &str); 22] = [
+    let cases: [(Change, &str); _] = [
         (
             |p| {
                 let key = p.tables[0].interactions[0].key[0];
@@ -65,7 +65,7 @@ fn the_verifier_refuses_invalid_programs() {
             "not sorted",
         ),
         (
-            |p| add_column(p, Column::Indicator(vec![0..1, 2..9])),
+            |p| add_column(p, Column::Indicator(vec![0..1, 2..33])),
             "inside the table",
         ),
         (
@@ -81,12 +81,22 @@ fn the_verifier_refuses_invalid_programs() {
             "exceeds row_bits",
         ),
         (
-            |p| add_column(p, Column::Explicit(create_integers(0..9).into())),
+            |p| add_column(p, Column::Explicit(create_integers(0..33).into())),
             "longer than",
         ),
         (
             |p| add_lookup(p, p.tables[0].interactions[0].key[0], 0),
             "table is empty",
+        ),
+        (
+            |p| {
+                let (index, values) = (
+                    p.tables[1].interactions[0].key[0],
+                    create_integers(0..8).into(),
+                );
+                p.tables[1].add_column(Column::Lookup { index, values });
+            },
+            "at least 32 rows",
         ),
         (
             |p| add_lookup(p, p.tables[0].interactions[0].weights[0], 1),
@@ -218,7 +228,7 @@ fn every_size_limit_is_enforced() {
         edit(&mut table);
         program.tables = vec![table; count];
     }
-    let cases: [(Change, &str); 10] = [
+    let cases: [(Change, &str); _] = [
         (
             |p| repeat_table(p, limits::TABLE_COUNT + 1, |_| ()),
             "the table count",

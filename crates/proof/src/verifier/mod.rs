@@ -1,5 +1,6 @@
 //! The verifier. It never panics, and allocates only by the sizes of the validated program.
 
+mod lookups;
 mod receiver;
 mod reduction;
 mod rows;

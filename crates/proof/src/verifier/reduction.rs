@@ -1,21 +1,21 @@
 //! Reduces a program to assertions on the tape, and those to one linear relation.
 
-use std::{ops::Range, rc::Rc};
+use std::rc::Rc;
 
-use tallyhouse_field::{Backend, Field, Scalar, compute_dot_product};
+use tallyhouse_field::{Backend, Field, Scalar};
 use tallyhouse_primitives::Level;
 
 use super::{
     Receiver, VerifyError,
+    lookups::check_pushforwards,
     rows::RowEvaluator,
     sumcheck::{check_fraction_tree, check_round},
 };
 use crate::{
-    ValueVector,
-    fractions::{BusChallenges, Combination, LookupChallenges, combine_inputs},
-    kernels::{build_eq_table, combine_vectors},
-    layout::{Layout, LookupSource},
-    multilinear::{iterate_powers, sum_eq_products_below},
+    fractions::{BusChallenges, Combination, combine_inputs},
+    kernels::combine_vectors,
+    layout::Layout,
+    multilinear::iterate_powers,
     program::{Expr, VectorId},
     relation::{Claim, ClaimKind, Group, Relation, Weight},
     tape::{Form, Value},
@@ -70,7 +70,7 @@ struct Summand {
     inputs: Vec<(Expr, Value)>,
 }
 
-type Point = Rc<[Scalar]>;
+pub(super) type Point = Rc<[Scalar]>;
 
 /// Reads the layers of the row sumcheck, of which the first shows that `polynomials` sum to
 /// `claim` at `point`. Returns their last claims, and the last point of each table.
@@ -115,57 +115,6 @@ fn check_layers(
         claim = next_claim;
     }
     Ok((layer_claims, table_points))
-}
-
-/// Checks that each pushforward sums `eq(table point, row)` over the rows of each index.
-fn check_pushforwards(
-    receiver: &mut Receiver,
-    layout: &Layout,
-    table_points: &[Point],
-    pushforwards: Range<usize>,
-) -> Result<(), VerifyError> {
-    let challenges = LookupChallenges::draw(&mut receiver.transcript);
-    let leaves = check_fraction_tree(receiver, layout.lookup_tree.depth)?;
-    let tape = &mut receiver.tape;
-    let (mut numerator_sum, mut denominator_sum) = (Value::default(), Value::from(Scalar::ONE));
-    for segment in &layout.lookup_tree.segments {
-        let (point, weight) = segment.split_point(&leaves.point);
-        let (numerator, denominator) = match segment.source {
-            LookupSource::Group(index) => {
-                let group = &layout.lookup_groups[index];
-                let evaluator = RowEvaluator {
-                    layout,
-                    table: group.table,
-                    point: point.into(),
-                    pushforward_start: pushforwards.start,
-                    inputs: &[],
-                };
-                let denominator = challenges.build_row_denominator(layout, index);
-                (
-                    sum_eq_products_below(&table_points[group.table], point, group.row_count)
-                        .into(),
-                    evaluator.evaluate_combination(tape, &denominator),
-                )
-            }
-            LookupSource::Pushforwards => {
-                let mut weights = build_eq_table(Backend::default(), point);
-                weights.truncate(pushforwards.len());
-                let denominators = challenges.list_entry_denominators(layout);
-                let padding = Scalar::ONE - weights.iter().sum::<Scalar>();
-                let denominator = compute_dot_product(&weights, &denominators) + padding;
-                let form = Form::Auxiliary {
-                    start: pushforwards.start,
-                    weights: ValueVector::Field(weights),
-                };
-                (tape.read_form(form), denominator.into())
-            }
-        };
-        numerator_sum = tape.add(numerator_sum, numerator * weight);
-        denominator_sum = tape.add(denominator_sum, (denominator - Scalar::ONE) * weight);
-    }
-    tape.assert_equal(leaves.numerator, numerator_sum);
-    tape.assert_equal(leaves.denominator, denominator_sum);
-    Ok(())
 }
 
 /// Turns the tape's products into linear assertions, and returns the relation of all assertions.

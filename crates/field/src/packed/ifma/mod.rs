@@ -267,6 +267,20 @@ impl Packed for Ifma {
         reduce_range(divide_by_radix(*sum))
     }
 
+    #[inline(always)]
+    fn subtract_integers(left: [u64; LANE_COUNT], right: [u64; LANE_COUNT]) -> [u64; LANE_COUNT] {
+        *Limb::from_lanes(left)
+            .sub(Limb::from_lanes(right))
+            .as_lanes()
+    }
+
+    #[inline(always)]
+    fn multiply_integers(left: [u64; LANE_COUNT], right: [u64; LANE_COUNT]) -> [u64; LANE_COUNT] {
+        *Limb::from_lanes(left)
+            .mul(Limb::from_lanes(right))
+            .as_lanes()
+    }
+
     fn get_small_scale() -> Scalar {
         static SCALE: LazyLock<Scalar> = LazyLock::new(|| Scalar::ONE.shl(104));
         *SCALE

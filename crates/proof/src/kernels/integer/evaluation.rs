@@ -1,6 +1,5 @@
 //! Evaluates forms on every group, or sums them with `eq` weights.
 
-use std::borrow::Cow;
 use std::collections::HashMap;
 
 use tallyhouse_field::packed::{LANE_COUNT, MAX_SMALL_TERMS, Packed};
@@ -10,7 +9,7 @@ use super::program::Program;
 use super::{BLOCK_LENGTH, Block, Form, ProgramBuilder, Register};
 use crate::kernels::LANE_BITS;
 use crate::kernels::packed_slices::{
-    add_weighted, build_lane_weights, build_weight_table, multiply, total_partial_sums,
+    add_weighted, build_lane_weights, build_weight_table, total_partial_sums,
 };
 use crate::kernels::parallel::map_ranges;
 use crate::multilinear::sum_eq_below;
@@ -61,8 +60,7 @@ fn compile_forms<'a>(builder: &ProgramBuilder<'a>, forms: &[Form]) -> (Program<'
 }
 
 /// A [`Form`] in packed arithmetic.
-#[derive(Clone)]
-pub struct PackedForm<P> {
+struct PackedForm<P> {
     /// Multiplied by the small scale, like the coefficients, unless there are no terms.
     constant: P,
     coefficients: Vec<P>,
@@ -91,12 +89,6 @@ impl<P: Packed> PackedForm<P> {
                 .map(|(coefficient, _)| pack(coefficient))
                 .collect(),
             operands,
-        }
-    }
-
-    pub fn scale(&mut self, factor: &P) {
-        for value in self.coefficients.iter_mut().chain([&mut self.constant]) {
-            *value = multiply(value, factor);
         }
     }
 
@@ -146,10 +138,10 @@ pub struct FormEvaluator<'a, P> {
 }
 
 /// One thread's working state of a [`FormEvaluator`].
-pub struct FormCursor<'b, 'a, P: Clone> {
+pub struct FormCursor<'b, 'a, P> {
     program: &'b Program<'a>,
     blocks: Vec<Block>,
-    pub forms: Cow<'b, [PackedForm<P>]>,
+    forms: &'b [PackedForm<P>],
 }
 
 impl<'a, P: Packed> FormEvaluator<'a, P> {
@@ -162,8 +154,8 @@ impl<'a, P: Packed> FormEvaluator<'a, P> {
         Self { program, forms }
     }
 
-    pub fn get_forms(&self) -> &[PackedForm<P>] {
-        &self.forms
+    pub fn count_forms(&self) -> usize {
+        self.forms.len()
     }
 
     /// Estimates the CPU cycles that one group takes.
@@ -179,7 +171,7 @@ impl<'a, P: Packed> FormEvaluator<'a, P> {
         FormCursor {
             program: &self.program,
             blocks: self.program.create_blocks(),
-            forms: Cow::Borrowed(&self.forms),
+            forms: &self.forms,
         }
     }
 }

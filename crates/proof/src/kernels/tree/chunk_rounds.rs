@@ -53,7 +53,7 @@ impl<P: Packed> ChunkRounds<P> {
             }
             start = end;
         }
-        let segments = tree.leaves.segments.iter();
+        let segments = tree.leaves.segments.iter().filter_map(|x| x.get_forms());
         let grid_segments = segments.filter(|segment| {
             level < tree.first_stored_level && segment.count_grid_chunks(level) > 0
         });
@@ -85,6 +85,7 @@ impl<P: Packed> ChunkRounds<P> {
         } = tree;
         let bound_rows: Vec<_> = (leaves.segments.iter())
             .map(|segment| {
+                let segment = segment.get_forms()?;
                 let has_grid = !self.grids.is_empty() && segment.count_grid_chunks(self.level) > 0;
                 (has_grid && round == GRID_ROUND_COUNT)
                     .then(|| segment.compile_bound_rows(self.level, challenges))
@@ -116,7 +117,7 @@ impl<P: Packed> ChunkRounds<P> {
                     let rows = &mut memory[..row_count * ROW_WIDTH];
                     let first_row =
                         (*index - segment.start / (CHUNK_LENGTH << self.level)) * row_count;
-                    segment.fill_bound_rows(self.level, evaluator, first_row, rows);
+                    evaluator.create_cursor().evaluate(first_row, rows);
                     fold_lambda(rows, lambda);
                     sum_pairs(rows, weights)
                 } else if let Some(challenge) = challenges.last() {

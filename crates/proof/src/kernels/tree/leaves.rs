@@ -7,10 +7,10 @@ use tallyhouse_field::packed::Packed;
 use tallyhouse_field::{Field, Scalar};
 
 use super::arithmetic::{NODE_WIDTH, add_fractions};
-use super::eq_leaves::EqLeaves;
-use super::segment::{SegmentSource, Side};
+use super::segment::{FormSource, Side};
 use super::{CHUNK_LENGTH, fill_constant};
 use crate::kernels::graph::{Combination, Graph};
+use crate::kernels::lookup::NodeSource;
 use crate::kernels::parallel::map_ranges;
 use crate::kernels::{LANE_BITS, Leaves, Polynomial, Segment, memory};
 use crate::program::Node;
@@ -20,6 +20,81 @@ const NEUTRAL_NODE: [Scalar; NODE_WIDTH] = [Scalar::ZERO, Scalar::ONE];
 /// The approximate time to compile one segment.
 const SEGMENT_COST_NS: usize = 20_000;
 
+pub struct SegmentSource<'a, P> {
+    /// The index of the first vector among all leaves.
+    pub start: usize,
+    vector_bits: usize,
+    /// The vectors from this one on, counted from `start`, all equal `padding`.
+    end: usize,
+    padding: [Scalar; NODE_WIDTH],
+    nodes: Nodes<'a, P>,
+}
+
+enum Nodes<'a, P> {
+    Forms(FormSource<'a, P>),
+    Lookups(NodeSource<'a, P>),
+}
+
+impl<'a, P: Packed> SegmentSource<'a, P> {
+    fn new(
+        start: usize,
+        segment: &Segment<'a>,
+        graphs: &HashMap<TableKey, Arc<Graph<'a>>>,
+    ) -> Self {
+        let vector_bits = segment.count_leaf_bits() - LANE_BITS;
+        let (end, padding, nodes) = match segment {
+            Segment::Fractions {
+                row_bits,
+                numerator,
+                denominator,
+            } => {
+                let sides =
+                    [numerator, denominator].map(|x| compile_side::<P>(x, *row_bits, graphs));
+                let source = FormSource::new(start, vector_bits, sides);
+                (source.end, source.get_padding(), Nodes::Forms(source))
+            }
+            Segment::Lookups(rows) => {
+                let source = NodeSource::new(*rows);
+                (
+                    source.count_vectors(),
+                    source.get_padding(),
+                    Nodes::Lookups(source),
+                )
+            }
+        };
+        Self {
+            start,
+            vector_bits,
+            end,
+            padding,
+            nodes,
+        }
+    }
+
+    /// Returns the source of the levels that integer arithmetic computes, if the segment has one.
+    pub fn get_forms(&self) -> Option<&FormSource<'a, P>> {
+        match &self.nodes {
+            Nodes::Forms(source) => Some(source),
+            Nodes::Lookups(_) => None,
+        }
+    }
+
+    /// Returns the number of leading chunks of `level` whose first rounds a grid should answer.
+    pub fn count_grid_chunks(&self, level: usize) -> usize {
+        self.get_forms().map_or(0, |x| x.count_grid_chunks(level))
+    }
+
+    fn fill_leaves(&self, first_vector: usize, output: &mut [P]) {
+        let live_length = self.end.saturating_sub(first_vector) * NODE_WIDTH;
+        let (live, padding) = output.split_at_mut(live_length.min(output.len()));
+        fill_constant(padding, &self.padding);
+        match &self.nodes {
+            Nodes::Forms(source) => source.fill_nodes(0, first_vector, live),
+            Nodes::Lookups(source) => source.fill_nodes(first_vector, live),
+        }
+    }
+}
+
 pub struct LeafSource<'a, P> {
     pub segments: Vec<SegmentSource<'a, P>>,
     /// The number of vectors in all segments.
@@ -28,28 +103,20 @@ pub struct LeafSource<'a, P> {
 
 impl<'a, P: Packed> LeafSource<'a, P> {
     pub fn new(segments: &[Segment<'a>]) -> Self {
+        let leaf_bits = Vec::from_iter(segments.iter().map(Segment::count_leaf_bits));
         assert!(
-            segments.is_sorted_by(|a, b| a.row_bits >= b.row_bits)
-                && segments
-                    .iter()
-                    .all(|segment| segment.row_bits as usize >= LANE_BITS),
-            "the row_bits of segments must descend and be at least {LANE_BITS}"
+            leaf_bits
+                .iter()
+                .chain([&LANE_BITS])
+                .is_sorted_by(|a, b| a >= b),
+            "the sizes of segments must descend and be at least 2^{LANE_BITS}"
         );
         let graphs = analyze_tables::<P>(segments);
         let mut starts = vec![0];
-        for segment in segments {
-            starts.push(starts[starts.len() - 1] + (1 << (segment.row_bits as usize - LANE_BITS)));
+        for bits in leaf_bits {
+            starts.push(starts[starts.len() - 1] + (1 << (bits - LANE_BITS)));
         }
-        let compile = |index: usize| {
-            let Segment {
-                row_bits,
-                numerator,
-                denominator,
-            } = &segments[index];
-            let sides =
-                [numerator, denominator].map(|leaves| compile_side(leaves, *row_bits, &graphs));
-            SegmentSource::new(starts[index], *row_bits as usize - LANE_BITS, sides)
-        };
+        let compile = |index: usize| SegmentSource::new(starts[index], &segments[index], &graphs);
         let batches = map_ranges(segments.len(), SEGMENT_COST_NS, |range| {
             range.map(compile).collect::<Vec<_>>()
         });
@@ -66,6 +133,10 @@ impl<'a, P: Packed> LeafSource<'a, P> {
             .iter()
             .map(|segment| segment.count_grid_chunks(1))
             .sum();
+        let lookups = self.segments.iter().filter(|x| x.get_forms().is_none());
+        if 2 * lookups.map(|segment| segment.end).sum::<usize>() > vector_count {
+            return memory::choose_first_lookup_level(vector_count << LANE_BITS);
+        }
         let cheap_count = chunk_count * 2 * CHUNK_LENGTH;
         memory::choose_first_stored_level(vector_count << LANE_BITS, 2 * cheap_count > vector_count)
     }
@@ -82,7 +153,7 @@ impl<'a, P: Packed> LeafSource<'a, P> {
             return Some(NEUTRAL_NODE);
         };
         let is_padding = length <= 1 << segment.vector_bits && first >= segment.start + segment.end;
-        is_padding.then(|| segment.get_padding())
+        is_padding.then_some(segment.padding)
     }
 
     /// Computes an aligned range of at most one chunk of `level`. `scratch` holds one chunk per
@@ -103,13 +174,13 @@ impl<'a, P: Packed> LeafSource<'a, P> {
                 }
                 let (nodes, rest) =
                     output.split_at_mut(output.len().min(NODE_WIDTH << segment.vector_bits));
-                segment.fill_nodes(0, first_vector - segment.start, nodes);
+                segment.fill_leaves(first_vector - segment.start, nodes);
                 first_vector += nodes.len() / NODE_WIDTH;
                 output = rest;
             }
             return fill_constant(output, &NEUTRAL_NODE);
         }
-        if let Some(segment) = segments.first() {
+        if let Some(segment) = segments.first().and_then(SegmentSource::get_forms) {
             let first_node = (first_vector - segment.start) >> level;
             if segment.can_fill(level, first_node + output.len() / NODE_WIDTH) {
                 return segment.fill_nodes(level, first_node, output);
@@ -143,12 +214,19 @@ fn get_table_key(polynomial: &Polynomial) -> TableKey {
 fn analyze_tables<'a, P: Packed>(segments: &[Segment<'a>]) -> HashMap<TableKey, Arc<Graph<'a>>> {
     let mut uses = HashMap::new();
     for segment in segments {
-        for leaves in [&segment.numerator, &segment.denominator] {
+        let Segment::Fractions {
+            row_bits: segment_bits,
+            numerator,
+            denominator,
+        } = segment
+        else {
+            continue;
+        };
+        for leaves in [numerator, denominator] {
             if let Leaves::Polynomial(polynomial) = leaves {
                 let entry = uses.entry(get_table_key(polynomial));
-                let (_, row_bits, roots) =
-                    entry.or_insert((polynomial, segment.row_bits, Vec::new()));
-                *row_bits = segment.row_bits.max(*row_bits);
+                let (_, row_bits, roots) = entry.or_insert((polynomial, *segment_bits, Vec::new()));
+                *row_bits = (*segment_bits).max(*row_bits);
                 roots.extend(
                     polynomial
                         .terms
@@ -175,20 +253,12 @@ fn compile_side<'a, P: Packed>(
     leaves: &Leaves<'a>,
     row_bits: u32,
     graphs: &HashMap<TableKey, Arc<Graph<'a>>>,
-) -> Side<'a, P> {
+) -> Side<'a> {
     match *leaves {
-        Leaves::Polynomial(ref polynomial) => Side::from_combination(
+        Leaves::Polynomial(ref polynomial) => Side::new(
             graphs[&get_table_key(polynomial)].clone(),
             &polynomial.into(),
         ),
-        Leaves::Eq { point, row_count } => {
-            assert_eq!(
-                point.len(),
-                row_bits as usize,
-                "point needs one coordinate per row bit"
-            );
-            Side::from_eq(EqLeaves::new(point, row_count))
-        }
         Leaves::Column {
             constant,
             factor,
@@ -202,7 +272,7 @@ fn compile_side<'a, P: Packed>(
                 std::iter::once(0),
             );
             let terms = vec![(factor, 0)];
-            Side::from_combination(Arc::new(graph), &Combination { constant, terms })
+            Side::new(Arc::new(graph), &Combination { constant, terms })
         }
     }
 }

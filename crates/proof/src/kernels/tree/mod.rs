@@ -5,7 +5,6 @@
 
 mod arithmetic;
 mod chunk_rounds;
-mod eq_leaves;
 mod leaves;
 mod levels;
 mod segment;

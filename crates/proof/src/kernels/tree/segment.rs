@@ -1,14 +1,12 @@
 //! Computes the nodes of the lowest levels of one segment from its columns.
 
-use std::borrow::Cow;
 use std::sync::Arc;
 
 use tallyhouse_field::packed::{LANE_COUNT, Packed};
 use tallyhouse_field::{Challenge, Field, Scalar, build_eq_table};
 
+use super::CHUNK_LENGTH;
 use super::arithmetic::{NODE_WIDTH, ROW_WIDTH};
-use super::eq_leaves::EqLeaves;
-use super::{CHUNK_LENGTH, fill_constant};
 use crate::kernels::LANE_BITS;
 use crate::kernels::circuit::{BATCH_LENGTH, Circuit, InputKind};
 use crate::kernels::graph::{Combination, Graph};
@@ -18,8 +16,7 @@ use crate::multilinear::evaluate_eq_at_index;
 
 /// The number of rounds of a layer that a grid answers.
 pub const GRID_ROUND_COUNT: usize = 2;
-/// The CPU cycles of one product, and of one sum of fractions, in field arithmetic.
-const PRODUCT_CYCLES: usize = 60;
+/// The CPU cycles of one sum of fractions in field arithmetic.
 const FRACTION_SUM_CYCLES: usize = 160;
 /// The CPU cycles per parent that a grid saves in field arithmetic.
 const FIRST_ROUNDS_CYCLES: usize = 290;
@@ -33,46 +30,27 @@ const MAX_CHILD_TERMS: usize = 12;
 const MAX_FORM_LEVEL: usize = 2;
 
 /// The numerators or the denominators of a segment.
-pub struct Side<'a, P> {
+pub struct Side<'a> {
     graph: Arc<Graph<'a>>,
     circuit: Circuit,
-    /// If present, `circuit` is the constant 1.
-    eq: Option<EqLeaves<P>>,
     /// The value of the rows from `end` on.
     padding: Scalar,
     end: usize,
 }
 
-impl<'a, P: Packed> Side<'a, P> {
-    pub fn from_combination(graph: Arc<Graph<'a>>, combination: &Combination) -> Self {
+impl<'a> Side<'a> {
+    pub fn new(graph: Arc<Graph<'a>>, combination: &Combination) -> Self {
         Self {
             circuit: Circuit::new(&graph, InputKind::Integer, combination),
-            eq: None,
             padding: graph.evaluate_padding(combination),
             end: graph.get_end(combination),
             graph,
         }
     }
 
-    pub fn from_eq(eq: EqLeaves<P>) -> Self {
-        let (constant, terms) = (Scalar::ONE, Vec::new());
-        Self {
-            graph: Arc::new(Graph::new::<P>(&[], &[], 0, std::iter::empty())),
-            circuit: Circuit::from_input(Combination { constant, terms }),
-            padding: Scalar::ZERO,
-            end: eq.row_count,
-            eq: Some(eq),
-        }
-    }
-
     /// Returns the circuit's inputs on the vector in `slot`.
     fn build_forms(&self, builder: &mut ProgramBuilder<'a>, slot: usize) -> Vec<Form> {
-        match &self.eq {
-            Some(eq) => vec![Form::from_constant(
-                eq.get_slot_weight(builder.slot_bits(), slot),
-            )],
-            None => self.graph.build_forms(builder, &self.circuit.inputs, slot),
-        }
+        self.graph.build_forms(builder, &self.circuit.inputs, slot)
     }
 }
 
@@ -96,21 +74,19 @@ fn count_grid_slot_bits(level: usize) -> usize {
     level + 1 + GRID_ROUND_COUNT
 }
 
-pub struct SegmentSource<'a, P> {
+pub struct FormSource<'a, P> {
     /// The index of the first vector among all leaves.
     pub start: usize,
     pub vector_bits: usize,
     /// The vectors from this one on, counted from `start`, all equal the padding.
     pub end: usize,
-    /// Forms describe the nodes above the vectors before this one, counted from `start`.
-    form_end: usize,
-    sides: [Side<'a, P>; 2],
+    sides: [Side<'a>; 2],
     /// The evaluator of each level that integer arithmetic computes faster than the level below.
     levels: Vec<FormEvaluator<'a, P>>,
 }
 
-impl<'a, P: Packed> SegmentSource<'a, P> {
-    pub fn new(start: usize, vector_bits: usize, sides: [Side<'a, P>; 2]) -> Self {
+impl<'a, P: Packed> FormSource<'a, P> {
+    pub fn new(start: usize, vector_bits: usize, sides: [Side<'a>; 2]) -> Self {
         let mut builder = ProgramBuilder::new(0);
         let forms = sides
             .each_ref()
@@ -120,15 +96,12 @@ impl<'a, P: Packed> SegmentSource<'a, P> {
             start,
             vector_bits,
             end: (sides[0].end.max(sides[1].end).div_ceil(LANE_COUNT)).min(1 << vector_bits),
-            form_end: (sides[0].eq.as_ref())
-                .map_or(1 << vector_bits, |eq| eq.row_count / LANE_COUNT),
             levels: vec![FormEvaluator::new(&builder, &forms)],
             sides,
         };
         let mut term_count: usize = forms.iter().map(|form| form.terms.len()).sum();
-        let has_forms = !segment.has_gates() && segment.sides[1].eq.is_none();
         for level in 1..=MAX_FORM_LEVEL {
-            if !has_forms
+            if segment.has_gates()
                 || segment.end < MIN_FORM_VECTORS[level - 1]
                 || term_count > MAX_CHILD_TERMS
             {
@@ -180,38 +153,24 @@ impl<'a, P: Packed> SegmentSource<'a, P> {
             .iter()
             .map(|side| side.circuit.estimate_cycles())
             .sum();
-        let eq_cycles = PRODUCT_CYCLES * self.sides.iter().filter(|side| side.eq.is_some()).count();
         match self.levels.get(level) {
-            Some(evaluator) => evaluator.estimate_cycles() + gate_cycles + eq_cycles,
+            Some(evaluator) => evaluator.estimate_cycles() + gate_cycles,
             None => 2 * self.estimate_cycles(level - 1) + FRACTION_SUM_CYCLES,
         }
     }
 
     /// Returns whether [`Self::fill_nodes`] can compute `level` up to node `end_node`.
     pub fn can_fill(&self, level: usize, end_node: usize) -> bool {
-        level == 0 || (level < self.levels.len() && end_node << level <= self.form_end)
+        level == 0 || (level < self.levels.len() && end_node << level <= 1 << self.vector_bits)
     }
 
     /// Computes consecutive nodes of `level`, from `first_node` of the segment.
-    pub fn fill_nodes(&self, level: usize, first_node: usize, mut output: &mut [P]) {
-        if level == 0 {
-            let live_length = output
-                .len()
-                .min(self.end.saturating_sub(first_node) * NODE_WIDTH);
-            let (live, padding) = output.split_at_mut(live_length);
-            fill_constant(padding, &self.get_padding());
-            output = live;
-        }
-        let eq_columns = [0, self.sides[0].circuit.inputs.len()];
-        let eq_columns = eq_columns.into_iter().zip(&self.sides);
-        let eq_columns: Vec<_> = eq_columns
-            .filter_map(|(column, side)| Some((column, side.eq.as_ref()?)))
-            .collect();
-        let mut evaluate = create_weighted_cursor(&self.levels[level], level, &eq_columns);
+    pub fn fill_nodes(&self, level: usize, first_node: usize, output: &mut [P]) {
+        let mut cursor = self.levels[level].create_cursor();
         if !self.has_gates() {
-            return evaluate(first_node, output);
+            return cursor.evaluate(first_node, output);
         }
-        let width = self.levels[0].get_forms().len();
+        let width = self.levels[0].count_forms();
         let mut inputs = vec![P::zero(); BLOCK_LENGTH * width];
         let mut circuits = self
             .sides
@@ -219,7 +178,7 @@ impl<'a, P: Packed> SegmentSource<'a, P> {
             .map(|side| side.circuit.create_evaluator());
         for (index, output) in output.chunks_mut(BLOCK_LENGTH * NODE_WIDTH).enumerate() {
             let inputs = &mut inputs[..output.len() / NODE_WIDTH * width];
-            evaluate(first_node + index * BLOCK_LENGTH, inputs);
+            cursor.evaluate(first_node + index * BLOCK_LENGTH, inputs);
             let batches = inputs.chunks(BATCH_LENGTH * width);
             for (inputs, output) in batches.zip(output.chunks_mut(BATCH_LENGTH * NODE_WIDTH)) {
                 let mut columns = 0..width;
@@ -245,7 +204,7 @@ impl<'a, P: Packed> SegmentSource<'a, P> {
         let count = self
             .end
             .div_ceil(chunk_vectors)
-            .min(self.form_end / chunk_vectors);
+            .min((1 << self.vector_bits) / chunk_vectors);
         if self.levels.len() <= level + 1 || count < MIN_GRID_CHUNKS {
             return 0;
         }
@@ -280,27 +239,18 @@ impl<'a, P: Packed> SegmentSource<'a, P> {
         let (local_point, high_point) = vector_point.split_at(self.vector_bits - level - 1);
         let group_point = [&local_point[GRID_ROUND_COUNT..], lane_point].concat();
         let group_count = (self.count_grid_chunks(level) * CHUNK_LENGTH) >> (GRID_ROUND_COUNT + 1);
-        let sum =
-            |forms: &[Form], point: &[Scalar]| sum_forms::<P>(&builder, forms, point, group_count);
-        let (factor, sums) = match &self.sides[0].eq {
-            Some(eq) => {
-                let (factor, merged) = eq.merge_weights(builder.slot_bits(), &group_point);
-                (
-                    factor,
-                    [sum(&numerators, &merged), sum(&denominators, &group_point)].concat(),
-                )
-            }
-            None => (
-                Scalar::ONE,
-                sum(&[numerators, denominators].concat(), &group_point),
-            ),
-        };
+        let sums = sum_forms::<P>(
+            &builder,
+            &[numerators, denominators].concat(),
+            &group_point,
+            group_count,
+        );
         let weight = evaluate_eq_at_index(high_point, self.start >> self.vector_bits);
         let (p, q) = sums.split_at(sums.len() / 2);
         let values = p
             .iter()
             .zip(q)
-            .map(|(p, q)| (p * factor + q * lambda.value()) * weight);
+            .map(|(p, q)| (p + q * lambda.value()) * weight);
         let interpolator = Interpolator::from_leading_coefficient();
         Grid::new(values.collect(), &interpolator, &point[..GRID_ROUND_COUNT])
     }
@@ -324,54 +274,5 @@ impl<'a, P: Packed> SegmentSource<'a, P> {
             }
         }
         FormEvaluator::new(&builder, &bound)
-    }
-
-    /// Computes consecutive rows with the result of [`Self::compile_bound_rows`].
-    pub fn fill_bound_rows(
-        &self,
-        level: usize,
-        evaluator: &FormEvaluator<'a, P>,
-        first_row: usize,
-        output: &mut [P],
-    ) {
-        let eq_columns = self.sides[0]
-            .eq
-            .iter()
-            .flat_map(|eq| [(0, eq), (NODE_WIDTH, eq)]);
-        let eq_columns: Vec<_> = eq_columns.collect();
-        create_weighted_cursor(evaluator, count_grid_slot_bits(level), &eq_columns)(
-            first_row, output,
-        );
-    }
-}
-
-/// Returns a function that evaluates consecutive groups, given the first, and multiplies each of
-/// `eq_columns` by the groups' weights.
-fn create_weighted_cursor<'b, P: Packed>(
-    evaluator: &'b FormEvaluator<P>,
-    slot_bits: usize,
-    eq_columns: &'b [(usize, &EqLeaves<P>)],
-) -> impl FnMut(usize, &mut [P]) + 'b {
-    let mut cursor = evaluator.create_cursor();
-    let width = evaluator.get_forms().len();
-    let span_length =
-        (eq_columns.first()).map_or(CHUNK_LENGTH, |(_, eq)| eq.count_span_groups(slot_bits));
-    move |first_group, output| {
-        // Ranges are aligned, so one that is shorter than a span lies within it.
-        for (index, output) in output.chunks_mut(span_length * width).enumerate() {
-            let first_group = first_group + index * span_length;
-            cursor.forms = Cow::Borrowed(evaluator.get_forms());
-            for (column, eq) in eq_columns {
-                cursor.forms.to_mut()[*column].scale(&eq.outer[first_group / span_length]);
-            }
-            cursor.evaluate(first_group, output);
-            for (column, eq) in eq_columns {
-                eq.apply_inner_weights(
-                    slot_bits,
-                    first_group,
-                    output[*column..].iter_mut().step_by(width),
-                );
-            }
-        }
     }
 }
