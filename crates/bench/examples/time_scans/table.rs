@@ -3,6 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
+use foldhash::{HashSet, HashSetExt};
 use futures::executor::block_on;
 use rayon::prelude::*;
 use tallyhouse_bench::{
@@ -18,7 +19,7 @@ use tallyhouse_sql::{Catalog, TableInfo, TableName};
 use tallyhouse_testkit::{ReferenceDatabase, SqlSystem, User};
 
 pub struct Table {
-    /// Holds one batch, which is enough to register the dimensions' values.
+    /// Holds only the rows that register a dimension's value.
     database: ReferenceDatabase,
     pub info: Arc<TableInfo>,
     pub units: Vec<UnitInfo>,
@@ -37,18 +38,24 @@ impl Table {
         let table = generator.table();
         let unit_rows = key.geometry().row_capacity(level);
         let mut rows = Rows::with_capacity(table.columns.len(), unit_rows * unit_count);
-        for index in 0..((unit_rows * unit_count) as u64)
-            .div_ceil(BULK_BATCH_ROWS)
-            .max(4)
-        {
+        for index in 0..((unit_rows * unit_count) as u64).div_ceil(BULK_BATCH_ROWS) {
             let batch = generator.generate_bulk_batch(index);
             rows.append_rows(&batch, 0..batch.row_count());
         }
-        let to_batch = |range: std::ops::Range<usize>| {
-            let mut part = Rows::with_capacity(table.columns.len(), range.len());
-            part.append_rows(&rows, range);
+        let to_batch = |indexes: Vec<usize>| {
+            let mut part = Rows::with_capacity(table.columns.len(), indexes.len());
+            part.append_rows(&rows, indexes.into_iter());
             part.to_batch(&table.columns)
         };
+        let mut seen = HashSet::new();
+        let has_new_value = |row: &usize| {
+            let values = table
+                .dimensions
+                .iter()
+                .map(|x| (x.column, rows.columns[x.column][*row]));
+            values.filter(|value| seen.insert(*value)).count() > 0
+        };
+        let first_rows = Vec::from_iter((0..rows.row_count()).filter(has_new_value));
         let mut database = ReferenceDatabase::default();
         let terms = format_grant_terms(table, 0);
         for sql in [
@@ -57,14 +64,14 @@ impl Table {
         ] {
             run_statement(&mut database, User::Owner, &sql)?;
         }
-        database.append_batch(table.name, &to_batch(0..4 * BULK_BATCH_ROWS as usize))?;
+        database.append_batch(table.name, &to_batch(first_rows))?;
         let name = TableName {
             namespace: None,
             name: table.name.into(),
         };
         let info = block_on(database.get_catalog(User::Owner).get_table(&name))?;
         let encode_unit = |unit: usize| {
-            to_batch(unit * unit_rows..(unit + 1) * unit_rows)
+            to_batch(Vec::from_iter(unit * unit_rows..(unit + 1) * unit_rows))
                 .encode(&info.schema, &info.dictionaries)
         };
         let rows = (0..unit_count).into_par_iter().map(encode_unit);
