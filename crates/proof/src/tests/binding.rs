@@ -12,7 +12,7 @@ use crate::{
 };
 
 fn create_instance(build: impl FnOnce(&mut Instance, &mut Table)) -> Instance {
-    let (mut instance, mut table) = (Instance::default(), Table::new("rows", MIN_ROW_BITS));
+    let (mut instance, mut table) = (Instance::default(), Table::new("rows", MIN_LOOKUP_ROW_BITS));
     build(&mut instance, &mut table);
     instance.program.tables.push(table);
     instance
