@@ -1,7 +1,8 @@
 //! Saturating interval arithmetic.
 
+use tallyhouse_field::Backend;
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::I256;
+use tallyhouse_primitives::{I256, IntSlice, match_int_slice};
 
 /// Operations on [`Interval`] that never fail. A saturated end means "unbounded".
 pub(crate) trait IntervalExt: Copy {
@@ -74,6 +75,19 @@ impl IntervalExt for Interval {
     fn get_magnitude(self) -> I256 {
         self.max.max(self.min.saturating_neg())
     }
+}
+
+/// Returns the least and the greatest of `values`, or 0 if there are none.
+#[allow(clippy::useless_conversion, reason = "one body for all widths")]
+pub(crate) fn find_bounds(values: IntSlice) -> Interval {
+    match_int_slice!(values, values => {
+        let first = values.first().copied().unwrap_or_default();
+        let (min, max) = Backend::default().vectorize(
+            #[inline(always)]
+            || values.iter().fold((first, first), |(min, max), x| (min.min(*x), max.max(*x))),
+        );
+        Interval::new(I256::from(min), I256::from(max))
+    })
 }
 
 fn combine_corners(left: Interval, right: Interval, operate: fn(I256, I256) -> I256) -> Interval {

@@ -60,7 +60,7 @@ struct Options {
 
 /// The nanoseconds a row of the piece and of each stage, then the figures of `EXTRA_COLUMNS`.
 type Figures = Vec<f64>;
-const EXTRA_COLUMNS: [&str; 4] = ["estimate", "KB", "final ms", "verify ms"];
+const EXTRA_COLUMNS: [&str; 5] = ["estimate", "bytes", "KB", "final ms", "verify ms"];
 
 fn main() -> anyhow::Result<()> {
     let options = Options::parse();
@@ -193,8 +193,9 @@ fn time_query(
             || result == execute_plan(plan, &Layout::new(&table.info.schema), &table.rows),
         "the proved result differs from the reference executor's"
     );
-    let estimate = statement.estimate_cost()?.cpu_nanoseconds as f64;
-    let times = [&[sum(&times)][..], &times, &[estimate]].concat();
+    let cost = statement.estimate_cost()?;
+    let estimates = [cost.cpu_nanoseconds, cost.memory_bytes].map(|x| x as f64);
+    let times = [&[sum(&times)][..], &times, &estimates].concat();
     let mut figures = Vec::from_iter(times.iter().map(|x| x / statement.count_rows() as f64));
     let kilobytes = codec::encode(&proof).len() as f64 / 1e3;
     figures.extend([kilobytes, final_ns / 1e6, verification_ns / 1e6]);

@@ -12,7 +12,10 @@ use tallyhouse_primitives::{I256, IntSlice, IntVector};
 use tallyhouse_proof::{Column, UnitShape, ValueVector, VectorId, program::Node};
 
 use super::{Role, TableRef, Wire};
-use crate::packing::{MAX_WORD_BITS, Packing};
+use crate::{
+    interval::{IntervalExt, find_bounds},
+    packing::{MAX_WORD_BITS, Packing},
+};
 
 /// Small enough for the buffers of a typical expression to stay in the L1 cache.
 const BLOCK_ROWS: usize = 256;
@@ -31,6 +34,8 @@ pub(crate) fn split_tasks(row_count: usize) -> Vec<Range<usize>> {
 pub(crate) trait Lane:
     Copy + Default + Hash + Ord + Send + Sync + From<i64> + Into<I256>
 {
+    const MIN: Self;
+    const MAX: Self;
     /// The width of the words into which it packs keys.
     const WORD_BITS: u32;
     /// Holds the sum over all rows of a table.
@@ -47,6 +52,8 @@ pub(crate) trait Lane:
 macro_rules! implement_lane {
     ($lane:ty, $sum:ty, $word_bits:expr, $from_wide:expr, $to_index:expr) => {
         impl Lane for $lane {
+            const MIN: Self = <$lane>::MIN;
+            const MAX: Self = <$lane>::MAX;
             const WORD_BITS: u32 = $word_bits;
             type Sum = $sum;
 
@@ -176,6 +183,32 @@ impl<'a> Evaluator<'a> {
         }
         self.roots.splice(..key_bounds.len(), words);
         widths
+    }
+
+    /// Returns bounds on each wire that follow from the least and greatest values of its inputs.
+    /// It reads them all, so it pays only if the declared bounds ask for a wide lane.
+    pub fn compute_bounds(&self) -> Vec<Interval> {
+        let mut bounds: Vec<Interval> = Vec::new();
+        for operation in &self.operations {
+            bounds.push(match operation {
+                Operation::Constant(value) => Interval::from_point(*value),
+                Operation::Input(chunks) => (chunks.par_iter().map(|x| find_bounds(x.1)))
+                    .reduce(|| Interval::from_point(0), Interval::union),
+                Operation::Witness(witness, _) => match &**witness {
+                    ValueVector::Int(values) => find_bounds(values.as_slice()).include_zero(),
+                    ValueVector::Field(_) => Interval::new(I256::MIN, I256::MAX),
+                },
+                Operation::Explicit(values) | Operation::Lookup(_, values) => {
+                    find_bounds(values.as_slice()).include_zero()
+                }
+                Operation::Indicator(_) => Interval::BOOLEAN,
+                Operation::IndexBits(_, width) => Interval::new(0, (I256::ONE << width) - 1),
+                Operation::Add(x, y) => bounds[*x].add(bounds[*y]),
+                Operation::Subtract(x, y) => bounds[*x].subtract(bounds[*y]),
+                Operation::Multiply(x, y) => bounds[*x].multiply(bounds[*y]),
+            });
+        }
+        self.roots.iter().map(|root| bounds[*root]).collect()
     }
 
     fn push_operation(&mut self, operation: Operation<'a>) -> usize {

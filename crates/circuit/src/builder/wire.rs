@@ -104,11 +104,18 @@ impl<'a> Wire<'a> {
         counts
     }
 
+    /// Returns whether the values certainly fit `bits` bits and a sign, by their bounds or by those
+    /// of the actual inputs. Only the prover may call it.
+    pub fn fits_bits(self, bits: u32) -> bool {
+        self.bounds.fits_bits(bits)
+            || Evaluator::new(self.table, &[self]).compute_bounds()[0].fits_bits(bits)
+    }
+
     /// Returns the least and the greatest value. Only the prover may call it.
     pub fn compute_range(self) -> Interval {
         fn find_range<L: Lane>(wire: Wire) -> Interval {
             let evaluator = Evaluator::new(wire.table, &[wire]);
-            let empty_range = [wire.bounds.max, wire.bounds.min].map(L::from_wide);
+            let empty_range = [L::MAX, L::MIN];
             let unite = |x: [L; 2], y: [L; 2]| [x[0].min(y[0]), x[1].max(y[1])];
             let scan_rows = |rows| {
                 let mut range = empty_range;
@@ -130,7 +137,7 @@ impl<'a> Wire<'a> {
             let [min, max] = ranges.reduce(|| empty_range, unite);
             Interval::new(min.into(), max.into())
         }
-        match self.bounds.fits_bits(63) {
+        match self.fits_bits(63) {
             true => find_range::<i64>(self),
             false => find_range::<I256>(self),
         }

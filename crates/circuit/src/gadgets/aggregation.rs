@@ -71,7 +71,7 @@ pub(super) fn compute_groups(
         let fits_lane = |bits| {
             word_count == 1
                 && shape.key_bounds.iter().all(|key| key.count_bits() < bits)
-                && source.sums.iter().all(|sum| sum.bounds.fits_bits(bits))
+                && source.sums.iter().all(|sum| sum.fits_bits(bits))
         };
         let parts = if fits_lane(63) {
             sum_source::<i64>(source, shape, max_count)

@@ -7,10 +7,9 @@ use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{I256, IntSlice, IntVector};
 use tallyhouse_proof::ValueVector;
 
-use super::functions::find_bounds;
 use crate::{
     builder::{TableRef, Wire},
-    interval::{IntervalExt, count_bits, divide_floor},
+    interval::{IntervalExt, count_bits, divide_floor, find_bounds},
 };
 
 /// Whole limbs of this width cover at most 252 bits of any value below 2^252, so the range check

@@ -3,13 +3,13 @@
 use std::sync::Arc;
 
 use tallyhouse_plan::{Interval, StepFunction};
-use tallyhouse_primitives::{I256, IntSlice, IntVector, match_int_slice};
+use tallyhouse_primitives::{I256, IntVector};
 use tallyhouse_proof::Column;
 
 use crate::{
     builder::{TableRef, Wire},
     cost::estimate_lookup,
-    interval::IntervalExt,
+    interval::{IntervalExt, find_bounds},
     packing::Packing,
 };
 
@@ -27,15 +27,6 @@ pub(crate) fn pack_wires<'a>(
         word + (*wire - field.bounds.min) * (I256::ONE << field.shift)
     });
     word.with_bounds(Interval::new(0, packing.compute_max_word()))
-}
-
-#[allow(clippy::useless_conversion, reason = "one body for all widths")]
-pub(super) fn find_bounds(values: IntSlice) -> Interval {
-    match_int_slice!(values, values => {
-        let [min, max] = [values.iter().min(), values.iter().max()];
-        let [min, max] = [min, max].map(|end| I256::from(end.copied().unwrap_or_default()));
-        Interval { min, max }
-    })
 }
 
 impl<'a> Wire<'a> {

@@ -16,8 +16,10 @@ use crate::{
     query::Partials,
 };
 
-/// Keys and values must leave this much room in an `i64`.
+/// Keys and actual values must leave this much room in an `i64`.
 const MAX_VALUE_BITS: u32 = 61;
+/// The type of an argument may be this wide, as long as its values are not.
+const MAX_ARGUMENT_BITS: u32 = 120;
 /// The first code that keeps the lowest digit. No such digit reaches it.
 pub(super) const FIRST_NEAR_CODE: u16 = 1 << 11;
 
@@ -43,9 +45,13 @@ pub(super) struct CoarseCells<'a> {
 
 /// Returns whether a piece can use coarse cells.
 pub(super) fn can_coarsen(scans: &[ScanRows], shape: &GroupShape, partials: &Partials) -> bool {
+    let (group_bounds, argument_bounds) = shape.key_bounds.split_at(partials.group_key_count);
     partials.histograms.is_empty()
         && scans.iter().any(|scan| scan.rows.table.is_large())
-        && (shape.key_bounds.iter()).all(|bounds| bounds.fits_bits(MAX_VALUE_BITS))
+        && group_bounds.iter().all(|x| x.fits_bits(MAX_VALUE_BITS))
+        && argument_bounds
+            .iter()
+            .all(|x| x.fits_bits(MAX_ARGUMENT_BITS))
 }
 
 /// Returns the cells, or `None` if the prover declines. [`can_coarsen`] must hold.
@@ -60,7 +66,9 @@ pub(super) fn coarsen_rows<'a>(
     let search = OnceCell::new();
     let get_search = || search.get_or_init(|| CodeSearch::new(scans, group_bounds, partials));
     let class = builder.choose_class("coarsening class", CODINGS.len(), || {
-        let coding = get_search().choose_coding();
+        let mut arguments = scans.iter().flat_map(|x| &x.rows.keys[group_key_count..]);
+        let is_narrow = arguments.all(|argument| argument.fits_bits(MAX_VALUE_BITS));
+        let coding = is_narrow.then(|| get_search().choose_coding()).flatten();
         (CODINGS.iter().position(|x| Some(*x) == coding)).unwrap_or(CODINGS.len())
     });
     let coding = *CODINGS.get(class)?;

@@ -1,6 +1,6 @@
 //! Cheaper comparisons of multi-digit columns whose values are far below their type's limits.
 //!
-//! The prover names a range for a column's value, or else for all its upper digits together. One
+//! The prover names a range for a column's value, or else for its upper digits together. One
 //! look-up then proves that range and compares, in place of one look-up for each of those digits.
 
 use std::collections::BTreeMap;
@@ -26,14 +26,21 @@ use crate::{
 pub(super) fn narrow_comparisons(
     table: &mut ScanTable,
     terms: &RowTerms,
-    parts: &[Term],
+    parts: &[(Term, usize)],
 ) -> RowTerms {
     let mut terms = terms.clone();
     // Tables have far fewer vectors than there are indexes, so the highest ones are unused.
-    for (vector, part) in (0..=VectorIndex::MAX).rev().zip(parts) {
+    for (vector, (part, dropped_count)) in (0..=VectorIndex::MAX).rev().zip(parts) {
         let replace = |terms: &RowTerms, bounds| {
             let variable = Term::from_vector(vector, bounds);
-            terms.map_terms(|term| replace_part(term, part, &variable, &mut BTreeMap::new()))
+            terms.map_terms(|term| {
+                replace_part(
+                    term,
+                    (part, *dropped_count),
+                    &variable,
+                    &mut BTreeMap::new(),
+                )
+            })
         };
         let index_bits = choose_index_bits(table.presence.table.row_bits);
         if count_domain_bits(part.variables()) <= index_bits
@@ -87,10 +94,10 @@ fn prove_narrow_range(value: Wire) -> Option<Interval> {
 }
 
 /// Substitutes `variable` for `part` in each step function of `part` and at most one other
-/// variable.
+/// variable, or one for each digit that it drops.
 fn replace_part(
     term: &Term,
-    part: &Term,
+    (part, dropped_count): (&Term, usize),
     variable: &Term,
     cache: &mut BTreeMap<Term, Term>,
 ) -> Term {
@@ -103,12 +110,12 @@ fn replace_part(
     let replacement = if let Kind::Step(input, function) = term.kind()
         && let Some((factor, rest)) = input.extract_multiple(part)
         && rest.is_affine()
-        && rest.variables().len() <= 1
+        && rest.variables().len() <= dropped_count.max(1)
     {
         let input = Term::from_sum(0, [(factor, variable.clone()), (I256::ONE, rest)]);
         input.apply_step(function).narrow_bounds(term.bounds())
     } else {
-        term.map_operands(|operand| replace_part(operand, part, variable, cache))
+        term.map_operands(|operand| replace_part(operand, (part, dropped_count), variable, cache))
     };
     cache.insert(term.clone(), replacement.clone());
     replacement

@@ -43,7 +43,7 @@ pub(crate) struct Scan {
     units: Vec<UnitShape>,
     fills: Vec<VectorFill>,
     /// See [`DigitColumn::parts`].
-    digit_parts: Vec<Term>,
+    digit_parts: Vec<(Term, usize)>,
     /// The vectors that are read, in increasing order.
     pub vectors: Vec<VectorIndex>,
 }
@@ -110,7 +110,7 @@ impl Scan {
         let terms = terms.map_terms(|term| absorb_validity(term, &columns, &fills));
         let variables = terms.list_variables();
         let digit_parts = (columns.into_iter().flat_map(|column| column.parts))
-            .filter(|part| variables.is_superset(part.variables()))
+            .filter(|(part, _)| variables.is_superset(part.variables()))
             .collect();
         let mut vectors = BTreeSet::from_iter(variables.iter().map(|x| x.vector));
         fills.retain(|fill| vectors.contains(&fill.vector));

@@ -10,6 +10,9 @@ use tallyhouse_schema::{
 use super::Term;
 use crate::interval::IntervalExt;
 
+/// Each further part lets a proof reveal one more step of its column's magnitude.
+const MAX_DROPPED_DIGITS: usize = 2;
+
 /// The value that a variable takes where its committed vector holds a meaningless zero.
 ///
 /// It makes padding and NULL times look like valid rows, so that every term's bounds hold on
@@ -26,9 +29,10 @@ pub(crate) struct VectorFill {
 pub(crate) struct DigitColumn {
     pub digits: Vec<VectorIndex>,
     pub validity: Option<VectorIndex>,
-    /// The value, and then its digits but the lowest, if they span several vectors. The time, which
-    /// is never near zero, has none.
-    pub parts: Vec<Term>,
+    /// The value, and then its digits without the lowest one and without the lowest two, as long
+    /// as they span several vectors. Each comes with the number of digits that it drops. The time,
+    /// which is never near zero, has none.
+    pub parts: Vec<(Term, usize)>,
 }
 
 /// What is known about the validity of the time column.
@@ -154,12 +158,16 @@ impl<'a> Lowering<'a> {
                 return None;
             };
             let value = self.lower_value(column);
-            let upper_digits = digits.get(1).filter(|_| digits.len() > 2);
-            let upper_digits =
-                upper_digits.map(|x| value.clone().divide(Term::from_constant(x.weight)));
-            let mut parts = Vec::from_iter([value].into_iter().chain(upper_digits));
+            let drop_digits =
+                |digit: &Digit| value.clone().divide(Term::from_constant(digit.weight));
+            let upper_parts = digits
+                .iter()
+                .skip(1)
+                .take(MAX_DROPPED_DIGITS)
+                .map(drop_digits);
+            let mut parts = Vec::from_iter([value.clone()].into_iter().chain(upper_parts).zip(0..));
             let is_time = self.get_time_bounds(column).is_some();
-            parts.retain(|part| !is_time && part.is_affine() && part.variables().len() > 1);
+            parts.retain(|(part, _)| !is_time && part.is_affine() && part.variables().len() > 1);
             Some(DigitColumn {
                 digits: digits.iter().map(|digit| digit.vector).collect(),
                 validity: layout.validity,

@@ -7,6 +7,7 @@ use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use tallyhouse_plan::{AggregateFunction::*, Expr, QueryPlan, QueryResult, StepFunction};
 use tallyhouse_primitives::I256;
+use tallyhouse_schema::{Column, DataType, Role, RowBatch, TableSchema, Value};
 
 use super::{
     cheating::{Stage, perturb_witnesses},
@@ -106,6 +107,69 @@ fn a_named_range_must_hold_on_every_row() {
             run_cheat(&table, &plan, "range class", 0).expect_err("the range is too narrow");
         }
     }
+}
+
+/// Builds a table whose dwell is a BIGINT: `get_value` of the row number.
+fn build_wide_table(get_value: impl Fn(i128) -> i128) -> TestTable {
+    let columns = [
+        ("port", Role::Dimension),
+        ("port_id", Role::Identifier),
+        ("dwell", Role::Measure),
+    ];
+    let columns = columns.map(|(name, role)| Column::new(name, DataType::BigInt, role));
+    let to_batch = |unit: i128| {
+        let rows = UNIT_ROWS * unit..UNIT_ROWS * (unit + 1);
+        let ports = Vec::from_iter(rows.clone().map(|row| Value::Integer(row % 3)));
+        let values = rows.map(|row| Value::Integer(get_value(row))).collect();
+        RowBatch {
+            columns: vec![ports.clone(), ports, values],
+        }
+    };
+    TestTable::new(
+        TableSchema::new(columns.into()).unwrap(),
+        &Vec::from_iter((0..6).map(to_batch)),
+    )
+}
+
+#[test]
+fn wide_columns_are_exact_whichever_digits_have_a_named_range() {
+    let cases = [1, -1].map(|sign| [20, 30, 33, 40, 61, 63].map(|bits| (sign, bits)));
+    cases.as_flattened().par_iter().for_each(|&(sign, bits)| {
+        let get_value = |row: i128| sign * (((1 << bits) - 1) >> (row % 8)) / (1 + row % 5);
+        let table = build_wide_table(get_value);
+        let threshold = StepFunction::at_least(get_value(13).into());
+        let plan = QueryPlan {
+            filter: Expr::Value(DWELL).apply_step(threshold),
+            ..build_plan(PORT, &[Sum, Min, Max])
+        };
+        let result = table.check_query(&plan, table.units.len(), Cheat::default());
+        assert_eq!(
+            result,
+            Ok(table.execute_reference(&plan)),
+            "{sign} * 2^{bits}"
+        );
+    });
+}
+
+#[test]
+fn the_range_of_all_digits_but_two_must_hold_on_every_row() {
+    let table = build_wide_table(|row| if row == 77 { 1 << 50 } else { row << 18 });
+    let plan = QueryPlan {
+        filter: test_at_least(DWELL, 1 << 29 | 1),
+        ..build_plan(PORT, &[Count])
+    };
+    let class_count = Cell::new(0);
+    let tamper = |label: &'static str, values: &mut Vec<I256>| {
+        class_count.set(class_count.get() + usize::from(label == "range class"));
+        if label == "range class" && class_count.get() == 3 {
+            values[0] = I256::ZERO;
+        }
+    };
+    let cheat = Cheat {
+        piece: Some(&tamper),
+        ..Cheat::default()
+    };
+    (table.check_query(&plan, table.units.len(), cheat)).expect_err("the range is too narrow");
 }
 
 #[test]
