@@ -6,7 +6,7 @@ use tallyhouse_fuzz::{fuzz_decoder, fuzz_type};
 use tallyhouse_ledger::{
     Block, CertifiedHeader, Genesis, Record, Snapshot, Voucher, testing::TestChain,
 };
-use tallyhouse_materializer::{SignViews, ViewData};
+use tallyhouse_materializer::{GetViewCommitments, SignViews, ViewData};
 use tallyhouse_primitives::Signed;
 use tallyhouse_query::messages::{ProvePiece, ReadTexts};
 use tallyhouse_rpc::{
@@ -34,7 +34,7 @@ fuzz_calls! {
     health_calls: GetStorageHealth, ListAvoidedWorkers;
     state_calls: ReadState, ReadDictionary, ReadManifest;
     sync_calls: GetBlocks, GetSnapshot, GetCandidate, GetRecoveryReport, ForwardRecord;
-    view_calls: SignViews;
+    view_calls: SignViews, GetViewCommitments;
 }
 
 #[test]

@@ -19,6 +19,12 @@ fn main() -> anyhow::Result<()> {
     let (genesis, table) = (read_genesis_file(Path::new(path))?, TableId(table.parse()?));
     let views = first_view.parse::<u64>()?..=last_view.parse()?;
     let leaders = Vec::from_iter(views.clone().map(|view| elect_leader(&genesis, view)));
+    for id in [LaneId::Stream(0), LaneId::Stream(1), LaneId::Late] {
+        let lane = Lane::new(&genesis, table, id);
+        let nodes = Vec::from_iter(lane.candidates.iter().map(ToString::to_string)).join(",");
+        let sequencer = lane.get_sequencer();
+        println!("lane {id}: initial sequencer {sequencer} and candidates {nodes}");
+    }
     let bulk_lanes = (0..genesis.parameters().bulk_lane_count).map(LaneId::Bulk);
     for lanes in [vec![LaneId::Stream(0)], bulk_lanes.collect()] {
         let lanes = Vec::from_iter(lanes.into_iter().map(|id| Lane::new(&genesis, table, id)));

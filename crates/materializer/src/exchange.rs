@@ -29,7 +29,7 @@ const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
 /// Returns the node's commitments to a view of a unit, or `None` if it has not derived them yet.
 /// Only holders and replicas of the unit's segment may call it.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct GetViewCommitments(TableId, UnitId, ViewId);
+pub struct GetViewCommitments(TableId, UnitId, ViewId);
 
 impl Rpc for GetViewCommitments {
     const METHOD: &'static str = "/tallyhouse.v1.Views/GetCommitments";

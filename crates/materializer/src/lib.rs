@@ -2,7 +2,8 @@
 //!
 //! Every holder of a full unit derives the same [`ViewData`] from it (`derive`, `rows`), keeps it
 //! in a file (`store`), and signs its root. One of them submits the certificate (`attestation`).
-//! All of it can be recomputed, so nothing waits for it and nothing is transferred.
+//! One holder of a segment computes an index's commitments, and the others check them
+//! (`exchange`, `commitments`). All of it can be recomputed, so no write or answer waits for it.
 
 mod attestation;
 mod catalog;
@@ -18,4 +19,5 @@ pub use attestation::SignViews;
 pub use catalog::PreparedView;
 pub use commitments::ViewCommitments;
 pub use data::ViewData;
+pub use exchange::GetViewCommitments;
 pub use service::{Materializer, start_service};
