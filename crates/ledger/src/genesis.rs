@@ -58,7 +58,7 @@ pub struct Parameters {
     pub release_interval_ms: u64,
     /// The number of consecutive segments of a lane that share a replica set.
     pub run_length: u32,
-    /// Writers use the first two, and later ones only while those are busy.
+    /// Writers use the first, and later ones only while the earlier ones are busy.
     pub stream_lane_count: u8,
     pub bulk_lane_count: u16,
     /// The credits that `CreateTable` locks until the table is dropped.

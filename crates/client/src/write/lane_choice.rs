@@ -1,6 +1,6 @@
 //! A writer's choice among a table's stream lanes.
 //!
-//! Every set of lanes in use adds pieces to queries, so writers start in the first set. They move on
+//! Every lane in use adds an open tail to queries, so writers start in the first one. They move on
 //! only from a lane that other writers keep busy, and return after a while.
 
 use rand::{Rng, RngExt};
@@ -9,11 +9,11 @@ use tallyhouse_ledger::LaneId;
 use super::BatchReceipt;
 
 /// Two lanes at this rate take about one core of each candidate.
-const MAX_LANE_ROWS_PER_SECOND: f64 = 60_000.0;
+const MAX_LANE_ROWS_PER_SECOND: f64 = 70_000.0;
 /// Writers leave a busy lane with the probability that reduces it to this rate.
-const TARGET_LANE_ROWS_PER_SECOND: f64 = 45_000.0;
-/// Long enough that the backlog after a change of sequencer does not look like a high rate.
-const SAMPLE_MS: u64 = 5_000;
+const TARGET_LANE_ROWS_PER_SECOND: f64 = 50_000.0;
+/// A sample starts at a receipt, so it includes both a stall and the backlog that follows it.
+const SAMPLE_MS: u64 = 4_000;
 const RETURN_DELAY_MS: u64 = 600_000;
 
 pub(super) struct LaneChoice {
@@ -33,10 +33,10 @@ struct Sample {
 }
 
 impl LaneChoice {
-    pub fn new(lane_count: u8, rng: &mut impl Rng) -> Self {
+    pub fn new(lane_count: u8) -> Self {
         Self {
             lane_count,
-            index: rng.random_range(0..lane_count.min(LaneId::STREAM_SET_SIZE)),
+            index: 0,
             moved_at_ms: 0,
             sample: None,
         }
@@ -76,17 +76,12 @@ impl LaneChoice {
         let is_busy = rate > MAX_LANE_ROWS_PER_SECOND && 2 * sample.own_row_count < row_count;
         self.sample = None;
         if is_busy && !rng.random_bool(TARGET_LANE_ROWS_PER_SECOND / rate) {
-            // The set's other lanes are about as busy, and their writers move to the same lanes.
-            let set_size = u32::from(LaneId::STREAM_SET_SIZE);
-            let first = (u32::from(self.index) / set_size + 1) * set_size;
-            let set_count = (rate / TARGET_LANE_ROWS_PER_SECOND - 0.5).min(32.0) as u32;
-            let index = first + rng.random_range(0..set_count.max(1) * set_size);
+            let further_count = (rate / TARGET_LANE_ROWS_PER_SECOND).min(64.0) as u32;
+            let index = u32::from(self.index) + rng.random_range(1..=further_count);
             self.index = (index % u32::from(self.lane_count)) as u8;
             self.moved_at_ms = timestamp_ms;
-        } else if self.index >= LaneId::STREAM_SET_SIZE
-            && timestamp_ms > self.moved_at_ms + RETURN_DELAY_MS
-        {
-            *self = Self::new(self.lane_count, rng);
+        } else if self.index > 0 && timestamp_ms > self.moved_at_ms + RETURN_DELAY_MS {
+            *self = Self::new(self.lane_count);
         }
     }
 }
@@ -100,7 +95,7 @@ mod tests {
     /// Runs writers with the rates of each phase, and returns the final rate of every lane.
     fn simulate_writers(phases: &[(u64, Vec<u64>)]) -> [u64; 16] {
         let rng = &mut StdRng::seed_from_u64(1);
-        let mut writers = Vec::from_iter(phases[0].1.iter().map(|_| LaneChoice::new(16, rng)));
+        let mut writers = Vec::from_iter(phases[0].1.iter().map(|_| LaneChoice::new(16)));
         let (mut row_counts, mut lane_rates, mut now_ms) = ([0; 16], [0; 16], 0);
         for (seconds, rates) in phases {
             for _ in 0..*seconds {
@@ -120,10 +115,10 @@ mod tests {
     #[test]
     fn writers_spread_only_while_their_common_rate_is_high() {
         let (slow, fast) = (vec![1_250; 40], vec![10_000; 40]);
-        assert_eq!(simulate_writers(&[(60, slow.clone())])[2..], [0; 14]);
-        assert_eq!(simulate_writers(&[(60, vec![200_000])])[2..], [0; 14]);
+        assert_eq!(simulate_writers(&[(60, slow.clone())])[1..], [0; 15]);
+        assert_eq!(simulate_writers(&[(60, vec![200_000])])[1..], [0; 15]);
         let rates = simulate_writers(&[(60, fast.clone())]);
-        assert!(rates.iter().all(|rate| *rate <= 60_000), "{rates:?}");
-        assert_eq!(simulate_writers(&[(60, fast), (660, slow)])[2..], [0; 14]);
+        assert!(rates.iter().all(|rate| *rate <= 70_000), "{rates:?}");
+        assert_eq!(simulate_writers(&[(60, fast), (660, slow)])[1..], [0; 15]);
     }
 }

@@ -110,7 +110,7 @@ impl TableWriter {
         let encoder = TableEncoder::open(session, name, timeout).await?;
         let lane_count = session.genesis().parameters().stream_lane_count;
         Ok(Self {
-            lane_choice: Arc::new(Mutex::new(LaneChoice::new(lane_count, &mut rand::rng()))),
+            lane_choice: Arc::new(Mutex::new(LaneChoice::new(lane_count))),
             sessions: Mutex::default(),
             buffer: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
             newest_day: Arc::new(AtomicI64::new(encoder.table.head.days.last.into())),
