@@ -16,6 +16,8 @@ const MIN_OTHER_HOLDER_COUNT: usize = 3;
 pub struct AssignedPiece {
     pub task: Arc<PieceTask>,
     pub workers: Vec<NodeId>,
+    /// The number of leading `workers` that have signed for the piece's rows.
+    pub holder_count: usize,
 }
 
 /// The number of pieces that each node and each cluster is the first choice for.
@@ -71,7 +73,11 @@ pub fn assign_pieces(
             }
             loads.select_worker(holders);
         }
-        Ok(AssignedPiece { task, workers })
+        Ok(AssignedPiece {
+            task,
+            workers,
+            holder_count,
+        })
     };
     pieces.into_iter().map(assign_piece).collect()
 }

@@ -42,6 +42,11 @@ impl<T: Send + Sync + 'static> ProofCache<T> {
         self.values.get(key).map(|(value, _)| value)
     }
 
+    /// Returns whether the value of `key` is stored or being computed.
+    pub fn has_key(&self, key: &Digest) -> bool {
+        self.values.contains_key(key) || self.pending.lock().contains_key(key)
+    }
+
     /// Returns the value of `key`. The future of `compute` returns a missing value with its size in
     /// bytes. It outlives its callers, so that a retry finds its result, except for the steps that
     /// it passes to [`Waiters::run_cancellable`].

@@ -126,11 +126,12 @@ impl QueryService {
     async fn prove_answer(
         self: &Arc<Self>,
         query: &Arc<AdmittedQuery>,
-        groups: Vec<AssignedPiece>,
+        mut groups: Vec<AssignedPiece>,
         cpu_time: Duration,
     ) -> Result<Answer, RpcError> {
         let start = Instant::now();
         query.check_header_age(&self.chain)?;
+        self.balance_pieces(&mut groups).await;
         let pieces = try_join_all(
             groups
                 .into_iter()
@@ -221,7 +222,7 @@ impl QueryService {
 
     async fn obtain_piece(
         self: &Arc<Self>,
-        AssignedPiece { task, workers }: AssignedPiece,
+        AssignedPiece { task, workers, .. }: AssignedPiece,
     ) -> Result<ObtainedPiece, RpcError> {
         self.metrics.piece_requests.inc();
         let request = self.clone().request_piece(task.clone(), workers);

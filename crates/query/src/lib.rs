@@ -6,6 +6,7 @@
 
 mod admission;
 mod assignment;
+mod balancing;
 mod billing;
 mod cache;
 mod coordinator;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_circuit::{PieceProof, PieceSecret};
-use tallyhouse_primitives::{Signed, codec};
+use tallyhouse_primitives::{Digest, Signed, codec};
 use tallyhouse_rpc::{
     Rpc,
     messages::query::{MAX_ANSWER_BYTES, MAX_QUERY_REQUEST_BYTES, QueryRequest},
@@ -43,6 +43,28 @@ impl Rpc for ProvePiece {
     const MAX_RESPONSE_BYTES: usize = MAX_ANSWER_BYTES;
     const REQUIRES_NODE_KEY: bool = true;
     type Response = Arc<ProvedPiece>;
+}
+
+/// Returns a worker's load, and which of these cache keys of pieces it has proved or is proving.
+#[derive(Serialize, Deserialize)]
+pub struct GetWorkerLoad(pub Vec<Digest>);
+
+#[derive(Serialize, Deserialize)]
+pub struct WorkerLoad {
+    pub cached_keys: Vec<Digest>,
+    /// The estimated CPU time of the node's queued and running jobs.
+    pub backlog_ms: u32,
+    pub thread_count: u16,
+    /// The runnable threads of the node's machine, per 100 cores.
+    pub runnable_percent: u32,
+}
+
+impl Rpc for GetWorkerLoad {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/GetWorkerLoad";
+    const MAX_REQUEST_BYTES: usize = 64 << 10;
+    const MAX_RESPONSE_BYTES: usize = 65 << 10;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = WorkerLoad;
 }
 
 /// Returns those long texts of a piece's units whose little-endian encodings are in `digests`.

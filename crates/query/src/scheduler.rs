@@ -161,6 +161,11 @@ impl Scheduler {
         })
     }
 
+    /// Returns the estimated CPU time of all queued and running jobs.
+    pub fn measure_backlog(&self) -> Duration {
+        self.0.state.lock().backlogs.values().sum()
+    }
+
     /// Queues `job`, and returns its result. Dropping the future cancels a job that has not started.
     pub async fn run_job<T: Send + 'static>(
         &self,

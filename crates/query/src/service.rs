@@ -32,6 +32,8 @@ pub(crate) struct QueryService {
     pub store: Arc<Store>,
     pub materializer: Arc<Materializer>,
     pub scheduler: Scheduler,
+    /// The cores of the machine.
+    pub core_count: u32,
     pub slots: QuerySlots,
     pub failover: Failover,
     pub billing: Arc<Billing>,
@@ -70,6 +72,7 @@ pub fn start_service(
         store,
         materializer,
         scheduler: Scheduler::new(rayon::current_num_threads(), proving_bytes),
+        core_count: std::thread::available_parallelism()?.get() as u32,
         slots: QuerySlots::new(rayon::current_num_threads()),
         failover: Failover::new(context.genesis.max_faulty_clusters())
             .with_probes(context.pool.clone()),
@@ -97,5 +100,6 @@ pub fn start_service(
             Ok(service.failover.list_avoided_nodes())
         },
     );
+    (context.router).register_method(&service, QueryService::report_load);
     Ok(())
 }

@@ -8,7 +8,7 @@ use tallyhouse_deploy::NetworkOptions;
 use tallyhouse_ledger::{LaneId, ManifestQuery, StateQuery};
 use tallyhouse_plan::{Expr, QueryPlan};
 use tallyhouse_primitives::{Digest, Level, NodeId, codec};
-use tallyhouse_query::messages::{PieceId, ProvePiece, ReadTexts, UnitGroup};
+use tallyhouse_query::messages::{PieceId, GetWorkerLoad, ProvePiece, ReadTexts, UnitGroup};
 use tallyhouse_rpc::{
     ErrorKind, Pool, Rpc, RpcError,
     messages::{
@@ -129,6 +129,8 @@ async fn worker_and_repair_calls_are_denied_to_all_but_the_assigned_nodes() {
         assert_denied(user, node, &EmptyCall::<4>).await;
         assert_denied(user, node, &EmptyCall::<5>).await;
         assert_denied(user, node, &EmptyCall::<8>).await;
+        assert_denied(user, node, &EmptyCall::<9>).await;
+        assert_denied(user, node, &GetWorkerLoad(Vec::new())).await;
         if node.index == 0 {
             assert_denied(user, node, &EmptyCall::<6>).await;
             assert_denied(user, node, &EmptyCall::<7>).await;
