@@ -1,7 +1,7 @@
 //! The derivation of a view from a unit. Every holder computes the same bytes.
 
 use tallyhouse_commit::ProverKey;
-use tallyhouse_primitives::{Geometry, IntVector, Level};
+use tallyhouse_primitives::{Geometry, I256, IntSlice, IntVector, Level, match_int_slice};
 use tallyhouse_schema::{DayRange, UnitInfo, VectorIndex};
 use tallyhouse_storage::{PackedVector, StorageError, UnitReader};
 use tallyhouse_views::{Part, PartBounds, PartTree, ViewRows};
@@ -124,6 +124,18 @@ impl SortKeys {
         (self.codes.as_ref()).map_or(0, |codes| codes.as_slice().get_padded(row).as_u32())
     }
 
+    /// Returns the first row whose code is at least `code`.
+    fn find_first_row(&self, code: u32) -> usize {
+        let codes = self
+            .codes
+            .as_ref()
+            .map_or(IntSlice::U8(&[]), IntVector::as_slice);
+        fn find<T: Copy + Into<I256>>(codes: &[T], code: u32) -> usize {
+            codes.partition_point(|other| (*other).into().as_u32() < code)
+        }
+        match_int_slice!(codes, codes => find(codes, code))
+    }
+
     fn bound_days(&self, rows: std::ops::Range<usize>) -> Option<DayRange> {
         let days = self.days.as_ref()?.as_slice();
         let validity = self.day_validity.as_ref().map(IntVector::as_slice);
@@ -156,12 +168,9 @@ impl SortKeys {
                 },
                 days: (self.bound_days(start..end).filter(|_| !is_last)).unwrap_or(unit.days),
             };
-            let earlier_rows = (0..start)
-                .rev()
-                .take_while(|row| self.get_code(*row) == code);
             secrets.push(PartSecret {
                 first_row: start,
-                earlier_row_count: earlier_rows.count(),
+                earlier_row_count: start.saturating_sub(self.find_first_row(code)),
                 ..PartSecret::default()
             });
             parts.push(Part {

@@ -96,6 +96,7 @@ impl<'a> IntSlice<'a> {
         clippy::useless_conversion,
         reason = "the macro expands one body for every width"
     )]
+    #[inline]
     pub fn get_padded(self, index: usize) -> I256 {
         match_int_slice!(self, values => values.get(index).map_or(I256::ZERO, |v| I256::from(*v)))
     }

@@ -8,7 +8,7 @@ use tallyhouse_deploy::NetworkOptions;
 use tallyhouse_ledger::{LaneId, ManifestQuery, StateQuery};
 use tallyhouse_plan::{Expr, QueryPlan};
 use tallyhouse_primitives::{Digest, Level, NodeId, codec};
-use tallyhouse_query::messages::{PieceId, GetWorkerLoad, ProvePiece, ReadTexts, UnitGroup};
+use tallyhouse_query::messages::{GetWorkerLoad, PieceId, ProvePiece, ReadTexts, UnitGroup};
 use tallyhouse_rpc::{
     ErrorKind, Pool, Rpc, RpcError,
     messages::{

@@ -59,6 +59,7 @@ impl Executor {
         };
         if self.count_vote(&mut lane.complaints, vote)? || signer == vote.subject {
             lane.epoch += 1;
+            lane.rotation_count += 1;
             lane.complaints.clear();
         }
         self.state.put::<Lanes>(lane.table, lane.id, lane);
@@ -162,6 +163,8 @@ impl Executor {
             .map(|offset| (usize::from(lane.replacement_index) + offset) % order.len())
             .filter(|index| !lane.candidates.contains(&order[*index]))
             .min_by_key(|index| all_lost.contains(&order[*index]));
+        // A working sequencer stays, since the next one may be faulty.
+        let is_sequencer_lost = lane.get_sequencer() == lost;
         let candidate = lane
             .candidates
             .iter_mut()
@@ -169,6 +172,7 @@ impl Executor {
         if let (Some(index), Some(candidate)) = (replacement, candidate) {
             *candidate = order[index];
             lane.replacement_index = index as u16 + 1;
+            lane.rotation_count += u64::from(is_sequencer_lost);
             lane.epoch += 1;
             lane.complaints.clear();
             self.state.put::<Lanes>(lane.table, lane.id, lane);

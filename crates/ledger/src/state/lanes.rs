@@ -15,6 +15,8 @@ pub struct Lane {
     pub id: LaneId,
     /// Increases when the sequencer or a candidate is replaced.
     pub epoch: u64,
+    /// Increases when the sequencer is replaced.
+    pub(crate) rotation_count: u64,
     /// The digest of the last saved chunk, or zero.
     pub head: Digest,
     pub row_count: u64,
@@ -64,6 +66,7 @@ impl Lane {
             table,
             id,
             epoch: 0,
+            rotation_count: 0,
             head: Digest::default(),
             row_count: 0,
             replacement_index: candidates.len() as u16,
@@ -81,7 +84,7 @@ impl Lane {
             // Among the first `f + 2` candidates, which are the usual signers of the whole group.
             LaneId::Bulk(index) => u64::from(index) % (self.candidates.len() as u64 / 2 + 1),
         };
-        self.candidates[((self.epoch + offset) % self.candidates.len() as u64) as usize]
+        self.candidates[((self.rotation_count + offset) % self.candidates.len() as u64) as usize]
     }
 
     /// Returns the segment that the next row goes to. It may have no rows yet.

@@ -378,10 +378,11 @@ fn lost_candidate_is_replaced_even_in_an_empty_lane() {
         index: 0,
     };
     let order = fixture.chain.genesis.list_lane_order(fixture.table, STREAM);
-    for node in &order[..2] {
+    for (node, sequencer) in [(order[0], order[1]), (order[1], order[2])] {
         order[2..4]
             .iter()
-            .for_each(|reporter| report_loss(&mut fixture, segment, *node, *reporter).unwrap());
+            .for_each(|reporter| report_loss(&mut fixture, segment, node, *reporter).unwrap());
+        assert_eq!(fixture.get_lane(STREAM).get_sequencer(), sequencer);
     }
     let lane = fixture.get_lane(STREAM);
     assert_eq!(
