@@ -1,6 +1,12 @@
 //! A holder of only an aggregate grant calls every endpoint directly, and obtains no row.
 
-use std::{fs, sync::Arc};
+use std::{
+    fs,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_client::{HeaderChoice, retry_until};
@@ -148,28 +154,38 @@ async fn worker_and_repair_calls_are_denied_to_all_but_the_assigned_nodes() {
     call_node(&coordinator, worker, &fetch).await.unwrap();
 
     // A request expires with its header, so each call is repeated with a new one.
-    let forward_plan = async |pool: &Pool, plan: &QueryPlan, reads_texts: bool| {
-        let attempt = || async {
-            let table = fixture.read_table(&fixture.buyer).await;
-            let request = Arc::new(fixture.sign_request(&fixture.buyer, &table, plan).request);
-            let (piece, digests) = (TAIL_PIECE, Arc::default());
-            let outcome = if reads_texts {
-                let call = ReadTexts {
-                    request,
-                    piece,
-                    digests,
-                };
-                pool.call(worker, &call, TIMEOUT).await.map(drop)
-            } else {
-                let call = ProvePiece {
-                    request,
-                    piece,
-                    query_cpu_ms: 0,
-                };
-                pool.call(worker, &call, TIMEOUT).await.map(drop)
+    let forward_once = async |pool: &Pool, worker, plan: &QueryPlan, reads_texts: bool| {
+        let table = fixture.read_table(&fixture.buyer).await;
+        let request = Arc::new(fixture.sign_request(&fixture.buyer, &table, plan).request);
+        let (piece, digests) = (TAIL_PIECE, Arc::default());
+        let outcome = if reads_texts {
+            let call = ReadTexts {
+                request,
+                piece,
+                digests,
             };
-            Ok(outcome?)
+            pool.call(worker, &call, TIMEOUT).await.map(drop)
+        } else {
+            let call = ProvePiece {
+                request,
+                piece,
+                query_cpu_ms: 0,
+            };
+            pool.call(worker, &call, TIMEOUT).await.map(drop)
         };
+        Ok(outcome?)
+    };
+    // A candidate that did not sign the last chunk lacks the tail. The call fills the worker's cache.
+    let attempt_count = AtomicUsize::new(0);
+    let find_worker = || async {
+        let index = attempt_count.fetch_add(1, Ordering::Relaxed) % (holders.len() - 1);
+        let worker = holders[1 + index];
+        let outcome = forward_once(&coordinator, worker, &plan, false).await;
+        outcome.map(|()| worker)
+    };
+    let worker = (retry_until(Instant::now() + TIMEOUT, find_worker).await).unwrap();
+    let forward_plan = async |pool: &Pool, plan: &QueryPlan, reads_texts: bool| {
+        let attempt = || forward_once(pool, worker, plan, reads_texts);
         let outcome = retry_until(Instant::now() + TIMEOUT, attempt).await;
         outcome.map_err(|error| error.kind)
     };
@@ -178,7 +194,6 @@ async fn worker_and_repair_calls_are_denied_to_all_but_the_assigned_nodes() {
         group_keys: vec![Expr::Value(0)],
         ..plan.clone()
     };
-    // The first call fills the worker's cache.
     assert_eq!(forward_plan(&coordinator, &plan, false).await, Ok(()));
     assert_eq!(forward_plan(&other_holder, &plan, false).await, denied);
     assert_eq!(forward_plan(&outsider, &plan, false).await, denied);
