@@ -31,6 +31,9 @@ struct Options {
     row_bits: u32,
     #[arg(long, default_value_t = 500, value_parser = clap::value_parser!(u32).range(5..=1_000_000))]
     port_count: u32,
+    /// log2 of the rows in a page.
+    #[arg(long, default_value_t = Geometry::DEFAULT.page_bits, value_parser = clap::value_parser!(u8).range(10..=12))]
+    page_bits: u8,
     /// The most pieces into which the units are cut.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     piece_count: u32,
@@ -61,7 +64,10 @@ fn main() -> Outcome<()> {
     }
     queries.retain(|(name, _)| options.queries.iter().any(|x| x == name || x == "all"));
 
-    let key = ProverKey::generate(Geometry::DEFAULT)?;
+    let key = ProverKey::generate(Geometry {
+        page_bits: options.page_bits,
+        ..Geometry::DEFAULT
+    })?;
     let row_count = 1usize << options.row_bits;
     let level = ([Level::Segment, Level::Block].into_iter())
         .find(|level| {

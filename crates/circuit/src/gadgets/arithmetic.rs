@@ -17,6 +17,9 @@ use crate::{
 const LIMB_BITS: u32 = 12;
 /// Used from 2^18 rows on, where the larger range table costs less than another limb.
 const WIDE_LIMB_BITS: u32 = 16;
+/// Used in tables of at most `2^bits` rows, whose proof a full range table would dominate: it would
+/// have most of the leaves, and be the longest vector of the opening.
+const NARROW_LIMB_BITS: [u32; 2] = [8, 10];
 /// The widths that a prover can name for a witness, besides that of its bound.
 const NAMED_WIDTHS: [u32; 6] = [12, 16, 24, 32, 36, 48];
 /// A product of this many bits, plus the slack of whole limbs, cannot wrap in the field.
@@ -25,10 +28,14 @@ const MAX_PRODUCT_BITS: u32 = 230;
 impl<'a> TableRef<'a> {
     fn choose_limb_bits(self, value_bits: u32) -> u32 {
         let saves_limb = value_bits.div_ceil(WIDE_LIMB_BITS) < value_bits.div_ceil(LIMB_BITS);
-        if self.row_bits >= WIDE_LIMB_BITS + 2 && value_bits <= 240 && saves_limb {
+        let narrow_bits = (NARROW_LIMB_BITS.into_iter()).find(|bits| self.row_bits <= *bits);
+        // 240 is a multiple of every width.
+        if value_bits > 240 {
+            LIMB_BITS
+        } else if self.row_bits >= WIDE_LIMB_BITS + 2 && saves_limb {
             WIDE_LIMB_BITS
         } else {
-            LIMB_BITS
+            narrow_bits.unwrap_or(LIMB_BITS)
         }
     }
 
