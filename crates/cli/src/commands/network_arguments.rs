@@ -10,6 +10,10 @@ pub struct GeometryArguments {
     /// Use pages of 256 rows and segments of 1,024: quick to set up, and slow on large tables
     #[arg(long)]
     small_geometry: bool,
+    /// log2 of the rows in a page. Smaller pages make short queries cheaper, and ingest and the
+    /// answers over long ranges larger
+    #[arg(long, conflicts_with = "small_geometry", default_value_t = Geometry::DEFAULT.page_bits, value_parser = clap::value_parser!(u8).range(10..=14))]
+    page_bits: u8,
 }
 
 #[derive(clap::Args)]
@@ -34,14 +38,20 @@ impl GeometryArguments {
     pub fn to_geometry(&self) -> Geometry {
         match self.small_geometry {
             true => Geometry::SMALLEST,
-            false => Geometry::DEFAULT,
+            false => Geometry {
+                page_bits: self.page_bits,
+                ..Geometry::DEFAULT
+            },
         }
     }
 }
 
 impl NetworkArguments {
     pub fn to_options(&self) -> NetworkOptions {
-        let defaults = NetworkOptions::default();
+        let mut defaults = NetworkOptions::default();
+        // A run is one piece of a scan, so it keeps its number of rows.
+        let run_length = &mut defaults.parameters.run_length;
+        *run_length = *run_length << Geometry::DEFAULT.page_bits >> self.geometry.page_bits;
         NetworkOptions {
             cluster_count: self.clusters.unwrap_or(defaults.cluster_count),
             nodes_per_cluster: self.nodes_per_cluster.unwrap_or(defaults.nodes_per_cluster),
