@@ -21,6 +21,8 @@ use crate::{ClientError, TableSnapshot, charge::Charge, tables::UNKNOWN_TABLE_SQ
 pub(crate) struct PlanAnswer {
     pub output: Arc<PlanOutput>,
     pub encoded: Bytes,
+    /// The size of the reply, which omits the pieces that the client had.
+    pub received_bytes: usize,
     pub verify_time: Duration,
     /// What the answer costs if the statement succeeds.
     pub charge: Option<Charge>,
@@ -100,6 +102,7 @@ impl PlanAnswer {
         });
         Ok(Self {
             output,
+            received_bytes: encoded.len(),
             encoded,
             verify_time: start.elapsed(),
             charge: None,

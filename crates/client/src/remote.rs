@@ -6,9 +6,9 @@ use bytes::Bytes;
 use moka::sync::Cache;
 use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_commit::VerifierKey;
-use tallyhouse_ledger::{LaneId, Operation, StateProof, StateQuery, TableId, TableName};
+use tallyhouse_ledger::{Header, LaneId, Operation, StateProof, StateQuery, TableId, TableName};
 use tallyhouse_plan::QueryPlan;
-use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_primitives::{Digest, NodeId, codec};
 use tallyhouse_rpc::{
     AttemptError, ErrorKind as RpcErrorKind,
     messages::{
@@ -17,7 +17,7 @@ use tallyhouse_rpc::{
     },
 };
 use tallyhouse_sql::{PlanOutput, Query};
-use tallyhouse_verifier::{CompiledQuery, PieceCache, check_freshness};
+use tallyhouse_verifier::{CompiledQuery, KnownPieces, PieceCache, check_freshness};
 use tokio::{
     sync::{Mutex, RwLock},
     time::Instant,
@@ -53,12 +53,15 @@ pub(crate) const OVERTAKEN_SQLSTATE: &str = "40001";
 const MAX_CACHED_PIECES: u64 = 1_024;
 const MAX_CACHED_TABLES: u64 = 1_024;
 const RELEASE_TABLE_TIMEOUT: Duration = Duration::from_secs(3_600);
+const MAX_KNOWN_PIECE_BYTES: u64 = 16 << 20;
 const MAX_CACHED_ANSWER_BYTES: u64 = 8 << 20;
 
 /// What a client keeps between queries.
 pub(crate) struct QueryCaches {
     pub verifier_key: VerifierKey,
     pieces: Cache<Digest, VerifiedPiece>,
+    /// The pieces of the last answer to each plan, and that answer's size in bytes.
+    known_pieces: Cache<Digest, (Arc<KnownPieces>, u32)>,
     /// Free answers by plan and table version, such as the rows of a joined table.
     answers: Cache<(Digest, Digest), (Arc<PlanOutput>, Bytes)>,
     /// The candidates of each table's first stream lane, from a verified state.
@@ -73,6 +76,9 @@ impl QueryCaches {
         Self {
             verifier_key,
             pieces: Cache::new(MAX_CACHED_PIECES),
+            known_pieces: (Cache::builder().max_capacity(MAX_KNOWN_PIECE_BYTES))
+                .weigher(|_, (_, byte_count)| *byte_count)
+                .build(),
             answers: answers
                 .weigher(|_, (_, encoded): &(_, Bytes)| {
                     encoded.len().try_into().unwrap_or(u32::MAX)
@@ -83,6 +89,38 @@ impl QueryCaches {
                 .build(),
             release_tables: Cache::builder().time_to_idle(RELEASE_TABLE_TIMEOUT).build(),
         }
+    }
+}
+
+/// One plan of a statement, with what its replies are verified against.
+struct PlanRequest {
+    query: CompiledQuery,
+    plan_id: Digest,
+    known_pieces: Arc<KnownPieces>,
+}
+
+impl QueryCaches {
+    /// Restores the pieces that `reply` omits, verifies the answer, and keeps its pieces.
+    fn verify_reply(
+        &self,
+        header: &Header,
+        request: &PlanRequest,
+        reply: &[u8],
+    ) -> Result<PlanAnswer, ClientError> {
+        let start = Instant::now();
+        let restored = request.known_pieces.restore_answer(reply);
+        let restored = restored.map_err(ClientError::verification)?;
+        let encoded = codec::encode(&restored).into();
+        let answer = PlanAnswer::verify(&self.verifier_key, header, &request.query, encoded, self)?;
+        let byte_count = answer.encoded.len().try_into().unwrap_or(u32::MAX);
+        let pieces = Arc::new(KnownPieces::new(restored.pieces));
+        self.known_pieces
+            .insert(request.plan_id, (pieces, byte_count));
+        Ok(PlanAnswer {
+            received_bytes: reply.len(),
+            verify_time: start.elapsed(),
+            ..answer
+        })
     }
 }
 
@@ -250,10 +288,13 @@ impl<'a> RemoteSource<'a> {
     ) -> Result<PlanAnswer, ClientError> {
         let mut pending_reply = Some(self.pending_replies.read().await);
         let table_id = table.table.id;
-        let query = Arc::new(compile_query(self.session.genesis(), table, plan)?);
-        let mut coordinators = self
-            .rank_coordinators(table, compute_plan_id(table, plan))
-            .await?;
+        let plan_id = compute_plan_id(table, plan);
+        let query = Arc::new(PlanRequest {
+            query: compile_query(self.session.genesis(), table, plan)?,
+            plan_id,
+            known_pieces: self.caches.known_pieces.get(&plan_id).unwrap_or_default().0,
+        });
+        let mut coordinators = self.rank_coordinators(table, plan_id).await?;
         if let Some(terms) = table.get_aggregate_terms() {
             self.price_limit
                 .check_price(&table.table.definition.name, terms.price)?;
@@ -330,7 +371,7 @@ impl<'a> RemoteSource<'a> {
         plan: &QueryPlan,
         claim_height: u64,
         waited_ms: u32,
-        query: &Arc<CompiledQuery>,
+        query: &Arc<PlanRequest>,
     ) -> Result<Reply, ClientError> {
         let (table_id, terms) = (table.table.id, table.get_aggregate_terms());
         let request = QueryRequest {
@@ -349,6 +390,7 @@ impl<'a> RemoteSource<'a> {
             request: self.session.sign(request),
             voucher: voucher.transpose()?,
             waited_ms,
+            known_pieces: query.known_pieces.digests().to_vec(),
         };
         let timeout = self.deadline.saturating_duration_since(Instant::now());
         let reply = self
@@ -410,7 +452,7 @@ impl<'a> RemoteSource<'a> {
             mut charge,
         }: EncryptedAnswer,
         table: &TableSnapshot,
-        query: &Arc<CompiledQuery>,
+        query: &Arc<PlanRequest>,
     ) -> Result<PlanAnswer, ClientError> {
         charge.iter_mut().for_each(Charge::record_key_request);
         let (request, deadline) = (GetAnswerKey(ticket), Instant::now() + CALL_TIMEOUT);
@@ -443,19 +485,11 @@ impl<'a> RemoteSource<'a> {
         &self,
         coordinator: NodeId,
         table: &TableSnapshot,
-        query: &Arc<CompiledQuery>,
+        query: &Arc<PlanRequest>,
         get_encoded: impl FnOnce() -> Bytes + Send + 'static,
     ) -> Result<PlanAnswer, ClientError> {
         let (header, query, caches) = (*table.header(), query.clone(), self.caches.clone());
-        let verify = move || {
-            PlanAnswer::verify(
-                &caches.verifier_key,
-                &header,
-                &query,
-                get_encoded(),
-                caches.as_ref(),
-            )
-        };
+        let verify = move || caches.verify_reply(&header, &query, &get_encoded());
         let result = tokio::task::spawn_blocking(verify)
             .await
             .map_err(ClientError::verification)?;
@@ -519,6 +553,7 @@ impl AnswerSource for RemoteSource<'_> {
             return Ok(PlanAnswer {
                 output,
                 encoded,
+                received_bytes: 0,
                 verify_time: Duration::ZERO,
                 charge: None,
             });

@@ -26,7 +26,7 @@ pub struct QueryResponse {
     pub output: QueryOutput,
     /// One for each table that the query read, all at one header.
     pub commitments: Vec<TableCommitment>,
-    /// The size of the answers: results, manifests and proofs.
+    /// The received size of the answers: results, manifests, and the proofs that the client lacked.
     pub proof_bytes: usize,
     pub verify_time: Duration,
     /// The credits that were paid for the answer.
@@ -102,7 +102,7 @@ impl QueryResponse {
             proof_bytes: record
                 .answers
                 .values()
-                .map(|answer| answer.encoded.len())
+                .map(|answer| answer.received_bytes)
                 .sum(),
             verify_time: record
                 .answers

@@ -18,7 +18,7 @@ use tallyhouse_rpc::{
     messages::query::{AnswerQuery, QueryReply},
 };
 use tallyhouse_schema::VectorIndex;
-use tallyhouse_verifier::{ANSWER_FORMAT_VERSION, Answer, Piece};
+use tallyhouse_verifier::{ANSWER_FORMAT_VERSION, Answer, Piece, encode_answer};
 
 use crate::{
     admission::{AdmittedQuery, admit_query, authorize_request},
@@ -120,7 +120,9 @@ impl QueryService {
         defer_hedge(cpu_time).await;
         let answer = self.corrupt_answer(self.prove_answer(&query, groups, cpu_time).await?);
         query.check_delivery(&self.chain)?;
-        Ok(self.billing.build_reply(sale, codec::encode(&answer)))
+        Ok(self
+            .billing
+            .build_reply(sale, encode_answer(answer, &call.known_pieces)))
     }
 
     async fn prove_answer(

@@ -9,6 +9,8 @@ use tallyhouse_plan::QueryResult;
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_views::{Cover, ViewLayout};
 
+use crate::AnswerError;
+
 pub const ANSWER_FORMAT_VERSION: u8 = 1;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -36,4 +38,14 @@ pub struct Piece {
     /// For each unit, the parts of a view that are read in place of its rows.
     pub covers: Vec<Option<Cover>>,
     pub proof: PieceProof,
+}
+
+impl Answer {
+    /// Checks the first byte of an encoding, so that another version is not reported as damage.
+    pub(crate) fn check_version(encoded: &[u8]) -> Result<(), AnswerError> {
+        match encoded.first() {
+            None | Some(&ANSWER_FORMAT_VERSION) => Ok(()),
+            Some(version) => Err(AnswerError::UnsupportedVersion(*version)),
+        }
+    }
 }

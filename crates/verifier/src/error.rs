@@ -26,6 +26,8 @@ pub enum AnswerError {
     OmittedUnit(usize),
     #[error("a piece has no units")]
     EmptyPiece,
+    #[error("the answer refers to a piece that it lacks or the client does not have, or twice")]
+    WrongDelta,
     #[error("a piece has {actual} covers, expected {expected}, one for each unit")]
     CoverCount { expected: usize, actual: usize },
     #[error("the answer has {actual} views, expected at most {limit}")]

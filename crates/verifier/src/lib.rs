@@ -18,6 +18,7 @@
 )]
 
 mod answer;
+mod delta;
 mod error;
 mod freshness;
 mod query;
@@ -25,6 +26,7 @@ mod sources;
 mod verify;
 
 pub use answer::{ANSWER_FORMAT_VERSION, Answer, Piece};
+pub use delta::{KnownPieces, encode_answer};
 pub use error::AnswerError;
 pub use freshness::{FreshnessError, check_freshness};
 pub use query::CompiledQuery;

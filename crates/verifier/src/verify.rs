@@ -9,7 +9,7 @@ use tallyhouse_plan::QueryResult;
 use tallyhouse_primitives::{Digest, codec};
 use tallyhouse_schema::encode_text;
 
-use crate::{ANSWER_FORMAT_VERSION, Answer, AnswerError, CompiledQuery, Piece};
+use crate::{Answer, AnswerError, CompiledQuery, Piece};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct VerifiedAnswer {
@@ -49,12 +49,7 @@ pub fn verify_answer(
     encoded_answer: &[u8],
     cache: &impl PieceCache,
 ) -> Result<VerifiedAnswer, AnswerError> {
-    if let Some(version) = encoded_answer
-        .first()
-        .filter(|version| **version != ANSWER_FORMAT_VERSION)
-    {
-        return Err(AnswerError::UnsupportedVersion(*version));
-    }
+    Answer::check_version(encoded_answer)?;
     let answer: Answer = codec::decode(encoded_answer)?;
     let manifest_query = query.build_manifest_query(answer.vectors, !answer.views.is_empty());
     let manifest = answer.manifest.verify_sparse(header, &manifest_query)?;

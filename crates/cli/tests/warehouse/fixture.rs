@@ -242,6 +242,7 @@ impl Fixture {
             waited_ms: 0,
             request: client.session().sign(request),
             voucher: None,
+            known_pieces: Vec::new(),
         }
     }
 

@@ -5,7 +5,9 @@ use tallyhouse_ledger::{CertificateError, Finalization};
 use tallyhouse_plan::{Aggregate, AggregateFunction, Cell, Expr, QueryPlan};
 use tallyhouse_primitives::{I256, codec};
 use tallyhouse_rpc::credentials::decode_verifier_key;
-use tallyhouse_verifier::{Answer, AnswerError, CompiledQuery, NoCache, verify_answer};
+use tallyhouse_verifier::{
+    Answer, AnswerError, CompiledQuery, KnownPieces, NoCache, encode_answer, verify_answer,
+};
 
 use crate::fixture::*;
 
@@ -48,6 +50,30 @@ async fn changed_answers_are_rejected() {
     };
     let verified = verify(&reply.answer).unwrap();
     assert!(honest.pieces.len() >= 2 && verified.result.rows.len() == 5);
+
+    // A reply that omits known pieces is restored exactly, and a changed one is still rejected.
+    let known = KnownPieces::new(vec![other.pieces[0].clone(), honest.pieces[1].clone()]);
+    let delta = encode_answer(honest.clone(), known.digests());
+    let restore =
+        |known: &KnownPieces, bytes: &[u8]| known.restore_answer(bytes).map(|x| codec::encode(&x));
+    assert!(delta.len() < reply.answer.len() - codec::encode(&honest.pieces[1].proof).len() + 16);
+    assert_eq!(restore(&known, &delta).unwrap(), reply.answer);
+    let fewer = KnownPieces::new(vec![honest.pieces[1].clone()]);
+    assert!(matches!(
+        restore(&fewer, &delta),
+        Err(AnswerError::WrongDelta)
+    ));
+    // The references to pieces end the reply.
+    for index in
+        delta.len() - 4 - honest.pieces.len() - honest.pieces[1].unit_indexes.len()..delta.len()
+    {
+        let mut bytes = delta.clone();
+        bytes[index] ^= 1;
+        assert!(
+            restore(&known, &bytes).and_then(|x| verify(&x)).is_err(),
+            "byte {index}"
+        );
+    }
 
     assert!(matches!(
         reject(&|answer| drop(answer.pieces.pop())),

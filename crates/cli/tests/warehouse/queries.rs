@@ -89,6 +89,25 @@ async fn a_saved_answer_verifies_offline_only_for_its_own_query() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_query_omits_known_pieces_and_saves_the_whole_answer() {
+    let fixture = Fixture::start_with_rows().await;
+    run_sql(&fixture.owner, SUM_BY_PORT).await.unwrap();
+    // A hedged request may reach a node with other proofs of the same pieces.
+    for row_count in ROW_COUNT + 1..ROW_COUNT + 100 {
+        fixture.append_rows(row_count - 1..row_count).await;
+        let response = run_sql(&fixture.owner, SUM_BY_PORT).await.unwrap();
+        let saved = response.saved_answer.as_ref().unwrap();
+        let offline = saved.verify(fixture.network.genesis()).await.unwrap();
+        assert_eq!(format_rows(&response), compute_sums(row_count));
+        assert_eq!(format_rows(&offline), compute_sums(row_count));
+        if response.proof_bytes + 4_000 < offline.proof_bytes {
+            return;
+        }
+    }
+    panic!("every reply had all of its pieces");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn no_query_may_read_a_version_older_than_a_listed_one() {
     let (fixture, state_directory) = (Fixture::start().await, tempfile::tempdir().unwrap());
     let profile = Profile {

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{TableId, Voucher};
 use tallyhouse_plan::QueryPlan;
-use tallyhouse_primitives::{NodeId, Signable, Signed};
+use tallyhouse_primitives::{Digest, NodeId, Signable, Signed};
 
 use crate::Rpc;
 
@@ -42,6 +42,8 @@ pub struct AnswerQuery {
     /// For a hedge, how long the client has waited for other coordinators, and otherwise 0. The
     /// coordinator defers a hedge for as long as it expects the query to take.
     pub waited_ms: u32,
+    /// The digests of pieces that the client has, which the reply then omits.
+    pub known_pieces: Vec<Digest>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
