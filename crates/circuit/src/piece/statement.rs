@@ -1,9 +1,6 @@
 //! The specialization of a query to a set of units.
 
-use std::{
-    cmp::Reverse,
-    collections::{BTreeMap, HashMap},
-};
+use std::{cmp::Reverse, collections::BTreeMap};
 
 use tallyhouse_commit::Commitment;
 use tallyhouse_plan::Expr;
@@ -20,7 +17,7 @@ use crate::{
     CircuitError, Cost, QueryCircuit,
     cost::estimate_cost,
     query::Partials,
-    term::{Lowering, Term},
+    term::Lowering,
 };
 
 /// One vector of one unit.
@@ -127,16 +124,34 @@ impl QueryCircuit {
             .layout
             .find_day_vectors()
             .and_then(|(_, vector)| vector);
-        let mut condition_by_days = HashMap::<DayRange, Term>::new();
+        // `None` if no row passes, or else whether the rows must evaluate the condition.
+        let classify_days = |days| {
+            let term = self.lower_for_days(days).lower_expression(&condition);
+            let is_undecided = term.variables().iter().any(|x| Some(x.vector) != validity);
+            (term.get_constant() != Some(I256::ZERO)).then_some(is_undecided)
+        };
+        let mut indexes = Vec::from_iter((0..units.len()).filter(|x| units[*x].row_count > 0));
+        let get_days = |index: &usize| units[*index].days;
+        indexes.sort_by_key(|x| (get_days(x).is_empty(), get_days(x).first, get_days(x).last));
+        // Lowering is slow, and what holds for a range of days holds for all units within it.
+        let mut pending = Vec::from_iter(
+            indexes.chunk_by(|left, right| get_days(left).is_empty() == get_days(right).is_empty()),
+        );
         let mut classes = BTreeMap::<bool, Vec<usize>>::new();
-        for (index, unit) in units.iter().enumerate().filter(|x| x.1.row_count > 0) {
-            let term = (condition_by_days.entry(unit.days))
-                .or_insert_with(|| self.lower_for_days(unit.days).lower_expression(&condition));
-            if term.get_constant() != Some(I256::ZERO) {
-                let is_undecided = term.variables().iter().any(|x| Some(x.vector) != validity);
-                classes.entry(is_undecided).or_default().push(index);
+        while let Some(group) = pending.pop() {
+            let days = group
+                .iter()
+                .map(get_days)
+                .fold(DayRange::EMPTY, DayRange::union);
+            match classify_days(days) {
+                Some(true) if group.len() > 1 && group.iter().any(|x| get_days(x) != days) => {
+                    pending.extend(group.chunks(group.len().div_ceil(2)));
+                }
+                Some(is_undecided) => classes.entry(is_undecided).or_default().extend(group),
+                None => {}
             }
         }
+        classes.values_mut().for_each(|class| class.sort_unstable());
         classes.into_values().collect()
     }
 

@@ -19,6 +19,9 @@ impl Term {
             return Self::new(Kind::Divide(self, divisor), bounds);
         };
         let (high, low) = self.split_multiples(constant);
+        if low.bounds().max < constant {
+            return high.narrow_bounds(bounds);
+        }
         let drop_digits = |weight: &I256| {
             let (middle, _) = (constant % weight == 0).then(|| low.split_digits(*weight))??;
             Some((middle, constant / weight))
