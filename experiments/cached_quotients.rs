@@ -224,7 +224,7 @@ fn main() -> Result<(), Box<dyn Error>> {
         ([commit_ms, open_ms, verify_ms], codec::encode(&proof).len())
     };
     let time_folding = || {
-        let slices = vectors.iter().map(|x| IntSlice::I32(x));
+        let slices = vectors.iter().map(|x| IntSlice::I32(x).into());
         let pairs = Vec::from_iter(slices.zip(draw_scalars(VECTOR_COUNT)));
         let (units, commit_ms) = time_runs(1, || product_key.commit_units(Level::Segment, &pairs));
         let (mut hints, mut terms) = (Vec::new(), Vec::new());

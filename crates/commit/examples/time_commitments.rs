@@ -103,7 +103,9 @@ fn time_commitments(key: &ProverKey, rng: &mut ChaCha8Rng) {
     let row_count = GEOMETRY.row_capacity(Level::Segment);
     let vectors = [9, 3, 11, 4, 11, 5, 11, 11, 10, 11]
         .map(|bit_count| generate_digits(row_count, bit_count, rng));
-    let pairs = vectors.each_ref().map(|x| (IntSlice::U16(x), page[0]));
+    let pairs = vectors
+        .each_ref()
+        .map(|x| (IntSlice::U16(x).into(), page[0]));
     let time_ms = time_operation(
         "commit 10 digit vectors of a segment at three levels",
         3,

@@ -176,29 +176,36 @@ impl ProverKey {
 
     /// Applies [`Self::commit_page`] to each pair of values and blinder, faster than one by one.
     pub fn commit_pages(&self, pages: &[(Scalars<'_>, Scalar)]) -> Vec<Commitment> {
+        let (vectors, blinders): (Vec<_>, Vec<_>) = pages.iter().copied().unzip();
+        self.blind_points(self.commit_vectors(Level::Page, &vectors), &blinders)
+    }
+
+    /// Commits to each of `vectors` as a unit of `level`, without a blinder.
+    pub(crate) fn commit_vectors(
+        &self,
+        level: Level,
+        vectors: &[Scalars<'_>],
+    ) -> Vec<G1Projective> {
         let (mut runs, mut msms) = (Vec::new(), Vec::new());
-        for (values, _) in pages {
+        for values in vectors {
             match *values {
                 Scalars::Integers(values) => runs.push(RowRun {
-                    level: Level::Page,
+                    level,
                     offset: 0,
                     values,
                 }),
                 Scalars::Field(values) => {
-                    msms.push(Msm::new(
-                        self.get_bases(Level::Page, 0..values.len()),
-                        values,
-                    ));
+                    msms.push(Msm::new(self.get_bases(level, 0..values.len()), values));
                 }
             }
         }
         let mut run_sums = self.commit_runs(&runs).into_iter();
         let mut field_sums = compute_msms(&msms).into_iter();
-        let sums = pages.iter().filter_map(|(values, _)| match values {
+        let take_sum = |values: &Scalars<'_>| match values {
             Scalars::Integers(_) => run_sums.next().map(|sum| sum.0.into()),
             Scalars::Field(_) => field_sums.next(),
-        });
-        self.blind_points(sums.collect(), &Vec::from_iter(pages.iter().map(|x| x.1)))
+        };
+        vectors.iter().filter_map(take_sum).collect()
     }
 
     /// Returns `points[i] + blinders[i] * H`.

@@ -13,7 +13,7 @@ use tallyhouse_curve::{G1Affine, G1Projective, Group, compute_joint_msms, normal
 use tallyhouse_field::{Scalar, ScalarExt};
 use tallyhouse_primitives::{IntSlice, Level, codec};
 
-use crate::{Commitment, ProverKey};
+use crate::{Commitment, ProverKey, Scalars};
 
 /// Bounds the memory of one joint MSM. More runs than this would save almost nothing.
 const MAX_JOINT_RUNS: usize = 64;
@@ -154,52 +154,34 @@ impl ProverKey {
         values: IntSlice<'_>,
         blinder: Scalar,
     ) -> (Commitment, UnitHint) {
-        self.commit_units(level, &[(values, blinder)]).remove(0)
+        self.commit_units(level, &[(values.into(), blinder)])
+            .remove(0)
     }
 
     /// Applies [`Self::commit_unit`] to each pair of values and blinder, faster than one by one.
     pub fn commit_units(
         &self,
         level: Level,
-        vectors: &[(IntSlice<'_>, Scalar)],
+        vectors: &[(Scalars<'_>, Scalar)],
     ) -> Vec<(Commitment, UnitHint)> {
-        let commit_parts = |part_level| {
+        let (vectors, blinders): (Vec<_>, Vec<_>) = vectors.iter().copied().unzip();
+        let mut hints = Vec::from_iter(blinders.iter().map(|blinder| UnitHint {
+            level,
+            ..UnitHint::for_page(*blinder)
+        }));
+        for part_level in crate::LEVELS.into_iter().filter(|other| *other < level) {
             let capacity = self.geometry().row_capacity(part_level);
             let starts = (0..self.geometry().row_capacity(level)).step_by(capacity);
-            let runs = vectors.iter().flat_map(|(values, _)| {
-                starts.clone().map(move |start| RowRun {
-                    level: part_level,
-                    offset: 0,
-                    values: match part_level == level {
-                        true => *values,
-                        false => values.slice(start..start + capacity),
-                    },
-                })
-            });
-            let parts = self.commit_runs(&Vec::from_iter(runs));
-            Vec::from_iter(parts.chunks(starts.len()).map(Arc::<[_]>::from))
-        };
-        let levels = Vec::from_iter(
-            crate::LEVELS[..=level as usize]
-                .iter()
-                .copied()
-                .map(commit_parts),
-        );
-        let (lower_levels, units) = (&levels[..level as usize], &levels[level as usize]);
-        let pairs = Vec::from_iter(units.iter().zip(vectors).map(|(unit, x)| (unit[0], x.1)));
-        let build_hint = |index: usize| UnitHint {
-            level,
-            blinder: vectors[index].1,
-            parts: [0, 1].map(|x| {
-                lower_levels
-                    .get(x)
-                    .map_or_else(Arc::default, |x| x[index].clone())
-            }),
-        };
-        let commitments = self.blind_commitments(&pairs).into_iter();
-        commitments
-            .zip((0..vectors.len()).map(build_hint))
-            .collect()
+            let parts = (vectors.iter())
+                .flat_map(|x| starts.clone().map(|start| x.slice(start..start + capacity)));
+            let points = normalize_points(&self.commit_vectors(part_level, &Vec::from_iter(parts)));
+            for (hint, points) in hints.iter_mut().zip(points.chunks(starts.len())) {
+                hint.parts[part_level as usize] =
+                    points.iter().copied().map(UnblindedCommitment).collect();
+            }
+        }
+        let commitments = self.blind_points(self.commit_vectors(level, &vectors), &blinders);
+        commitments.into_iter().zip(hints).collect()
     }
 }
 

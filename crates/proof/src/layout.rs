@@ -141,7 +141,7 @@ impl<'a> Layout<'a> {
             .map(|(index, _)| self.get_unit_range(VectorId::Witness(index)))
     }
 
-    pub fn count_witness_pages(&self) -> usize {
+    pub fn count_witness_units(&self) -> usize {
         self.units.len() - self.unit_starts[self.program.inputs.len()]
     }
 

@@ -123,6 +123,7 @@ impl Table {
 }
 
 fn commit_rows(key: &ProverKey, level: Level, rows: &EncodedRows) -> Vec<(Commitment, UnitHint)> {
-    let vectors = (rows.vectors.iter()).map(|x| (x.as_slice(), Scalar::random(&mut rand::rng())));
+    let vectors =
+        (rows.vectors.iter()).map(|x| (x.as_slice().into(), Scalar::random(&mut rand::rng())));
     key.commit_units(level, &Vec::from_iter(vectors))
 }

@@ -1,17 +1,21 @@
 //! A finished program, and its proof.
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_commit::{BatchVerifier, Commitment, ProverKey};
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::IntSlice;
+use tallyhouse_primitives::{Geometry, IntSlice, Level};
 use tallyhouse_proof::{
-    Assignment, CommittedPage, InputUnit, Program, Proof, ValueVector, check_length,
+    Assignment, Column, CommittedPage, InputUnit, Program, Proof, ValueVector, VectorId,
+    check_length,
 };
 
 use super::Role;
 use crate::CircuitError;
+
+/// A witness is committed as blocks if it has at least this many, and values of at most these bits.
+const BLOCK_WITNESS_SIZES: [(usize, u32); 2] = [(4, 2), (32, 16)];
 
 #[derive(Debug, Default)]
 pub(crate) struct Circuit {
@@ -47,6 +51,25 @@ impl CircuitProof {
 }
 
 impl Circuit {
+    /// Commits long witnesses as blocks. That takes a sixteenth of the points, which a verifier
+    /// receives and decompresses, and adds about 7 ns for each row and bit.
+    pub(super) fn choose_block_witnesses(&mut self, geometry: Geometry) {
+        let columns = self.program.tables.iter().flat_map(|table| table.columns());
+        let shifted: HashSet<usize> =
+            HashSet::from_iter(columns.filter_map(|column| match column {
+                Column::Next(VectorId::Witness(index)) => Some(*index),
+                _ => None,
+            }));
+        let witnesses = self.program.witnesses.iter_mut().zip(&self.witness_bounds);
+        for (index, (shape, bounds)) in witnesses.enumerate() {
+            let block_count = shape.row_count / geometry.row_capacity(Level::Block);
+            let is_useful = (BLOCK_WITNESS_SIZES.iter()).any(|(min_count, max_bits)| {
+                block_count >= *min_count && bounds.fits_bits(*max_bits)
+            });
+            shape.has_blocks = is_useful && !shape.is_output && !shifted.contains(&index);
+        }
+    }
+
     pub fn build_assignment<'a>(&'a self, parts: &[IntSlice<'a>]) -> Assignment<'a> {
         Assignment {
             inputs: self.gather_inputs(parts),

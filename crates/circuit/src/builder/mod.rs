@@ -184,7 +184,9 @@ impl<'a> Builder<'a> {
             let values = table.read_index_bits(0, bits);
             table.receive_lookups(bus, &[values], 1 << bits, || multiplicities);
         }
-        self.state.take().circuit
+        let mut circuit = self.state.take().circuit;
+        circuit.choose_block_witnesses(self.geometry);
+        circuit
     }
 
     /// Lets a test change values that the prover chooses freely.

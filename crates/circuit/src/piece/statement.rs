@@ -14,10 +14,7 @@ use super::{
     scan::{RowTerms, Scan},
 };
 use crate::{
-    CircuitError, Cost, QueryCircuit,
-    cost::estimate_cost,
-    query::Partials,
-    term::Lowering,
+    CircuitError, Cost, QueryCircuit, cost::estimate_cost, query::Partials, term::Lowering,
 };
 
 /// One vector of one unit.

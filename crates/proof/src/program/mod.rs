@@ -47,6 +47,9 @@ pub struct WitnessShape {
     pub row_count: usize,
     /// Whether the page commitments are returned, for use as an input of a later program.
     pub is_output: bool,
+    /// Whether each full block has one commitment, in place of one for each page. That makes the
+    /// proof smaller and committing slower. It excludes `is_output` and [`Column::Next`].
+    pub has_blocks: bool,
 }
 
 /// An index into [`Program::inputs`] or [`Program::witnesses`].
@@ -101,6 +104,7 @@ impl Program {
         self.witnesses.push(WitnessShape {
             row_count,
             is_output,
+            has_blocks: false,
         });
         VectorId::Witness(self.witnesses.len() - 1)
     }
@@ -109,10 +113,23 @@ impl Program {
     pub fn list_units(&self, geometry: Geometry, vector: VectorId) -> Vec<UnitShape> {
         match vector {
             VectorId::Input(index) => self.inputs.get(index).cloned(),
-            VectorId::Witness(index) => (self.witnesses.get(index))
-                .map(|witness| UnitShape::list_pages(geometry, witness.row_count)),
+            VectorId::Witness(index) => {
+                (self.witnesses.get(index)).map(|witness| witness.list_units(geometry))
+            }
         }
         .unwrap_or_default()
+    }
+}
+
+impl WitnessShape {
+    fn list_units(&self, geometry: Geometry) -> Vec<UnitShape> {
+        let block = UnitShape {
+            level: Level::Block,
+            row_count: geometry.row_capacity(Level::Block),
+        };
+        let block_count = usize::from(self.has_blocks) * (self.row_count / block.row_count);
+        let pages = UnitShape::list_pages(geometry, self.row_count - block_count * block.row_count);
+        [vec![block; block_count], pages].concat()
     }
 }
 

@@ -42,6 +42,8 @@ pub enum ProgramError {
     UnsupportedGeometry(Geometry),
     #[error("the unit levels of input {input} increase")]
     UnsortedUnits { input: usize },
+    #[error("witness {witness} is an output and has blocks, expected pages")]
+    OutputWithBlocks { witness: usize },
     #[error("table `{table}` has row_bits {actual}, expected at least {MIN_ROW_BITS}")]
     TooFewRows { table: String, actual: u32 },
     #[error("table `{table}` uses an expression of another table")]
@@ -110,7 +112,10 @@ impl Program {
                 check_limit("a unit's row count", unit.row_count, capacity)?;
             }
         }
-        for witness in &self.witnesses {
+        for (index, witness) in self.witnesses.iter().enumerate() {
+            if witness.is_output && witness.has_blocks {
+                return Err(ProgramError::OutputWithBlocks { witness: index });
+            }
             let limit = 1 << limits::ROW_BITS;
             check_limit("a witness's row count", witness.row_count, limit)?;
             totals.units += (witness.row_count).div_ceil(geometry.row_capacity(Level::Page));

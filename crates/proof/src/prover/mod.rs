@@ -21,7 +21,7 @@ use tallyhouse_primitives::Level;
 use tracing::trace_span;
 
 use crate::{
-    Assignment, LengthError, Program, ProgramError, Proof, Values,
+    Assignment, LengthError, Program, ProgramError, Proof, Values, VectorId,
     assignment::check_unit_counts,
     layout::Layout,
     proof::{FormatVersion, start_transcript},
@@ -129,9 +129,10 @@ impl Prover<'_> {
         );
 
         let mut units = list_unit_values(&layout, assignment);
-        let witness_values = units[commitments.len()..].iter().map(|unit| unit.values);
+        let witness_values = (layout.units.iter().zip(&units).skip(commitments.len()))
+            .map(|(shape, unit)| (shape.level, unit.values));
         let witness_pages = trace_span!("commitments")
-            .in_scope(|| sender.send_pages(&witness_values.collect::<Vec<_>>()));
+            .in_scope(|| sender.send_units(&witness_values.collect::<Vec<_>>()));
         reduction::prove_tables(&mut sender, &layout, assignment);
         let _span = trace_span!("closing").entered();
         replay.messages.clone_from(&sender.messages);
@@ -154,7 +155,7 @@ impl Prover<'_> {
                 }),
         );
         let hints = (inputs.iter().flatten().map(|unit| unit.hint.clone()))
-            .chain(sender.blinders.iter().copied().map(UnitHint::for_page))
+            .chain(sender.hints.iter().cloned())
             .collect();
         let opening = closing::prove_relation(&mut sender, &layout, &relation, &units, hints);
         let outputs = (layout.iterate_outputs())
@@ -182,13 +183,16 @@ fn check_inputs(program: &Program, inputs: &[Vec<InputUnit>]) -> Result<(), Prov
 
 /// Returns the values of each of [`Layout::units`].
 fn list_unit_values<'a>(layout: &Layout, assignment: &Assignment<'a>) -> Vec<UnitValues<'a>> {
-    let capacity = layout.geometry.row_capacity(Level::Page);
     let inputs = assignment.inputs.iter().flatten().copied().map(Values::Int);
-    let witnesses =
-        (layout.program.witnesses.iter().zip(&assignment.witnesses)).flat_map(|(shape, values)| {
-            let starts = (0..shape.row_count).step_by(capacity);
-            starts.map(move |start| values.slice(start..start + capacity))
-        });
+    let witnesses = (assignment.witnesses.iter().enumerate()).flat_map(|(index, values)| {
+        let mut end = 0;
+        let units = &layout.units[layout.get_unit_range(VectorId::Witness(index))];
+        units.iter().map(move |unit| {
+            let start = end;
+            end += layout.geometry.row_capacity(unit.level);
+            values.slice(start..end)
+        })
+    });
     (inputs.chain(witnesses).zip(&layout.units))
         .map(|(values, unit)| UnitValues {
             values,

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use rand_chacha::ChaCha20Rng;
 use rayon::prelude::*;
-use tallyhouse_commit::{ProverKey, Scalars};
+use tallyhouse_commit::{ProverKey, Scalars, UnitHint};
 use tallyhouse_field::{Backend, Field, Scalar};
 use tallyhouse_primitives::Level;
 
@@ -48,8 +48,8 @@ pub(crate) struct Sender<'a> {
     pub transcript: Transcript,
     pub rng: ChaCha20Rng,
     pub messages: Messages,
-    /// The blinder of each commitment in `messages`.
-    pub blinders: Vec<Scalar>,
+    /// The hint of each commitment in `messages`.
+    pub hints: Vec<UnitHint>,
     pub auxiliary: Vec<Scalar>,
     unused_pad: Range<usize>,
     pub interceptor: Interceptor<'a>,
@@ -69,7 +69,7 @@ impl<'a> Sender<'a> {
             transcript,
             rng,
             messages: Messages::default(),
-            blinders: Vec::new(),
+            hints: Vec::new(),
             auxiliary: Vec::new(),
             unused_pad: 0..0,
             interceptor,
@@ -87,20 +87,32 @@ impl<'a> Sender<'a> {
 
     /// Commits to each of `pages` with a fresh blinder.
     pub fn send_pages(&mut self, pages: &[Values]) -> Vec<CommittedPage> {
-        let blinders = self.draw_secrets(pages.len());
-        let scalars = pages.iter().map(|values| match *values {
-            Values::Int(values) => Scalars::Integers(values),
-            Values::Field(values) => Scalars::Field(values),
-        });
-        let blinded_pages: Vec<_> = scalars.zip(blinders.iter().copied()).collect();
-        let task_size = (pages.len().div_ceil(rayon::current_num_threads())).max(MIN_TASK_PAGES);
-        let tasks = blinded_pages.par_chunks(task_size);
-        let commitments: Vec<_> = tasks.flat_map_iter(|x| self.key.commit_pages(x)).collect();
-        (commitments.into_iter().zip(blinders))
-            .map(|(commitment, blinder)| {
+        self.send_units(&Vec::from_iter(
+            pages.iter().map(|values| (Level::Page, *values)),
+        ))
+    }
+
+    /// Commits to each of `units` with a fresh blinder.
+    pub fn send_units(&mut self, units: &[(Level, Values)]) -> Vec<CommittedPage> {
+        let blinders = self.draw_secrets(units.len());
+        let blinded_units = Vec::from_iter(units.iter().zip(blinders));
+        let task_size = (units.len().div_ceil(rayon::current_num_threads())).max(MIN_TASK_PAGES);
+        let runs = blinded_units.chunk_by(|(left, _), (right, _)| left.0 == right.0);
+        let tasks = Vec::from_iter(runs.flat_map(|run| run.chunks(task_size)));
+        let commit_task = |task: &[(&(Level, Values), Scalar)]| {
+            let vectors = task.iter().map(|((_, values), blinder)| match *values {
+                Values::Int(values) => (Scalars::Integers(values), *blinder),
+                Values::Field(values) => (Scalars::Field(values), *blinder),
+            });
+            self.key.commit_units(task[0].0.0, &Vec::from_iter(vectors))
+        };
+        let committed: Vec<_> = tasks.into_par_iter().flat_map_iter(commit_task).collect();
+        (committed.into_iter())
+            .map(|(commitment, hint)| {
+                let blinder = hint.blinder();
                 self.transcript.absorb_value(&commitment);
                 self.messages.commitments.push(commitment);
-                self.blinders.push(blinder);
+                self.hints.push(hint);
                 CommittedPage {
                     commitment,
                     blinder,

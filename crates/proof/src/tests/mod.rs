@@ -1,6 +1,7 @@
 //! Tests of whole proofs, on the smallest geometry.
 
 mod binding;
+mod blocks;
 mod completeness;
 mod generator;
 mod instance;

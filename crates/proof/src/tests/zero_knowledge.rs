@@ -26,7 +26,7 @@ fn simulate_proof(trapdoor: &Trapdoor, program: &Program, inputs: &[Vec<Commitme
 
     // The verifier's code reads as many of these uniform messages as the program needs.
     sender.messages.scalars = sender.draw_secrets(2000);
-    sender.send_pages(&vec![Values::Field(&[]); layout.count_witness_pages() + 32]);
+    sender.send_pages(&vec![Values::Field(&[]); layout.count_witness_units() + 32]);
     let mut receiver = Receiver::new(transcript, sender.messages.clone(), layout.page_bits());
     check_tables(&mut receiver, &layout).unwrap();
     let relation = build_relation(&mut receiver, &layout).unwrap();
@@ -60,8 +60,9 @@ fn simulate_proof(trapdoor: &Trapdoor, program: &Program, inputs: &[Vec<Commitme
 
 #[test]
 fn simulated_proofs_verify_and_have_the_size_of_real_ones() {
-    for seed in 200..206 {
-        let instance = generate_instance(seed);
+    let with_blocks = super::blocks::create_squares(5 * PAGE + 1);
+    let instances = (200..206).map(generate_instance).chain([with_blocks]);
+    for (seed, instance) in (200..).zip(instances) {
         let proof = simulate_proof(&TRAPDOOR, &instance.program, &instance.list_commitments());
         assert_eq!(instance.verify(&proof).err(), None, "seed {seed}");
         let real_size = codec::encode(&instance.prove().proof).len();

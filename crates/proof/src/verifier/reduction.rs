@@ -23,7 +23,7 @@ use crate::{
 
 /// Reads the messages up to the second fraction tree, and records their checks on the tape.
 pub(crate) fn check_tables(receiver: &mut Receiver, layout: &Layout) -> Result<(), VerifyError> {
-    for _ in 0..layout.count_witness_pages() {
+    for _ in 0..layout.count_witness_units() {
         receiver.receive_commitment()?;
     }
     receiver.receive_pad(layout.count_masked_messages())?;
