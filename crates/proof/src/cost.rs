@@ -10,7 +10,7 @@ use crate::{
     },
     layout::{Layout, find_column_end},
     program::{Column, Node, Program, ProgramError, Table},
-    prover::fusion::list_fusible_nodes,
+    prover::fusion::{list_fusible_nodes, list_long_roots},
 };
 
 // Fitted on one Zen 5 core with AVX-512 IFMA; see journal/proof-system.md.
@@ -18,6 +18,7 @@ const FIXED_NS: u64 = 13_000_000;
 /// For each unit level above the page.
 const LEVEL_NS: u64 = 12_000_000;
 const LEAF_NS: u64 = 48;
+const LOOKUP_ROW_NS: u64 = 36;
 const ROW_PRODUCT_NS: u64 = 2;
 const COMMITTED_VALUE_NS: u64 = 1;
 const WITNESS_VALUE_NS: u64 = 120;
@@ -47,7 +48,8 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
         let row_count = ends.max().unwrap_or(0) as u64;
         bus_leaves += table.interactions.len() as u64 * row_count;
         let column_bytes: u64 = table.columns().iter().map(count_derived_bytes).sum();
-        let fused_bytes = INDEX_BYTES * list_fusible_nodes(table).len() as u64;
+        let fused_bytes =
+            INDEX_BYTES * (list_fusible_nodes(table).len() + list_long_roots(table).len()) as u64;
         derived_bytes += (column_bytes + fused_bytes) * row_count;
         let degrees = layout.layers.iter().map(|layer| layer.tables[index].degree);
         if let Some(degree @ 1..) = degrees.max() {
@@ -62,7 +64,8 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
     derived_bytes += INDEX_BYTES * lookup_leaves;
     let upper_levels =
         (layout.opening_bits - layout.page_bits()) / usize::from(geometry.fanout_bits);
-    time_ns += LEAF_NS * (bus_leaves + lookup_leaves) + LEVEL_NS * upper_levels as u64;
+    time_ns +=
+        LEAF_NS * bus_leaves + LOOKUP_ROW_NS * lookup_leaves + LEVEL_NS * upper_levels as u64;
     let committed_values: usize = layout.units.iter().map(|unit| unit.row_count).sum();
     let witness_values: usize = program.witnesses.iter().map(|x| x.row_count).sum();
     time_ns += COMMITTED_VALUE_NS * committed_values as u64

@@ -1,13 +1,19 @@
-//! Evaluates long linear combinations of columns once, so that the kernels read one column.
+//! Evaluates long expressions once, so that the kernels read one column.
 //!
 //! The kernels size their integer arithmetic by interval bounds. Those of a signed multi-digit
 //! value are far wider than the value, because its upper digits cancel.
 
-use tallyhouse_field::Backend;
+use std::{
+    cell::LazyCell,
+    collections::{BTreeMap, BTreeSet},
+};
+
+use tallyhouse_field::{Backend, Field, Scalar, ScalarExt};
 use tallyhouse_primitives::IntVector;
 
 use crate::{
     columns::ColumnData,
+    fractions::Combination,
     kernels::evaluate_integers,
     program::{Column, Expr, Node, Table},
 };
@@ -15,6 +21,8 @@ use crate::{
 /// Smaller tables do not repay the extra pass.
 const MIN_ROW_BITS: u32 = 13;
 const MIN_COLUMN_COUNT: usize = 3;
+/// The bus tree reads each key and weight about six times, so from this many nodes on it is stored.
+const MIN_STORED_NODES: usize = 8;
 /// Bounds the memory of one table's fused columns.
 const MAX_FUSED_COLUMNS: usize = 6;
 
@@ -74,4 +82,66 @@ pub(super) fn fuse_nodes(
         }
     }
     (fused_table, vectors)
+}
+
+/// Returns the keys and weights of `table` that may be worth a column while the bus tree runs.
+pub(crate) fn list_long_roots(table: &Table) -> Vec<Expr> {
+    let interactions = (table.interactions.iter()).filter(|_| table.row_bits >= MIN_ROW_BITS);
+    let roots = interactions
+        .flat_map(|x| x.key.iter().chain(&x.weights))
+        .copied();
+    let is_long = |root: &Expr| {
+        let is_used = table.mark_operands([*root]);
+        is_used.into_iter().filter(|x| *x).count() >= MIN_STORED_NODES
+    };
+    let roots = BTreeSet::from_iter(roots).into_iter().filter(is_long);
+    roots.take(MAX_FUSED_COLUMNS).collect()
+}
+
+/// A table for the bus tree only, which needs the values of its roots but not their degrees.
+pub(super) struct StoredRoots {
+    pub table: Table,
+    /// They follow the columns of the original table.
+    pub vectors: Vec<IntVector>,
+    /// For each stored root, its value on padding rows and the node that reads the rest.
+    replacements: BTreeMap<Expr, (Scalar, Expr)>,
+}
+
+impl StoredRoots {
+    pub fn new(backend: Backend, original: &Table, columns: &[ColumnData]) -> Self {
+        let (mut table, mut vectors) = (original.clone(), Vec::new());
+        let mut replacements = BTreeMap::new();
+        let padding_values = LazyCell::new(|| original.evaluate_nodes(|_, _| Scalar::ZERO));
+        let mut stored_nodes = Vec::new();
+        for root in list_long_roots(original) {
+            let row_count = columns.iter().map(ColumnData::get_end).max().unwrap_or(0);
+            let padding = padding_values[root.index()];
+            let offset = table.add_constant(padding.to_i256());
+            let node = table.subtract(root, offset);
+            if let Some(values) = evaluate_integers(backend, &table, columns, node, row_count) {
+                replacements.insert(root, (padding, node));
+                stored_nodes.push(node);
+                vectors.push(values);
+            }
+        }
+        for (index, node) in stored_nodes.into_iter().enumerate() {
+            table.redirect_node(node, columns.len() + index);
+        }
+        Self {
+            table,
+            vectors,
+            replacements,
+        }
+    }
+
+    /// Returns `combination` over the stored roots.
+    pub fn replace_roots(&self, mut combination: Combination) -> Combination {
+        for (coefficient, root) in &mut combination.terms {
+            if let Some((padding, node)) = self.replacements.get(root) {
+                combination.constant += *coefficient * padding;
+                *root = *node;
+            }
+        }
+        combination
+    }
 }

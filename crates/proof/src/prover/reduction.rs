@@ -1,11 +1,12 @@
 //! The messages that reduce a program to linear assertions.
 
 use tallyhouse_field::{Backend, Challenge, Field, Scalar};
+use tallyhouse_primitives::IntVector;
 use tracing::trace_span;
 
 use super::{
     columns::DerivedColumns,
-    fusion::fuse_nodes,
+    fusion::{StoredRoots, fuse_nodes},
     lookups::prove_pushforwards,
     sender::{MessageKind, Sender},
 };
@@ -39,11 +40,7 @@ pub(super) fn prove_tables(sender: &mut Sender, layout: &Layout, assignment: &As
             .map(|(table, columns)| fuse_nodes(sender.backend, table, columns))
             .unzip();
     for (columns, vectors) in columns.iter_mut().zip(&fused_vectors) {
-        columns.extend(
-            vectors
-                .iter()
-                .map(|x| ColumnData::from(Values::Int(x.as_slice()))),
-        );
+        append_columns(columns, vectors);
     }
     let tables = Tables {
         backend: sender.backend,
@@ -53,8 +50,7 @@ pub(super) fn prove_tables(sender: &mut Sender, layout: &Layout, assignment: &As
     };
     sender.send_pad(layout.count_masked_messages());
     let challenges = BusChallenges::draw(&mut sender.transcript);
-    let point = trace_span!("buses")
-        .in_scope(|| prove_fraction_tree(sender, &tables.list_bus_segments(&challenges)));
+    let point = trace_span!("buses").in_scope(|| tables.prove_buses(sender, &challenges));
     let _span = trace_span!("rows").entered();
     let leaf_point = layout.extend_point(&mut sender.transcript, point);
     let mu = sender.transcript.draw_scalar();
@@ -105,18 +101,36 @@ impl Tables<'_> {
         }
     }
 
-    fn list_bus_segments(&self, challenges: &BusChallenges) -> Vec<Segment<'_>> {
-        (self.layout.bus_tree.segments.iter())
-            .map(|segment| {
-                let (table, interaction) = segment.source;
-                let [numerator, denominator] = (challenges.build_fraction(interaction))
-                    .map(|part| Leaves::Polynomial(self.bind_columns(table, part)));
-                Segment::Fractions {
-                    row_bits: segment.row_bits,
-                    numerator,
-                    denominator,
-                }
-            })
-            .collect()
+    /// Returns the leaf point.
+    fn prove_buses(&self, sender: &mut Sender, challenges: &BusChallenges) -> Vec<Scalar> {
+        let store_roots =
+            |(table, columns): (_, &Vec<_>)| StoredRoots::new(self.backend, table, columns);
+        let stored = Vec::from_iter(self.fused_tables.iter().zip(&self.columns).map(store_roots));
+        let mut columns = self.columns.clone();
+        for (columns, stored) in columns.iter_mut().zip(&stored) {
+            append_columns(columns, &stored.vectors);
+        }
+        let segments = self.layout.bus_tree.segments.iter().map(|segment| {
+            let (table, interaction) = segment.source;
+            let [numerator, denominator] = challenges.build_fraction(interaction).map(|part| {
+                let Combination { constant, terms } = stored[table].replace_roots(part);
+                Leaves::Polynomial(Polynomial {
+                    table: &stored[table].table,
+                    columns: &columns[table],
+                    constant,
+                    terms,
+                })
+            });
+            Segment::Fractions {
+                row_bits: segment.row_bits,
+                numerator,
+                denominator,
+            }
+        });
+        prove_fraction_tree(sender, &Vec::from_iter(segments))
     }
+}
+
+fn append_columns<'a>(columns: &mut Vec<ColumnData<'a>>, vectors: &'a [IntVector]) {
+    columns.extend((vectors.iter()).map(|x| ColumnData::from(Values::Int(x.as_slice()))));
 }
