@@ -118,7 +118,7 @@ impl DimensionAllowance {
                 unlimited.join(", ")
             ),
             remedy: format!(
-                "the owner would have to grant it WITH (dimension_sets = '{}; {name}')",
+                "the owner would have to name it too, as in WITH (dimension_sets = '{}; {name}')",
                 unlimited.join("; ")
             ),
         }

@@ -1,36 +1,51 @@
-//! Reassembles rows from the totals of one set of rows, grouped by each dimension in turn.
+//! Reassembles rows from the totals of sets of rows, grouped by each dimension in turn.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use tallyhouse_schema::ColumnIndex;
 
 use crate::table::Totals;
 
-/// Bounds the subset search of one cell.
-const MAX_SEARCH_STEPS: usize = 200_000;
+/// These bound the depth-first search of one cell.
+const MAX_SEARCH_STEPS: usize = 50_000;
+const MAX_SEARCHED_CELL_ROWS: i64 = 9;
+/// The most rows among which a meet-in-the-middle search finds any subset.
+pub const MAX_EXHAUSTIVE_ROWS: usize = 44;
 
-/// For each dimension, the totals of some of its codes.
-pub type Cells = Vec<BTreeMap<i64, Totals>>;
+/// What a buyer knows about one set of rows.
+pub struct Cells {
+    pub total: Option<Totals>,
+    /// The totals of some codes of some dimensions.
+    pub by_dimension: BTreeMap<ColumnIndex, BTreeMap<i64, Totals>>,
+}
 
-/// The measures of one row, and its code in each dimension where that was determined.
-pub type Claim = (Totals, Vec<Option<i64>>);
+/// The measures of one row, and its codes where they were determined.
+pub struct Claim {
+    pub measures: Totals,
+    pub codes: BTreeMap<ColumnIndex, i64>,
+}
 
 pub fn subtract_totals(left: &Totals, right: &Totals) -> Totals {
     left.iter().zip(right).map(|(x, y)| x - y).collect()
 }
 
-/// Returns the non-empty differences of the cells that both sides show.
+/// Returns the differences of the cells that both sides show.
 pub fn subtract_cells(larger: &Cells, smaller: &Cells) -> Cells {
-    let subtract = |(larger, smaller): (&BTreeMap<i64, Totals>, &BTreeMap<i64, Totals>)| {
-        (larger.iter())
-            .filter_map(|(code, x)| Some((*code, subtract_totals(x, smaller.get(code)?))))
-            .filter(|(_, totals)| totals[0] > 0)
-            .collect()
+    let subtract_groups = |(column, larger): (&ColumnIndex, &BTreeMap<i64, Totals>)| {
+        let smaller = smaller.by_dimension.get(column)?;
+        let subtract = |(code, x): (&i64, _)| Some((*code, subtract_totals(x, smaller.get(code)?)));
+        Some((*column, larger.iter().filter_map(subtract).collect()))
     };
-    larger.iter().zip(smaller).map(subtract).collect()
+    let totals = larger.total.as_ref().zip(smaller.total.as_ref());
+    Cells {
+        total: totals.map(|(x, y)| subtract_totals(x, y)),
+        by_dimension: (larger.by_dimension.iter().filter_map(subtract_groups)).collect(),
+    }
 }
 
 /// Returns the indexes from `start` on of rows whose totals sum to `target`.
-fn find_subset(
-    rows: &[Totals],
+fn search_depth_first(
+    rows: &[&Totals],
     start: usize,
     target: &Totals,
     step_budget: &mut usize,
@@ -40,8 +55,8 @@ fn find_subset(
     }
     for index in start..(rows.len() + 1).saturating_sub(target[0] as usize) {
         *step_budget = step_budget.checked_sub(1)?;
-        let remainder = subtract_totals(target, &rows[index]);
-        if let Some(mut subset) = find_subset(rows, index + 1, &remainder, step_budget) {
+        let remainder = subtract_totals(target, rows[index]);
+        if let Some(mut subset) = search_depth_first(rows, index + 1, &remainder, step_budget) {
             subset.push(index);
             return Some(subset);
         }
@@ -49,35 +64,76 @@ fn find_subset(
     None
 }
 
-/// A cell of one row gives that row's measures. They are nearly unique, so they identify the row in
-/// the cells of the other dimensions. `row_count` is the size of the whole set.
-pub fn link_rows(cells: &Cells, row_count: i64) -> Vec<Claim> {
-    let single_rows = cells.iter().flat_map(|x| x.values()).filter(|x| x[0] == 1);
-    let rows = Vec::from_iter(BTreeSet::from_iter(single_rows.cloned()));
-    let mut codes = vec![vec![None; cells.len()]; rows.len()];
-    for (dimension, cells) in cells.iter().enumerate() {
-        let mut ordered = Vec::from_iter(cells);
+/// As [`search_depth_first`], by matching the subset sums of the two halves under a linear hash.
+fn search_halves(rows: &[&Totals], target: &Totals) -> Option<Vec<usize>> {
+    let hash_totals = |totals: &Totals| {
+        let add_total =
+            |hash: i64, x: &i64| hash.wrapping_mul(0x5851_f42d_4c95_7f2d).wrapping_add(*x);
+        totals.iter().fold(0, add_total)
+    };
+    // The index of a sum is the bit mask of its subset.
+    let list_sums = |rows: &[&Totals]| {
+        rows.iter().fold(vec![0i64], |mut sums, row| {
+            let hash = hash_totals(row);
+            sums.extend(sums.clone().into_iter().map(|x| x.wrapping_add(hash)));
+            sums
+        })
+    };
+    let ((low, high), target) = (rows.split_at(rows.len() / 2), hash_totals(target));
+    let low_masks = HashMap::<_, u64>::from_iter(list_sums(low).into_iter().zip(0..));
+    let mask = list_sums(high)
+        .into_iter()
+        .zip(0u64..)
+        .find_map(|(sum, high_mask)| {
+            Some(low_masks.get(&target.wrapping_sub(sum))? | high_mask << low.len())
+        })?;
+    Some((0..rows.len()).filter(|x| mask >> x & 1 == 1).collect())
+}
+
+/// The measures are nearly unique, so a cell's totals identify its rows if all of them are among
+/// `claims`, which must be rows of the set that `cells` describes.
+pub fn assign_codes(claims: &mut [Claim], cells: &Cells) {
+    let is_small_set = (cells.total.as_ref()).is_some_and(|x| x[0] as usize <= MAX_EXHAUSTIVE_ROWS);
+    for (column, groups) in &cells.by_dimension {
+        let mut ordered = Vec::from_iter(groups.iter().filter(|(_, totals)| totals[0] > 0));
         ordered.sort_by_key(|(_, totals)| totals[0]);
+        let mut free = Vec::from_iter(0..claims.len());
         let (mut unsolved, mut assigned_count) = (Vec::new(), 0);
         for (code, totals) in ordered {
-            let free = Vec::from_iter((0..rows.len()).filter(|x| codes[*x][dimension].is_none()));
-            let candidates = Vec::from_iter(free.iter().map(|x| rows[*x].clone()));
-            match find_subset(&candidates, 0, totals, &mut MAX_SEARCH_STEPS.clone()) {
-                Some(subset) => {
-                    assigned_count += totals[0];
-                    (subset.iter()).for_each(|x| codes[free[*x]][dimension] = Some(*code));
+            let rows = Vec::from_iter(free.iter().map(|x| &claims[*x].measures));
+            let subset = match totals[0] {
+                4.. if is_small_set => search_halves(&rows, totals),
+                ..=MAX_SEARCHED_CELL_ROWS => {
+                    search_depth_first(&rows, 0, totals, &mut MAX_SEARCH_STEPS.clone())
                 }
-                None => unsolved.push((*code, totals[0])),
-            }
+                _ => None,
+            };
+            let Some(subset) = subset else {
+                unsolved.push((*code, totals[0]));
+                continue;
+            };
+            assigned_count += totals[0];
+            let subset = Vec::from_iter(subset.into_iter().map(|x| free[x]));
+            (subset.iter()).for_each(|x| _ = claims[*x].codes.insert(*column, *code));
+            free.retain(|x| !subset.contains(x));
         }
         // If one cell holds all other rows, it needs no search.
-        if let [(code, count)] = unsolved[..]
-            && assigned_count + count == row_count
+        if let ([(code, count)], Some(total)) = (&unsolved[..], &cells.total)
+            && assigned_count + count == total[0]
         {
-            for row_codes in &mut codes {
-                row_codes[dimension].get_or_insert(code);
-            }
+            (free.iter()).for_each(|x| _ = claims[*x].codes.insert(*column, *code));
         }
     }
-    rows.into_iter().zip(codes).collect()
+}
+
+/// Returns the rows that are alone in a cell, with the codes that the other cells give them.
+pub fn link_rows(cells: &Cells) -> Vec<Claim> {
+    let totals = cells.by_dimension.values().flat_map(|x| x.values());
+    let single_rows = BTreeSet::from_iter(totals.chain(&cells.total).filter(|x| x[0] == 1));
+    let mut claims = Vec::from_iter(single_rows.into_iter().map(|measures| Claim {
+        measures: measures.clone(),
+        codes: BTreeMap::new(),
+    }));
+    assign_codes(&mut claims, cells);
+    claims
 }

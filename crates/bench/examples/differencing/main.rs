@@ -1,12 +1,13 @@
 //! Measures which rows of the freight table a buyer can derive from differences of allowed answers.
-//! The reference executor answers, after the grant's own check. See `journal/differencing.md`.
+//! The reference executor answers, after the grant's own checks. See `journal/differencing.md`.
 
+mod buyer;
 mod linking;
 mod table;
 
 use std::{
-    collections::{BTreeSet, HashMap},
-    sync::atomic::{AtomicUsize, Ordering},
+    collections::{BTreeMap, BTreeSet, HashMap},
+    sync::atomic::Ordering,
 };
 
 use clap::Parser;
@@ -16,18 +17,26 @@ use tallyhouse_bench::workload::{Workload, WorkloadName, derive_rng};
 use tallyhouse_plan::{AggregatePolicy, Expr, StepFunction};
 
 use crate::{
-    linking::{Cells, Claim, link_rows, subtract_cells, subtract_totals},
-    table::{Oracle, Table},
+    buyer::{Buyer, RowSet},
+    linking::{
+        Cells, Claim, MAX_EXHAUSTIVE_ROWS, assign_codes, link_rows, subtract_cells, subtract_totals,
+    },
+    table::Table,
 };
 
 /// 2% of the streamed rows are late, evenly over 60 days.
 const ROWS_PER_LATE_ROW_OF_ONE_DAY: u32 = 3_000;
+/// The day of the rows that the table has at the start, and a day without rows.
+const HISTORY_DAY: i64 = 20_000;
+const NEW_DAY: i64 = HISTORY_DAY + 1;
+/// The first rows of a new table, which the buyer is assumed to know.
+const KNOWN_ROW_COUNT: usize = 12;
 
 #[derive(Parser)]
 struct Arguments {
-    /// The rows of the target day before the stream starts
+    /// The rows of the table at the start, all of one day
     #[arg(long, default_value_t = 68_500)]
-    day_rows: usize,
+    history_rows: usize,
     /// The pairs of release points, or the thresholds, that are compared
     #[arg(long, default_value_t = 30)]
     step_count: usize,
@@ -38,156 +47,271 @@ struct Arguments {
 struct Experiment {
     arguments: Arguments,
     workload: Box<dyn Workload>,
-    query_count: AtomicUsize,
+    policies: [(&'static str, AggregatePolicy); 2],
 }
 
-fn query_cells(oracle: &Oracle, filter: &Expr) -> Cells {
-    (oracle.table.dimensions.par_iter())
-        .map(|column| oracle.query_totals(filter, Expr::Value(*column)))
-        .collect()
+fn select_rows(batch_count: usize, filter: &Expr) -> RowSet {
+    RowSet {
+        batch_count,
+        filter: filter.clone(),
+    }
 }
 
-/// Links the differences of successive nested sets of rows, which grow.
+/// Links the differences of successive sets of rows, each of which contains the one before.
 fn link_differences(sets: &[Cells]) -> Vec<Claim> {
-    // The last dimension is a Boolean, so none of its groups is withheld.
-    let count_rows = |cells: &Cells| cells.last().into_iter().flatten().map(|x| x.1[0]).sum();
-    let differences = sets.par_windows(2).map(|x| subtract_cells(&x[1], &x[0]));
-    differences
-        .flat_map(|cells| link_rows(&cells, count_rows(&cells)))
-        .collect()
+    (sets
+        .par_windows(2)
+        .flat_map(|x| link_rows(&subtract_cells(&x[1], &x[0]))))
+    .collect()
+}
+
+fn query_sets(buyer: &Buyer, sets: &[RowSet]) -> Vec<Cells> {
+    let query_set = |rows| buyer.query_cells(rows, &buyer.table.dimensions);
+    sets.par_iter().map(query_set).collect()
+}
+
+/// Takes one breakdown of `rows` by each dimension, and searches it for the rows of `claims`.
+fn apply_breakdowns(buyer: &Buyer, rows: &RowSet, claims: &mut Vec<Claim>) {
+    let mut cells = buyer.query_cells(rows, &buyer.table.dimensions);
+    for (column, groups) in &mut cells.by_dimension {
+        // The total minus the shown groups is the group of a code that is withheld alone.
+        let schema_column = buyer.table.schema.get_column(*column).expect("a column");
+        let first_code = i64::from(schema_column.has_dictionary() && !schema_column.is_nullable);
+        let codes = first_code..=i64::from(buyer.table.get_max_code(*column));
+        let withheld = Vec::from_iter(codes.filter(|code| !groups.contains_key(code)));
+        if let ([code], Some(total)) = (&withheld[..], &cells.total) {
+            let remainder = groups
+                .values()
+                .fold(total.clone(), |x, y| subtract_totals(&x, y));
+            groups.insert(*code, remainder);
+        }
+    }
+    let known = BTreeSet::from_iter(claims.iter().map(|claim| claim.measures.clone()));
+    claims.extend(
+        link_rows(&cells)
+            .into_iter()
+            .filter(|x| !known.contains(&x.measures)),
+    );
+    assign_codes(claims, &cells);
+}
+
+/// Adds what the public state shows about rows that are saved one by one: each firm is its own
+/// writer, and a dictionary grows when a value is first used.
+fn apply_public_state(table: &Table, first_row: usize, claims: &mut [Claim]) {
+    let firm = table.schema.find_column("firm").expect("a column");
+    let mut used_codes = BTreeSet::new();
+    for (index, row) in table.list_true_rows().into_iter().enumerate() {
+        let is_public = |(column, code): &(_, i64)| {
+            let has_dictionary = table.schema.columns()[usize::from(*column)].has_dictionary();
+            (used_codes.insert((*column, *code)) && has_dictionary && *code != 0) || *column == firm
+        };
+        let codes = BTreeMap::from_iter(row.codes.into_iter().filter(is_public));
+        if index >= first_row
+            && let Some(claim) = claims.iter_mut().find(|x| x.measures == row.measures)
+        {
+            claim.codes.extend(codes);
+        }
+    }
 }
 
 impl Experiment {
-    fn build_table(&self, row_count: usize) -> Table {
-        let mut table = Table::new(self.workload.as_ref());
-        let rng = &mut derive_rng("history", &[self.arguments.seed]);
-        table.append_rows(self.workload.as_ref(), row_count, rng);
-        table
-    }
-
-    fn open_oracle<'a>(&'a self, table: &'a Table, policy: &'a AggregatePolicy) -> Oracle<'a> {
-        Oracle {
-            table,
-            policy,
-            batch_count: table.batches.len(),
-            query_count: &self.query_count,
-        }
-    }
-
-    fn print_score(&self, name: &str, table: &Table, target_count: usize, claims: &[Claim]) {
-        let truth = HashMap::<_, _>::from_iter(table.list_true_rows());
-        let is_true = |(totals, codes): &&Claim| {
-            let matches = |(code, actual): (&Option<i64>, _)| code.is_none_or(|x| x == actual);
-            (truth.get(totals)).is_some_and(|x| codes.iter().zip(x.iter().copied()).all(matches))
-        };
-        let count_claims = |min_count: usize| {
-            let true_claims = claims.iter().filter(is_true);
-            (true_claims.filter(|(_, codes)| codes.iter().flatten().count() >= min_count)).count()
-        };
-        println!(
-            "| {name} | {} | {target_count} | {} | {} | {} | {} |",
-            self.query_count.swap(0, Ordering::Relaxed),
-            count_claims(1),
-            count_claims(2),
-            count_claims(table.dimensions.len()),
-            claims.len() - count_claims(0),
+    /// Builds the history and then appends `row_counts` to `day`. Returns the table, and its batch
+    /// count at each of these versions.
+    fn build_table(
+        &self,
+        history_rows: usize,
+        day: i64,
+        row_counts: &[usize],
+    ) -> (Table, Vec<usize>) {
+        let (workload, rng) = (
+            self.workload.as_ref(),
+            &mut derive_rng("rows", &[self.arguments.seed]),
         );
+        let mut table = Table::new(workload);
+        let mut versions = vec![table.append_rows(workload, history_rows, HISTORY_DAY, rng)];
+        versions
+            .extend((row_counts.iter()).map(|count| table.append_rows(workload, *count, day, rng)));
+        (table, versions)
     }
 
-    /// Groups one day by each dimension at successive release points.
-    fn compare_versions(&self, rows_per_second: usize, interval_seconds: usize, is_late: bool) {
-        let mut table = self.build_table(self.arguments.day_rows);
-        let rng = &mut derive_rng("stream", &[self.arguments.seed]);
-        let (mut batch_counts, mut target_count) = (vec![table.batches.len()], 0);
-        for _ in 0..self.arguments.step_count {
-            let row_count = (0..rows_per_second * interval_seconds)
-                .filter(|_| !is_late || rng.random_ratio(1, ROWS_PER_LATE_ROW_OF_ONE_DAY))
-                .count();
-            batch_counts.push(table.append_rows(self.workload.as_ref(), row_count, rng));
-            target_count += row_count;
+    /// Runs `attack` under each grant, lets it use the breakdowns that it has left, and prints how
+    /// many of the table's rows from `first_row` on it recovered.
+    fn score_attack(
+        &self,
+        name: &str,
+        table: &Table,
+        first_row: usize,
+        attack: impl Fn(&Buyer) -> Vec<Claim>,
+    ) {
+        let rows = table.list_true_rows().into_iter().enumerate();
+        let truth =
+            HashMap::<_, _>::from_iter(rows.map(|(index, x)| (x.measures, (index, x.codes))));
+        for (grant_name, policy) in &self.policies {
+            let buyer = Buyer::new(table, policy);
+            let mut claims = attack(&buyer);
+            apply_breakdowns(
+                &buyer,
+                &select_rows(table.batches.len(), &Expr::TRUE),
+                &mut claims,
+            );
+            let (mut counts, mut false_count) = (vec![0; table.dimensions.len() + 1], 0);
+            for Claim { measures, codes } in &claims {
+                match truth.get(measures) {
+                    Some((index, actual)) if codes.iter().all(|(x, code)| actual[x] == *code) => {
+                        counts[codes.len()] += usize::from(*index >= first_row)
+                    }
+                    _ => false_count += 1,
+                }
+            }
+            let counts = [0, 1, 2, 3, table.dimensions.len()]
+                .map(|x| counts[x..].iter().sum::<usize>().to_string());
+            println!(
+                "| {name} | {grant_name} | {} | {} | {} | {false_count} |",
+                buyer.answer_count.load(Ordering::Relaxed),
+                table.batches.iter().map(|x| x.row_count).sum::<usize>() - first_row,
+                counts.join(" | "),
+            );
         }
-        let policy = AggregatePolicy::default();
-        let query_version = |batch_count| {
-            let oracle = Oracle {
-                batch_count,
-                ..self.open_oracle(&table, &policy)
-            };
-            query_cells(&oracle, &Expr::TRUE)
-        };
-        let versions: Vec<_> = batch_counts.into_par_iter().map(query_version).collect();
+    }
+
+    /// Groups one day by each dimension at successive release points, a second apart.
+    fn compare_versions(&self, rows_per_second: usize, is_late: bool) {
+        let Arguments {
+            history_rows,
+            step_count,
+            seed,
+        } = self.arguments;
+        let rng = &mut derive_rng("stream", &[seed]);
+        let row_counts = Vec::from_iter((0..step_count).map(|_| {
+            let rows = 0..rows_per_second;
+            rows.filter(|_| !is_late || rng.random_ratio(1, ROWS_PER_LATE_ROW_OF_ONE_DAY))
+                .count()
+        }));
+        let (table, versions) = self.build_table(history_rows, HISTORY_DAY, &row_counts);
+        let filter = table.match_days(&[HISTORY_DAY]);
+        let sets = Vec::from_iter(versions.iter().map(|x| select_rows(*x, &filter)));
         let day = if is_late { "a past day" } else { "today" };
-        let name = format!("Versions, {day}, {rows_per_second} rows/s, every {interval_seconds} s");
-        self.print_score(&name, &table, target_count, &link_differences(&versions));
+        let name = format!("Versions of {day}, {rows_per_second} rows/s");
+        self.score_attack(&name, &table, history_rows, |buyer| {
+            link_differences(&query_sets(buyer, &sets))
+        });
     }
 
-    /// Obtains each withheld group as the total minus the total without its code.
-    fn compare_filters(&self, row_count: usize) {
-        let (table, policy) = (self.build_table(row_count), AggregatePolicy::default());
-        let oracle = self.open_oracle(&table, &policy);
-        let query_total = |filter| oracle.query_totals(&filter, Expr::Constant(0))[&0].clone();
-        let (total, mut cells) = (query_total(Expr::TRUE), query_cells(&oracle, &Expr::TRUE));
-        for (column, cells) in table.dimensions.iter().zip(&mut cells) {
-            let max_code = table.dictionaries.get(column).map_or(1, |x| x.len());
-            let recover_cell = |code: i64| {
-                let is_other = StepFunction::from_points(1, [(code.into(), 0)]);
-                let rest = query_total(Expr::Value(*column).apply_step(is_other));
-                (code, subtract_totals(&total, &rest))
-            };
-            let codes = (0..=i64::from(max_code)).into_par_iter();
-            let withheld = codes.filter(|code| !cells.contains_key(code));
-            let recovered: Vec<_> = withheld.map(recover_cell).collect();
-            cells.extend(recovered.into_iter().filter(|(_, totals)| totals[0] > 0));
-        }
-        let name = format!("Filters, a day of {row_count} rows");
-        self.print_score(&name, &table, row_count, &link_rows(&cells, total[0]));
+    /// Subtracts a time range from one that has one more day.
+    fn compare_time_ranges(&self, row_count: usize) {
+        let history_rows = self.arguments.history_rows;
+        let (table, versions) = self.build_table(history_rows, NEW_DAY, &[row_count]);
+        let ranges: [&[_]; 2] = [&[HISTORY_DAY], &[HISTORY_DAY, NEW_DAY]];
+        let sets = ranges.map(|days| select_rows(versions[1], &table.match_days(days)));
+        let name = format!("Time ranges, a day of {row_count} rows");
+        self.score_attack(&name, &table, history_rows, |buyer| {
+            link_differences(&query_sets(buyer, &sets))
+        });
     }
 
-    /// Under the benchmark's grant, removes rows one by one in descending order of a measure.
-    fn compare_thresholds(&self) {
-        let table = self.build_table(self.arguments.day_rows);
-        let policy = AggregatePolicy {
-            dimension_sets: vec![BTreeSet::from_iter(table.dimensions.iter().copied())],
-            max_cells: 10_000_000,
-            allows_distinct_counts: true,
-            allows_percentiles: true,
-            allows_min_max: true,
-            allows_measure_thresholds: true,
-            ..AggregatePolicy::default()
+    /// Obtains each withheld group of a whole table from two overlapping dimension filters.
+    fn compare_dimension_filters(&self, row_count: usize) {
+        let (table, versions) = self.build_table(row_count, NEW_DAY, &[]);
+        let rows = select_rows(versions[0], &Expr::TRUE);
+        let name = format!("Dimension filters, a table of {row_count} rows");
+        self.score_attack(&name, &table, 0, |buyer| {
+            let mut cells = buyer.query_cells(&rows, &table.dimensions);
+            buyer.recover_withheld_cells(&rows, &mut cells);
+            link_rows(&cells)
+        });
+    }
+
+    /// Observes every row of a stream of one row per release point along `port` alone, and then
+    /// solves one breakdown by each other dimension: of that day if the grant allows it.
+    fn solve_slow_stream(&self, history_rows: usize, reads_public_state: bool) {
+        let is_new_table = history_rows == KNOWN_ROW_COUNT;
+        let row_count = MAX_EXHAUSTIVE_ROWS - if is_new_table { history_rows } else { 0 };
+        let (table, versions) = self.build_table(history_rows, NEW_DAY, &vec![1; row_count]);
+        let source = if reads_public_state {
+            " and public state"
+        } else {
+            ""
         };
-        let (oracle, mut filters) = (self.open_oracle(&table, &policy), vec![Expr::TRUE]);
+        let name = format!("Slow stream{source}, after {history_rows} rows");
+        self.score_attack(&name, &table, history_rows, |buyer| {
+            let query_version = |batch_count: &usize| {
+                let rows = select_rows(*batch_count, &Expr::TRUE);
+                let mut cells = buyer.query_cells(&rows, &[table.get_port_column()]);
+                if is_new_table {
+                    buyer.recover_withheld_cells(&rows, &mut cells);
+                }
+                cells
+            };
+            let sets: Vec<_> = versions.par_iter().map(query_version).collect();
+            let mut claims = link_differences(&sets);
+            let new_day = select_rows(table.batches.len(), &table.match_days(&[NEW_DAY]));
+            apply_breakdowns(buyer, &new_day, &mut claims);
+            if is_new_table {
+                claims.extend(table.list_true_rows().into_iter().take(history_rows));
+            }
+            if reads_public_state {
+                apply_public_state(&table, history_rows, &mut claims);
+            }
+            claims
+        });
+    }
+
+    /// Removes rows one by one in descending order of a measure.
+    fn compare_thresholds(&self) {
+        let (table, versions) = self.build_table(self.arguments.history_rows, NEW_DAY, &[]);
         let measure = *table.measures.last().expect("a measure");
-        for _ in 0..self.arguments.step_count {
-            let maximum = oracle.query_maximum(&filters[0], measure);
-            let is_below = !Expr::Value(measure).apply_step(StepFunction::at_least(maximum.into()));
-            filters.insert(0, is_below);
-        }
-        let sets: Vec<_> = (filters.par_iter().map(|x| query_cells(&oracle, x))).collect();
-        let (name, claims) = ("Thresholds, benchmark's grant", link_differences(&sets));
-        self.print_score(name, &table, self.arguments.step_count, &claims);
+        self.score_attack("Thresholds below the maximum", &table, 0, |buyer| {
+            let mut sets = vec![select_rows(versions[0], &Expr::TRUE)];
+            while sets.len() <= self.arguments.step_count
+                && let Some(maximum) = buyer.query_maximum(&sets[0], measure)
+            {
+                let is_below =
+                    !Expr::Value(measure).apply_step(StepFunction::at_least(maximum.into()));
+                sets.insert(0, select_rows(versions[0], &is_below));
+            }
+            link_differences(&query_sets(buyer, &sets))
+        });
     }
 }
 
 fn main() {
     let arguments = Arguments::parse();
+    let workload = WorkloadName::Freight.build_workload(arguments.seed);
+    let benchmark_policy = AggregatePolicy {
+        dimension_sets: vec![BTreeSet::from_iter(
+            Table::new(workload.as_ref()).dimensions,
+        )],
+        max_cells: 10_000_000,
+        allows_distinct_counts: true,
+        allows_percentiles: true,
+        allows_min_max: true,
+        allows_measure_thresholds: true,
+        ..AggregatePolicy::default()
+    };
     let experiment = Experiment {
-        workload: WorkloadName::Freight.build_workload(arguments.seed),
-        query_count: AtomicUsize::new(0),
+        policies: [
+            ("Default", AggregatePolicy::default()),
+            ("Benchmark's", benchmark_policy),
+        ],
+        workload,
         arguments,
     };
     println!(
-        "| Comparison | Queries | Rows | All measures and 1+ dimensions | 2+ | All 6 | False claims |"
+        "| Attack | Grant | Answers | Rows | All measures | And 1+ dimensions | 2+ | 3+ | All 6 | False claims |"
     );
-    println!("|---|---|---|---|---|---|---|");
-    for rows_per_second in [5_000, 50_000] {
-        for interval_seconds in [1, 2, 8] {
-            experiment.compare_versions(rows_per_second, interval_seconds, true);
-        }
+    println!("|---|---|---|---|---|---|---|---|---|---|");
+    for (rows_per_second, is_late) in [(5_000, true), (50_000, true), (5_000, false)] {
+        experiment.compare_versions(rows_per_second, is_late);
     }
-    for interval_seconds in [1, 2] {
-        experiment.compare_versions(5_000, interval_seconds, false);
+    for row_count in [5, 30, 1_000] {
+        experiment.compare_time_ranges(row_count);
     }
-    for row_count in [30, 1_000, experiment.arguments.day_rows] {
-        experiment.compare_filters(row_count);
+    for row_count in [30, 1_000] {
+        experiment.compare_dimension_filters(row_count);
+    }
+    for history_rows in [experiment.arguments.history_rows, KNOWN_ROW_COUNT] {
+        experiment.solve_slow_stream(history_rows, false);
+        experiment.solve_slow_stream(history_rows, true);
     }
     experiment.compare_thresholds();
 }
