@@ -5,7 +5,9 @@ use std::sync::Arc;
 use tallyhouse_ledger::{Grant, ProvenState, StateQuery, StateReader, Table};
 use tallyhouse_plan::DimensionAllowance;
 use tallyhouse_schema::{Column, Role, TableSchema};
-use tallyhouse_sql::{Bindings, Datum, OutputColumn, Query, QueryOutput, SqlType, TableName};
+use tallyhouse_sql::{
+    Bindings, Datum, OutputColumn, Query, QueryOutput, SqlType, TableName, describe_options,
+};
 use tokio::time::Instant;
 
 use crate::{
@@ -45,6 +47,7 @@ impl Listing {
                 ("query_budget", BigInt),
                 ("unlimited_dimensions", Text),
                 ("breakdowns", Text),
+                ("options", Text),
             ],
             Self::Account => &[
                 ("balance", BigInt),
@@ -100,6 +103,7 @@ pub(crate) fn to_integer(value: impl Into<Option<u64>>) -> Datum {
 fn describe_column(column: &Column) -> Vec<Datum> {
     let role = match column.role {
         Role::Plain => Datum::Null,
+        _ if column.holds_writer => to_text("writer"),
         role => to_text(format!("{role:?}").to_lowercase()),
     };
     vec![
@@ -211,6 +215,7 @@ impl Client {
             .await?;
         let mut rows = Vec::new();
         for (table, grants) in tables.iter().zip(grants) {
+            let schema = &table.definition.schema;
             for (grantee, grant, allowance) in grants {
                 let terms = if let Grant::Aggregate(terms) = &grant {
                     Some(terms)
@@ -218,7 +223,7 @@ impl Client {
                     None
                 };
                 let [unlimited, breakdowns] = match terms {
-                    Some(_) => describe_allowance(allowance, &table.definition.schema),
+                    Some(_) => describe_allowance(allowance, schema),
                     None => [Datum::Null, Datum::Null],
                 };
                 rows.push(vec![
@@ -230,6 +235,9 @@ impl Client {
                     to_integer(terms.and_then(|terms| terms.query_budget)),
                     unlimited,
                     breakdowns,
+                    terms.map_or(Datum::Null, |x| {
+                        to_text(describe_options(&x.policy, schema))
+                    }),
                 ]);
             }
         }

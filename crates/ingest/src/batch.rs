@@ -1,11 +1,12 @@
 //! The checks of a writer's batch that need no lane history.
 
 use tallyhouse_ledger::{LaneId, MAX_CHUNK_BATCHES, Rejection, State, StateReader, TableId};
+use tallyhouse_primitives::{I256, Identity};
 use tallyhouse_rpc::{
     RpcError,
     messages::ingest::{Batch, build_session_id},
 };
-use tallyhouse_schema::{EncodedRows, Layout};
+use tallyhouse_schema::{Dictionaries, EncodedRows, Encoding, Layout, TableSchema, Value};
 use tallyhouse_storage::{MAX_BATCH_BYTES, get_max_batch_rows, unpack_rows};
 
 /// The memory that a buffered batch takes besides its rows.
@@ -92,11 +93,79 @@ pub(crate) fn verify_batch(
         .map_err(RpcError::invalid)?;
     let found = state.get_table(table).zip(state.get_dictionaries(table));
     let (table, dictionaries) = found.ok_or(Rejection::UnknownTable(table))?;
-    unpack_rows(
-        &batch.rows,
-        info.row_count as usize,
-        &table.definition.schema,
-        dictionaries,
-    )
-    .map_err(|reason| RpcError::invalid(format!("batch {} is invalid: {reason}", info.sequence)))
+    let schema = &table.definition.schema;
+    unpack_rows(&batch.rows, info.row_count as usize, schema, dictionaries)
+        .map_err(|reason| reason.to_string())
+        .and_then(|rows| check_writer(rows, info.writer, schema, dictionaries))
+        .map_err(|reason| {
+            RpcError::invalid(format!("batch {} is invalid: {reason}", info.sequence))
+        })
+}
+
+/// Returns `rows` if the table has no writer column, or all of them name `writer` in it.
+fn check_writer(
+    rows: EncodedRows,
+    writer: Identity,
+    schema: &TableSchema,
+    dictionaries: &Dictionaries,
+) -> Result<EncodedRows, String> {
+    let Some((index, column)) = schema.find_writer_column() else {
+        return Ok(rows);
+    };
+    let value = Value::Text(writer.to_string());
+    let code = dictionaries.get(&index).and_then(|x| x.get_code(&value));
+    let layout = Layout::new(schema);
+    match (
+        &layout.columns()[usize::from(index)].encoding,
+        code.map(I256::from),
+    ) {
+        (Encoding::Code(vector), Some(code))
+            if rows.get_vector(*vector).iter().all(|x| x == code) =>
+        {
+            Ok(rows)
+        }
+        _ => Err(format!(
+            "column {:?} has another value than its writer {writer}",
+            column.name
+        )),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyhouse_primitives::IntVector;
+    use tallyhouse_schema::{Column, DataType, Role};
+
+    use super::*;
+
+    #[test]
+    fn rows_that_name_another_writer_or_none_are_refused() {
+        let column = Column {
+            holds_writer: true,
+            ..Column::new(
+                "firm",
+                DataType::Varchar { max_length: None },
+                Role::Dimension,
+            )
+        };
+        let schema = TableSchema::new(vec![column]).unwrap();
+        let [first, second, unregistered] = [1, 2, 3].map(|byte| Identity([byte; 32]));
+        let values = [first, second].map(|identity| Value::Text(identity.to_string()));
+        let dictionaries = Dictionaries::from_iter([(0, Vec::from(values).into())]);
+        for (writer, codes, is_valid) in [
+            (first, [1, 1], true),
+            (second, [2, 2], true),
+            (first, [1, 2], false),
+            (first, [0, 1], false),
+            (unregistered, [0, 0], false),
+        ] {
+            let rows = EncodedRows {
+                row_count: 2,
+                vectors: vec![IntVector::U8(codes.into())],
+                long_texts: Default::default(),
+            };
+            let result = check_writer(rows, writer, &schema, &dictionaries);
+            assert_eq!(result.is_ok(), is_valid, "{codes:?}");
+        }
+    }
 }

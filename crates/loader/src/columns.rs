@@ -58,7 +58,8 @@ pub(crate) fn map_columns<'a>(
         targets.push(target);
     }
     for (index, column) in schema.columns().iter().enumerate() {
-        let is_optional = column.is_nullable && options.allows_missing_columns;
+        let is_optional =
+            column.is_nullable && (options.allows_missing_columns || column.holds_writer);
         if !is_optional && !targets.contains(&Some(index)) {
             let fix = if column.is_nullable {
                 "; use --allow-missing-columns to fill it with NULL"

@@ -35,6 +35,8 @@ pub struct Column {
     pub role: Role,
     /// The bounds of a `CHECK` constraint on a numeric column. Narrow bounds need fewer digits.
     pub check_range: Option<RangeInclusive<i128>>,
+    /// Whether every row holds the identity of its writer here. Replicas enforce it.
+    pub holds_writer: bool,
 }
 
 /// A validated list of columns.
@@ -73,6 +75,7 @@ impl Column {
             is_nullable: true,
             role,
             check_range: None,
+            holds_writer: false,
         }
     }
 
@@ -152,7 +155,14 @@ impl Column {
                 return Some("needs a numeric type and a non-empty CHECK range within that type");
             }
         }
+        let is_unbounded_text = self.data_type == DataType::Varchar { max_length: None };
         match self.role {
+            role if self.holds_writer && !(role == Role::Dimension && is_unbounded_text) => Some(
+                "cannot be the writer column because it is not a VARCHAR dimension without a length",
+            ),
+            _ if self.holds_writer && earlier_columns.iter().any(|column| column.holds_writer) => {
+                Some("is a second writer column")
+            }
             Role::Measure if !self.data_type.is_numeric() => {
                 Some("cannot be a measure because it is not numeric")
             }
@@ -204,6 +214,10 @@ impl TableSchema {
         self.iter_columns()
             .find(|(_, column)| column.name == name)
             .map(|(index, _)| index)
+    }
+
+    pub fn find_writer_column(&self) -> Option<(ColumnIndex, &Column)> {
+        self.iter_columns().find(|(_, column)| column.holds_writer)
     }
 
     pub fn find_time_column(&self) -> Option<(ColumnIndex, &Column)> {

@@ -122,7 +122,7 @@ fn describe_aggregate(aggregate: &Aggregate, schema: &TableSchema) -> String {
     text
 }
 
-fn describe_expression(expression: &Expr, schema: &TableSchema) -> String {
+pub fn describe_expression(expression: &Expr, schema: &TableSchema) -> String {
     let operands = Vec::from_iter(
         expression
             .list_operands()

@@ -21,7 +21,7 @@ pub use error::{SqlError, SqlState};
 pub use lower::MAX_FULL_READ_ROWS;
 pub use output::{Description, Explanation, OutputColumn, QueryOutput};
 pub use statement::{
-    GrantStatement, Insert, MAX_STATEMENT_BYTES, Query, Statement, parse_statement,
-    split_statements,
+    GrantStatement, Insert, MAX_STATEMENT_BYTES, Query, Statement, describe_options,
+    parse_statement, split_statements,
 };
 pub use value::{Datum, SqlType, TimeInterval};

@@ -164,7 +164,7 @@ async fn nodes_allow_each_breakdown_until_the_table_changes() {
         assert_eq!(query_lines(buyer, &sql).await, [expected]);
     }
     let grants = query_lines(buyer, "SHOW GRANTS ON calls").await;
-    let expected = ",port,firm at 120 rows, hold at 120 rows";
+    let expected = ",port,firm at 120 rows, hold at 120 rows,";
     assert!(grants[0].ends_with(expected), "{grants:?}");
     assert_eq!(send_unclaimed_plan(&fixture, &by_firm).await, [Ok(()); 2]);
     let without_null_firm = QueryPlan {
@@ -183,7 +183,12 @@ async fn nodes_allow_each_breakdown_until_the_table_changes() {
     assert_eq!(query_cells(&fixture, "firm", "").await, None);
     let explanation = run_sql(buyer, "EXPLAIN SELECT count(*) FROM calls GROUP BY firm").await;
     assert_eq!(explanation.unwrap_err().kind, ErrorKind::Denied);
-    fixture.grant_aggregate("min_group_size = 10").await;
+    let options =
+        "dimension_sets = 'port, hold', time_granularity = '3600 seconds', min_max = true";
+    fixture.grant_aggregate(options).await;
     let cells = query_cells(&fixture, "firm", "").await.unwrap();
     assert_eq!(cells["f2"][0], 31);
+    let grants = query_lines(buyer, "SHOW GRANTS ON calls").await;
+    let expected = format!(",port, hold,firm at 121 rows,{options}");
+    assert!(grants[0].ends_with(&expected), "{grants:?}");
 }

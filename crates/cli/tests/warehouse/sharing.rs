@@ -114,3 +114,30 @@ async fn nodes_deny_plans_that_reveal_rows() {
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_writer_column_attributes_each_row_to_the_key_that_wrote_it() {
+    let fixture = Fixture::start().await;
+    let (owner, writer) = (&fixture.owner, &fixture.open_client("writer"));
+    let [owner_id, writer_id] = [owner, writer].map(|client| client.session().identity());
+    for sql in [
+        "CREATE TABLE loads (weight INTEGER, firm VARCHAR) WITH (writer_column = 'firm')",
+        "GRANT INSERT ON loads TO PUBLIC",
+        "INSERT INTO loads VALUES (1)",
+    ] {
+        run_sql(owner, sql).await.unwrap();
+    }
+    let sql = format!("INSERT INTO loads VALUES (2, NULL), (3, '{writer_id}')");
+    run_sql(writer, &sql).await.unwrap();
+    let sql = format!("INSERT INTO loads VALUES (4, '{owner_id}')");
+    let error = run_sql(writer, &sql).await.unwrap_err();
+    assert!(error.message.contains("writer column"), "{error}");
+    run_sql(owner, "INSERT INTO loads VALUES (5)")
+        .await
+        .unwrap();
+    let expected = [(1, owner_id), (2, writer_id), (3, writer_id), (5, owner_id)];
+    assert_eq!(
+        query_lines(owner, "SELECT * FROM loads ORDER BY weight").await,
+        expected.map(|(weight, identity)| format!("{weight},{identity}"))
+    );
+}

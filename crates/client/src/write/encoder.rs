@@ -114,6 +114,7 @@ impl TableEncoder {
         let deadline = Instant::now() + self.timeout;
         let is_large = rows.row_count() >= MIN_BLOCKING_ROWS;
         let mut rows = rows;
+        (self.fill_writer_column(&mut rows)).map_err(|x| convert_batch_error(x, first_row))?;
         loop {
             let snapshot = self.snapshot.lock().clone();
             let encode = move || try_encode(rows, &snapshot);
@@ -134,6 +135,27 @@ impl TableEncoder {
                 }
             }
         }
+    }
+
+    /// Replaces the NULLs of the writer column, if there is one, with this client's identity.
+    fn fill_writer_column(&self, rows: &mut RowBatch) -> Result<(), BatchError> {
+        let Some((index, column)) = self.schema().find_writer_column() else {
+            return Ok(());
+        };
+        let identity = self.client.identity();
+        let expected = Value::Text(identity.to_string());
+        for (row, value) in rows.columns[usize::from(index)].iter_mut().enumerate() {
+            if *value == Value::Null {
+                *value = expected.clone();
+            } else if *value != expected {
+                return Err(BatchError::InvalidValue {
+                    row,
+                    column: column.name.clone(),
+                    reason: format!("the writer column must be omitted, NULL or {identity}"),
+                });
+            }
+        }
+        Ok(())
     }
 
     /// Registers as many of `values` as fit in one transaction, and reads the dictionaries again.

@@ -17,11 +17,13 @@ use crate::{
     value::numeric,
 };
 
-const ROLE_OPTIONS: [(&str, Role); 4] = [
+const WRITER_OPTION: &str = "writer_column";
+const ROLE_OPTIONS: [(&str, Role); 5] = [
     ("dimensions", Role::Dimension),
     ("measures", Role::Measure),
     ("identifiers", Role::Identifier),
     ("time_column", Role::Time),
+    (WRITER_OPTION, Role::Dimension),
 ];
 
 /// Parses `(columns) [WITH (roles)]`.
@@ -51,6 +53,7 @@ pub fn parse_schema(parser: &mut Parser) -> Result<TableSchema> {
         };
         for index in resolve_columns(options.get_text(option).unwrap_or(""), find_column)? {
             let column = &mut columns[usize::from(index)];
+            column.holds_writer = option == WRITER_OPTION;
             if std::mem::replace(&mut column.role, role) != Role::Plain {
                 bail!(
                     InvalidDefinition,

@@ -14,6 +14,7 @@ use super::{
 use crate::{
     SqlState, TableName, TimeInterval,
     error::{Result, bail},
+    explain::describe_expression,
 };
 
 const OPTION_NAMES: [&str; 13] = [
@@ -180,6 +181,41 @@ fn build_policy(options: &Options, schema: &TableSchema) -> Result<AggregatePoli
         .validate(schema)
         .map_err(|reason| SqlState::InvalidParameter.with_message(reason))?;
     Ok(policy)
+}
+
+/// Returns the options of `policy` that differ from the defaults, besides `min_group_size`.
+pub fn describe_options(policy: &AggregatePolicy, schema: &TableSchema) -> String {
+    let default = AggregatePolicy::default();
+    let get_name = |index: &u16| schema.get_column(*index).map_or("?", |column| &column.name);
+    let format_set = |set: &BTreeSet<_>| Vec::from_iter(set.iter().map(get_name)).join(", ");
+    let sets = Vec::from_iter(policy.dimension_sets.iter().map(format_set));
+    let expressions = (policy.expressions.iter()).map(|x| describe_expression(x, schema));
+    let mut options = Vec::from_iter(policy.suppression.contributors.map(|minimum| {
+        let (count, name) = (minimum.min_count, get_name(&minimum.column));
+        format!("min_contributors = {count}, contributor_column = '{name}'")
+    }));
+    for (name, items) in [
+        ("dimension_sets", sets),
+        ("expressions", expressions.collect()),
+    ] {
+        options.extend((!items.is_empty()).then(|| format!("{name} = '{}'", items.join("; "))));
+    }
+    if policy.time_granularity_seconds != default.time_granularity_seconds {
+        let seconds = policy.time_granularity_seconds;
+        options.push(format!("time_granularity = '{seconds} seconds'"));
+    }
+    if policy.max_cells != default.max_cells {
+        options.push(format!("max_cells = {}", policy.max_cells));
+    }
+    for (name, is_enabled) in [
+        ("distinct_counts", policy.allows_distinct_counts),
+        ("percentiles", policy.allows_percentiles),
+        ("min_max", policy.allows_min_max),
+        ("measure_thresholds", policy.allows_measure_thresholds),
+    ] {
+        options.extend(is_enabled.then(|| format!("{name} = true")));
+    }
+    options.join(", ")
 }
 
 /// Parses a unit such as `hour`, or an interval such as `15 minutes`, to seconds.

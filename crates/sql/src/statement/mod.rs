@@ -11,7 +11,7 @@ use tallyhouse_ledger::{Grantee, Privilege};
 use tallyhouse_plan::ViewKind;
 use tallyhouse_schema::TableSchema;
 
-pub use grant::GrantStatement;
+pub use grant::{GrantStatement, describe_options};
 pub use insert::Insert;
 pub use parser::{MAX_STATEMENT_BYTES, parse_statement, split_statements};
 pub(crate) use parser::{normalize_identifier, parse_table_name};
