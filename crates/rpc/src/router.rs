@@ -82,6 +82,10 @@ impl Router {
         }
     }
 
+    pub(crate) fn memory_budget_bytes(&self) -> u64 {
+        self.memory_budget_bytes
+    }
+
     /// Answers `R` with `handler`. Its first argument is the authenticated calling node, or `None`
     /// for a user. Its future is dropped when the caller times out or disconnects, so work that
     /// must complete belongs in a spawned task. A panic becomes an internal error.

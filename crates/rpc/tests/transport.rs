@@ -158,6 +158,30 @@ async fn requests_in_progress_are_limited_by_encoded_and_decoded_size() {
 }
 
 #[tokio::test]
+async fn users_at_their_connection_limit_do_not_exclude_nodes() {
+    let (genesis, _) = start_server(testing::derive_node_key(SERVER)).await;
+    let connect = async |key: Option<&SigningKey>| {
+        let pool = Pool::new(genesis.clone(), key);
+        let result = pool.call(SERVER, &Echo(Bytes::new()), TIMEOUT).await;
+        result.map(|_| pool)
+    };
+    let mut users = Vec::new();
+    for _ in 0..MEMORY_BUDGET_BYTES / (256 << 10) {
+        users.push(connect(None).await.unwrap());
+    }
+    assert_eq!(
+        connect(None).await.err().unwrap().kind,
+        ErrorKind::Unavailable
+    );
+    connect(Some(&testing::derive_node_key(CALLER)))
+        .await
+        .unwrap();
+    users.pop();
+    let reconnect = async { while connect(None).await.is_err() {} };
+    tokio::time::timeout(TIMEOUT, reconnect).await.unwrap();
+}
+
+#[tokio::test]
 async fn limits_apply_and_dropped_call_cancels_handler() {
     let (genesis, router) = start_server(testing::derive_node_key(SERVER)).await;
     let node_pool = Pool::new(genesis.clone(), Some(&testing::derive_node_key(CALLER)));

@@ -1,6 +1,7 @@
 //! gRPC over TLS 1.3, with opaque message bodies.
 
 mod client;
+mod connection;
 mod server;
 mod tls;
 

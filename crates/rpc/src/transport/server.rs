@@ -1,6 +1,7 @@
 //! The listener of a node.
 
 use std::{
+    collections::HashMap,
     convert::Infallible,
     io,
     sync::{Arc, OnceLock},
@@ -14,23 +15,15 @@ use tallyhouse_ledger::Genesis;
 use tallyhouse_primitives::{Identity, NodeId, SigningKey, codec};
 use tokio::{
     net::{TcpListener, TcpStream},
+    sync::Semaphore,
     time::{sleep, timeout},
 };
-use tokio_rustls::TlsAcceptor;
-use tonic::{
-    Status, Streaming,
-    body::Body,
-    codegen::http,
-    server::Grpc,
-    transport::{
-        Server,
-        server::{TcpConnectInfo, TlsConnectInfo},
-    },
-};
+use tokio_rustls::{TlsAcceptor, server::TlsStream};
+use tonic::{Status, Streaming, body::Body, codegen::http, server::Grpc, transport::Server};
 
 use super::{
     BODY_BYTES_KEY, BytesCodec, CONNECT_TIMEOUT, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES,
-    STREAM_WINDOW_BYTES, tls,
+    STREAM_WINDOW_BYTES, connection::Connection, tls,
 };
 use crate::{Router, RpcError, budget::Reservation, router::AdmittedRequest};
 
@@ -41,6 +34,48 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// The interval and the timeout of the pings that find connections of vanished callers.
 const PING_INTERVAL: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Users may open one connection for this much of the node's memory budget.
+const BUDGET_BYTES_PER_USER_CONNECTION: u64 = 256 << 10;
+/// A node needs two. Those of its earlier processes can remain until a ping fails.
+const MAX_CONNECTIONS_PER_NODE: usize = 64;
+
+/// Users share one limit, so that they cannot exhaust the descriptors that nodes and files need.
+struct ConnectionLimits {
+    nodes: HashMap<Identity, (NodeId, Arc<Semaphore>)>,
+    users: Arc<Semaphore>,
+}
+
+impl ConnectionLimits {
+    fn new(genesis: &Genesis, memory_budget_bytes: u64) -> Self {
+        let create_permits = |count| Arc::new(Semaphore::new(count));
+        let nodes = genesis.list_nodes().map(|(id, node)| {
+            (
+                node.identity,
+                (id, create_permits(MAX_CONNECTIONS_PER_NODE)),
+            )
+        });
+        let user_count = memory_budget_bytes.div_ceil(BUDGET_BYTES_PER_USER_CONNECTION);
+        Self {
+            nodes: nodes.collect(),
+            users: create_permits(user_count as usize),
+        }
+    }
+
+    /// Returns `None`, which closes `stream`, if its caller has reached its limit.
+    fn admit_connection(&self, stream: TlsStream<TcpStream>) -> Option<Connection> {
+        let identity = tls::parse_identity(stream.get_ref().1.peer_certificates()?.first()?)?;
+        let (peer, permits) = match self.nodes.get(&identity) {
+            Some((node, permits)) => (Some(*node), permits),
+            None => (None, &self.users),
+        };
+        let _permit = permits.clone().try_acquire_owned().ok()?;
+        Some(Connection {
+            stream,
+            peer,
+            _permit,
+        })
+    }
+}
 
 /// Answers calls on `listener` as the node `key`, until the future is dropped.
 pub async fn serve_router(
@@ -53,14 +88,21 @@ pub async fn serve_router(
     let connections = stream::unfold(listener, async |listener| {
         Some((accept_connection(&listener).await, listener))
     });
+    let limits = ConnectionLimits::new(&genesis, router.memory_budget_bytes());
     let incoming = connections
         .map(move |stream| timeout(CONNECT_TIMEOUT, acceptor.accept(stream)))
         .buffer_unordered(MAX_CONCURRENT_HANDSHAKES)
-        .filter_map(|handshake| future::ready(handshake.ok().filter(io::Result::is_ok)));
-    let nodes = genesis.list_nodes().map(|(id, node)| (node.identity, id));
-    let nodes: Arc<std::collections::HashMap<Identity, NodeId>> = Arc::new(nodes.collect());
+        .filter_map(move |handshake| {
+            let stream = handshake.ok().and_then(Result::ok);
+            future::ready(stream.and_then(|stream| limits.admit_connection(stream)))
+        })
+        .map(io::Result::Ok);
     let service = tower::service_fn(move |request: http::Request<Body>| {
-        let peer = find_identity(&request).and_then(|identity| nodes.get(&identity).copied());
+        let peer = request
+            .extensions()
+            .get::<Option<NodeId>>()
+            .copied()
+            .flatten();
         let body_bytes = parse_body_bytes(&request).unwrap_or(0);
         let admission = router.admit_request(peer, request.uri().path(), body_bytes);
         async move { Ok::<_, Infallible>(answer_request(admission, body_bytes, request).await) }
@@ -90,11 +132,6 @@ async fn accept_connection(listener: &TcpListener) -> TcpStream {
             }
         }
     }
-}
-
-fn find_identity(request: &http::Request<Body>) -> Option<Identity> {
-    let connection = request.extensions().get::<TlsConnectInfo<TcpConnectInfo>>();
-    tls::parse_identity(connection?.peer_certs()?.first()?)
 }
 
 fn parse_body_bytes(request: &http::Request<Body>) -> Option<usize> {
