@@ -46,6 +46,27 @@ The library fixes timeouts at start, so the engine restarts on its own journal. 
 shorter timeouts has a unit test and was not seen on real processes. Proving threads also run at a
 nice value of +10; that gain was not measured by itself.
 
+The six-leader gap of 4.4 to 4.97 s left no slack, so a view of 60 validators now has 500 ms and a
+proposal 400 ms: 3.5 s. The 200 ms block interval does not come out of that, because it overlaps the
+previous view's votes. No fixed schedule can keep six chosen clusters from being consecutive, since
+any six consecutive views name them; only an unpredictable one could, and multisignatures give no
+common random value.
+
+## A lost vote journal
+
+When a stopped chain restarts, every validator must trust its journal, and a wiped one proposed a
+second block in the view where the chain had stopped. The test for this fails without the fix.
+
+| Option | Verdict |
+|---|---|
+| A high-water mark beside the key | Misses the rollback of a whole machine, and needs a writable key directory |
+| Abstain until the others have restarted the chain | A wiped validator cannot tell its case from genesis, and the chain stays down if the quorum needs it |
+| Replicate each vote to a quorum before it counts | Complete, but one more round trip and fsync for each of three votes of a view |
+| Peers return the votes that they received, and the validator adds them to its journal | Chosen. The votes are signed, so a peer can withhold but not invent one |
+
+What remains is a vote that reached only faulty or unreachable peers, or all of whose copies were
+lost in a power failure. A validator that contradicts it is one of the `f` rolled-back clusters.
+
 ## Memory and start-up
 
 A validator of 60 first took 421 MiB, and the network 10.9 s to start. commonware preallocates its

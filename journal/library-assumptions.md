@@ -1,0 +1,48 @@
+# What the code assumes of its libraries
+
+Each row was read against the source of the pinned version. "Holds" means that no change was needed.
+
+## commonware 2026.10
+
+| Assumption | What the source says | Outcome |
+|---|---|---|
+| A vote is on disk before it is sent | The voter syncs its journal before each broadcast | Holds |
+| A reported vote comes from its signer | The batcher compares sender and signer, but reports before it verifies the signature | Holds. A recovering validator verifies the votes that peers return |
+| Any own vote can be added to the journal | Replay accepts votes without their certificates, but panics on a nullify and a finalize of one view | `restore_votes` adds one of the two at most |
+| `dial_timeout` covers the TCP connection | It also covers name resolution and the handshake, so 1 s allowed a round trip of about 300 ms, whatever `handshake_timeout` said | Now 1.5 s |
+| A channel buffers 4,096 messages | The capacity is multiplied by `tracked_peer_sets`, which is 4 in `Config::local` | Now 1 |
+| The timeouts are consistent | The engine asserts leader < certification < skip, and retry < skip | Holds for every `f` and scale |
+| An oversized message is an error | Sending one panics, and receiving one disconnects | Holds: the limit covers a full block |
+| `verify` may refuse a timestamp | The documentation asks to keep such a request pending | Kept. Refusing only nullifies sooner, which is always safe, and saves a timeout for each post-dated proposal |
+| `certify` may wait | It must be deterministic, and is abandoned only after a finalization | Holds: it waits for the block and never returns false |
+| Starting an engine is cheap | Starting its runtime calls `syncfs` on the whole file system | Not fixed. A start or a change of timeouts waits for all dirty pages of that file system |
+| A view costs one or two fsyncs | The journal has one file per view, so a view also creates a file, syncs the directory and deletes a file | Not fixed: see [fault-testing.md](fault-testing.md#six-faulty-clusters-of-60) |
+| The journal's directory survives a power loss | The runtime syncs its root and partitions | Holds |
+
+## tonic 0.14, hyper 1.13, h2 0.4, rustls 0.23
+
+| Assumption | What the source says | Outcome |
+|---|---|---|
+| A request takes memory as it arrives | tonic reserves the whole length that the frame header claims | A request declares its length in its metadata, is admitted on that, and is decoded with it as the limit |
+| A response is released when its handler returns | h2 keeps it until the caller reads, for up to 2,048 streams of a connection | The buffer now owns a reservation of the node's memory |
+| The server limits connections | It spawns a task for each, without a limit | Limits for users and for each node, after the handshake |
+| Bursts of small messages are allowed | h2 closes a connection whose unread small DATA frames exceed a budget, which is half the connection window | Holds: 16 MiB is 65,000 frames |
+| Bursts of cancellations are allowed | The default is 20 pending resets | Holds: raised to the stream limit |
+| Compression cannot expand a message | A compressed frame is refused unless an encoding is enabled | Holds |
+| A client has proved its key | Both verifiers check the TLS 1.3 signature, and resumption is off on both sides | Holds |
+
+## postcard 2 and Serde
+
+| Assumption | What the source says | Outcome |
+|---|---|---|
+| A length cannot cause a large allocation | Serde preallocates at most 1 MiB for a collection | Holds |
+| A decoded value is about as large as its encoding | One byte can become an element of any size | `codec::decode` meters the heap: see [message-memory.md](message-memory.md) |
+
+## The file system
+
+redb was declared and never used, and is removed. All stores are plain files.
+
+| Assumption | What Linux does | Outcome |
+|---|---|---|
+| A synced file survives a power loss | Only if its entry, and those of its ancestors, are synced too | Units and chain logs synced their own directory. The data directory, `chain/`, key files and new client state files now sync their parent |
+| Every fsync reports a lost write | One error is reported once for each descriptor, so of two concurrent fsyncs one can succeed | Syncs of the chain log are serialized, and a failure abandons the log |
