@@ -47,9 +47,13 @@ struct Options {
     /// Times only the queries with these indexes.
     #[arg(long, value_delimiter = ',')]
     only: Vec<usize>,
-    /// The number of provers that run at once, each on one thread.
+    /// The number of provers that run at once.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     provers: u32,
+    /// The threads of each prover. Times are those of its first thread, so with several they show
+    /// the critical path.
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    threads: u32,
     /// Proofs of each query. The fastest is reported.
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     runs: u32,
@@ -104,7 +108,7 @@ fn main() -> anyhow::Result<()> {
         let mut results = Vec::new();
         let pool = rayon::ThreadPoolBuilder::new()
             .thread_name(|_| "prover".into())
-            .num_threads(1)
+            .num_threads(options.threads as usize)
             .build()?;
         while let Some((index, plan, sql)) = { next_query.lock().next() } {
             let figures = pool.install(|| time_query(&key, &table, plan, &options))?;

@@ -14,6 +14,12 @@ use crate::{
     packing::{MAX_WORD_BITS, Packing},
 };
 
+/// A large source gives up if its first sixteenth alone has a third of the allowed groups. Parallel
+/// tasks would each hash all their rows before any of them noticed.
+const MIN_PROBED_ROWS: usize = 1 << 18;
+const PROBE_RATIO: usize = 16;
+const PROBE_GROUP_RATIO: usize = 3;
+
 /// The keys that have a non-zero sum, in increasing order.
 pub(super) struct Groups {
     word_count: usize,
@@ -59,7 +65,8 @@ impl Groups {
     }
 }
 
-/// Returns the groups of `sources`. It may return `None` early if there are more than `max_count`.
+/// Returns the groups of `sources`. It may return `None` early if there are, or seem to be, more
+/// than `max_count`.
 pub(super) fn compute_groups(
     sources: &[Rows],
     shape: &GroupShape,
@@ -73,20 +80,13 @@ pub(super) fn compute_groups(
                 && shape.key_bounds.iter().all(|key| key.count_bits() < bits)
                 && source.sums.iter().all(|sum| sum.fits_bits(bits))
         };
-        let parts = if fits_lane(63) {
+        values.extend(if fits_lane(63) {
             sum_source::<i64>(source, shape, max_count)
         } else if fits_lane(127) {
             sum_source::<i128>(source, shape, max_count)
         } else {
             sum_source::<I256>(source, shape, max_count)
-        };
-        for part in parts? {
-            if values.is_empty() {
-                values = part;
-            } else {
-                values.extend(part);
-            }
-        }
+        }?);
     }
     let groups = Groups {
         word_count,
@@ -96,36 +96,51 @@ pub(super) fn compute_groups(
     Some(groups.merge_duplicates())
 }
 
-/// Returns the groups of each task's rows in any order, laid out as in [`Groups`].
-fn sum_source<L: Lane>(
-    source: &Rows,
-    shape: &GroupShape,
-    max_count: usize,
-) -> Option<Vec<Vec<I256>>> {
+/// Returns the groups of `source` in any order, laid out as in [`Groups`].
+fn sum_source<L: Lane>(source: &Rows, shape: &GroupShape, max_count: usize) -> Option<Vec<I256>> {
     let mut evaluator = Evaluator::new(source.table, &[&source.keys[..], &source.sums].concat());
     let widths = evaluator.pack_keys::<L>(&shape.key_bounds);
-    let sum_count = source.sums.len();
-    let sum_task = |rows| {
-        let (slots, totals) = sum_rows::<L>(&evaluator, &widths, rows, max_count)?;
-        let mut values = Vec::with_capacity(totals.len() + slots.count_slots() * widths.len());
-        for (words, totals) in slots.iter_keys().zip(totals.chunks(sum_count)) {
-            let words = words.iter().map(|word| (*word).into());
-            if L::WORD_BITS == MAX_WORD_BITS {
-                values.extend(words);
-            } else {
-                let join =
-                    |high: I256, (word, width): (I256, &u32)| (high << width).wrapping_add(word);
-                values.push(words.zip(&widths).fold(I256::ZERO, join));
-            }
-            values.extend(totals.iter().map(|total| (*total).into()));
+    let (row_count, sum_count) = (source.row_count, source.sums.len());
+    if row_count >= MIN_PROBED_ROWS && max_count < row_count {
+        sum_rows::<L>(
+            &evaluator,
+            &widths,
+            0..row_count / PROBE_RATIO,
+            max_count / PROBE_GROUP_RATIO,
+        )?;
+    }
+    let merge_tasks = |(mut slots, mut totals): Totals<L>,
+                       (other_slots, other_totals): Totals<L>| {
+        for (words, sums) in other_slots.iter_keys().zip(other_totals.chunks(sum_count)) {
+            let start = slots.assign_slot(|word| words[word]) * sum_count;
+            totals.resize(totals.len().max(start + sum_count), L::Sum::default());
+            (totals[start..].iter_mut().zip(sums))
+                .for_each(|(total, sum)| *total = total.add(*sum));
         }
-        Some(values)
+        (slots.count_slots() <= max_count).then_some((slots, totals))
     };
-    split_tasks(source.row_count)
-        .into_par_iter()
-        .map(sum_task)
-        .collect()
+    let tasks = split_tasks(row_count).into_par_iter();
+    let parts = tasks.map(|rows| sum_rows::<L>(&evaluator, &widths, rows, max_count));
+    let Some(totals) = parts.try_reduce_with(merge_tasks) else {
+        return Some(Vec::new());
+    };
+    let (slots, totals) = totals?;
+    let mut values = Vec::with_capacity(totals.len() + slots.count_slots() * widths.len());
+    for (words, totals) in slots.iter_keys().zip(totals.chunks(sum_count)) {
+        let words = words.iter().map(|word| (*word).into());
+        if L::WORD_BITS == MAX_WORD_BITS {
+            values.extend(words);
+        } else {
+            let join = |high: I256, (word, width): (I256, &u32)| (high << width).wrapping_add(word);
+            values.push(words.zip(&widths).fold(I256::ZERO, join));
+        }
+        values.extend(totals.iter().map(|total| (*total).into()));
+    }
+    Some(values)
 }
+
+/// Some keys, and their sums by slot.
+type Totals<L> = (SlotMap<L>, Vec<<L as Lane>::Sum>);
 
 /// Returns the keys of `rows`, and their sums by slot. `evaluator` computes one key word for each
 /// of `widths`, followed by the weights.
@@ -134,7 +149,7 @@ fn sum_rows<L: Lane>(
     widths: &[u32],
     rows: Range<usize>,
     max_count: usize,
-) -> Option<(SlotMap<L>, Vec<L::Sum>)> {
+) -> Option<Totals<L>> {
     let mut slot_map = SlotMap::new(widths.len(), widths.iter().sum());
     let (mut totals, mut selected, mut starts) = (Vec::new(), Vec::new(), Vec::new());
     evaluator.try_visit_blocks(rows, |values: &[&[L]]| {

@@ -19,7 +19,7 @@ use crate::{
 const COMPACTION_RATIO_WITH_EXTREMES: usize = 4;
 const COMPACTION_RATIO: usize = 16;
 /// The ratio at which exact cells cost less than the marks of coarse ones.
-const COMPACTION_RATIO_BEFORE_COARSENING: usize = 128;
+const COMPACTION_RATIO_BEFORE_COARSENING: usize = 32;
 
 /// The public description of one output table. Its committed columns are the keys (unless it is
 /// dense), then the sums, then the extremes.
