@@ -4,7 +4,6 @@ use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use serde::Serialize;
 use tallyhouse_circuit::prove_final;
 use tallyhouse_commit::ProverKey;
@@ -45,7 +44,6 @@ struct Network {
     clock: Clock,
     directory: TempDir,
     edits: Edits,
-    query_count: Mutex<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -95,7 +93,6 @@ impl Network {
         let network = Arc::new(Self {
             clock: Clock::from_tokio_time(chain.state.header().timestamp_ms),
             directory: TempDir::new().unwrap(),
-            query_count: Mutex::default(),
             chain,
             key,
             parent,
@@ -142,7 +139,6 @@ impl Network {
 
     /// Answers a query on an empty table, which needs no pieces.
     fn prove_answer(&self, call: AnswerQuery) -> QueryReply {
-        *self.query_count.lock() += 1;
         (self.edits.during_query)(self);
         let (request, state) = (call.request.message, &self.chain.state);
         let table = state.get_table(request.table).unwrap();
@@ -258,11 +254,11 @@ async fn an_answer_that_expires_or_is_overtaken_on_its_way_is_not_delivered() {
 
 #[tokio::test(start_paused = true)]
 async fn each_plan_and_table_of_a_query_has_its_own_answer() {
-    let (network, client) = Network::start(HONEST);
+    let (_, client) = Network::start(HONEST);
     let sql = "SELECT count(*) FROM a UNION ALL SELECT count(*) FROM b \
                UNION ALL SELECT count(x) FROM a";
-    run_query(&client, sql).await.unwrap();
-    assert_eq!(*network.query_count.lock(), 3);
+    let mut saved = run_query(&client, sql).await.unwrap().saved_answer.unwrap();
+    assert_eq!(saved.iter_encoded_answers_mut().count(), 3);
 }
 
 #[tokio::test(start_paused = true)]

@@ -202,7 +202,17 @@ fn wrong_block_hints_are_refused() {
         codec::encode(&points[..points.len() - 1].to_vec()),
         vec![1; 9],
     ];
-    for hints in (0..points.len()).map(change_point).chain(malformed) {
+    // For other rows: all points, or only those of each block and its term of the segment.
+    let other_rows = generate_rows(&mut StdRng::seed_from_u64(3), 1_100);
+    let other_hints = build_chunk(&store, &[], &[(batches[0].0, other_rows)]).block_hints;
+    let mut mixed: Vec<UnblindedCommitment> = codec::decode(&other_hints).unwrap();
+    let fanout = KEY.geometry().fanout();
+    for index in (0..mixed.len()).filter(|index| index % (fanout + 2) < fanout) {
+        mixed[index] = points[index];
+    }
+    let consistent = [other_hints, codec::encode(&mixed)];
+    let changed = (0..points.len()).map(change_point);
+    for hints in changed.chain(malformed).chain(consistent) {
         let result = build_with_hints(&store, &[], &batches, &hints);
         assert!(matches!(result, Err(StorageError::WrongCommitments)));
     }

@@ -188,7 +188,7 @@ fn keys_increase_strictly_on_active_rows() {
     let order = Gadget(bounds, |[key, bit]| assert_copies_increase(&[key], bit));
     assert!(order.holds_for([&[5, 6], &[1, 1]]));
     assert!(!order.holds_for([&[5, 5], &[1, 1]]));
-    assert!(!order.holds_for([&[5, 5], &[1, -1]]));
+    assert!(!order.holds_for([&[5, 6], &[1, 2]]));
     assert!(!order.holds_for([&[-5, 6], &[1, 1]]));
 }
 

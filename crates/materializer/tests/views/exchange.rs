@@ -1,10 +1,26 @@
 //! A holder takes another's commitments only if they are those that it would compute.
 
+use tallyhouse_commit::RowRun;
+use tallyhouse_field::{Field, Scalar};
 use tallyhouse_materializer::ViewCommitments;
-use tallyhouse_primitives::codec;
+use tallyhouse_primitives::{IntSlice, Level, codec};
 use tallyhouse_storage::StorageError;
 
-use crate::fixture::Fixture;
+use crate::fixture::{Fixture, KEY};
+
+/// Adds 1 to the first row of the first block part, in both commitments that contain it.
+fn change_first_row(mut claims: ViewCommitments, block_index: usize) -> ViewCommitments {
+    let (level, values) = (Level::Page, IntSlice::U8(&[1]));
+    claims.pages[0] += KEY.commit_runs(&[RowRun {
+        level,
+        offset: 0,
+        values,
+    }])[0];
+    let (difference, _) = KEY.commit_unit(Level::Block, values, Scalar::ZERO);
+    let block = &mut claims.parts[block_index];
+    *block = (difference.decompress().unwrap() * Scalar::ONE + block.decompress().unwrap()).into();
+    claims
+}
 
 #[test]
 fn right_commitments_give_the_same_view_and_wrong_ones_are_refused() {
@@ -26,6 +42,10 @@ fn right_commitments_give_the_same_view_and_wrong_ones_are_refused() {
         ];
         if !claims.pages.is_empty() {
             changes.push(|claims| claims.pages.reverse());
+            let mut levels = expected.tree.parts().iter().map(|part| part.level);
+            let block_index = levels.position(|level| level == Level::Block).unwrap();
+            let result = fixture.check_view(view, change_first_row(claims.clone(), block_index));
+            assert!(matches!(result, Err(StorageError::WrongCommitments)));
             block_view_count += 1;
         }
         for change in changes.iter().filter(|_| !claims.parts.is_empty()) {

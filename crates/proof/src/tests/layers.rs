@@ -88,3 +88,19 @@ fn a_false_evaluation_of_any_input_of_a_layer_is_rejected() {
         }
     }
 }
+
+#[test]
+fn errors_in_two_derived_columns_do_not_cancel() {
+    let (mut instance, mut table) = (Instance::default(), Table::new("squares", MIN_ROW_BITS));
+    for (value, false_square) in [(3, 9 + 1), (4, 16 - 1)] {
+        let [value, result] = [value, false_square].map(|x| instance.add_column(&mut table, [x]));
+        let square = table.multiply(value, value);
+        let square = table.add_column(Column::Derived(square));
+        let difference = table.subtract(square, result);
+        table.assert_zero("square", difference);
+    }
+    instance.program.tables.push(table);
+    let differences = [Scalar::ONE, -Scalar::ONE];
+    let verdict = verify_changed(&instance, MessageKind::DerivedColumn, 0, &differences);
+    assert_eq!(verdict, Err(VerifyError::FalseRelation));
+}
