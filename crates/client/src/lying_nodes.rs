@@ -35,7 +35,7 @@ const SESSION: SessionId = SessionId {
     nonce: [0; 16],
 };
 
-/// Answers from the last block of `chain`, whatever header a request asks for.
+/// Answers from the newest block that is not ahead of `clock`, whatever header a request asks for.
 struct Network {
     chain: TestChain,
     key: ProverKey,
@@ -52,12 +52,15 @@ struct Edits {
     receipt: fn(&mut ReceiptProof),
     /// Runs while a query is being answered.
     during_query: fn(&Network),
+    /// The time from the start to the last block. If it is positive, the start is at its parent.
+    last_block_delay_ms: u64,
 }
 
 const HONEST: Edits = Edits {
     evidence: |_| (),
     receipt: |_| (),
     during_query: |_| (),
+    last_block_delay_ms: 0,
 };
 
 fn encode_reply(reply: impl Serialize) -> Bytes {
@@ -89,9 +92,11 @@ impl Network {
             chain.state.get_lane(table, LANE).unwrap(),
         );
         let chunk = chain.build_synthetic_chunk(&mut lane, vec![batch], |_| DayRange::EMPTY);
+        let start_ms = chain.next_timestamp_ms;
+        chain.next_timestamp_ms += edits.last_block_delay_ms;
         chain.commit_record(chain.certify_chunk(chunk)).unwrap();
         let network = Arc::new(Self {
-            clock: Clock::from_tokio_time(chain.state.header().timestamp_ms),
+            clock: Clock::from_tokio_time(start_ms),
             directory: TempDir::new().unwrap(),
             chain,
             key,
@@ -105,10 +110,18 @@ impl Network {
         (network, Client::new(session, namespace).unwrap())
     }
 
+    fn get_state(&self) -> &State {
+        match self.clock.now_ms() < self.chain.state.header().timestamp_ms {
+            true => &self.parent,
+            false => &self.chain.state,
+        }
+    }
+
     fn prove_state(&self, request: ReadState) -> StateEvidence {
+        let (state, quorum) = (self.get_state(), self.chain.genesis.validator_quorum());
         let mut evidence = StateEvidence {
-            certified: self.chain.certify_head(),
-            proof: self.chain.state.prove(&request.queries).unwrap(),
+            certified: self.chain.certify_header(state.header(), quorum),
+            proof: state.prove(&request.queries).unwrap(),
         };
         (self.edits.evidence)(&mut evidence);
         evidence
@@ -139,8 +152,8 @@ impl Network {
 
     /// Answers a query on an empty table, which needs no pieces.
     fn prove_answer(&self, call: AnswerQuery) -> QueryReply {
+        let (request, state) = (call.request.message, self.get_state());
         (self.edits.during_query)(self);
-        let (request, state) = (call.request.message, &self.chain.state);
         let table = state.get_table(request.table).unwrap();
         let query = CompiledQuery::new(&self.chain.genesis, &table, &request.plan).unwrap();
         let (result, final_proof) =
@@ -237,7 +250,7 @@ async fn an_answer_that_expires_or_is_overtaken_on_its_way_is_not_delivered() {
         let directory = (network.directory.path()).join(genesis.network_id().to_string());
         let mut head = state.get_table_head(TableId(0)).unwrap().clone();
         head.version += 1;
-        let marks = HighWaterMarks::new(directory);
+        let marks = HighWaterMarks::new(directory.join(derive_user_key(0).identity().to_string()));
         marks
             .advance_marks(state.header().height + 1, &[head])
             .unwrap();
@@ -249,6 +262,24 @@ async fn an_answer_that_expires_or_is_overtaken_on_its_way_is_not_delivered() {
             ..HONEST
         };
         assert_eq!(get_query_error(edits).await, ErrorKind::Unavailable);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_expired_answer_moves_to_a_newer_header_only_if_its_table_is_unchanged() {
+    for (table, is_unchanged) in [("a", true), ("c", false)] {
+        let (_, client) = Network::start(Edits {
+            // Only the first answer is late, and only the empty version of `c` can be answered.
+            during_query: |network| {
+                if network.get_state().header() == network.parent.header() {
+                    network.clock.add_offset(9_001);
+                }
+            },
+            last_block_delay_ms: 9_001,
+            ..HONEST
+        });
+        let outcome = run_query(&client, &format!("SELECT count(*) FROM {table}")).await;
+        assert_eq!(outcome.is_ok(), is_unchanged, "table {table}");
     }
 }
 

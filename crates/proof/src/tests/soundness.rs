@@ -145,17 +145,21 @@ fn a_look_up_tree_that_sums_to_zero_over_false_leaves_is_rejected() {
 
 #[test]
 fn a_look_up_that_is_proved_over_a_false_index_is_rejected() {
-    // Row 0 has the index 1, which looks up the same value as 3. If the pairs use the
-    // false index too, only the last check notices. Otherwise only that of the pairs does.
-    for pair_index in [3, 1] {
-        let (instance, mut indexes) = (create_example(), [3, pair_index].into_iter());
-        let output = instance.prove_with(Backend::default(), &mut |kind, values| {
-            if kind == MessageKind::Indexes {
-                values[0] = Scalar::from(indexes.next().unwrap());
-            }
-        });
-        assert_eq!(indexes.len(), 0);
-        assert_eq!(Some(instance.verify(&output.proof).map(drop)), REJECTED);
+    // Every row has the index 1, which looks up the same value as 3. If the pairs use the false
+    // index too, only the last check notices. Otherwise only that of the pairs does.
+    let instance = create_filtered_sum(&[1; 32], &[5; 32]);
+    // One row for each slot of a node.
+    for row in [0, 8, 16, 24] {
+        for pair_index in [3, 1] {
+            let mut indexes = [3, pair_index].into_iter();
+            let output = instance.prove_with(Backend::default(), &mut |kind, values| {
+                if kind == MessageKind::Indexes {
+                    values[row] = Scalar::from(indexes.next().unwrap());
+                }
+            });
+            assert_eq!(indexes.len(), 0);
+            assert_eq!(Some(instance.verify(&output.proof).map(drop)), REJECTED);
+        }
     }
 }
 

@@ -32,6 +32,15 @@ fn the_verifier_refuses_invalid_programs() {
             },
             "another table",
         ),
+        (
+            |p| {
+                let table = &mut p.tables[0];
+                let key = table.interactions[0].key[0];
+                let power = (0..=limits::DEGREE).fold(key, |power, _| table.multiply(power, key));
+                table.add_column(Column::Derived(power));
+            },
+            "a degree is 26",
+        ),
         (|p| p.tables[0].row_bits = 2, "expected at least 3"),
         (|p| p.tables[0].row_bits = u32::MAX, "row_bits is"),
         (
