@@ -42,6 +42,8 @@ const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// New queries are refused beyond this. With a longer queue, a buyer's answers would be overtaken by
 /// those at the next release point and be proved again.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(600);
+/// A piece that costs more, and over a third of its query, is divided among all its holders.
+const MIN_SPLIT_TIME: Duration = Duration::from_millis(700);
 const MIN_PIECE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The CPU time of verifying a piece.
 const CHECK_TIME: Duration = Duration::from_millis(10);
@@ -202,7 +204,15 @@ impl QueryService {
         Ok((pieces, cpu_time))
     }
 
-    /// Obtains a group as one piece, or as one piece per segment if no node can prove all of it.
+    /// Returns whether a piece is too large for one node, or would keep its query on few nodes.
+    fn needs_split(&self, task: &PieceTask) -> Result<bool, RpcError> {
+        let cost = task.query.add_query_cost(task.estimate_cost()?);
+        let is_bottleneck = cost.cpu_time > MIN_SPLIT_TIME.max(cost.query_cpu_time / 3);
+        Ok(is_bottleneck || !self.scheduler.fits_memory(cost))
+    }
+
+    /// Obtains a group as one piece, or as one piece per segment if that is faster or if no node can
+    /// prove all of it.
     async fn obtain_group(
         self: &Arc<Self>,
         query: &Arc<AdmittedQuery>,
@@ -211,7 +221,7 @@ impl QueryService {
         let (task, parts) = (&group.task, group.task.piece.split_by_segment());
         let is_indivisible = parts.len() == 1;
         let is_cached = self.checked_pieces.get_value(&task.cache_key).is_some();
-        if is_cached || is_indivisible || self.scheduler.fits_memory(task.estimate_cost()?) {
+        if is_cached || is_indivisible || !self.needs_split(task)? {
             match self.obtain_piece(group).await {
                 Err(error) if error.kind == ErrorKind::Unavailable && !is_indivisible => {}
                 result => return result.map(|piece| vec![piece]),

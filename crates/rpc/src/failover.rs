@@ -9,13 +9,16 @@ use tokio::time::Instant;
 
 use crate::{ErrorKind, Pool, RpcError, messages::chain::GetStatus};
 
-/// How long a node is tried last after it failed, or after a later attempt finished before it.
+/// How long a node is tried last after it failed, or after another answered much faster.
 pub const FAILURE_PENALTY: Duration = Duration::from_secs(15);
 /// How long a node is tried last after it reported an overload, which soon passes.
 pub const OVERLOAD_PENALTY: Duration = Duration::from_secs(1);
 /// How long a node is tried last after its response failed verification.
 pub const FORGERY_PENALTY: Duration = Duration::from_secs(600);
 
+/// A pending attempt is penalized if it has taken this many times as long as the one that succeeded.
+/// Penalties for smaller differences would scatter equal requests over the caches of busy nodes.
+const SLOWNESS_FACTOR: u32 = 2;
 /// A node that fails again soon after a penalty ends gets this many times the previous penalty.
 const PENALTY_GROWTH: u32 = 4;
 /// An attempt that is still pending after this time is accompanied by status probes, which tell a
@@ -178,15 +181,16 @@ impl Failover {
         let mut attempts = FuturesUnordered::new();
         let mut errors: Vec<E> = Vec::new();
         let mut refusing_nodes = Vec::<NodeId>::new();
-        let mut is_pending = Vec::new();
+        // The start of each attempt, until it ends.
+        let mut start_times = Vec::new();
         loop {
-            let index = is_pending.len();
+            let index = start_times.len();
             if let Some(node) = nodes.get(index) {
                 let result = attempt(*node);
                 attempts.push(async move { (index, result.await) });
-                is_pending.push(true);
+                start_times.push(Some(Instant::now()));
             }
-            let untried_count = nodes.len() - is_pending.len();
+            let untried_count = nodes.len() - start_times.len();
             let finished = tokio::select! {
                 finished = attempts.next() => finished,
                 is_late = async { self.wait_for_hedge(nodes[index], hedge_delay).await }, if untried_count > 0 => {
@@ -197,10 +201,13 @@ impl Failover {
             let Some((index, result)) = finished else {
                 return Err(errors);
             };
-            is_pending[index] = false;
+            let latency = start_times[index].take().map(|start| start.elapsed());
             match result {
                 Ok(value) => {
-                    let overtaken = (0..index).filter(|earlier| is_pending[*earlier]);
+                    let overtaken = (0..index).filter(|earlier| {
+                        start_times[*earlier].map(|start| start.elapsed() / SLOWNESS_FACTOR)
+                            > latency
+                    });
                     for node in overtaken
                         .map(|earlier| nodes[earlier])
                         .chain(refusing_nodes)
@@ -286,6 +293,19 @@ mod tests {
             );
             assert_eq!(start.elapsed(), expected_elapsed);
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slightly_slower_node_keeps_its_rank() {
+        let failover = Failover::new(1);
+        let attempt = async |node: NodeId| {
+            let factor = if node.cluster.0 == 0 { 3.0 } else { 1.5 };
+            tokio::time::sleep(HEDGE_DELAY.mul_f64(factor)).await;
+            Ok::<_, RpcError>(node.cluster.0)
+        };
+        let result = failover.call_hedged(list_nodes(), HEDGE_DELAY, attempt);
+        assert_eq!(result.await, Ok(1));
+        assert_eq!(failover.rank_nodes(list_nodes()), list_nodes());
     }
 
     #[tokio::test(start_paused = true)]

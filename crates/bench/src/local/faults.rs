@@ -360,6 +360,8 @@ impl FaultInjector {
         self.active_clusters.insert(step.fault_index, cluster);
         step.apply_to(network, cluster)?;
         if step.ends_fault {
+            let nodes = network.list_cluster_nodes(cluster);
+            (nodes.iter()).try_for_each(|node| remove_snapshot(network, *node))?;
             self.active_clusters.remove(&step.fault_index);
         }
         Ok(format!("cluster {}: {}", cluster.0, step.action))
@@ -393,10 +395,20 @@ impl FaultStep {
                 network.pause_nodes(&nodes);
                 Ok(())
             }
-            Action::Begin(kind @ (FaultKind::Wipe | FaultKind::Rollback)) => {
+            Action::Begin(FaultKind::Wipe) => {
                 network.wipe_nodes(&nodes)?;
-                for directory in directories.iter().filter(|_| kind == FaultKind::Rollback) {
-                    fs::rename(directory.with_extension(SNAPSHOT_EXTENSION), directory)?;
+                network.start_nodes(&nodes)
+            }
+            Action::Begin(FaultKind::Rollback) => {
+                network.kill_nodes(&nodes)?;
+                // The newer data takes the copy's name, and is deleted after the run. Deleting it
+                // now would stall the syncs of all other nodes, which share the disk.
+                for directory in &directories {
+                    let copy = directory.with_extension(SNAPSHOT_EXTENSION);
+                    let temporary = directory.with_extension("replaced");
+                    fs::rename(directory, &temporary)?;
+                    fs::rename(&copy, directory)?;
+                    fs::rename(temporary, copy)?;
                 }
                 network.start_nodes(&nodes)
             }
