@@ -26,18 +26,21 @@ use crate::{
     cache::Waiters,
     messages::{ProvePiece, ProvedPiece},
     partition::{PieceUnits, partition_units},
-    scheduler::JobCost,
+    scheduler::{JobCost, MAX_QUEUE_WAIT},
     service::QueryService,
     worker::PieceTask,
 };
 
-/// A piece is also sent to a second worker after this delay, twice its estimated CPU time, and a
-/// quarter of its query's. Probes detect a stopped worker sooner, and a shorter delay repeats long
-/// pieces under load.
+/// A piece is also sent to a second worker after this delay, twice its estimated CPU time, and half
+/// of its query's. Probes detect a stopped worker sooner, and a shorter delay repeats long pieces
+/// under load.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(900);
+const MAX_QUERY_HEDGE_DELAY: Duration = Duration::from_secs(6);
 /// A client's hedge is deferred until the client has waited for the query's estimated CPU time, and
-/// at most for this long. A busy coordinator always defers it for this long.
-const MAX_HEDGE_DEFERRAL: Duration = Duration::from_secs(3);
+/// for at most this many times as long as it had when it sent the hedge.
+const MAX_DEFERRAL_FACTOR: u32 = 5;
+/// Beyond [`BUSY_QUEUE_DELAY`], every query is expected to take this long.
+const BUSY_LATENCY: Duration = Duration::from_secs(3);
 const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// New queries are refused beyond this. With a longer queue, a buyer's answers would be overtaken by
 /// those at the next release point and be proved again.
@@ -82,12 +85,15 @@ impl QueryService {
         let hedge_start = (call.waited_ms > 0).then(Instant::now);
         let defer_hedge = async |latency: Duration| {
             if let Some(start) = hedge_start {
-                let waited = Duration::from_millis(call.waited_ms.into()) + start.elapsed();
-                tokio::time::sleep(latency.min(MAX_HEDGE_DEFERRAL).saturating_sub(waited)).await;
+                let waited = Duration::from_millis(call.waited_ms.into());
+                let delay = latency
+                    .min(MAX_DEFERRAL_FACTOR * waited)
+                    .saturating_sub(waited);
+                tokio::time::sleep_until((start + delay).into()).await;
             }
         };
         if self.scheduler.measure_queue_delay() > BUSY_QUEUE_DELAY {
-            defer_hedge(MAX_HEDGE_DEFERRAL).await;
+            defer_hedge(BUSY_LATENCY).await;
         }
         let queue_delay = self.scheduler.measure_queue_delay();
         if queue_delay > MAX_QUEUE_DELAY {
@@ -141,7 +147,14 @@ impl QueryService {
                 .into_iter()
                 .map(|group| self.obtain_group(query, group)),
         )
-        .await?
+        .await
+        .map_err(|error| match error.kind {
+            // Workers drop a large scan's queued pieces. Its client must retry, and not give up.
+            ErrorKind::Overloaded if start.elapsed() > MAX_QUEUE_WAIT => {
+                RpcError::unavailable(error)
+            }
+            _ => error,
+        })?
         .concat();
         let obtained = start.elapsed();
         let proved = self.prove_result(query, &pieces).await?;
@@ -262,7 +275,9 @@ impl QueryService {
             // A short piece costs less to prove here than to transfer and verify.
             workers.sort_by_key(|worker| *worker != self.node);
         }
-        let hedge_delay = MIN_HEDGE_DELAY + 2 * cost.cpu_time + cost.query_cpu_time / 4;
+        let hedge_delay = MIN_HEDGE_DELAY
+            + 2 * cost.cpu_time
+            + MAX_QUERY_HEDGE_DELAY.min(cost.query_cpu_time / 2);
         let attempt = |worker| {
             self.clone().request_piece_from(
                 worker,

@@ -24,10 +24,11 @@ const SERIAL_JOB_LIMIT: Duration = Duration::from_millis(400);
 const SHORT_QUERY_LIMIT: Duration = Duration::from_secs(1);
 /// The largest of a query whose pieces may be long jobs.
 const LONG_QUERY_LIMIT: Duration = Duration::from_secs(4);
-/// A job is refused if the work ahead of it would take longer than this on all threads.
+/// A job is refused if other requesters' work ahead of it would take longer than this on all threads.
+/// Its own does not count, or a large scan would be refused on an idle network.
 const MAX_QUEUE_DELAY: Duration = Duration::from_secs(4);
 /// A job is dropped if it has not started after this time, since its requester has moved on.
-const MAX_QUEUE_WAIT: Duration = Duration::from_secs(8);
+pub const MAX_QUEUE_WAIT: Duration = Duration::from_secs(8);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum JobClass {
@@ -77,16 +78,22 @@ struct Shared {
 struct State {
     /// Indexed by [`JobClass`].
     classes: [ClassState; 4],
-    /// The CPU time of each requester's queued and running jobs.
-    backlogs: HashMap<Identity, Duration>,
     next_sequence: u64,
 }
 
 #[derive(Default)]
 struct ClassState {
-    queue: BTreeMap<(Duration, u64), (JobCost, oneshot::Sender<()>)>,
+    queue: BTreeMap<(Duration, u64), QueuedJob>,
+    /// The CPU time of each requester's queued and running jobs.
+    backlogs: HashMap<Identity, Duration>,
     running_count: usize,
     running_bytes: u64,
+}
+
+struct QueuedJob {
+    requester: Identity,
+    cost: JobCost,
+    start_signal: oneshot::Sender<()>,
 }
 
 /// A job's entry in the scheduler, from queueing to completion or cancellation.
@@ -123,7 +130,7 @@ impl JobClass {
 
 /// Under the idle policy a thread runs only on a core that nothing else needs. Unlike a nice value,
 /// it also makes the kernel wake other threads on such cores, and not on each other's.
-fn lower_thread_priority(niceness: Option<i32>) {
+pub fn lower_thread_priority(niceness: Option<i32>) {
     #[cfg(target_os = "linux")]
     if niceness.is_none() {
         use thread_priority::{NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy};
@@ -155,7 +162,7 @@ impl Scheduler {
     pub fn measure_queue_delay(&self) -> Duration {
         let state = self.0.state.lock();
         let jobs = state.classes[JobClass::Short as usize].queue.iter();
-        let due_times = jobs.map(|((deadline, _), (cost, _))| *deadline + cost.query_age);
+        let due_times = jobs.map(|((deadline, _), job)| *deadline + job.cost.query_age);
         (due_times.min()).map_or(Duration::ZERO, |time| {
             self.0.origin.elapsed().saturating_sub(time)
         })
@@ -204,17 +211,19 @@ impl Scheduler {
             ..cost
         };
         let mut state = self.0.state.lock();
-        let backlog = state.backlogs.get(&requester).copied().unwrap_or_default() + cost.cpu_time;
+        let sequence = state.next_sequence;
+        state.next_sequence += 1;
+        let ClassState {
+            queue, backlogs, ..
+        } = &mut state.classes[class as usize];
+        let backlog = backlogs.get(&requester).copied().unwrap_or_default() + cost.cpu_time;
         let thread_count = self.0.thread_count as u32;
-        let delay = backlog.max(cost.query_cpu_time) / thread_count;
-        let deadline = (self.0.origin.elapsed() + delay).saturating_sub(cost.query_age);
-        let queue_key = (deadline, state.next_sequence);
-        let queue = &mut state.classes[class as usize].queue;
-        let delay = queue
-            .range(..queue_key)
-            .map(|(_, (cost, _))| cost.cpu_time)
-            .sum::<Duration>()
-            / thread_count;
+        let slack = backlog.max(cost.query_cpu_time) / thread_count;
+        let deadline = (self.0.origin.elapsed() + slack).saturating_sub(cost.query_age);
+        let queue_key = (deadline, sequence);
+        let earlier_jobs = queue.range(..queue_key).map(|(_, job)| job);
+        let other_jobs = earlier_jobs.filter(|job| job.requester != requester);
+        let delay = other_jobs.map(|job| job.cost.cpu_time).sum::<Duration>() / thread_count;
         if delay > MAX_QUEUE_DELAY {
             return Err(RpcError::overloaded(format!(
                 "the node has {} ms of proving queued, and accepts up to {} ms",
@@ -222,10 +231,16 @@ impl Scheduler {
                 MAX_QUEUE_DELAY.as_millis()
             )));
         }
-        let (sender, receiver) = oneshot::channel();
-        queue.insert(queue_key, (cost, sender));
-        state.next_sequence += 1;
-        state.backlogs.insert(requester, backlog);
+        let (start_signal, receiver) = oneshot::channel();
+        queue.insert(
+            queue_key,
+            QueuedJob {
+                requester,
+                cost,
+                start_signal,
+            },
+        );
+        backlogs.insert(requester, backlog);
         self.0.start_jobs(&mut state, class);
         Ok((
             Ticket {
@@ -244,12 +259,12 @@ impl Shared {
     fn classify_job(cost: JobCost) -> JobClass {
         if cost.is_short() {
             JobClass::Short
+        } else if cost.cpu_time > SHORT_JOB_LIMIT && cost.query_cpu_time > LONG_QUERY_LIMIT {
+            JobClass::Wide
         } else if cost.cpu_time <= SERIAL_JOB_LIMIT {
             JobClass::Medium
-        } else if cost.query_cpu_time <= LONG_QUERY_LIMIT {
-            JobClass::Long
         } else {
-            JobClass::Wide
+            JobClass::Long
         }
     }
 
@@ -264,14 +279,14 @@ impl Shared {
             &mut state.classes[class as usize],
         );
         while let Some(next) = class.queue.first_entry() {
-            let running_bytes = class.running_bytes + next.get().0.memory_bytes;
+            let running_bytes = class.running_bytes + next.get().cost.memory_bytes;
             let is_over_budget = class.running_count > 0 && running_bytes > memory_limit;
             if class.running_count >= max_running || is_over_budget {
                 break;
             }
             (class.running_count, class.running_bytes) = (class.running_count + 1, running_bytes);
             // If the receiver is gone, its ticket is being dropped and releases these resources.
-            let _ = next.remove().1.send(());
+            let _ = next.remove().start_signal.send(());
         }
     }
 }
@@ -320,12 +335,12 @@ impl Drop for Ticket {
             class.running_count -= 1;
             class.running_bytes -= self.cost.memory_bytes;
         }
-        if let Some(backlog) = state
+        if let Some(backlog) = class
             .backlogs
             .remove(&self.requester)
             .filter(|backlog| *backlog > self.cost.cpu_time)
         {
-            state
+            class
                 .backlogs
                 .insert(self.requester, backlog - self.cost.cpu_time);
         }
@@ -383,13 +398,13 @@ mod tests {
     }
 
     #[test]
-    fn a_full_queue_refuses_until_jobs_are_cancelled() {
+    fn a_full_queue_refuses_other_requesters_until_jobs_are_cancelled() {
         let scheduler = Scheduler::new(1, 400);
-        let jobs = Vec::from_iter((0..4).map(|_| enqueue(&scheduler, 1, 3.0, 0).unwrap()));
-        let refusal = enqueue(&scheduler, 1, 3.0, 0).err().unwrap();
+        let jobs = Vec::from_iter((0..5).map(|_| enqueue(&scheduler, 1, 1.5, 0).unwrap()));
+        let refusal = enqueue(&scheduler, 2, 9.0, 0).err().unwrap();
         assert_eq!(refusal.kind, tallyhouse_rpc::ErrorKind::Overloaded);
         drop(jobs);
         assert!(enqueue(&scheduler, 1, 3.0, 0).unwrap().1.try_recv().is_ok());
-        assert!(scheduler.0.state.lock().backlogs.is_empty());
+        assert!((scheduler.0.state.lock().classes.iter()).all(|class| class.backlogs.is_empty()));
     }
 }
