@@ -25,7 +25,7 @@ use crate::{
     assignment::{AssignedPiece, assign_pieces},
     cache::Waiters,
     messages::{ProvePiece, ProvedPiece},
-    partition::{PieceUnits, partition_units},
+    partition::partition_units,
     scheduler::{JobCost, MAX_QUEUE_WAIT},
     service::QueryService,
     worker::PieceTask,
@@ -45,8 +45,6 @@ const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(50);
 /// New queries are refused beyond this. With a longer queue, a buyer's answers would be overtaken by
 /// those at the next release point and be proved again.
 const MAX_QUEUE_DELAY: Duration = Duration::from_millis(600);
-/// A piece that costs more, and over a third of its query, is divided among all its holders.
-const MIN_SPLIT_TIME: Duration = Duration::from_millis(700);
 const MIN_PIECE_TIMEOUT: Duration = Duration::from_secs(10);
 /// The CPU time of verifying a piece.
 const CHECK_TIME: Duration = Duration::from_millis(10);
@@ -200,45 +198,16 @@ impl QueryService {
         })
     }
 
-    /// Returns the pieces' assignment, and the CPU time of those that are not cached. It compiles
-    /// circuits, so it must not run on an I/O thread.
-    fn plan_pieces(
-        &self,
-        query: &Arc<AdmittedQuery>,
-        groups: Vec<PieceUnits>,
-    ) -> Result<(Vec<AssignedPiece>, Duration), RpcError> {
-        let (pieces, mut cpu_time) = (assign_pieces(query, groups)?, Duration::ZERO);
-        for AssignedPiece { task, .. } in &pieces {
-            if self.checked_pieces.get_value(&task.cache_key).is_none() {
-                cpu_time += task.estimate_cost()?.cpu_time;
-            }
-        }
-        _ = query.cpu_time.set(cpu_time);
-        Ok((pieces, cpu_time))
-    }
-
-    /// Returns whether a piece is too large for one node, or would keep its query on few nodes.
-    fn needs_split(&self, task: &PieceTask) -> Result<bool, RpcError> {
-        let cost = task.query.add_query_cost(task.estimate_cost()?);
-        let is_bottleneck = cost.cpu_time > MIN_SPLIT_TIME.max(cost.query_cpu_time / 3);
-        Ok(is_bottleneck || !self.scheduler.fits_memory(cost))
-    }
-
-    /// Obtains a group as one piece, or as one piece per segment if that is faster or if no node can
-    /// prove all of it.
+    /// Obtains a group as one piece, or as one piece per segment if no node can prove all of it.
     async fn obtain_group(
         self: &Arc<Self>,
         query: &Arc<AdmittedQuery>,
         group: AssignedPiece,
     ) -> Result<Vec<ObtainedPiece>, RpcError> {
-        let (task, parts) = (&group.task, group.task.piece.split_by_segment());
-        let is_indivisible = parts.len() == 1;
-        let is_cached = self.checked_pieces.get_value(&task.cache_key).is_some();
-        if is_cached || is_indivisible || !self.needs_split(task)? {
-            match self.obtain_piece(group).await {
-                Err(error) if error.kind == ErrorKind::Unavailable && !is_indivisible => {}
-                result => return result.map(|piece| vec![piece]),
-            }
+        let parts = group.task.piece.split_by_segment();
+        match self.obtain_piece(group).await {
+            Err(error) if error.kind == ErrorKind::Unavailable && parts.len() > 1 => {}
+            result => return result.map(|piece| vec![piece]),
         }
         query.check_header_age(&self.chain)?;
         let parts = assign_pieces(query, parts)?;

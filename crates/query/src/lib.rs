@@ -1,7 +1,7 @@
 //! Query coordination and piece proving.
 //!
 //! A client sends a signed plan to a coordinator. The coordinator checks the grant (`admission`),
-//! cuts the table's units into pieces (`partition`), has each proved by a node that holds its rows
+//! cuts the table's units into pieces (`partition`, `planning`), has each proved by a node that holds its rows
 //! (`worker`) from the cheapest views (`sources`), and proves their merge (`coordinator`). All proving is queued by `scheduler`.
 
 mod admission;
@@ -16,6 +16,7 @@ pub mod messages;
 mod metrics;
 mod misbehavior;
 mod partition;
+mod planning;
 mod scheduler;
 mod service;
 mod slots;
