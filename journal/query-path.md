@@ -29,3 +29,50 @@ Holding every newer answer until older queries finish would put a buyer's fast q
 ## Hedging
 
 The first version hedged at a fixed 900 ms. On an overloaded 4-node network, 198 queries became 513 coordinator requests. The delay now doubles. That alone would make a stopped node more expensive, so a pending attempt is probed with a status call, which detects one in 250 ms.
+
+## The overload at setup S
+
+**Problem.** The run that followed a load had a p99 of 2.7 s. Two runs after a restart timed out 15% and 7% of their queries, from the burst on.
+
+**Method.** `perf record -a` over all 50 nodes and the driver, by thread name, and the nodes' debug logs joined to the history, which gives each query's pieces with their workers and times. The machine was shared: compilers and tests took 7 to 15 of the 32 cores in every run, and slowed the rest through shared caches and sibling threads. Each figure is from one run of 60 s. Core-seconds are comparable between runs; the latencies of wide scans are pessimistic.
+
+### Causes
+
+| Suspect | Finding |
+|---|---|
+| The restart | **A cause.** The first touch of a page costs 3 s per GiB here, and 0.13 s if the guest freed it a moment ago: the host takes free pages back within seconds. After a load the nodes still held their memory. Page zeroing was 2.5 of 16.6 cores, and a third of a long proof |
+| Hedges | **The amplifier.** Without any fault or burst, a query slower than 5 s reached all four coordinators, each of which proved the tail, and up to three workers proved each run. 1,983 queries became 3,061 requests and 5,933 piece proofs. Nothing stopped when the client left |
+| The seed | **A cause.** Seed 77 has about twice the raw scans of seed 78: 625 against 141 million rows in long pieces of whole-table queries, hedges included |
+| The burst | The trigger. At the mean rate the system took 16.6 cores, of which about 3.5 do not depend on queries |
+| The rollback | Minor. The nodes serve again after 5 s and download 7 MB. It takes away one of four coordinators, and their memory is cold |
+| One session per node under `sched_autogroup` | Wrong guess. Local nodes share a session, so nice values count across them |
+| Compiling a circuit for each estimate | Wrong guess. The circuit crates are about 3% of the samples on I/O threads, under 0.1 cores |
+
+### Steps
+
+Seed 77, the hot cluster rolled back in the burst. A build and a run took five minutes, so changes were measured in groups. The last column has what only one change can explain.
+
+| Step | Missed | p50 | p90 | Published p99 | Core-s per answer | Own effects |
+|---|---|---|---|---|---|---|
+| Start | 43% | 6.9 s | miss | miss | 1.21 | |
+| Resident memory; cancellation; deferred hedges; a class for wide scans; typed gathers | 1.7% | 470 ms | 4.4 s | 9.2 s | 0.69 | Page zeroing in proofs: 2.4 to 0.8 cores. Gathers: over 0.5 to about 0.15. Piece proofs: 5,933 to 4,007 |
+| Queue order by the query's arrival; `SCHED_IDLE`; the newest run on all its holders; selectivity from the number of codes | 0.6% | 173 ms | 604 ms | 1.5 s | 0.59 | The newest run's holders: 319, 151, 73 s of proving to 128, 126, 115. Includes decimal digits, a cheaper `MAX`, a fresh table and a higher priority against the other programs |
+| A dominant run is split; penalties only for much slower nodes | 0.45% | 138 ms | 338 ms | 478 ms | 0.56 | Includes a faster point addition, and a rollback that no longer deletes files during the run |
+
+The last build had a p99 of 1.3 s and no miss with seed 78, at 0.43 core-seconds.
+
+- **Memory.** The old pool kept whole mappings and matched them by size, so it held more than it used and evicted what it needed. Buffers now come from the lowest free range of one arena. `mimalloc` returned every block above 32 MiB at once, whatever its purge delay, and moved growing vectors to fresh mappings. The cost: a node's resident memory no longer falls after a scan, and its peak rose from 2.6 GB to 2.9-4.7 GB of 6.
+- **Nice values were not enough.** With 18 short proofs runnable at nice 3 and wide scans at nice 14, the short ones got 8.6 cores. The likely reason is that the kernel finds no idle core when a thread wakes, and puts it beside another short one. It treats a core that runs only `SCHED_IDLE` threads as idle. The cost: any other busy program starves wide scans, as the compilers did in these runs.
+- **Three queues per query.** The tail, the checks and the final step each waited behind newer queries: 4 s for 130 ms of work.
+- **Avoiding the stream candidates' clusters** suits 60 clusters. With three holders it sent the newest run, which every query reads, to one node.
+- **Penalties scattered the caches.** An honest worker that lost a race was ranked last by one coordinator and not by the others, so three coordinators sent one piece to three workers.
+- **A queue limit refused a lone large scan**, whose own pieces exceeded it. Only other requesters' work counts now.
+- **Disk stalls look like consensus faults.** Gaps of 3.6 s between headers, and answers delivered 1.2 s after their proof, came from `fsync` on the one shared disk, with up to 81 processes blocked.
+
+### A piece per node, per segment or per cluster
+
+| Option | Result |
+|---|---|
+| One piece per run, on one node | The default: 7 pieces and 206 KB for a whole-table scan. A scan of 30 or 90 days lies in one run, and took 1.7 to 2.8 s on one node's six threads |
+| One piece per segment, on all holders | Each costs about 25 ms more to prove and check, and a sparse result makes the final step grow with their number: 2.7 s for 26 pieces of port by origin. Used for a run that dominates its query. The p90 of windowed ad hoc queries fell from 2.15 to 1.55 s, with the other changes of the last step |
+| One piece per cluster, its nodes in lockstep | **Not built.** It needs a distributed sumcheck and opening. At S a cluster holds 1.8 runs on average, so it would at best halve the pieces of the widest 15% of queries, for a network round trip in every sumcheck round |
