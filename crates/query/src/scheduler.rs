@@ -170,7 +170,12 @@ impl Scheduler {
 
     /// Returns the estimated CPU time of all queued and running jobs.
     pub fn measure_backlog(&self) -> Duration {
-        self.0.state.lock().backlogs.values().sum()
+        let state = self.0.state.lock();
+        state
+            .classes
+            .iter()
+            .flat_map(|class| class.backlogs.values())
+            .sum()
     }
 
     /// Queues `job`, and returns its result. Dropping the future cancels a job that has not started.
