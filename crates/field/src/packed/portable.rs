@@ -4,7 +4,16 @@ use std::array::from_fn;
 use std::sync::LazyLock;
 
 use super::{LANE_COUNT, Packed, sealed};
-use crate::{Challenge, Field, Scalar};
+use crate::{Challenge, Field, Scalar, ScalarExt};
+
+const MODULUS: [u64; 4] = [
+    0xffff_ffff_0000_0001,
+    0x53bd_a402_fffe_5bfe,
+    0x3339_d808_09a1_d805,
+    0x73ed_a753_299d_7d48,
+];
+/// `-1 / p` modulo 2^64.
+const NEGATED_INVERSE: u64 = 0xffff_fffe_ffff_ffff;
 
 #[derive(Clone, Copy)]
 pub(super) struct Portable([Scalar; LANE_COUNT]);
@@ -13,7 +22,8 @@ impl sealed::PlainData for Portable {}
 
 impl Packed for Portable {
     type ProductSum = Self;
-    type SmallSum = Self;
+    /// For each lane, an integer sum of Montgomery forms. It stays below 2^317.
+    type SmallSum = [[u64; 5]; LANE_COUNT];
 
     fn vectorize<T>(body: impl FnOnce() -> T) -> T {
         body()
@@ -81,21 +91,25 @@ impl Packed for Portable {
     }
 
     fn get_small_scale() -> Scalar {
-        static SCALE: LazyLock<Scalar> = LazyLock::new(|| Scalar::ONE.shl(256));
+        static SCALE: LazyLock<Scalar> = LazyLock::new(|| Scalar::ONE.shl(64));
         *SCALE
     }
 
-    fn new_small_sum(factor: &Self) -> Self {
-        factor.mul(&Self::broadcast(embed_integer(1)))
+    fn new_small_sum(factor: &Self) -> Self::SmallSum {
+        factor.0.map(|value| {
+            let [a, b, c, d] = value.to_montgomery_words();
+            [a, b, c, d, 0]
+        })
     }
 
-    fn add_small_product(sum: &mut Self, factor: &Self, integers: &[u64; LANE_COUNT]) {
-        let integers = Self(from_fn(|lane| embed_integer(integers[lane])));
-        Self::add_product(sum, factor, &integers);
+    fn add_small_product(sum: &mut Self::SmallSum, factor: &Self, integers: &[u64; LANE_COUNT]) {
+        for (sum, (factor, integer)) in sum.iter_mut().zip(factor.0.iter().zip(integers)) {
+            add_multiple(sum, &factor.to_montgomery_words(), *integer);
+        }
     }
 
-    fn reduce_small_sums<const N: usize>(sums: [&Self; N]) -> [Self; N] {
-        sums.map(|sum| *sum)
+    fn reduce_small_sums<const N: usize>(sums: [&Self::SmallSum; N]) -> [Self; N] {
+        sums.map(|sum| Self(sum.map(divide_by_word)))
     }
 }
 
@@ -110,8 +124,27 @@ impl Portable {
     }
 }
 
-/// Returns `integer / 2^256`, whose Montgomery form is `integer` itself.
-fn embed_integer(integer: u64) -> Scalar {
-    let words = [integer, 0, 0, 0];
+/// Adds `factor * words` to `sum`, modulo 2^320.
+#[inline]
+fn add_multiple(sum: &mut [u64; 5], words: &[u64; 4], factor: u64) {
+    let mut carry = 0;
+    for (sum, word) in sum.iter_mut().zip(words) {
+        (*sum, carry) = word.carrying_mul_add(factor, *sum, carry);
+    }
+    sum[4] = sum[4].wrapping_add(carry);
+}
+
+/// Returns the element whose Montgomery form is `sum / 2^64`: one step of Montgomery reduction.
+#[inline]
+fn divide_by_word(mut sum: [u64; 5]) -> Scalar {
+    let digit = sum[0].wrapping_mul(NEGATED_INVERSE);
+    add_multiple(&mut sum, &MODULUS, digit);
+    // The quotient is below 2^253 + p, so one subtraction reduces it.
+    let [_, words @ ..] = sum;
+    let (mut difference, mut borrow) = (words, false);
+    for (word, modulus) in difference.iter_mut().zip(MODULUS) {
+        (*word, borrow) = word.borrowing_sub(modulus, borrow);
+    }
+    let words = if borrow { words } else { difference };
     blst::blst_fr { l: words }.into()
 }
