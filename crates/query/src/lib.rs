@@ -2,7 +2,7 @@
 //!
 //! A client sends a signed plan to a coordinator. The coordinator checks the grant (`admission`),
 //! cuts the table's units into pieces (`partition`, `planning`), has each proved by a node that holds its rows
-//! (`worker`) from the cheapest views (`sources`), and proves their merge (`coordinator`). All proving is queued by `scheduler`.
+//! (`dispatch`, `worker`) from the cheapest views (`sources`), and proves their merge (`coordinator`). All proving is queued by `scheduler`.
 
 mod admission;
 mod assignment;
@@ -11,6 +11,7 @@ mod billing;
 mod cache;
 mod coordinator;
 mod credit_account;
+mod dispatch;
 mod memory;
 pub mod messages;
 mod metrics;

@@ -9,9 +9,9 @@ use std::{
 use tallyhouse_field::pool;
 use tallyhouse_storage::Store;
 
-use crate::scheduler::lower_thread_priority;
-
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
+/// The thread takes the store's lock and the kernel's mapping lock, so it must not starve.
+const NICENESS: i32 = 10;
 /// A scan of all that a node stores needs about this many bytes of the arena for each stored byte,
 /// and half as many of the heap.
 const ARENA_BYTES_PER_STORED_BYTE: usize = 3;
@@ -29,7 +29,7 @@ pub(crate) fn start_prefaulting(store: &Arc<Store>, arena_bytes: usize) -> std::
 }
 
 fn follow_store(store: &Weak<Store>, arena_bytes: usize) {
-    lower_thread_priority(None);
+    _ = rustix::process::nice(NICENESS);
     let mut resident_bytes = 0;
     while let Some(objects) = store.upgrade().map(|store| store.list_objects()) {
         let stored_bytes: u64 = objects.iter().map(|(_, object)| object.byte_count).sum();

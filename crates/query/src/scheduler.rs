@@ -130,7 +130,7 @@ impl JobClass {
 
 /// Under the idle policy a thread runs only on a core that nothing else needs. Unlike a nice value,
 /// it also makes the kernel wake other threads on such cores, and not on each other's.
-pub fn lower_thread_priority(niceness: Option<i32>) {
+fn lower_thread_priority(niceness: Option<i32>) {
     #[cfg(target_os = "linux")]
     if niceness.is_none() {
         use thread_priority::{NormalThreadSchedulePolicy, ThreadPriority, ThreadSchedulePolicy};

@@ -11,13 +11,8 @@ use tallyhouse_rpc::{
 use tallyhouse_storage::Store;
 
 use crate::{
-    billing::Billing,
-    cache::ProofCache,
-    coordinator::{CheckedPiece, ProvedResult},
-    memory::start_prefaulting,
-    messages::ProvedPiece,
-    metrics::Metrics,
-    scheduler::Scheduler,
+    billing::Billing, cache::ProofCache, coordinator::ProvedResult, dispatch::CheckedPiece,
+    memory::start_prefaulting, messages::ProvedPiece, metrics::Metrics, scheduler::Scheduler,
     slots::QuerySlots,
 };
 
