@@ -9,11 +9,11 @@ use tokio::time::Instant;
 
 use crate::{
     ClientError, Profile, QueryResponse, Response, Session,
+    caches::QueryCaches,
     delivery::DeliveryGate,
     listing::Listing,
     price_limit::PriceLimit,
     query::{Attempt, RemoteCatalog},
-    remote::QueryCaches,
     wallet::Wallet,
     write::WriterCache,
 };

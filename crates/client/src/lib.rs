@@ -1,5 +1,6 @@
 //! The verifying client.
 
+mod caches;
 mod catalog;
 mod charge;
 mod client;

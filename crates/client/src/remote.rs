@@ -3,12 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use moka::sync::Cache;
-use tallyhouse_circuit::VerifiedPiece;
-use tallyhouse_commit::VerifierKey;
-use tallyhouse_ledger::{Header, LaneId, Operation, StateProof, StateQuery, TableId, TableName};
+use tallyhouse_ledger::{LaneId, Operation, StateProof, StateQuery, TableName};
 use tallyhouse_plan::QueryPlan;
-use tallyhouse_primitives::{Digest, NodeId, codec};
+use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{
     AttemptError, ErrorKind as RpcErrorKind,
     messages::{
@@ -16,8 +13,8 @@ use tallyhouse_rpc::{
         state::HeaderChoice,
     },
 };
-use tallyhouse_sql::{PlanOutput, Query};
-use tallyhouse_verifier::{CompiledQuery, KnownPieces, PieceCache, check_freshness};
+use tallyhouse_sql::Query;
+use tallyhouse_verifier::check_freshness;
 use tokio::{
     sync::{Mutex, RwLock},
     time::Instant,
@@ -25,6 +22,7 @@ use tokio::{
 
 use crate::{
     Client, ClientError, ErrorKind, Session, TableSnapshot,
+    caches::{PlanRequest, QueryCaches},
     catalog::{AnswerSource, PlanAnswer, compile_query, compute_plan_id},
     charge::Charge,
     delivery::Delivery,
@@ -42,97 +40,11 @@ const COORDINATOR_HEDGE_DELAY: Duration = Duration::from_millis(700);
 /// A statement is retried on overloaded coordinators for its timeout divided by this. Retries until
 /// the timeout would only move the coordinators' queues into the clients.
 const OVERLOAD_TIMEOUT_DIVISOR: u32 = 10;
-/// Repair replaces a coordinator after 30 s of failed audits, so a cached list misses at most one
-/// round of replacements.
-const COORDINATOR_LIST_LIFETIME: Duration = Duration::from_secs(30);
 /// No key is requested for an answer that would be stale after this time.
 const DELIVERY_MARGIN: Duration = Duration::from_millis(500);
 const KEY_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// PostgreSQL's serialization failure. The statement is repeated at once, at a newer header.
 pub(crate) const OVERTAKEN_SQLSTATE: &str = "40001";
-const MAX_CACHED_PIECES: u64 = 1_024;
-const MAX_CACHED_TABLES: u64 = 1_024;
-const RELEASE_TABLE_TIMEOUT: Duration = Duration::from_secs(3_600);
-const MAX_KNOWN_PIECE_BYTES: u64 = 16 << 20;
-const MAX_CACHED_ANSWER_BYTES: u64 = 8 << 20;
-
-/// What a client keeps between queries.
-pub(crate) struct QueryCaches {
-    pub verifier_key: VerifierKey,
-    pieces: Cache<Digest, VerifiedPiece>,
-    /// The pieces of the last answer to each plan, and that answer's size in bytes.
-    known_pieces: Cache<Digest, (Arc<KnownPieces>, u32)>,
-    /// Free answers by plan and table version, such as the rows of a joined table.
-    answers: Cache<(Digest, Digest), (Arc<PlanOutput>, Bytes)>,
-    /// The candidates of each table's first stream lane, from a verified state.
-    coordinators: Cache<TableId, Vec<NodeId>>,
-    /// The tables that have begun a query under an aggregate grant, which needs a release point.
-    release_tables: Cache<TableName, ()>,
-}
-
-impl QueryCaches {
-    pub fn new(verifier_key: VerifierKey) -> Self {
-        let answers = Cache::builder().max_capacity(MAX_CACHED_ANSWER_BYTES);
-        Self {
-            verifier_key,
-            pieces: Cache::new(MAX_CACHED_PIECES),
-            known_pieces: (Cache::builder().max_capacity(MAX_KNOWN_PIECE_BYTES))
-                .weigher(|_, (_, byte_count)| *byte_count)
-                .build(),
-            answers: answers
-                .weigher(|_, (_, encoded): &(_, Bytes)| {
-                    encoded.len().try_into().unwrap_or(u32::MAX)
-                })
-                .build(),
-            coordinators: (Cache::builder().max_capacity(MAX_CACHED_TABLES))
-                .time_to_live(COORDINATOR_LIST_LIFETIME)
-                .build(),
-            release_tables: Cache::builder().time_to_idle(RELEASE_TABLE_TIMEOUT).build(),
-        }
-    }
-}
-
-/// One plan of a statement, with what its replies are verified against.
-struct PlanRequest {
-    query: CompiledQuery,
-    plan_id: Digest,
-    known_pieces: Arc<KnownPieces>,
-}
-
-impl QueryCaches {
-    /// Restores the pieces that `reply` omits, verifies the answer, and keeps its pieces.
-    fn verify_reply(
-        &self,
-        header: &Header,
-        request: &PlanRequest,
-        reply: &[u8],
-    ) -> Result<PlanAnswer, ClientError> {
-        let start = Instant::now();
-        let restored = request.known_pieces.restore_answer(reply);
-        let restored = restored.map_err(ClientError::verification)?;
-        let encoded = codec::encode(&restored).into();
-        let answer = PlanAnswer::verify(&self.verifier_key, header, &request.query, encoded, self)?;
-        let byte_count = answer.encoded.len().try_into().unwrap_or(u32::MAX);
-        let pieces = Arc::new(KnownPieces::new(restored.pieces));
-        self.known_pieces
-            .insert(request.plan_id, (pieces, byte_count));
-        Ok(PlanAnswer {
-            received_bytes: reply.len(),
-            verify_time: start.elapsed(),
-            ..answer
-        })
-    }
-}
-
-impl PieceCache for QueryCaches {
-    fn get_piece(&self, key: &Digest) -> Option<VerifiedPiece> {
-        self.pieces.get(key)
-    }
-
-    fn insert_piece(&self, key: Digest, piece: VerifiedPiece) {
-        self.pieces.insert(key, piece);
-    }
-}
 
 enum Reply {
     Verified(PlanAnswer),
@@ -292,7 +204,7 @@ impl<'a> RemoteSource<'a> {
         let query = Arc::new(PlanRequest {
             query: compile_query(self.session.genesis(), table, plan)?,
             plan_id,
-            known_pieces: self.caches.known_pieces.get(&plan_id).unwrap_or_default().0,
+            known_pieces: self.caches.get_known_pieces(plan_id),
         });
         let mut coordinators = self.rank_coordinators(table, plan_id).await?;
         if let Some(terms) = table.get_aggregate_terms() {

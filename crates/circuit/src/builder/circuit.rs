@@ -15,7 +15,9 @@ use super::Role;
 use crate::CircuitError;
 
 /// A witness is committed as blocks if it has at least this many, and values of at most these bits.
-const BLOCK_WITNESS_SIZES: [(usize, u32); 2] = [(4, 2), (32, 16)];
+/// Wide values slow a piece by 10 to 25%, which only pays in the many pieces of a long scan. See
+/// `journal/fixed-costs.md`.
+const BLOCK_WITNESS_SIZES: [(usize, u32); 2] = [(4, 2), (96, 16)];
 
 #[derive(Debug, Default)]
 pub(crate) struct Circuit {

@@ -12,6 +12,8 @@ pub struct GeometryArguments {
     small_geometry: bool,
     /// log2 of the rows in a page. Smaller pages make short queries cheaper, and ingest and the
     /// answers over long ranges larger
+    // 11 cuts the proving of published queries by a fifth. It is not the default, because views
+    // then exceed a fifth of the table's size. See journal/fixed-costs.md.
     #[arg(long, conflicts_with = "small_geometry", default_value_t = Geometry::DEFAULT.page_bits, value_parser = clap::value_parser!(u8).range(10..=14))]
     page_bits: u8,
 }

@@ -1,0 +1,106 @@
+//! What a client keeps from earlier answers, and the verification of a reply with it.
+
+use std::{
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use bytes::Bytes;
+use moka::sync::Cache;
+use tallyhouse_circuit::VerifiedPiece;
+use tallyhouse_commit::VerifierKey;
+use tallyhouse_ledger::{Header, TableId, TableName};
+use tallyhouse_primitives::{Digest, NodeId, codec};
+use tallyhouse_sql::PlanOutput;
+use tallyhouse_verifier::{CompiledQuery, KnownPieces, PieceCache};
+
+use crate::{ClientError, catalog::PlanAnswer};
+
+/// Repair replaces a coordinator after 30 s of failed audits, so a cached list misses at most one
+/// round of replacements.
+const COORDINATOR_LIST_LIFETIME: Duration = Duration::from_secs(30);
+const MAX_CACHED_PIECES: u64 = 1_024;
+const MAX_CACHED_TABLES: u64 = 1_024;
+const RELEASE_TABLE_TIMEOUT: Duration = Duration::from_secs(3_600);
+const MAX_KNOWN_PIECE_BYTES: u64 = 16 << 20;
+const MAX_CACHED_ANSWER_BYTES: u64 = 8 << 20;
+
+/// One plan of a statement, with what its replies are verified against.
+pub(crate) struct PlanRequest {
+    pub query: CompiledQuery,
+    pub plan_id: Digest,
+    pub known_pieces: Arc<KnownPieces>,
+}
+
+/// What a client keeps between queries.
+pub(crate) struct QueryCaches {
+    verifier_key: VerifierKey,
+    pieces: Cache<Digest, VerifiedPiece>,
+    /// The pieces of the last answer to each plan, and that answer's size in bytes.
+    known_pieces: Cache<Digest, (Arc<KnownPieces>, u32)>,
+    /// Free answers by plan and table version, such as the rows of a joined table.
+    pub answers: Cache<(Digest, Digest), (Arc<PlanOutput>, Bytes)>,
+    /// The candidates of each table's first stream lane, from a verified state.
+    pub coordinators: Cache<TableId, Vec<NodeId>>,
+    /// The tables that have begun a query under an aggregate grant, which needs a release point.
+    pub release_tables: Cache<TableName, ()>,
+}
+
+impl QueryCaches {
+    pub fn new(verifier_key: VerifierKey) -> Self {
+        let answers = Cache::builder().max_capacity(MAX_CACHED_ANSWER_BYTES);
+        Self {
+            verifier_key,
+            pieces: Cache::new(MAX_CACHED_PIECES),
+            known_pieces: (Cache::builder().max_capacity(MAX_KNOWN_PIECE_BYTES))
+                .weigher(|_, (_, byte_count)| *byte_count)
+                .build(),
+            answers: answers
+                .weigher(|_, (_, encoded): &(_, Bytes)| {
+                    encoded.len().try_into().unwrap_or(u32::MAX)
+                })
+                .build(),
+            coordinators: (Cache::builder().max_capacity(MAX_CACHED_TABLES))
+                .time_to_live(COORDINATOR_LIST_LIFETIME)
+                .build(),
+            release_tables: Cache::builder().time_to_idle(RELEASE_TABLE_TIMEOUT).build(),
+        }
+    }
+
+    pub fn get_known_pieces(&self, plan_id: Digest) -> Arc<KnownPieces> {
+        self.known_pieces.get(&plan_id).unwrap_or_default().0
+    }
+
+    /// Restores the pieces that `reply` omits, verifies the answer, and keeps its pieces.
+    pub fn verify_reply(
+        &self,
+        header: &Header,
+        request: &PlanRequest,
+        reply: &[u8],
+    ) -> Result<PlanAnswer, ClientError> {
+        let start = Instant::now();
+        let restored = request.known_pieces.restore_answer(reply);
+        let restored = restored.map_err(ClientError::verification)?;
+        let encoded = codec::encode(&restored).into();
+        let answer = PlanAnswer::verify(&self.verifier_key, header, &request.query, encoded, self)?;
+        let byte_count = answer.encoded.len().try_into().unwrap_or(u32::MAX);
+        let pieces = Arc::new(KnownPieces::new(restored.pieces));
+        self.known_pieces
+            .insert(request.plan_id, (pieces, byte_count));
+        Ok(PlanAnswer {
+            received_bytes: reply.len(),
+            verify_time: start.elapsed(),
+            ..answer
+        })
+    }
+}
+
+impl PieceCache for QueryCaches {
+    fn get_piece(&self, key: &Digest) -> Option<VerifiedPiece> {
+        self.pieces.get(key)
+    }
+
+    fn insert_piece(&self, key: Digest, piece: VerifiedPiece) {
+        self.pieces.insert(key, piece);
+    }
+}
