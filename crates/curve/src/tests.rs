@@ -278,7 +278,7 @@ fn packed_miller_loop_is_the_inverse_of_blst() {
 #[test]
 fn joint_msms_match_separate_ones() {
     let mut rng = ChaCha8Rng::seed_from_u64(9);
-    for count in [0, 1, 2, 9, 300, 5000] {
+    for count in [0, 1, 2, 9, 300, 1100, 5000] {
         for points in [
             generate_points(count, &mut rng),
             generate_colliding_points(count, &mut rng),

@@ -7,10 +7,13 @@ use blstrs::{G1Affine, G1Projective};
 use rayon::prelude::*;
 use tallyhouse_primitives::IntSlice;
 
-use super::{Bases, planes::Planes, portable};
+use super::{Bases, Msm, planes::Planes, portable};
 
 /// The rows times windows of one task, which is about 3 ms of work.
 const TASK_TERM_COUNT: usize = 1 << 15;
+
+/// Below this, blst is faster for each vector alone: its additions are cheaper than its public ones.
+const MIN_PORTABLE_ROW_COUNT: usize = 1024;
 
 /// One weight of `bit_count` bits for each base.
 pub(crate) struct Window {
@@ -43,6 +46,10 @@ impl Backend {
     pub fn compute_joint_msms(self, bases: Bases<'_>, vectors: &[IntSlice]) -> Vec<G1Projective> {
         let row_count = vectors.iter().map(|vector| vector.len()).max();
         let points = &bases.points[..row_count.unwrap_or(0).min(bases.count)];
+        if matches!(self, Self::Portable) && points.len() < MIN_PORTABLE_ROW_COUNT {
+            let compute_msm = |x: &IntSlice| portable::compute_msm(&Msm::new(points, *x));
+            return vectors.iter().map(compute_msm).collect();
+        }
         let planes = Planes::new(vectors, points.len());
         let mut ranges = planes.list_windows();
         // The constants multiply the sum of all bases, which is one more bit of the first window.
