@@ -51,6 +51,17 @@ pub fn list_queries() -> Vec<(&'static str, QueryPlan)> {
         argument: Expr::Value(DWELL) * Expr::Value(DWELL),
         ..of_dwell(Sum)
     };
+    let [weight, dwell] = [WEIGHT, DWELL].map(Expr::Value);
+    let moments = [
+        weight.clone(),
+        weight.clone() * weight.clone(),
+        weight * dwell,
+    ]
+    .map(|argument| Aggregate {
+        argument,
+        ..of_dwell(Sum)
+    });
+    let moments = [&moments[..], &totals, std::slice::from_ref(&square)].concat();
     let suppress = |contributors, plan| QueryPlan {
         suppression: Some(Suppression {
             min_group_size: 10,
@@ -82,6 +93,7 @@ pub fn list_queries() -> Vec<(&'static str, QueryPlan)> {
             "variance",
             build_plan(Expr::TRUE, &by_port, &[of_dwell(Sum), square]),
         ),
+        ("correlation", build_plan(Expr::TRUE, &by_port, &moments)),
         (
             "median",
             suppress(None, build_plan(test_equal(PORT, 5), &[], &percentiles)),

@@ -78,7 +78,10 @@ pub(super) fn coarsen_rows<'a>(
         let mut rows = scan.rows.clone();
         rows.keys.truncate(group_key_count);
         for (direction, sample) in &partials.extremes {
-            let bounds = Interval::new(0, 2 * FIRST_NEAR_CODE - 1);
+            let bounds = match coding {
+                Coding::Marks => Interval::BOOLEAN,
+                Coding::Offsets => Interval::new(0, 2 * FIRST_NEAR_CODE - 1),
+            };
             let take_codes = || IntVector::U16(codes.next().unwrap_or_default());
             let code = (rows.table).add_short_witness("code", rows.row_count, bounds, take_codes);
             let (value, digit) = (
