@@ -150,7 +150,7 @@ fn sum_rows<L: Lane>(
     rows: Range<usize>,
     max_count: usize,
 ) -> Option<Totals<L>> {
-    let mut slot_map = SlotMap::new(widths.len(), widths.iter().sum());
+    let mut slot_map = SlotMap::new(widths.len(), widths.iter().sum(), rows.len());
     let (mut totals, mut selected, mut starts) = (Vec::new(), Vec::new(), Vec::new());
     evaluator.try_visit_blocks(rows, |values: &[&[L]]| {
         let (words, weights) = values.split_at(widths.len());

@@ -7,8 +7,9 @@ use hashbrown::HashTable;
 
 use crate::builder::Lane;
 
-/// Keys of up to this many bits index an array.
-const MAX_ARRAY_BITS: u32 = 17;
+/// Keys of up to this many bits index an array, unless it would be far longer than the input.
+const MAX_ARRAY_BITS: u32 = 20;
+const MAX_ARRAY_RATIO: usize = 8;
 const NO_SLOT: u32 = u32::MAX;
 
 /// Gives each distinct key the next *slot*. A key is a fixed number of words.
@@ -34,9 +35,11 @@ fn hash_words<L: Lane>(state: &RandomState, words: impl Iterator<Item = L>) -> u
 
 impl<L: Lane> SlotMap<L> {
     /// `key_bits` is the total width of the words, which are not negative if it is small.
-    pub fn new(word_count: usize, key_bits: u32) -> Self {
+    pub fn new(word_count: usize, key_bits: u32, row_count: usize) -> Self {
         let index = match (word_count, key_bits) {
-            (1, ..=MAX_ARRAY_BITS) => Index::Array(vec![NO_SLOT; 1 << key_bits]),
+            (1, ..=MAX_ARRAY_BITS) if 1 << key_bits <= MAX_ARRAY_RATIO * row_count => {
+                Index::Array(vec![NO_SLOT; 1 << key_bits])
+            }
             _ => Index::Hashed(HashTable::new(), RandomState::default()),
         };
         Self {

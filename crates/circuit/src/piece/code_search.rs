@@ -28,7 +28,7 @@ const CODE_COSTS: [usize; 3] = [0, 2, 4];
 /// The multiples of the radix to which a group's bounds can be rounded.
 const WINDOWS: [i64; 3] = [1, 64, FIRST_NEAR_CODE as i64];
 /// With fewer rows to a cell, distances cost less.
-const MIN_CELL_ROWS: usize = 16;
+const MIN_CELL_ROWS: usize = 8;
 /// The cells of [`Coding::Marks`] are estimated from one run of rows in this many.
 const SAMPLE_RATIO: usize = 16;
 const SAMPLE_RUN_ROWS: usize = 512;
@@ -241,7 +241,7 @@ impl<'a> CodeSearch<'a> {
     /// Estimates the cells of [`Coding::Marks`]. A cell that a sample holds once stands for others
     /// that it misses. Runs start at hashed offsets, so that periodic rows do not bias it.
     fn estimate_mark_cells(&self) -> usize {
-        let mut cells = SlotMap::new(1 + self.extreme_count, u32::MAX);
+        let mut cells = SlotMap::new(1 + self.extreme_count, u32::MAX, 0);
         let mut is_repeated = Vec::new();
         for source in &self.sources {
             let run_rows = SAMPLE_RUN_ROWS
@@ -320,12 +320,12 @@ fn summarize_groups(
     key_bits: u32,
     width: usize,
 ) -> Summaries {
-    let create_summaries = || Summaries {
-        slots: SlotMap::new(word_count, key_bits),
+    let create_summaries = |row_count| Summaries {
+        slots: SlotMap::new(word_count, key_bits, row_count),
         values: Vec::new(),
     };
     let summarize_task = |(source, rows): (&Source, Range<usize>)| {
-        let mut summaries = create_summaries();
+        let mut summaries = create_summaries(rows.len());
         source.visit_rows(rows, |[row, _], words, entries| {
             let group = summaries.get_group(|word| words[word][row], width);
             for (summary, entry) in group.iter_mut().zip(entries) {
@@ -355,5 +355,5 @@ fn summarize_groups(
     let parts = Vec::from_iter(tasks).into_par_iter().map(summarize_task);
     parts
         .reduce_with(merge_tasks)
-        .unwrap_or_else(create_summaries)
+        .unwrap_or_else(|| create_summaries(0))
 }

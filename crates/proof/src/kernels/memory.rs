@@ -12,6 +12,8 @@ const CACHED_TREE_BYTES: usize = 8 << 20;
 /// Above this size, a tree recomputes a further level. That takes about as long as reading it from
 /// a busy memory bus, and far less than touching fresh memory.
 pub const LARGE_TREE_BYTES: usize = 32 << 20;
+/// The same for leaves without cheap parents, whose level 1 takes longer to recompute.
+const LARGE_COSTLY_TREE_BYTES: usize = 256 << 20;
 const MAX_FIRST_STORED_LEVEL: usize = 3;
 /// A row sumcheck recomputes its inputs until they fit the larger of these two sizes.
 const ROW_SUMCHECK_BYTES_PER_ROW: usize = 48;
@@ -36,12 +38,11 @@ pub(super) fn choose_first_stored_level(leaf_count: usize, has_cheap_parents: bo
         1
     };
     // Without integer rounds, the leaf layer alone needs as much as the levels from 2 up.
-    let last = if has_cheap_parents {
-        MAX_FIRST_STORED_LEVEL
-    } else {
-        2
+    let (last, max_bytes) = match has_cheap_parents {
+        true => (MAX_FIRST_STORED_LEVEL, LARGE_TREE_BYTES),
+        false => (2, LARGE_COSTLY_TREE_BYTES),
     };
-    let fits = |level: &usize| count_level_bytes(leaf_count, *level) <= LARGE_TREE_BYTES;
+    let fits = |level: &usize| count_level_bytes(leaf_count, *level) <= max_bytes;
     (fastest..last).find(fits).unwrap_or(last)
 }
 
@@ -64,7 +65,7 @@ pub(super) fn choose_first_stored_round(vector_count: usize, input_count: usize)
 /// that are not padding or look-up nodes.
 pub fn estimate_tree_bytes(leaf_count: usize) -> usize {
     let [fastest, smaller] = [1, 2].map(|level| count_level_bytes(leaf_count, level));
-    let stored_bytes = fastest.min(LARGE_TREE_BYTES).max(smaller);
+    let stored_bytes = fastest.min(LARGE_COSTLY_TREE_BYTES).max(smaller);
     stored_bytes.saturating_add(leaf_count.saturating_mul(OVERHEAD_BYTES_PER_ROW))
 }
 
