@@ -278,7 +278,7 @@ fn packed_miller_loop_is_the_inverse_of_blst() {
 #[test]
 fn joint_msms_match_separate_ones() {
     let mut rng = ChaCha8Rng::seed_from_u64(9);
-    for count in [0, 1, 2, 9, 300, 1100, 5000] {
+    for count in [0, 1, 2, 9, 300, 5000] {
         for points in [
             generate_points(count, &mut rng),
             generate_colliding_points(count, &mut rng),
@@ -308,8 +308,10 @@ fn joint_msms_match_separate_ones() {
                 let msms = Vec::from_iter(vectors.iter().map(|x| Msm::new(&points[..], *x)));
                 let (bases, expected) = (points[..].into(), compute_msms(&msms));
                 assert_eq!(compute_joint_msms(bases, vectors), expected);
-                let portable = msm::joint::Backend::Portable;
-                assert_eq!(portable.compute_joint_msms(bases, vectors), expected);
+                assert_eq!(
+                    msm::portable::compute_joint_msms(&points, vectors),
+                    expected
+                );
             }
         }
     }

@@ -5,8 +5,10 @@ mod buckets;
 mod decompress;
 mod field;
 mod horner;
+mod joint;
 mod miller;
 mod pippenger;
+mod planes;
 mod tower;
 
 /// Proof that the processor supports the instructions that this module uses.

@@ -10,11 +10,9 @@ use super::{
     Ifma,
     affine::{PointRef, list_set_bits},
     buckets::Buckets,
-};
-use crate::msm::{
-    Msm, TABLE_WINDOW_BITS, Term,
     joint::{BitTerms, Window},
 };
+use crate::msm::{Msm, TABLE_WINDOW_BITS, Term};
 
 /// MSMs share batches until they have this many buckets, which bounds the live sums.
 const GROUP_BUCKET_COUNT: usize = 8192;
@@ -140,7 +138,7 @@ impl Ifma {
     }
 
     /// Returns, for each bit of each window, the sum of the points whose weight has that bit.
-    pub(crate) fn sum_bit_planes(self, points: &[G1Affine], windows: &[Window]) -> Vec<G1Affine> {
+    pub(super) fn sum_bit_planes(self, points: &[G1Affine], windows: &[Window]) -> Vec<G1Affine> {
         let sets = Vec::from_iter(windows.iter().map(|window| WindowPlan {
             window_bits: window.bit_count,
             window_count: 1,
@@ -159,7 +157,7 @@ impl Ifma {
     }
 
     /// Returns the sum that each of `lists` stands for.
-    pub(crate) fn sum_bit_terms(self, lists: &[BitTerms]) -> Vec<G1Projective> {
+    pub(super) fn sum_bit_terms(self, lists: &[BitTerms]) -> Vec<G1Projective> {
         let count_bits = |list: &BitTerms| list.iter().map(|(bit, _)| bit + 1).max().unwrap_or(0);
         let mut buckets = Buckets::new(self, lists.iter().map(count_bits).sum());
         let mut start = 0;

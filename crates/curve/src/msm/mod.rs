@@ -1,16 +1,14 @@
 //! Multi-scalar multiplication (MSM) in G1.
 
-pub(crate) mod joint;
-mod planes;
 pub(crate) mod portable;
 mod scalars;
 mod table;
 
 use blstrs::{G1Affine, G1Projective};
-pub use joint::compute_joint_msms;
 pub use scalars::Scalars;
 pub use table::WindowTable;
 use tallyhouse_field::Scalar;
+use tallyhouse_primitives::IntSlice;
 pub(crate) use {scalars::Term, table::TABLE_WINDOW_BITS};
 
 /// The points of an MSM, with their precomputed multiples if they come from a [`WindowTable`].
@@ -58,6 +56,19 @@ pub fn compute_msms(msms: &[Msm<'_>]) -> Vec<G1Projective> {
         return ifma.compute_msms(msms);
     }
     msms.iter().map(portable::compute_msm).collect()
+}
+
+/// Returns the sum of `vector[i] * bases[i]` for each of `vectors`, on the current Rayon pool. The
+/// longer of the two is truncated. The vectors share point additions.
+pub fn compute_joint_msms(bases: Bases<'_>, vectors: &[IntSlice<'_>]) -> Vec<G1Projective> {
+    let vectors = Vec::from_iter(vectors.iter().map(|vector| vector.slice(0..bases.count)));
+    let row_count = vectors.iter().map(|vector| vector.len()).max();
+    let points = &bases.points[..row_count.unwrap_or(0)];
+    #[cfg(target_arch = "x86_64")]
+    if let Some(ifma) = crate::ifma::Ifma::detect() {
+        return ifma.compute_joint_msms(points, &vectors);
+    }
+    portable::compute_joint_msms(points, &vectors)
 }
 
 /// Returns the sum of `scalars[i] * points[i]`.

@@ -1,14 +1,21 @@
 //! MSM by blst's Pippenger implementation, for every processor.
 
+use std::sync::OnceLock;
+
 use blst::{MultiPoint, blst_p1_affine};
 use blstrs::{G1Affine, G1Projective};
 use group::{CurveAffine, Group};
 
-use super::{
-    Msm,
-    joint::{BitTerms, Window},
-};
-use crate::normalize_points;
+use rayon::prelude::*;
+use tallyhouse_field::{Scalar, ScalarExt};
+use tallyhouse_primitives::{IntSlice, IntVector};
+
+use super::Msm;
+
+/// The smallest number of values that is worth a task on another thread.
+const MIN_TASK_VALUES: usize = 1 << 12;
+/// In fewer rows, multiplying the sum of the points costs more than it saves.
+const MIN_DOMINANT_ROWS: usize = 256;
 
 pub(crate) fn compute_msm(msm: &Msm<'_>) -> G1Projective {
     let (term_count, bit_count) = msm.scalars.measure_terms();
@@ -29,33 +36,26 @@ pub(crate) fn compute_msm(msm: &Msm<'_>) -> G1Projective {
     sum
 }
 
-/// Returns, for each bit of each window, the sum of the points whose weight has that bit.
-pub(super) fn sum_bit_planes(points: &[G1Affine], windows: &[Window]) -> Vec<G1Affine> {
-    let mut sums = Vec::new();
-    for window in windows {
-        let mut buckets = vec![G1Projective::identity(); 1 << window.bit_count];
-        for (point, weight) in points.iter().zip(&window.weights).filter(|x| *x.1 != 0) {
-            buckets[usize::from(*weight)] += point;
+/// Only the vectors that have one value in most rows share work: the sum of `points`. Windows over
+/// all vectors, as with IFMA, are slower here, because blst does not export its cheapest addition.
+pub(crate) fn compute_joint_msms(points: &[G1Affine], vectors: &[IntSlice]) -> Vec<G1Projective> {
+    let sum_values = |values: IntSlice| compute_msm(&Msm::new(points, values));
+    let (row_count, ones) = (points.len(), OnceLock::new());
+    let sum_vector = |values: &IntSlice| {
+        let common = values.get_padded(row_count / 2);
+        let common_count = values.iter().filter(|value| *value == common).count();
+        if common == 0 || common_count <= MIN_DOMINANT_ROWS.max(row_count / 2) {
+            return sum_values(*values);
         }
-        // Each pass sums the odd weights, and halves all weights.
-        let add = |sum: G1Projective, point: &G1Projective| match bool::from(point.is_identity()) {
-            true => sum,
-            false => sum + point,
-        };
-        while buckets.len() > 1 {
-            sums.push((buckets[1..].iter().step_by(2)).fold(G1Projective::identity(), add));
-            buckets = Vec::from_iter(buckets.chunks(2).map(|pair| add(pair[0], &pair[1])));
-        }
-    }
-    normalize_points(&sums)
-}
-
-pub(super) fn sum_bit_terms(terms: &BitTerms) -> G1Projective {
-    let bit_count = terms.iter().map(|(bit, _)| bit + 1).max().unwrap_or(0);
-    (0..bit_count)
-        .rev()
-        .fold(G1Projective::identity(), |sum, bit| {
-            let points = terms.iter().filter(|term| term.0 == bit);
-            points.fold(sum.double(), |sum, (_, point)| sum + point)
-        })
+        let ones = ones.get_or_init(|| sum_values(IntSlice::U8(&vec![1; row_count])));
+        let differences = Vec::from_iter((0..row_count).map(|x| values.get_padded(x) - common));
+        sum_values(IntVector::from_values(&differences).as_slice())
+            + ones * Scalar::from_i256(common)
+    };
+    let task_size = MIN_TASK_VALUES.div_ceil(row_count.max(1));
+    vectors
+        .par_iter()
+        .with_min_len(task_size)
+        .map(sum_vector)
+        .collect()
 }

@@ -34,11 +34,11 @@ pub(super) struct Planes {
 }
 
 impl Planes {
-    /// Decomposes the first `row_count` rows of `vectors`, zero-extended.
+    /// Decomposes `vectors`, zero-extended to `row_count` rows.
     pub fn new(vectors: &[IntSlice<'_>], row_count: usize) -> Self {
         let (mut constants, mut limbs, mut groups) = (Vec::new(), Vec::new(), Vec::new());
         for (vector, values) in vectors.iter().enumerate() {
-            let (mut constant, own_limbs) = split_limbs(values.slice(0..row_count), row_count);
+            let (mut constant, own_limbs) = split_limbs(*values, row_count);
             for (position, limb) in own_limbs.into_iter().enumerate() {
                 let (majority, densities) = measure_bits(&limb);
                 constant += I256::from(majority) << (LIMB_BITS * position) as u32;

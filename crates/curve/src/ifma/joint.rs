@@ -7,49 +7,27 @@ use blstrs::{G1Affine, G1Projective};
 use rayon::prelude::*;
 use tallyhouse_primitives::IntSlice;
 
-use super::{Bases, Msm, planes::Planes, portable};
+use super::{Ifma, planes::Planes};
 
 /// The rows times windows of one task, which is about 3 ms of work.
 const TASK_TERM_COUNT: usize = 1 << 15;
 
-/// Below this, blst is faster for each vector alone: its additions are cheaper than its public ones.
-const MIN_PORTABLE_ROW_COUNT: usize = 1024;
-
 /// One weight of `bit_count` bits for each base.
-pub(crate) struct Window {
+pub(super) struct Window {
     pub weights: Vec<u16>,
     pub bit_count: usize,
 }
 
 /// A list of `(bit, point)`, which stands for the sum of `2^bit * point`.
-pub(crate) type BitTerms = Vec<(usize, G1Affine)>;
+pub(super) type BitTerms = Vec<(usize, G1Affine)>;
 
-/// The operations from which [`compute_joint_msms`] is built.
-#[derive(Clone, Copy)]
-pub(crate) enum Backend {
-    #[cfg(target_arch = "x86_64")]
-    Ifma(crate::ifma::Ifma),
-    Portable,
-}
-
-/// Returns the sum of `vector[i] * bases[i]` for each of `vectors`, on the current Rayon pool. The
-/// longer of the two is truncated.
-pub fn compute_joint_msms(bases: Bases<'_>, vectors: &[IntSlice<'_>]) -> Vec<G1Projective> {
-    #[cfg(target_arch = "x86_64")]
-    if let Some(ifma) = crate::ifma::Ifma::detect() {
-        return Backend::Ifma(ifma).compute_joint_msms(bases, vectors);
-    }
-    Backend::Portable.compute_joint_msms(bases, vectors)
-}
-
-impl Backend {
-    pub fn compute_joint_msms(self, bases: Bases<'_>, vectors: &[IntSlice]) -> Vec<G1Projective> {
-        let row_count = vectors.iter().map(|vector| vector.len()).max();
-        let points = &bases.points[..row_count.unwrap_or(0).min(bases.count)];
-        if matches!(self, Self::Portable) && points.len() < MIN_PORTABLE_ROW_COUNT {
-            let compute_msm = |x: &IntSlice| portable::compute_msm(&Msm::new(points, *x));
-            return vectors.iter().map(compute_msm).collect();
-        }
+impl Ifma {
+    /// No vector is longer than `points`.
+    pub(crate) fn compute_joint_msms(
+        self,
+        points: &[G1Affine],
+        vectors: &[IntSlice],
+    ) -> Vec<G1Projective> {
         let planes = Planes::new(vectors, points.len());
         let mut ranges = planes.list_windows();
         // The constants multiply the sum of all bases, which is one more bit of the first window.
@@ -84,22 +62,5 @@ impl Backend {
             terms[plane.vector].push((plane.bit, apply_sign(*sum, plane.is_flipped)));
         }
         self.sum_bit_terms(&terms)
-    }
-
-    /// Returns, for each bit of each window, the sum of the points whose weight has that bit.
-    fn sum_bit_planes(self, points: &[G1Affine], windows: &[Window]) -> Vec<G1Affine> {
-        match self {
-            #[cfg(target_arch = "x86_64")]
-            Self::Ifma(ifma) => ifma.sum_bit_planes(points, windows),
-            Self::Portable => portable::sum_bit_planes(points, windows),
-        }
-    }
-
-    fn sum_bit_terms(self, lists: &[BitTerms]) -> Vec<G1Projective> {
-        match self {
-            #[cfg(target_arch = "x86_64")]
-            Self::Ifma(ifma) => ifma.sum_bit_terms(lists),
-            Self::Portable => lists.iter().map(portable::sum_bit_terms).collect(),
-        }
     }
 }
