@@ -8,20 +8,21 @@ cheap, and every commitment and opening must be hiding.
 
 ## Upper levels: folded sub-units or cached quotients
 
-Both designs reduce an opening to one page. `experiments/cached_quotients.rs` runs the MSMs and
-pairings that each needs. It is a cost model: the second design was not built as a scheme. The
-figures are for one core, 11-bit values and an opening of 8 segment commitments, best of five.
+Both designs reduce an opening to one page. `experiments/cached_quotients.rs` builds the second as a
+hiding scheme that commits, opens, verifies and rejects a false value, and runs both on the same
+eight segments of 11-bit values. One core at a load average above 200; three alternating runs.
 
 | | Folded sub-units (KZH) | Cached quotients (Hyperproofs) |
 |---|---|---|
-| Hints per vector of a segment | 224 ms | 391 ms |
-| Folding the hints | 9.4 ms | 6.7 ms |
-| Points per opening | 47 (2.3 KB) | 21 (1.0 KB) |
-| Pairings per answer | 46 in 3.0 ms | 22 in 1.8 ms |
+| Commitment and hints, ms per vector | 324, 406, 1,056 | 609, 844, 599 |
+| Opening, ms | 19.6, 23.7, 20.5 | 24.0, 17.1, 16.9 |
+| Verification of one opening, ms | 5.4, 6.3, 5.4 | 3.8, 8.1, 2.6 |
+| Opening, bytes | 2,307 | 1,030 |
 
-We chose folded sub-units. Their hints are the page and block commitments that the signed state
-needs anyway, so they are free, whereas quotients would add 391 ms to about 300 ms of ingest per
-vector. Quotients would save 1.2 KB of a proof of about 20 KB, and a few milliseconds.
+We chose folded sub-units. Ingest is 1.8 times faster in the best runs, and their hints are the page
+and block commitments that a growing segment needs anyway, which quotients would have to add.
+Quotients save 1.3 KB of a piece of 16 to 30 KB, about 3 ms of its proving, and about 3 ms of an
+answer's verification.
 
 ## Independent secrets, not one multilinear string
 

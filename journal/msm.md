@@ -6,10 +6,10 @@ Point additions bound ingest (three per value, one for each level) and the floor
 (about 90,000 for a page of field elements). blst needs about 400 ns per addition.
 
 An affine addition with a shared inversion is five multiplications and a squaring. In eight 52-bit
-limbs these are 1,528 IFMA instructions for eight lanes. The first estimate assumed two per cycle,
-so 26 ns per addition. A chain of packed squarings measured about 54 ns per operation on the shared
-test machine, which puts the multiplications alone near 38 ns. We reach 65 to 75 ns. The goals were
-55 ns, 5 ms per page, 7 ms per opening and 600,000 rows/s; we reach 6.6 ms, 10 ms and 365,000 rows/s.
+limbs these are 1,528 IFMA instructions for eight lanes. The test machine issues two per cycle at
+2.8 GHz, so the roofline is 33 ns per addition. We reach about 60 ns, and 100 while the other
+hardware thread of the core is busy. The goals were 55 ns, 5 ms per page, 7 ms per opening and
+600,000 rows/s; the best runs reach 6.6 ms, 8.4 ms and 680,000 rows/s.
 
 All figures are from one core of a Zen 5 virtual machine with a load average of 6 to 40 on 32 cores.
 The same binary varied by up to 50%, so differences below 10% are not established.
@@ -57,6 +57,51 @@ Each row adds to the one before, except where it says otherwise. Best of four al
 
 Together the kept changes gain 4 to 17%.
 
+## A second pass over the addition
+
+With every hardware thread busy, multiplications were only 44% of the profile. Old and new binaries
+ran pinned to one CPU at the same time, so that both saw the same neighbour. CPU ms, two runs:
+
+| | Page with table | 40 field elements | 300 variable bases | Block of 40 bits |
+|---|---|---|---|---|
+| Before | 11.4, 10.0 | 0.24, 0.21 | 1.72, 1.66 | 30.6, 27.5 |
+| After | 9.8, 8.5 | 0.21, 0.18 | 1.42, 1.39 | 25.9, 23.5 |
+
+The 15% come from these changes, which were not timed separately: the forward pass reads both
+coordinates, so sums overwrite their operands; the later passes are separate loops of independent
+multiplications; two products skip their carries; irregular lanes are found from one limb; the
+scratch space outlives an MSM; and batches have 1,024 additions. Loads, transposes and carries are
+still about half of the time.
+
+## Joint MSMs
+
+**Problem.** Commitment ran at 0.37 million rows/s, against a target of 0.6. Each non-zero digit took
+one addition per level, whether it had 1 bit or 11.
+
+**Design.** All vectors of a unit share their bases, and so do all pages. Their varying bits are
+concatenated and cut into windows. Each window yields the sum of the bases for each of its bits, and
+Horner's rule recombines those by vector. A bit that most rows have is complemented, so validity
+vectors, days and the constant bits of ASCII text cost almost nothing. A short dynamic program
+chooses the windows from sampled densities. It subsumes the special case for a dominant value.
+
+| Nine vectors of 66 bits in all, alternating in one process, median ms | Separate | Joint |
+|---|---|---|
+| 500 rows | 0.73 | 0.67 |
+| A page | 4.25 | 3.41 |
+| A block | 71.8 | 43.6 |
+
+With the faster addition, `one_core` committed at 0.68, 0.67, 0.48, 0.46, 0.44, 0.44, 0.42 and 0.35
+million rows/s in eight runs on a machine with a load average of 30 to 200. So the target of 0.6 holds
+only in the fastest state of that machine. Sixteen witness pages of bits take 0.55 ms instead of 2.6.
+
+The same windows on blst's public additions were slower than its own MSM for each vector: 4.3 against
+3.1 ms for 500 rows, 23 against 18 ms for a page, and 38,000 against 60,000 rows/s for segments. The
+portable path therefore keeps separate MSMs, and subtracts a dominant value.
+
+**Roofline.** A window of `w` bits over `n` rows takes `n + 2^w` additions, so a bit costs 0.124
+additions per row in a page and 0.087 in a block. The three levels of `one_core` take about 19
+additions a row, which is 1.6 million rows/s at 33 ns.
+
 ## Wrong guesses
 
 - **Memory latency.** The profile put 60% of the kernel's own time, outside multiplications, in the
@@ -70,7 +115,7 @@ Together the kept changes gain 4 to 17%.
 
 ## Not tried
 
-- Centering digits around 1,024 would halve a page's buckets, saving about 13% of its additions.
+- Signed windows in joint MSMs would save 9% of a page's additions, but need half of a point.
+- With `[1 / beta_l]` in G2, a block's term of its segment could serve as its commitment. That saves
+  one of three levels, but changes the ceremony and the binding argument.
 - Keeping intermediate sums in 52-bit limbs would save repacking, at 128 bytes per point.
-- Checking another replica's commitments by a random combination of all vectors, instead of
-  recomputing them, replaces `3 * vector_count` additions per row by about `3 * 12`.

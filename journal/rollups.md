@@ -79,12 +79,9 @@ interval and the table differed, so this change's own share (one piece) is by co
 
 ## Distance to the roofline, and what is left
 
-- Deriving an index is about 20 point additions per row at 70 ns, which is its whole cost. Only
-  fewer vectors help: time-of-day digits are 4 of them, and nearly constant vectors could share one
-  commitment, as they do in ingest.
+- Deriving an index costs its point additions, about one for every eight varying bits of a row ([joint MSMs](msm.md#joint-msms)).
 - When a stream segment fills, its blocks' views vanish and queries scan a million raw rows until the
   new ones are attested: an estimated 1 to 4 s. Keeping the blocks as a second cover would close that.
 - All `2f + 2` candidates derive every view. Fetching attested parts from a peer would cut that to `f + 2`.
 - A long window still takes one piece per run. A coordinator with copies of the small views could
   prove many runs as one piece.
-- The manifest has 36 bytes per view for every unit, whether or not the answer reads that view.
