@@ -7,6 +7,7 @@ use std::{hash::BuildHasher, ops::Range};
 
 use foldhash::quality::FixedState;
 use rayon::prelude::*;
+use tallyhouse_field::prefetch;
 use tallyhouse_plan::Interval;
 
 use super::{
@@ -98,12 +99,13 @@ impl Summary {
 
 impl Summaries {
     #[inline(always)]
-    fn get_group(&mut self, read_word: impl Fn(usize) -> i64, width: usize) -> &mut [Summary] {
-        let start = self.slots.assign_slot(read_word) * width;
-        if start == self.values.len() {
-            self.values.resize(start + width, EMPTY_SUMMARY);
+    fn assign_slot(&mut self, read_word: impl Fn(usize) -> i64, width: usize) -> usize {
+        let slot = self.slots.assign_slot(read_word);
+        if slot * width == self.values.len() {
+            self.values.resize((slot + 1) * width, EMPTY_SUMMARY);
         }
-        &mut self.values[start..start + width]
+        prefetch(&self.values, slot * width, width);
+        slot
     }
 }
 
@@ -129,19 +131,29 @@ impl Entry {
 }
 
 impl Source<'_> {
-    /// Calls `visit` with the index, the key words' columns and the entries of each of `rows` that
-    /// passes the filter. The index is within the columns, and then within `rows`.
+    /// Calls `visit` with the index within `rows`, the slot and the entries of each row that passes
+    /// the filter. `find_slot` takes the key words' columns and an index into them.
     #[inline(always)]
-    fn visit_rows(
+    fn visit_rows<S>(
         &self,
         rows: Range<usize>,
-        mut visit: impl FnMut([usize; 2], &[&[i64]], &[Entry]),
+        state: &mut S,
+        find_slot: impl Fn(&mut S, &[&[i64]], usize) -> usize,
+        mut visit: impl FnMut(&mut S, usize, usize, &[Entry]),
     ) {
-        let (mut selected, mut entries, mut first_row) = (Vec::new(), Vec::new(), 0);
+        let (mut selected, mut slots, mut entries) = (Vec::new(), Vec::new(), Vec::new());
+        let mut first_row = 0;
         self.evaluator.visit_blocks(rows, |columns: &[&[i64]]| {
             let (words, columns) = columns.split_at(columns.len() - 1 - 3 * self.extremes.len());
             select_rows(&columns[..1], &mut selected);
-            for row in selected.iter().map(|row| *row as usize) {
+            // A loop of its own overlaps the cache misses of many groups.
+            slots.clear();
+            slots.extend(
+                selected
+                    .iter()
+                    .map(|row| find_slot(state, words, *row as usize)),
+            );
+            for (row, slot) in selected.iter().map(|row| *row as usize).zip(&slots) {
                 let inputs = columns[1..].as_chunks().0.iter().zip(&self.extremes);
                 entries.clear();
                 entries.extend(inputs.map(|([values, digits, counts], (sign, radix))| {
@@ -157,7 +169,7 @@ impl Source<'_> {
                         contributes: counts[row] != 0,
                     }
                 }));
-                visit([row, first_row + row], words, &entries);
+                visit(state, first_row + row, *slot, &entries);
             }
             first_row += columns[0].len();
         });
@@ -305,11 +317,15 @@ impl<'a> CodeSearch<'a> {
         rows: Range<usize>,
         mut visit: impl FnMut(usize, usize, &[Summary], &[Entry]),
     ) {
-        source.visit_rows(rows, |[row, index], words, entries| {
-            if let Some(slot) = self.summaries.slots.find_slot(|word| words[word][row]) {
-                let group = &self.summaries.values[slot * entries.len()..][..entries.len()];
-                visit(index, slot, group, entries);
-            }
+        let (Summaries { slots, values }, width) = (&self.summaries, self.extreme_count);
+        let find_slot = |_: &mut (), words: &[&[i64]], row: usize| {
+            let slot =
+                (slots.find_slot(|word| words[word][row])).expect("every row was summarized");
+            prefetch(values, slot * width, width);
+            slot
+        };
+        source.visit_rows(rows, &mut (), find_slot, |_, index, slot, entries| {
+            visit(index, slot, &values[slot * width..][..width], entries);
         });
     }
 }
@@ -326,25 +342,34 @@ fn summarize_groups(
     };
     let summarize_task = |(source, rows): (&Source, Range<usize>)| {
         let mut summaries = create_summaries(rows.len());
-        source.visit_rows(rows, |[row, _], words, entries| {
-            let group = summaries.get_group(|word| words[word][row], width);
-            for (summary, entry) in group.iter_mut().zip(entries) {
-                summary.merge(&Summary {
-                    row_count: 1,
-                    minimum: if entry.contributes {
-                        entry.value
-                    } else {
-                        i64::MAX
-                    },
-                    range: [entry.value; 2],
-                });
-            }
-        });
+        let assign_slot = |summaries: &mut Summaries, words: &[&[i64]], row: usize| {
+            summaries.assign_slot(|word| words[word][row], width)
+        };
+        source.visit_rows(
+            rows,
+            &mut summaries,
+            assign_slot,
+            |summaries, _, slot, entries| {
+                let group = &mut summaries.values[slot * width..];
+                for (summary, entry) in group.iter_mut().zip(entries) {
+                    summary.merge(&Summary {
+                        row_count: 1,
+                        minimum: if entry.contributes {
+                            entry.value
+                        } else {
+                            i64::MAX
+                        },
+                        range: [entry.value; 2],
+                    });
+                }
+            },
+        );
         summaries
     };
     let merge_tasks = |mut totals: Summaries, part: Summaries| {
         for (words, group) in part.slots.iter_keys().zip(part.values.chunks(width)) {
-            let totals = totals.get_group(|word| words[word], width);
+            let slot = totals.assign_slot(|word| words[word], width);
+            let totals = &mut totals.values[slot * width..];
             totals.iter_mut().zip(group).for_each(|(x, y)| x.merge(y));
         }
         totals
