@@ -46,3 +46,33 @@ redb was declared and never used, and is removed. All stores are plain files.
 |---|---|---|
 | A synced file survives a power loss | Only if its entry, and those of its ancestors, are synced too | Units and chain logs synced their own directory. The data directory, `chain/`, key files and new client state files now sync their parent |
 | Every fsync reports a lost write | One error is reported once for each descriptor, so of two concurrent fsyncs one can succeed | Syncs of the chain log are serialized, and a failure abandons the log |
+
+## blst 0.3.17 and blstrs
+
+| Assumption | What the source says | Outcome |
+|---|---|---|
+| An aggregate signature resists rogue keys | `fast_aggregate_verify` adds the keys without validating them | Holds: `Genesis::new` checks each key and its proof of possession, at deployment and on every node, and refuses duplicates. Clients trust their genesis file |
+| A signature is in its subgroup, and the aggregate key is not infinity | The first is checked only on request, the second always | Holds: it is requested |
+| A proof of possession is not a vote | Only the domain tags separate them | Holds: they differ, and votes name the network |
+| Decompression checks the subgroup | It checks only the curve equation, and rejects the points of order 3 | Holds: the batch clears cofactors; the ceremony and a replica's `CommitmentCheck` test subgroups |
+| A short MSM is correct outside the subgroup | It normalizes 8 multiples of a base with one inversion, so a base of order 8 or less would corrupt it | Holds: the least order that decompresses is 11. Now tested |
+| Infinity is a valid operand | In `p1s_to_affine` it is; in the Miller loop it is not | Holds: such pairs are filtered out, and the empty product is one |
+
+## ed25519-dalek 3
+
+| Assumption | What the source says | Outcome |
+|---|---|---|
+| A key of small order cannot sign | `verify` accepts one; `verify_strict` does not | Holds: only `verify_strict` is used. Now tested |
+| A signature has one meaning | The library has no domain separation | Holds: messages are 32-byte digests with a unique namespace and the network's id. TLS 1.3 and commonware sign messages of other shapes with the same key |
+
+## pgwire 0.45 and the PostgreSQL protocol
+
+`tests/test_proxy_messages.py` sends raw messages to the proxy.
+
+| Assumption | What the source or the protocol says | Outcome |
+|---|---|---|
+| A portal runs once | pgwire leaves a portal without rows in its initial state, so a second `Execute` repeated an `INSERT` | Fixed: the portal is removed |
+| A prepared statement is one statement | PostgreSQL refuses several. The proxy took `BEGIN; INSERT …` as `BEGIN`, and dropped the insert silently | Fixed: error 42601 |
+| A failed login ends the connection | pgwire accepts queries after a startup error that is not `FATAL` | Held, because all of its SCRAM errors are fatal. Now forced |
+| Format codes, binary values, row limits and NUL bytes are validated | pgwire leaves them to the handler | Holds |
+| A failed transaction refuses statements, and `SET LOCAL` ends with it | PostgreSQL does both | Differs: there are no transactions, so statements still run and the setting persists |
