@@ -1,6 +1,6 @@
 # Security review
 
-One model that wrote none of the code read everything that a client trusts, and tested what it suspected. It was a reading with targeted tests: no fuzzing, no mutation testing and no formal proof. It found no way to make the verifier accept a wrong or partial answer.
+Two reviews, each by a model that wrote none of the code, read everything that a client trusts and tested what they suspected. The second added [mutation testing](#mutation-testing). Neither found a way to make the verifier accept a wrong or partial answer. There is no formal proof, and no cryptographer has read the system.
 
 ## Fixed
 
@@ -15,22 +15,21 @@ One model that wrote none of the code read everything that a client trusts, and 
 | Two nodes of one lying cluster counted as two refusals, and could end a piece | Refusals count by cluster | `refusals_of_one_cluster_…`, seen |
 | High-water marks are per table id, so a client could be shown a table that it had dropped or seen replaced | One more mark for definitions | `a_dropped_table_…` |
 | `SHOW TABLES` reported a version without raising the mark | It raises it | `no_query_may_read_…` |
-| The loser of a hedge, and a voucher sent straight to the validators, stayed unpaid in the coordinator's account. 32 of them lock an honest buyer out of that coordinator for a day | One write-off for every four paid answers; settled totals count | `billing.rs`; the second case has no test of its own |
-| An owner could raise the price and take a buyer's whole balance with one answer | `max_price` in the profile. It has no default | `a_query_budget_…` |
+| The loser of a hedge, and a voucher sent straight to the validators, stayed unpaid in the coordinator's account. 32 of them lock an honest buyer out of that coordinator for a day | [Encrypted answers](credit-window.md); settled totals count | `payments.rs` |
+| An owner could raise the price and take a buyer's whole balance with one answer | A price limit in the client | `a_query_budget_…` |
 | A lying worker could answer from a view outside the piece's cache key, and the coordinator would reuse that piece for a query for which it is invalid | The coordinator rejects such a piece | None |
 
-Write-offs loosen the credit window by a quarter of what a buyer pays. The alternative was a hedge that proves without delivering and a second call that fetches. It costs a round trip, and both coordinators often finish together, because they share their pieces.
+The second review found two errors in the proxy: see [library-assumptions.md](library-assumptions.md#pgwire-045-and-the-postgresql-protocol).
 
 ## Open
 
 | Finding | Why it stays |
 |---|---|
 | Differencing recovers whole late rows under the default grant | [differencing.md](differencing.md) |
-| A modified client gets each plan at three versions for one price, and a new credit window after each restart of a coordinator | A node cannot tell an overtaken answer from a used one. `docs/sharing.md` states the bound |
 | A coordinator that holds a grant gets unsuppressed partial results from the workers, unpaid | Inherent in a final step that one node proves |
-| A crafted answer of 512 MiB decodes to about 50 times that, and requests are decoded before their signature is checked | Honest results already grow 16 to 24 times, so it needs an absolute budget in the decoder |
 | Free keys under a `PUBLIC` grant can fill a coordinator's table of 2^20 buyers, which all tables share | It needs a deposit for each buyer |
 | A result above `max_cells` is refused after it is proved, free of charge | The number of shown groups is known only then |
+| A replica's check of a sequencer's commitments errs with probability 2^-63, not 2^-120 | Its weights are secret, so each attempt costs a request |
 | Capacity classes and page ranges depend on withheld rows | Listed as public in `docs/security.md` |
 
 ## Checked and found sound
@@ -47,4 +46,46 @@ Write-offs loosen the credit window by a quarter of what a buyer pays. The alter
 | Endpoints | Each call's check, before caches; nonces; writers send rows only to candidates from the signed state; log and error texts |
 | Payment | Only the buyer's own signature raises its totals; replayed vouchers; a voucher that raises the count and not the amount |
 
-Not read: the consensus engine, the ceremony, the prover's kernels, the packed field arithmetic, the SQL planner and most of the write client. The planner and the verifier's field arithmetic are trusted code, covered only by their differential tests.
+The second review read the same areas again, the ceremony, and these later additions:
+
+| Area | Why it is sound |
+|---|---|
+| Range and width classes | The prover names a class, and a look-up proves it for every row. The class is part of the program, and so of the transcript |
+| Coarse MIN and MAX cells | Every code yields a true bound on its row's value, and only an exact cell can attain the extreme |
+| Merged tree layers, look-up sumchecks, block witnesses, narrower limbs | Each message is absorbed before its challenge; the tests change each slot, and pairs of slots that cancel |
+| Sparse manifests, classification of units in groups | Pruned subtrees stay under their parent's digest; a group is skipped only if its whole day range is |
+| Replies without known pieces | The client restores the whole answer and verifies that |
+| A replica's random combination of commitments | Fresh secret weights, and subset sums as the subgroup check |
+
+Read by neither: the consensus engine, the prover's kernels, the packed field and curve arithmetic with its `unsafe` code, the SQL planner and most of the write client. The planner and the verifier's arithmetic are trusted code, covered only by their differential tests.
+
+## Mutation testing
+
+A script parsed a scratch copy of the verifying code and guarded each check by a switch that is read from an environment variable, so one build served all mutants. A first run logged in which tests each check fired, and only those tests ran for its mutant. The script is not in the repository.
+
+| Mutant | What it disables |
+|---|---|
+| Condition | One operand of a condition that accepts or rejects, or one call of a checking function |
+| Equation | One check on the verifier's tape, or one circuit constraint. The witnesses stay, so honest proofs still pass |
+| Bus | A bus, or its first or last key or weight |
+| Digest | One component of a hashed tuple |
+| Written by hand, about 100 | Absorption into the transcript, separation of challenges, masks and blinders, strict inequalities |
+
+It covers `verifier`, `circuit`, `views`, `commit`, `ledger`, the verifying half of `proof`, the policy and bounds of `plan`, and the client's sessions and receipts. It does not cover the nodes' own checks of requests.
+
+| | Mutants | Killed | Survived |
+|---|---|---|---|
+| Before | 457 | 272 | 185 |
+| After, with the checks that were added since | 501 | 486 | 15 |
+
+"Before" counts the libraries' tests, and the network tests of under 14 s for the conditions of the client, the verifier, plans and ledger proofs. Slower tests may have killed more.
+
+Most survivors had one cause: a forgery that changes one value fails several checks, so no test needed any single one. The new tests make forgeries that are consistent except for one check. Among the checks that no test had needed: the client's check of the finalization on state reads, receipts and saved answers; an answer's age at delivery; absorption into the transcript; the range of limbs and of quotients; the key of the piece cache; and the owner's signature on a revocation. None of them was wrong.
+
+| Remaining survivors | Count | Why |
+|---|---|---|
+| Signs of a piece's counts, checked again in the final proof | 1 | Redundant: the piece proves them |
+| Cofactor clearing; a validator key's subgroup flag | 2 | The pairing ignores torsion, and blst rejects infinity again. Kept, because blst requires them |
+| Overflow of view ids and of revenue | 2 | Unreachable in a test |
+| Order of coordinators, deadline, overload, retries of stale requests and receipts, a joined table's release point, the client's check of its own record | 9 | They select a retry or an error message, not what is accepted |
+| The client's call of the price limit | 1 | Only the slower payment tests reach it, and they were not run on mutants |
