@@ -8,7 +8,7 @@ use tallyhouse_field::Scalar;
 use tallyhouse_ledger::ViewAttestation;
 use tallyhouse_primitives::{Geometry, IntVector, Level};
 use tallyhouse_schema::VectorIndex;
-use tallyhouse_storage::{PackedVector, StorageError, UnitReader};
+use tallyhouse_storage::{PackedVector, StorageError, UnitReader, concatenate_vectors};
 use tallyhouse_views::{PartTree, ViewRows};
 
 use crate::{
@@ -49,6 +49,19 @@ impl ViewData {
             root: self.tree.compute_root(view.layout_digest),
             page_count: (row_count >> geometry.page_bits) as u32,
         }
+    }
+
+    /// Returns every vector of a materialized view that has parts.
+    pub(crate) fn read_groups(&self, geometry: Geometry) -> Vec<IntVector> {
+        let read_vector = |index: usize| {
+            let parts = self.tree.parts().iter().zip(&self.secrets);
+            let parts = Vec::from_iter(parts.map(|(part, secret)| {
+                (secret.groups[index].unpack(geometry.row_capacity(part.level)))
+                    .expect("a checksummed part has all its rows")
+            }));
+            concatenate_vectors(&Vec::from_iter(parts.iter().map(|part| part.as_slice())))
+        };
+        (0..self.secrets[0].groups.len()).map(read_vector).collect()
     }
 
     /// Returns the rows and the hint of each `(part index, vector)` of `inputs`.

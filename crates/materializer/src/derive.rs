@@ -1,5 +1,8 @@
 //! The derivation of a view from a unit. Every holder computes the same bytes.
 
+use std::sync::Arc;
+
+use rayon::prelude::*;
 use tallyhouse_commit::ProverKey;
 use tallyhouse_primitives::{Geometry, I256, IntSlice, IntVector, Level, match_int_slice};
 use tallyhouse_schema::{DayRange, UnitInfo, VectorIndex};
@@ -10,8 +13,11 @@ use crate::{
     PreparedView, ViewCommitments, ViewData,
     commitments::PartCommitter,
     data::PartSecret,
-    rows::{group_rows, sort_rows},
+    rows::{group_rows, merge_groups, sort_rows},
 };
+
+/// A block of a segment, with its own data of one view if that is available.
+pub type BlockView<'a> = (UnitReader<'a>, Option<Arc<ViewData>>);
 
 /// The rows of a view, before they are cut into parts.
 enum SortedRows {
@@ -33,7 +39,6 @@ impl ViewData {
         claims: Option<ViewCommitments>,
     ) -> Result<Self, StorageError> {
         let (geometry, table) = (key.geometry(), &view.table_layout);
-        let vectors = view.layout.list_vectors(table);
         let sort_vector = view.layout.find_sort_vector(table);
         let rows = match &view.layout.rows {
             ViewRows::Permuted(_) => {
@@ -46,12 +51,55 @@ impl ViewData {
             }
             ViewRows::Grouped(rollup) => {
                 let page_rows = geometry.row_capacity(Level::Page);
-                let Some(groups) = group_rows(unit, table, rollup, page_rows)? else {
-                    return Ok(Self::default());
-                };
-                SortedRows::Groups(groups)
+                SortedRows::Groups(group_rows(unit, table, rollup, page_rows)?)
             }
         };
+        Self::commit_rows(key, unit, view, rows, claims)
+    }
+
+    /// Returns the same as [`Self::derive`] for a segment. For a materialized view, it reads only the
+    /// rows of those `blocks` that come without their own data.
+    pub fn merge_blocks(
+        key: &ProverKey,
+        segment: &UnitReader,
+        view: &PreparedView,
+        blocks: &[BlockView<'_>],
+    ) -> Result<Self, StorageError> {
+        let Some(rollup) = view.layout.get_rollup() else {
+            return Self::derive(key, segment, view, None);
+        };
+        let page_rows = key.geometry().row_capacity(Level::Page);
+        let read_groups = |(block, data): &BlockView<'_>| match data
+            .as_ref()
+            .filter(|data| !data.secrets.is_empty())
+        {
+            Some(data) => Ok(data.read_groups(key.geometry())),
+            None => group_rows(block, &view.table_layout, rollup, page_rows),
+        };
+        let parts: Vec<_> = blocks
+            .par_iter()
+            .map(read_groups)
+            .collect::<Result<_, _>>()?;
+        let groups = merge_groups(&parts, rollup.key_vectors.len(), page_rows);
+        Self::commit_rows(key, segment, view, SortedRows::Groups(groups), None)
+    }
+
+    fn commit_rows(
+        key: &ProverKey,
+        unit: &UnitReader,
+        view: &PreparedView,
+        rows: SortedRows,
+        claims: Option<ViewCommitments>,
+    ) -> Result<Self, StorageError> {
+        let (geometry, table) = (key.geometry(), &view.table_layout);
+        let vectors = view.layout.list_vectors(table);
+        let sort_vector = view.layout.find_sort_vector(table);
+        if let SortedRows::Groups(groups) = &rows
+            && groups[0].len() * groups.len()
+                > unit.info().row_count as usize * table.vector_count()
+        {
+            return Ok(Self::default());
+        }
         let read_vector = |index: usize| match &rows {
             SortedRows::Permutation(rows) => unit.gather_vector(vectors[index], rows),
             SortedRows::Groups(groups) => Ok(groups[index].clone()),

@@ -19,5 +19,6 @@ pub use attestation::SignViews;
 pub use catalog::PreparedView;
 pub use commitments::ViewCommitments;
 pub use data::ViewData;
+pub use derive::BlockView;
 pub use exchange::GetViewCommitments;
 pub use service::{Materializer, start_service};

@@ -7,7 +7,7 @@ use tallyhouse_circuit::Rollup;
 use tallyhouse_plan::Expr;
 use tallyhouse_primitives::{I256, IntSlice, IntVector, match_int_slice};
 use tallyhouse_schema::{Layout, VectorIndex};
-use tallyhouse_storage::{StorageError, UnitReader, find_bounds};
+use tallyhouse_storage::{StorageError, UnitReader, concatenate_vectors, find_bounds};
 
 /// The widest range of values that is sorted by counting.
 const MAX_COUNTED_SPAN: u32 = 1 << 20;
@@ -75,15 +75,12 @@ pub(crate) fn find_rows(
 
 /// Returns the key vectors and then the sums of the groups, in order of their keys. The last group
 /// is repeated with sums of 0 up to a multiple of `page_rows`, which hides the number of groups.
-///
-/// Returns `None` if the groups would have more values than the unit.
 pub(crate) fn group_rows(
     unit: &UnitReader,
     table: &Layout,
     rollup: &Rollup,
     page_rows: usize,
-) -> Result<Option<Vec<IntVector>>, StorageError> {
-    let mut rows = Vec::from_iter(0..unit.info().row_count);
+) -> Result<Vec<IntVector>, StorageError> {
     let mut vectors = rollup.key_vectors.clone();
     for summand in &rollup.summands {
         summand.visit_nodes(&mut |node| {
@@ -105,6 +102,45 @@ pub(crate) fn group_rows(
     let get_vector = |vector: VectorIndex| slices[usize::from(vector)];
 
     let keys = Vec::from_iter(rollup.key_vectors.iter().copied().map(get_vector));
+    let compute_summand = |index: usize, row| {
+        let read_column = |column| table.get_column(column)?.read_row(get_vector, row);
+        rollup.summands[index].evaluate(&read_column)
+    };
+    let (row_count, sum_count) = (unit.info().row_count, rollup.summands.len());
+    Ok(sum_groups(
+        row_count,
+        &keys,
+        sum_count,
+        compute_summand,
+        page_rows,
+    ))
+}
+
+/// Returns what [`group_rows`] does for the union of the rows of which `parts` are its results.
+pub(crate) fn merge_groups(
+    parts: &[Vec<IntVector>],
+    key_count: usize,
+    page_rows: usize,
+) -> Vec<IntVector> {
+    let join_vector = |index: usize| {
+        concatenate_vectors(&Vec::from_iter(parts.iter().map(|x| x[index].as_slice())))
+    };
+    let vectors = Vec::from_iter((0..parts[0].len()).map(join_vector));
+    let slices = Vec::from_iter(vectors.iter().map(IntVector::as_slice));
+    let (keys, sums) = slices.split_at(key_count);
+    let get_sum = |index: usize, row| sums[index].get_padded(row);
+    sum_groups(slices[0].len() as u32, keys, sums.len(), get_sum, page_rows)
+}
+
+/// `get_summand` takes the index of a sum and a row.
+fn sum_groups(
+    row_count: u32,
+    keys: &[IntSlice<'_>],
+    sum_count: usize,
+    get_summand: impl Fn(usize, usize) -> I256 + Sync,
+    page_rows: usize,
+) -> Vec<IntVector> {
+    let mut rows = Vec::from_iter(0..row_count);
     keys.iter().rev().for_each(|key| sort_rows(&mut rows, *key));
     let is_same_group = |left: &u32, right: &u32| {
         (keys.iter())
@@ -117,25 +153,16 @@ pub(crate) fn group_rows(
     }
     let last_row = first_rows.last().copied().unwrap_or_default();
     first_rows.resize(first_rows.len().next_multiple_of(page_rows), last_row);
-    let vector_count = keys.len() + rollup.summands.len();
-    if first_rows.len() * vector_count > rows.len() * table.vector_count() {
-        return Ok(None);
-    }
 
     let select_key = |key: &IntSlice| Vec::from_iter(first_rows.iter().map(|x| key.get_padded(*x)));
-    let compute_sums = |summand: &Expr| {
+    let compute_sums = |index| {
         let mut sums = vec![I256::ZERO; first_rows.len()];
         for (row, group) in group_indexes.iter().enumerate() {
-            let read_column = |column| table.get_column(column)?.read_row(get_vector, row);
-            sums[*group as usize] += summand.evaluate(&read_column);
+            sums[*group as usize] += get_summand(index, row);
         }
         sums
     };
-    let columns =
-        (keys.par_iter().map(select_key)).chain(rollup.summands.par_iter().map(compute_sums));
-    Ok(Some(
-        columns
-            .map(|values| IntVector::from_values(&values))
-            .collect(),
-    ))
+    let sums = (0..sum_count).into_par_iter().map(compute_sums);
+    let columns = keys.par_iter().map(select_key).chain(sums);
+    (columns.map(|values| IntVector::from_values(&values))).collect()
 }

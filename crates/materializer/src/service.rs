@@ -21,6 +21,7 @@ use tokio::sync::watch;
 use crate::{
     PreparedView, ViewCommitments, ViewData,
     catalog::Catalog,
+    derive::BlockView,
     exchange::{Exchange, MIN_POLL_INTERVAL, Step},
     store::{ViewStore, compute_file_id},
 };
@@ -28,8 +29,8 @@ use crate::{
 /// Backfill runs below all proving.
 const BACKFILL_NICENESS: i32 = 15;
 /// Every query scans a streamed unit in full until its views are attested, so deriving them saves
-/// more than it costs. It runs in short bursts, ahead of all but short proofs.
-const STREAM_NICENESS: i32 = 5;
+/// more than it costs. It runs in short bursts, ahead of all proofs.
+const STREAM_NICENESS: i32 = 2;
 const MIN_STREAM_THREADS: usize = 4;
 const MIN_SCAN_INTERVAL: Duration = Duration::from_millis(50);
 /// Scans of the state take at most the reciprocal of this share of one core.
@@ -135,7 +136,7 @@ impl Materializer {
 
     /// Returns this node's copy of `view` for `unit`, if it has one. Blocks on the disk.
     pub fn read_view(&self, unit: &Unit, view: &PreparedView) -> Option<Arc<ViewData>> {
-        self.files.read_view(compute_file_id(unit, view))
+        self.files.read_view(compute_file_id(unit.content, view))
     }
 
     /// Returns what this node derived for `unit` and `view`, and when.
@@ -144,7 +145,10 @@ impl Materializer {
         unit: &Unit,
         view: &PreparedView,
     ) -> Option<(ViewAttestation, Instant)> {
-        let outcome = *self.outcomes.lock().get(&compute_file_id(unit, view))?;
+        let outcome = *self
+            .outcomes
+            .lock()
+            .get(&compute_file_id(unit.content, view))?;
         let attestation = ViewAttestation {
             view: view.id,
             ..outcome.attestation?
@@ -212,7 +216,7 @@ impl Materializer {
                         table: table.id,
                         unit: unit.clone(),
                         view: view.clone(),
-                        file_id: compute_file_id(unit, view),
+                        file_id: compute_file_id(unit.content, view),
                         is_recent: !is_bulk
                             && lane_row_count < unit.id.first_row + 2 * segment_rows,
                         bulk_row_count: is_open.then_some(bulk_row_count),
@@ -277,6 +281,10 @@ impl Materializer {
             self.outcomes
                 .lock()
                 .insert(local.file_id, Outcome { attestation, time });
+            let mut siblings = (candidates.iter()).filter(|x| x.unit.content == local.unit.content);
+            if siblings.all(|sibling| self.files.has_file(sibling.file_id)) {
+                self.units.mark_views_derived(local.unit.content);
+            }
         }
     }
 
@@ -287,6 +295,32 @@ impl Materializer {
             None => true,
         };
         is_missing && self.units.has_unit(local.unit.content)
+    }
+
+    /// Returns the blocks of a segment with this node's copies of a materialized view, if it has any.
+    fn find_block_views(
+        &self,
+        local: &LocalView,
+    ) -> Result<Option<Vec<BlockView<'_>>>, StorageError> {
+        let is_mergeable =
+            local.unit.id.level == Level::Segment && local.view.layout.get_rollup().is_some();
+        let Some(segment) = self
+            .units
+            .get_summary(local.unit.content)
+            .filter(|_| is_mergeable)
+        else {
+            return Ok(None);
+        };
+        let open_block = |block: &Digest| {
+            let data = self.files.read_view(compute_file_id(*block, &local.view));
+            Ok((self.units.open_unit(*block)?, data))
+        };
+        let blocks =
+            (segment.children.iter().map(open_block)).collect::<Result<Vec<_>, StorageError>>()?;
+        Ok(blocks
+            .iter()
+            .any(|(_, data)| data.is_some())
+            .then_some(blocks))
     }
 
     /// Derives and stores a view, unless it has an intact file.
@@ -301,7 +335,10 @@ impl Materializer {
         }
         let start = Instant::now();
         let (unit, is_checked) = (self.units.open_unit(local.unit.content)?, claims.is_some());
-        let data = ViewData::derive(key, &unit, &local.view, claims)?;
+        let data = match self.find_block_views(local)? {
+            Some(blocks) => ViewData::merge_blocks(key, &unit, &local.view, &blocks)?,
+            None => ViewData::derive(key, &unit, &local.view, claims)?,
+        };
         self.files.write_view(local.file_id, &data)?;
         let elapsed = start.elapsed();
         self.metrics.derive_seconds.inc_by(elapsed.as_secs_f64());

@@ -12,7 +12,6 @@ use std::{
 
 use moka::sync::Cache;
 use parking_lot::Mutex;
-use tallyhouse_ledger::Unit;
 use tallyhouse_primitives::{Digest, codec};
 use tallyhouse_storage::Disk;
 
@@ -37,10 +36,10 @@ struct FileEntry {
 }
 
 /// Names the file of one view of one unit. Views with equal layouts share it.
-pub(crate) fn compute_file_id(unit: &Unit, view: &PreparedView) -> Digest {
+pub(crate) fn compute_file_id(unit_content: Digest, view: &PreparedView) -> Digest {
     Digest::hash_value(
         "tallyhouse/view-file-id/v1",
-        &(unit.content, view.layout_digest),
+        &(unit_content, view.layout_digest),
     )
 }
 

@@ -214,6 +214,16 @@ impl PieceUnits {
                 *segment_counts.entry(*node).or_default() += 1;
             }
         }
+        // Every candidate gets every chunk, and the signers are just the fastest. Those that signed
+        // for all lanes at once can be so few that they would become a hot spot.
+        if self.id.group.is_tail()
+            && let Some(PieceUnit { segment, .. }) = self.units.first()
+            && let Ok(lane) = state.get_lane(segment.table, segment.lane)
+        {
+            for (node, count) in &mut segment_counts {
+                *count = usize::from(*count > 0 && lane.candidates.contains(node));
+            }
+        }
         let mut nodes = Vec::from_iter(segment_counts.keys().copied());
         nodes.sort_by_cached_key(|node| {
             (

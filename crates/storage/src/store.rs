@@ -32,6 +32,7 @@ struct Entry {
     object: Option<Arc<Object>>,
     /// The file stays until a good copy replaces it, because the fault may be transient.
     is_corrupt: bool,
+    has_views: bool,
 }
 
 /// One file per object, named by its digest. A file has its final name only once it is complete
@@ -53,6 +54,7 @@ impl Entry {
             },
             object: None,
             is_corrupt: false,
+            has_views: false,
         }
     }
 }
@@ -88,6 +90,17 @@ impl Store {
             temporary_file_count: AtomicU64::new(0),
             corruption_count: AtomicU64::new(0),
         })
+    }
+
+    /// Records that this process has the indexes and materialized views of the unit `content`.
+    pub fn mark_views_derived(&self, content: Digest) {
+        if let Some(entry) = self.entries.write().get_mut(&content) {
+            entry.has_views = true;
+        }
+    }
+
+    pub fn are_views_derived(&self, content: Digest) -> bool {
+        (self.entries.read().get(&content)).is_some_and(|entry| entry.has_views)
     }
 
     /// Stores `objects`. They survive a power loss once this returns `Ok`. After an error the

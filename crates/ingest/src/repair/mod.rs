@@ -13,7 +13,8 @@ use std::{
 pub(crate) use audit::audit_peers;
 use parking_lot::Mutex;
 use tallyhouse_ledger::{
-    HolderAttestation, Lane, LaneId, Record, SegmentHolders, SegmentId, State, TableId, Unit,
+    HolderAttestation, Lane, LaneId, Record, SegmentHolders, SegmentId, State, StateReader,
+    TableId, Unit,
 };
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::Misbehavior;
@@ -28,6 +29,8 @@ const SCAN_INTERVAL_PER_SEGMENT: Duration = Duration::from_micros(500);
 const MAX_CONCURRENT_DOWNLOADS: usize = 2;
 /// One more replica starts to download after each such interval in which a deficit persists.
 const ESCALATION_INTERVAL_MS: u64 = 10_000;
+/// How long a migration waits for a new holder to derive the segment's views.
+const MAX_VIEW_WAIT_MS: u64 = 20_000;
 /// Shorter than the garbage collector's delay, so that a replayed attestation cannot name a
 /// deleted copy.
 const ATTESTATION_LIFETIME_BLOCKS: u64 = 50;
@@ -194,9 +197,17 @@ impl Maintainer {
         let (node, id) = (&self.node, self.node.context.node);
         let is_complete = units.iter().all(|unit| node.store.has_unit(unit.content));
         let is_holder = holders.nodes.contains(&id);
+        let since_ms = self.deficits.get(segment);
+        let overdue_ms = since_ms.map_or(0, |since_ms| node.get_progress_ms() - since_ms);
+        // Queries follow the holders, and would scan raw rows here. No copy is missing meanwhile.
+        let is_awaiting_views = || {
+            holders.nodes.len() >= state.genesis().append_quorum()
+                && !assignment.is_open
+                && overdue_ms < MAX_VIEW_WAIT_MS
+                && !state.list_views(segment.table).is_empty()
+                && !(units.iter()).all(|unit| node.store.are_views_derived(unit.content))
+        };
         if !is_complete {
-            let since_ms = self.deficits.get(segment);
-            let overdue_ms = since_ms.map_or(0, |since_ms| node.get_progress_ms() - since_ms);
             let downloader_count = deficit + (overdue_ms / ESCALATION_INTERVAL_MS) as usize;
             let others = replica_set
                 .iter()
@@ -208,7 +219,8 @@ impl Maintainer {
             // The signers of the next chunk replace the holders of an open segment anyway.
             && (*deficit > 0 || !assignment.is_open && replica_set.contains(&id))
             && (replica_set.contains(&id) || holders.lost.contains(&id))
-&& !state.can_delete_segment(*segment, id)
+            && !state.can_delete_segment(*segment, id)
+            && !is_awaiting_views()
             && units.iter().all(|unit| node.store.audit_unit(unit.content).is_ok())
         {
             let attestation = HolderAttestation {

@@ -1,4 +1,4 @@
-//! A holder takes another's commitments only if they are those that it would compute.
+//! Another holder's commitments and the views of blocks give the bytes that the rows do.
 
 use tallyhouse_commit::RowRun;
 use tallyhouse_field::{Field, Scalar};
@@ -23,7 +23,7 @@ fn change_first_row(mut claims: ViewCommitments, block_index: usize) -> ViewComm
 }
 
 #[test]
-fn right_commitments_give_the_same_view_and_wrong_ones_are_refused() {
+fn shortcuts_give_the_same_view_and_wrong_commitments_are_refused() {
     let fixture = Fixture::new(true);
     let mut block_view_count = 0;
     for (view, units) in &fixture.views {
@@ -31,6 +31,8 @@ fn right_commitments_give_the_same_view_and_wrong_ones_are_refused() {
         let claims = expected.list_commitments();
         let actual = fixture.check_view(view, claims.clone()).unwrap();
         assert!(codec::encode(&actual) == codec::encode(expected));
+
+        assert!(codec::encode(&fixture.merge_view(view)) == codec::encode(expected));
 
         let mut changes: Vec<fn(&mut ViewCommitments)> = vec![
             |claims| claims.parts.rotate_left(1),

@@ -280,6 +280,21 @@ impl Fixture {
         ViewData::derive(&KEY, &unit, view, Some(claims))
     }
 
+    /// Derives `view` from the first segment, with its data for all blocks but the last.
+    pub fn merge_view(&self, view: &PreparedView) -> ViewData {
+        let content = self.units[0].content;
+        let open_block = |digest: &Digest| {
+            let block = self.store.open_unit(*digest).unwrap();
+            let data = ViewData::derive(&KEY, &block, view, None).unwrap();
+            (block, Some(data.into()))
+        };
+        let children = self.store.get_summary(content).unwrap().children;
+        let mut blocks = Vec::from_iter(children.iter().map(open_block));
+        blocks.last_mut().unwrap().1 = None;
+        let segment = self.store.open_unit(content).unwrap();
+        ViewData::merge_blocks(&KEY, &segment, view, &blocks).unwrap()
+    }
+
     pub fn compile_query(&self, plan: &QueryPlan) -> CompiledQuery {
         CompiledQuery::new(&self.chain.genesis, &self.table, plan).unwrap()
     }
