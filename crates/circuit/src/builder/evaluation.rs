@@ -38,11 +38,8 @@ pub(crate) trait Lane:
     const MAX: Self;
     /// The width of the words into which it packs keys.
     const WORD_BITS: u32;
-    /// Holds the sum over all rows of a table.
-    type Sum: Lane;
 
     fn from_wide(value: I256) -> Self;
-    fn to_sum(self) -> Self::Sum;
     fn to_index(self) -> usize;
     fn add(self, other: Self) -> Self;
     fn subtract(self, other: Self) -> Self;
@@ -50,18 +47,14 @@ pub(crate) trait Lane:
 }
 
 macro_rules! implement_lane {
-    ($lane:ty, $sum:ty, $word_bits:expr, $from_wide:expr, $to_index:expr) => {
+    ($lane:ty, $word_bits:expr, $from_wide:expr, $to_index:expr) => {
         impl Lane for $lane {
             const MIN: Self = <$lane>::MIN;
             const MAX: Self = <$lane>::MAX;
             const WORD_BITS: u32 = $word_bits;
-            type Sum = $sum;
 
             fn from_wide(value: I256) -> Self {
                 $from_wide(value)
-            }
-            fn to_sum(self) -> $sum {
-                self.into()
             }
             fn to_index(self) -> usize {
                 $to_index(self)
@@ -79,15 +72,9 @@ macro_rules! implement_lane {
     };
 }
 
-implement_lane!(i64, i128, 62, I256::as_i64, |value| value as usize);
-implement_lane!(i128, I256, 126, I256::as_i128, |value| value as usize);
-implement_lane!(
-    I256,
-    I256,
-    MAX_WORD_BITS,
-    std::convert::identity,
-    I256::as_usize
-);
+implement_lane!(i64, 62, I256::as_i64, |value| value as usize);
+implement_lane!(i128, 126, I256::as_i128, |value| value as usize);
+implement_lane!(I256, MAX_WORD_BITS, std::convert::identity, I256::as_usize);
 
 /// One node. Operands are indexes of earlier operations.
 enum Operation<'a> {

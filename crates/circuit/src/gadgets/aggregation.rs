@@ -80,13 +80,18 @@ pub(super) fn compute_groups(
                 && shape.key_bounds.iter().all(|key| key.count_bits() < bits)
                 && source.sums.iter().all(|sum| sum.fits_bits(bits))
         };
-        values.extend(if fits_lane(63) {
-            sum_source::<i64>(source, shape, max_count)
-        } else if fits_lane(127) {
-            sum_source::<i128>(source, shape, max_count)
-        } else {
-            sum_source::<I256>(source, shape, max_count)
-        }?);
+        let has_narrow_rows = fits_lane(63);
+        values.extend(
+            if has_narrow_rows && shape.sum_bounds.iter().all(|x| x.fits_bits(63)) {
+                sum_source::<i64, i64>(source, shape, max_count)
+            } else if has_narrow_rows {
+                sum_source::<i64, i128>(source, shape, max_count)
+            } else if fits_lane(127) {
+                sum_source::<i128, I256>(source, shape, max_count)
+            } else {
+                sum_source::<I256, I256>(source, shape, max_count)
+            }?,
+        );
     }
     let groups = Groups {
         word_count,
@@ -96,31 +101,36 @@ pub(super) fn compute_groups(
     Some(groups.merge_duplicates())
 }
 
-/// Returns the groups of `source` in any order, laid out as in [`Groups`].
-fn sum_source<L: Lane>(source: &Rows, shape: &GroupShape, max_count: usize) -> Option<Vec<I256>> {
+/// Returns the groups of `source` in any order, laid out as in [`Groups`]. A row fits the lane `L`,
+/// and a sum the lane `S`.
+fn sum_source<L: Lane, S: Lane>(
+    source: &Rows,
+    shape: &GroupShape,
+    max_count: usize,
+) -> Option<Vec<I256>> {
     let mut evaluator = Evaluator::new(source.table, &[&source.keys[..], &source.sums].concat());
     let widths = evaluator.pack_keys::<L>(&shape.key_bounds);
     let (row_count, sum_count) = (source.row_count, source.sums.len());
     if row_count >= MIN_PROBED_ROWS && max_count < row_count {
-        sum_rows::<L>(
+        sum_rows::<L, S>(
             &evaluator,
             &widths,
             0..row_count / PROBE_RATIO,
             max_count / PROBE_GROUP_RATIO,
         )?;
     }
-    let merge_tasks = |(mut slots, mut totals): Totals<L>,
-                       (other_slots, other_totals): Totals<L>| {
+    let merge_tasks = |(mut slots, mut totals): Totals<L, S>,
+                       (other_slots, other_totals): Totals<L, S>| {
         for (words, sums) in other_slots.iter_keys().zip(other_totals.chunks(sum_count)) {
             let start = slots.assign_slot(|word| words[word]) * sum_count;
-            totals.resize(totals.len().max(start + sum_count), L::Sum::default());
+            totals.resize(totals.len().max(start + sum_count), S::default());
             (totals[start..].iter_mut().zip(sums))
                 .for_each(|(total, sum)| *total = total.add(*sum));
         }
         (slots.count_slots() <= max_count).then_some((slots, totals))
     };
     let tasks = split_tasks(row_count).into_par_iter();
-    let parts = tasks.map(|rows| sum_rows::<L>(&evaluator, &widths, rows, max_count));
+    let parts = tasks.map(|rows| sum_rows::<L, S>(&evaluator, &widths, rows, max_count));
     let Some(totals) = parts.try_reduce_with(merge_tasks) else {
         return Some(Vec::new());
     };
@@ -140,30 +150,28 @@ fn sum_source<L: Lane>(source: &Rows, shape: &GroupShape, max_count: usize) -> O
 }
 
 /// Some keys, and their sums by slot.
-type Totals<L> = (SlotMap<L>, Vec<<L as Lane>::Sum>);
+type Totals<L, S> = (SlotMap<L>, Vec<S>);
 
 /// Returns the keys of `rows`, and their sums by slot. `evaluator` computes one key word for each
 /// of `widths`, followed by the weights.
-fn sum_rows<L: Lane>(
+fn sum_rows<L: Lane, S: Lane>(
     evaluator: &Evaluator,
     widths: &[u32],
     rows: Range<usize>,
     max_count: usize,
-) -> Option<Totals<L>> {
+) -> Option<Totals<L, S>> {
     let mut slot_map = SlotMap::new(widths.len(), widths.iter().sum(), rows.len());
-    let (mut totals, mut selected, mut starts) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut totals, mut selected, mut slots) = (Vec::new(), Vec::new(), Vec::new());
     evaluator.try_visit_blocks(rows, |values: &[&[L]]| {
         let (words, weights) = values.split_at(widths.len());
         select_rows(weights, &mut selected);
-        let find_start =
-            |row: &u32| slot_map.assign_slot(|x| words[x][*row as usize]) * weights.len();
-        starts.clear();
-        starts.extend(selected.iter().map(find_start));
-        totals.resize(slot_map.count_slots() * weights.len(), L::Sum::default());
-        for (index, weights) in weights.iter().enumerate() {
-            for (row, start) in selected.iter().zip(&starts) {
-                let total = &mut totals[start + index];
-                *total = total.add(weights[*row as usize].to_sum());
+        slot_map.assign_slots(words, &selected, &mut slots);
+        totals.resize(slot_map.count_slots() * weights.len(), S::default());
+        for (index, column) in weights.iter().enumerate() {
+            let (totals, stride) = (totals.get_mut(index..).unwrap_or_default(), weights.len());
+            for (row, slot) in selected.iter().zip(&slots) {
+                let total = &mut totals[*slot as usize * stride];
+                *total = total.add(S::from_wide(column[*row as usize].into()));
             }
         }
         (slot_map.count_slots() <= max_count).then_some(())

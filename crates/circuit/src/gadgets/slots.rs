@@ -80,6 +80,26 @@ impl<L: Lane> SlotMap<L> {
         (self.find_slot(&read_word)).unwrap_or_else(|| self.add_slot(&read_word))
     }
 
+    /// Replaces `slots` with the result of [`Self::assign_slot`] for each of `rows` of `words`.
+    pub fn assign_slots(&mut self, words: &[&[L]], rows: &[u32], slots: &mut Vec<u32>) {
+        slots.clear();
+        match &self.index {
+            Index::Array(array) => {
+                let (keys, mask) = (words[0], array.len() - 1);
+                slots.extend(
+                    rows.iter()
+                        .map(|row| array[keys[*row as usize].to_index() & mask]),
+                );
+            }
+            Index::Hashed(..) => slots.resize(rows.len(), NO_SLOT),
+        }
+        if slots.contains(&NO_SLOT) {
+            for (slot, row) in slots.iter_mut().zip(rows).filter(|x| *x.0 == NO_SLOT) {
+                *slot = self.assign_slot(|word| words[word][*row as usize]) as u32;
+            }
+        }
+    }
+
     #[cold]
     fn add_slot(&mut self, read_word: &dyn Fn(usize) -> L) -> usize {
         let (slot, word_count) = (self.count_slots(), self.word_count);
