@@ -66,14 +66,9 @@ impl QueryService {
                 tokio::time::sleep_until((start + delay).into()).await;
             }
         };
-        if self.scheduler.measure_queue_delay() > BUSY_QUEUE_DELAY {
+        if self.check_queue_delay()? > BUSY_QUEUE_DELAY {
             defer_hedge(BUSY_LATENCY).await;
-        }
-        let queue_delay = self.scheduler.measure_queue_delay();
-        if queue_delay > MAX_QUEUE_DELAY {
-            return Err(RpcError::overloaded(format!(
-                "short proofs have waited for {queue_delay:.1?}, and the node admits queries up to {MAX_QUEUE_DELAY:?}"
-            )));
+            self.check_queue_delay()?;
         }
         let _slot = self.slots.acquire_slot(requester)?;
         let query = admit_query(&self.chain, &self.materializer, request)?;
@@ -105,6 +100,16 @@ impl QueryService {
         Ok(self
             .billing
             .build_reply(sale, encode_answer(answer, &call.known_pieces)))
+    }
+
+    /// Returns how long short jobs wait, or an error if that is too long to admit a query.
+    fn check_queue_delay(&self) -> Result<Duration, RpcError> {
+        match self.scheduler.measure_queue_delay() {
+            delay if delay <= MAX_QUEUE_DELAY => Ok(delay),
+            delay => Err(RpcError::overloaded(format!(
+                "short proofs have waited for {delay:.1?}, and the node admits queries up to {MAX_QUEUE_DELAY:?}"
+            ))),
+        }
     }
 
     async fn prove_answer(

@@ -50,7 +50,7 @@ impl QueryService {
         query: &Arc<AdmittedQuery>,
         group: AssignedPiece,
     ) -> Result<Vec<ObtainedPiece>, RpcError> {
-        let parts = group.task.piece.split_by_segment();
+        let parts = group.task.piece.split_segments(0);
         match self.obtain_piece(group).await {
             Err(error) if error.kind == ErrorKind::Unavailable && parts.len() > 1 => {}
             result => return result.map(|piece| vec![piece]),

@@ -31,8 +31,9 @@ pub enum UnitGroup {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PieceId {
     pub group: UnitGroup,
-    /// Restricts the piece to one segment, for a group that no single node can prove.
-    pub segment: Option<SegmentId>,
+    /// Restricts the piece to some of the group's segments: the first, and `n` such that the group is
+    /// cut after every `2^n` segments.
+    pub segment: Option<(SegmentId, u8)>,
 }
 
 #[derive(Clone)]
@@ -151,9 +152,9 @@ pub fn find_piece(query: &AdmittedQuery, id: PieceId) -> Result<PieceUnits, RpcE
         .find(|piece| piece.id.group == id.group);
     let piece = match id.segment {
         None => group,
-        Some(_) => group.and_then(|group| {
+        Some((_, count_bits)) => group.and_then(|group| {
             group
-                .split_by_segment()
+                .split_segments(count_bits)
                 .into_iter()
                 .find(|piece| piece.id == id)
         }),
@@ -162,18 +163,23 @@ pub fn find_piece(query: &AdmittedQuery, id: PieceId) -> Result<PieceUnits, RpcE
 }
 
 impl PieceUnits {
-    pub fn split_by_segment(&self) -> Vec<Self> {
-        let parts = self
-            .units
-            .chunk_by(|left, right| left.segment == right.segment);
-        let to_piece = |units: &[PieceUnit]| Self {
+    /// Returns parts of `2^count_bits` segments. The last may have fewer.
+    pub fn split_segments(&self, count_bits: u8) -> Vec<Self> {
+        let segments = Vec::from_iter(self.list_segments());
+        let to_piece = |segments: &[&[PieceUnit]]| Self {
             id: PieceId {
-                segment: Some(units[0].segment),
+                segment: Some((segments[0][0].segment, count_bits)),
                 ..self.id
             },
-            units: units.to_vec(),
+            units: segments.concat(),
         };
-        parts.map(to_piece).collect()
+        let segment_count = 1usize.checked_shl(count_bits.into()).unwrap_or(usize::MAX);
+        segments.chunks(segment_count).map(to_piece).collect()
+    }
+
+    /// Returns the units of each segment.
+    pub fn list_segments(&self) -> impl Iterator<Item = &[PieceUnit]> {
+        (self.units).chunk_by(|left, right| left.segment == right.segment)
     }
 
     pub fn project_units(&self, query: &AdmittedQuery) -> Vec<ManifestUnit> {
@@ -198,10 +204,7 @@ impl PieceUnits {
     pub fn rank_workers(&self, query: &AdmittedQuery, affinity: Digest) -> (Vec<NodeId>, usize) {
         let state = &query.block.state;
         let mut segment_counts = BTreeMap::<NodeId, usize>::new();
-        for units in self
-            .units
-            .chunk_by(|left, right| left.segment == right.segment)
-        {
+        for units in self.list_segments() {
             let segment = units[0].segment;
             for node in state.list_replica_set(segment).unwrap_or_default() {
                 segment_counts.entry(node).or_default();

@@ -18,8 +18,8 @@ const MIN_SPLIT_TIME: Duration = Duration::from_millis(700);
 
 impl QueryService {
     /// Returns the pieces with their workers, and the CPU time of those that are not cached. A group
-    /// becomes one piece per segment if it is too large for a node or would keep the query on few
-    /// nodes. It compiles circuits, so it must not run on an I/O thread.
+    /// is split if it is too large for a node's memory, and into single segments if it would keep
+    /// the query on few nodes. It compiles circuits, so it must not run on an I/O thread.
     pub(crate) fn plan_pieces(
         &self,
         query: &Arc<AdmittedQuery>,
@@ -29,9 +29,17 @@ impl QueryService {
         let (query_time, mut pieces) = (self.estimate_missing_time(&groups)?, Vec::new());
         for group in groups {
             let cost = self.estimate_missing_cost(&group.task)?;
-            let is_large = cost.cpu_time > MIN_SPLIT_TIME.max(query_time / 3)
-                || !self.scheduler.fits_memory(cost);
-            match is_large.then(|| group.task.piece.split_by_segment()) {
+            let piece = &group.task.piece;
+            let count_bits = match self.scheduler.count_memory_parts(cost) {
+                _ if cost.cpu_time > MIN_SPLIT_TIME.max(query_time / 3) => Some(0),
+                0 | 1 => None,
+                part_count => Some(
+                    (piece.list_segments().count() as u64 / part_count)
+                        .max(1)
+                        .ilog2(),
+                ),
+            };
+            match count_bits.map(|bits| piece.split_segments(bits as u8)) {
                 Some(parts) if parts.len() > 1 => pieces.extend(assign_pieces(query, parts)?),
                 _ => pieces.push(group),
             }

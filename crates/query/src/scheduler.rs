@@ -152,9 +152,9 @@ impl Scheduler {
         }))
     }
 
-    /// Returns whether a job fits the memory budget. One that does not runs alone in its class.
-    pub fn fits_memory(&self, cost: JobCost) -> bool {
-        cost.memory_bytes <= self.0.get_memory_limit(JobClass::Wide)
+    /// Returns the number of equal parts of a job that each fit the memory budget.
+    pub fn count_memory_parts(&self, cost: JobCost) -> u64 {
+        (cost.memory_bytes).div_ceil(self.0.get_memory_limit(JobClass::Wide).max(1))
     }
 
     /// Returns the longest time for which a short job has been waiting past its deadline. Unlike the

@@ -50,11 +50,11 @@ pub fn start_service(
     materializer: Arc<Materializer>,
 ) -> std::io::Result<()> {
     // The rest of the budget is for caches, ingest, the chain and mapped files.
-    let proving_bytes = context.memory_budget_bytes / 8 * 5;
+    let proving_bytes = context.memory_budget_bytes / 2;
     let cache_bytes = context
         .query_cache_bytes
         .unwrap_or(context.memory_budget_bytes / 8);
-    start_prefaulting(&store, (context.memory_budget_bytes / 3) as usize)?;
+    start_prefaulting(&store, (context.memory_budget_bytes / 5) as usize)?;
     let request_lifetime =
         Duration::from_millis(2 * context.genesis.parameters().max_header_age_ms);
     let service = Arc::new(QueryService {
