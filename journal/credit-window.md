@@ -32,3 +32,16 @@ The unpaid count is written before the key is returned, and is not synced: a syn
 ## The price limit
 
 With no `max_price`, an owner could raise the price to the buyer's balance between two queries. A constant default has no natural value, since credits have no unit. The limit is now the first price that the buyer saw, stored by table name so that recreating the table does not reset it. A first price above 1,000 also needs consent, or the same attack works on the first query.
+
+## Checks
+
+The benchmark's checker compares each buyer's settled credits with the prices of its returned answers. With 2 buyers and 4 clusters it found no difference and no refusal in either run:
+
+| Run | Answers |
+|---|---|
+| 4,500 queries a minute, 9,000 in the burst, and a coordinator killed for 8 s | 3,207 |
+| 1,500 a minute; wrong results, a pause, a slow cluster, a rollback, stale state; clients restarted | 1,753 |
+
+The extra round trip was not measured alone.
+
+A wrong assumption surfaced on the way: local profiles shared their high-water marks, so a streaming writer overtook every answer of the buyer beside it, and queries took 1 to 9 s. Marks are now per key. Profiles still share the height of the last write, as a lower bound at the start of a query.

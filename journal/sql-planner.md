@@ -52,11 +52,25 @@ The wrong answer needed `small LEFT JOIN large` and a subquery on a small table.
 
 PostgreSQL 15 drops a sort key that `WHERE` equates with a constant, even if a grouping set makes it NULL, and returns rows that violate the `ORDER BY`. The generator now sorts such queries outside an `OFFSET 0` subquery.
 
-TPC-H Q1, Q6, Q14 and Q19 at scale factor 1 equal PostgreSQL through the reference executor, with no extra group keys. Their plans on `lineitem` have 80, 50, 274,916 and 9,716 bytes: Q14 embeds a look-up table over all 200,000 parts. They have not been proved at that size.
+TPC-H Q1, Q6, Q14 and Q19 at scale factor 1 equal PostgreSQL through the reference executor, with no extra group keys. Their plans on `lineitem` have 80, 50, 274,916 and 9,716 bytes: Q14 embeds a look-up table over all 200,000 parts.
 
 The generator's values are small, and no query failed in PostgreSQL, so it says nothing about errors. Overflow and division by zero are covered by the sqllogictest files only.
 
 Writing tests for the grant policy found three ways around it, all closed: a sum whose validity was constant counted NULLs toward the minimum; a `FILTER` selected one firm inside a group that had enough firms; and the percentile 0.001 was the minimum without `min_max`.
+
+## On a running network
+
+The four TPC-H queries were right at their first proved run, in 6.7, 2.8, 15.8 and 14.6 s on an overloaded machine. Then 38 queries over 2 million rows, with a dimension of 100,000 values, were run as the owner and as a buyer and compared with DuckDB. No answer was wrong. These gaps showed:
+
+| Gap | Change | Effect |
+|---|---|---|
+| A result that took more than 9 s was stale on arrival, and the whole statement ran again. A slow local part could never finish | If the tables are unchanged at a newer header, the result is kept | With the next row: client CPU for 1 million groups 6.5 to 3.9 s. The two were not measured apart |
+| Sorting was 27% of the client's profile for a top 5, and every proved result was copied | Selection before sorting, keys in one vector, and borrowed results | |
+| More than 2^20 groups were refused | The limit is 2^22; a full read of a table keeps the old one | 2 million groups: 19 MB, 9 s of client CPU |
+| `SELECT * FROM t LIMIT 3` was refused | Counts by day, then by minute, select the rows to read | Three plans, 107 to 175 kB. Other sort keys would need up to five scans without pruning, so they are still refused |
+| `avg(left_at - arrived_at)` was denied although the grant named the expression | Its count of non-NULL rows is allowed | |
+
+Left: Q14 sends all 200,000 parts to the client, although it needs one bit of each. A join with a non-unique key needs SELECT access; one plan per output group would be correct under a grant, at one price per group.
 
 ## Designs for what is refused
 
