@@ -74,7 +74,9 @@ pub enum Rejection {
     CreditWindowFull { unpaid_count: u64, limit: u64 },
     #[error("the grant's query_budget of {0} answers per cluster is exhausted")]
     QueryBudgetExhausted(u64),
-    #[error("no escrow for table {0} can be withdrawn; close it, and wait for the withdrawal delay")]
+    #[error(
+        "no escrow for table {0} can be withdrawn; close it, and wait for the withdrawal delay"
+    )]
     EscrowLocked(TableId),
 
     #[error("the network has no lane {0}")]
