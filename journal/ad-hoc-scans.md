@@ -1,5 +1,7 @@
 # Scans for ad hoc queries
 
+Later work, with current figures, is in [scan-cost.md](scan-cost.md).
+
 ## Problem
 
 Indexes and views serve most of the benchmark. What remains is ad hoc queries with no predicate on a dimension. They have one to three thresholds on INTEGER or DECIMAL measures, and a third have MIN or MAX. They cost about 790 ns a row, against a budget of about 150. The circuits had been tuned on measures with CHECK ranges of 15 and 16 bits, where these have three or four digits.
