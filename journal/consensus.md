@@ -47,7 +47,7 @@ shorter timeouts has a unit test and was not seen on real processes. Proving thr
 nice value of +10; that gain was not measured by itself.
 
 The six-leader gap of 4.4 to 4.97 s left no slack, so a view of 60 validators now has 500 ms and a
-proposal 400 ms: 3.5 s. The 200 ms block interval does not come out of that, because it overlaps the
+proposal 400 ms: 3.1 s on 60 machines, and 3.5 s on one. The 200 ms block interval does not come out of that, because it overlaps the
 previous view's votes. No fixed schedule can keep six chosen clusters from being consecutive, since
 any six consecutive views name them; only an unpredictable one could, and multisignatures give no
 common random value.

@@ -33,7 +33,7 @@ The first run before the change was on a busier machine. 16 was the only value t
 
 **Client state files had no checksum.** A damaged voucher would have been signed as it was.
 
-**A lying worker was too easy to catch.** In the soak, every piece that the log shows as rejected had the wrong number of units, so the coordinator's check of the proof never decided. `wrong-result` now keeps the number. No piece was rejected in the one logged run since, so that check has still not been seen to decide on real nodes.
+**A lying worker was too easy to catch.** In the soak, every piece that the log shows as rejected had the wrong number of units, so the coordinator's check of the proof never decided. `wrong-result` now keeps the number. `warehouse/bad_pieces.rs` now shows that check deciding on real nodes.
 
 **The "older answer" forgery.** Its second form keeps the honest cover and swaps in the older proofs. That is stricter than the first, which could fail on the cover before any proof was read. It no longer tried the older cover, so both forms are now tested.
 
@@ -50,4 +50,29 @@ The first run before the change was on a busier machine. 16 was the only value t
 | 500,000 rows/s for 20 s on 4 nodes with one thread each | Writers waited up to 74 s. All 10 million rows were saved once, no query failed, the oldest state was 4.2 s old, and memory peaked at 628 of 1,024 MiB |
 | Simulation, seeds 0 to 9,999 | All pass, in 34 core-minutes |
 
-The fuzzing is seeded mutation of valid values, not coverage-guided, and it found no panic. It detects a huge allocation only if that ends the process. It does not cover `SignViews`, or the messages between validators, which commonware decodes.
+## Six faulty clusters of 60
+
+Six given replicas of a segment lead consecutive views about once in 17,000 views. So the genesis timestamp was varied until `choose_faulty_clusters` found such views inside the run. Each local run has 60 nodes, 130 s, 308 queries and 5,200 writes, on a machine at a load average above 200. The checker found no violation in any of them.
+
+| Run | Gap at the six leaders | Longest gap | Conditions |
+|---|---|---|---|
+| `withhold-block` | 3.5 s | 4.6 s | I/O pressure of 39% in the last minute |
+| `equivocate`, `shared-key`, pause, partition, `wrong-result`, `drop-data` | Under 2.5 s | Under 2.5 s | Two pieces were rejected for their proofs |
+| `withhold-block` | 6.4 s | 12 s | A stall before the faults had doubled the timeouts |
+| `withhold-block` | Not reached | 69 s | A job of higher priority left the nodes 1.2 cores. 104 queries timed out |
+| `withhold-block` | Hidden by stalls | 10 s | I/O pressure rose to 88% |
+| `withhold-block`, on 60 machines at setup M | 3.1 s | 3.1 s | The next longest was 1.1 s |
+
+The long local gaps span two or three views, so timeouts do not explain them. They coincide with I/O pressure: 60 validators share one disk with compilers, and each view creates, syncs and deletes a journal file on a file system mounted with `discard`. Three of them came late in their runs, after the deletion of replaced pages begins, so the nodes' own I/O may be part of the cause. A run on tmpfs would separate the two, and was not made.
+
+## 50,000 rows/s for 10 minutes
+
+10 x 5 nodes and 40 writers took 5 to 10 cores, at most 270 MiB a node and 8.7 GB of disk. A trial of 20 s had a p99 of 0.55 s. The full run saved all 240,000 writes with a p50 of 0.38 s, but its p99 was 44 s. The first six minutes had two gaps of about 3 s. Then a probe's fsyncs took up to 1.5 s, the chain stalled for 12 s, and one lane changed its sequencer at least five times while it worked off the backlog. The machine had no idle core throughout. The run has not been repeated on an idle one, and rotations under a backlog are the first thing to examine.
+
+## A censor on a bulk lane
+
+It cost 45 s until the writer resent to all candidates, and 60 s until they complained. Both were long so that a busy network would not discard chunks. A candidate that holds no undecided chunk has nothing to lose, so it now complains after 12 s, and the writer resends after 12 s. The simulation checks the candidates' half. A sequencer that proposes a chunk and withholds its certificate still costs 60 s.
+
+## Fuzzing
+
+The fuzzing is seeded mutation and generation, not coverage-guided. A counting allocator bounds the peak heap of each input. It covers the request and response of every call, commonware's votes and certificates, blocks between validators, and the files of nodes and clients. It does not reach commonware's handshake, resolver envelope or journal reader, or TLS and HTTP/2.
