@@ -63,7 +63,7 @@ All were counted in IFMA instructions for eight rows, and not built. The old loo
 - **Streaming the outputs of integer programs**, so that their registers stay in the first-level cache, gained nothing measurable, and neither did blocks of 8 groups in place of 16. The first was kept for its smaller scratch space.
 - **Plain loops over the lanes of a grid** compiled to scatters, and then to scalar code, at five times the expected cost. `Packed::multiply_integers` forces vectors.
 - **Preferring coarse cells until an exact compaction left 1/128 of the rows** ran ungrouped MIN at 5 M rows/s. Dense cells are cheap; the ratio is 32.
-- **The first slot map** tripled the cost of grouping by a small key, and was noticed only in a profile of Q1.
+- **The first slot map** took 9 ns a row to group by a small key, which only a profile of Q1 showed. A tight loop with 64-bit sums about halved that.
 
 ## Roofline
 
