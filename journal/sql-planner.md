@@ -70,7 +70,7 @@ The four TPC-H queries were right at their first proved run, in 6.7, 2.8, 15.8 a
 | `SELECT * FROM t LIMIT 3` was refused | Counts by day, then by minute, select the rows to read | Three plans, 107 to 175 kB. Other sort keys would need up to five scans without pruning, so they are still refused |
 | `avg(left_at - arrived_at)` was denied although the grant named the expression | Its count of non-NULL rows is allowed | |
 
-Left: Q14 sends all 200,000 parts to the client, although it needs one bit of each. A join with a non-unique key needs SELECT access; one plan per output group would be correct under a grant, at one price per group.
+Left: Q19 took 14.6, 41 and 229 s at load averages of about 150, 340 and 500, on two builds, and was not profiled. Q14 sends all 200,000 parts to the client, although it needs one bit of each. A join with a non-unique key needs SELECT access; one plan per output group would be correct under a grant, at one price per group.
 
 ## Designs for what is refused
 
