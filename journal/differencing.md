@@ -2,55 +2,92 @@
 
 ## Problem
 
-Every answer under an aggregate grant obeys the minimum group size, but answers are exact, so the difference of two can be one row. The defaults (one dimension per query, time to the day, answers only at release points) were meant to keep a row's dimensions and measures from being recovered together. **They do not.**
+Every answer under an aggregate grant obeys the minimum group size, but answers are exact, so the difference of two can be one row. The first defaults were one dimension per query, time to the day, and answers only at release points. Under them a buyer recovered all six dimensions and four measures of 44 of 48 late rows.
+
+Two guesses had been wrong. One dimension per query does not separate the dimensions: the measures are nearly unique, so they identify a row in the cells of every dimension. And a second of a fast stream is a crowd only for today: at 5,000 rows/s a past day gains 1.7 rows a second.
+
+## Decision
+
+Differences cannot be stopped while answers are exact, fresh and complete. They can be confined to one dimension. A grant allows unlimited use of one, and one whole-table breakdown by each other ([the rule](../docs/sharing.md#dimensions)). The limit has to hold across coordinators and restarts, so it is in the ledger, and costs the buyer one block for each claim.
+
+| Option | Result | Why not |
+|---|---|---|
+| Release points every 2 s, or 8 s | Whole late rows at 5,000 rows/s: 93%, 94%. At 50,000: 21%, 0%, but 92% and 46% still lose their measures and two dimensions | It only outruns one search |
+| A larger `min_group_size` | Reasoned: the compared groups are large, and only their difference is small | No effect |
+| A smaller `max_cells`, a default `query_budget` | Reasoned: twelve answers suffice for the first rows | They break legitimate queries first |
+| Late rows become visible once an hour | Reasoned: like `today` below | Answers would omit saved rows |
+| One dimension for each grant, and no other | No residue from breakdowns | A buyer could not group an unchanged table by port and then by firm |
+| One breakdown by each dimension **for a time range of the buyer's choice** | The first design. The benchmark's row for `Slow stream, after 68500 rows` is this attack: 37 of 44 rows lose three or more dimensions, against none with more than one now | The buyer chooses a sparse day, learns its rows' measures from totals, and solves each cell as a subset sum. Grouping by day repeats that for every sparse day. Only the whole table has a public size |
+| All breakdowns at the version of the buyer's first query | Reasoned: stops the slow stream into a new table | Totals would need a claim too, and one `count(*)` before a load would deny `GROUP BY a` followed by `GROUP BY b` |
+| One allowance for the whole table | Would also stop buyers who pool their grants | The first buyer would choose for all. It is used for `PUBLIC`, where keys are free |
+
+A breakdown is recognized by evaluating the plan's filters and keys on every value of the dimension, not by its syntax, so `GROUP BY` a joined unique name and `avg((firm = 'x')::int)` qualify. It records the row count and not the version, because attesting a view makes a version without rows. It excludes `min`, `max` and percentiles even where the grant has them: the table's maximum appears in one cell of every dimension.
 
 ## Method
 
-`cargo run -p tallyhouse-bench --example differencing` (13 CPU-minutes; one seed). It generates one day of the freight table, 68,500 rows as in a table of 50 million. Every plan passes `AggregatePolicy::check_plan`, and `plan::reference` answers it with suppression. Claims are scored against the true rows. No network or proof is involved, so it assumes that a buyer gets six answers at one release point, which nothing prevents.
+`cargo run -p tallyhouse-bench --example differencing [-- --seed N]` (8 CPU-minutes). The table is the freight table, with 68,500 rows at the start unless the attack says otherwise. Every plan passes the checks that a node makes, and `plan::reference` answers it. The buyer claims `port`, tries every query of its attack, and then spends each remaining breakdown, subtracts the shown groups from the total, and searches the cells for the rows that it knows. Claims are scored against the true rows. `cli/tests/warehouse/differencing.rs` runs the first attack on real nodes.
 
-Each comparison yields the count and the four measures' sums of a small set of rows, grouped by each of the six dimensions in turn:
+| Attack | Queries |
+|---|---|
+| Versions | One day by each dimension, at 31 successive release points. A past day gains only late rows: 2% of the stream, over 60 days |
+| Time ranges | Each dimension over a range, and over that range plus one sparse day |
+| Dimension filters | The total, minus the total with `dimension <> value`, for every withheld value |
+| Slow stream | One row per release point, seen along `port`. Then one breakdown by each other dimension, of that day if allowed. The buyer is given the first 12 rows of a new table |
+| Public state | Adds each row's writer, since each firm is its own, and the dimension values that it is the first to use |
+| Thresholds | `max(freight_usd)`, then each dimension with and without that value |
 
-- **Versions.** The same six queries at 31 successive release points. A past day gains only late rows: 2% of the stream, over 60 days.
-- **Filters.** The total, minus the total with `dimension <> value`, for every withheld value.
-- **Thresholds.** `max(freight_usd)`, then the six queries with and without that value. This needs the benchmark's grant.
-
-A cell of one row shows that row's measures. The measures are nearly unique, so a subset-sum search finds the row in the cells of the other dimensions. The search is naive (200,000 steps a cell), and ignores withheld cells between versions, so every figure is a lower bound.
+The subset search is exhaustive up to 44 rows, and otherwise tries cells of up to 9 rows for 50,000 steps. Lattice reduction would reach larger tables, and a sum of squares shows which cell holds an extreme outlier; neither was tried. Every figure is therefore a lower bound.
 
 ## Results
 
-The three columns after `Rows` count rows whose four measures were recovered exactly, together with that many dimensions and the day.
+Seed 1. The columns after `Rows` count the rows whose four measures were recovered exactly, together with that many dimensions. No claim was false.
 
-| Comparison | Queries | Rows | All measures and 1+ dimensions | 2+ | All 6 | False claims |
-|---|---|---|---|---|---|---|
-| Versions, a past day, 5000 rows/s, every 1 s | 186 | 48 | 48 | 48 | 44 | 0 |
-| Versions, a past day, 5000 rows/s, every 2 s | 186 | 101 | 101 | 101 | 94 | 0 |
-| Versions, a past day, 5000 rows/s, every 8 s | 186 | 391 | 389 | 389 | 368 | 0 |
-| Versions, a past day, 50000 rows/s, every 1 s | 186 | 493 | 484 | 484 | 407 | 0 |
-| Versions, a past day, 50000 rows/s, every 2 s | 186 | 999 | 924 | 924 | 207 | 0 |
-| Versions, a past day, 50000 rows/s, every 8 s | 186 | 3970 | 2896 | 1832 | 0 | 0 |
-| Versions, today, 5000 rows/s, every 1 s | 186 | 150000 | 12188 | 120 | 0 | 0 |
-| Versions, today, 5000 rows/s, every 2 s | 186 | 300000 | 8450 | 17 | 0 | 0 |
-| Filters, a day of 30 rows | 89 | 30 | 28 | 28 | 1 | 0 |
-| Filters, a day of 1000 rows | 600 | 1000 | 312 | 9 | 0 | 0 |
-| Filters, a day of 68500 rows | 303 | 68500 | 0 | 0 | 0 | 0 |
-| Thresholds, benchmark's grant | 216 | 30 | 30 | 30 | 28 | 0 |
+| Attack | Grant | Answers | Rows | All measures | And 1+ dimensions | 2+ | 3+ | All 6 |
+|---|---|---|---|---|---|---|---|---|
+| Versions of a past day, 5000 rows/s | Default | 69 | 48 | 44 | 44 | 0 | 0 | 0 |
+| Versions of a past day, 5000 rows/s | Benchmark's | 224 | 48 | 48 | 48 | 48 | 48 | 44 |
+| Versions of a past day, 50000 rows/s | Default | 69 | 493 | 325 | 325 | 0 | 0 | 0 |
+| Versions of a past day, 50000 rows/s | Benchmark's | 224 | 493 | 484 | 484 | 484 | 480 | 429 |
+| Versions of today, 5000 rows/s | Default | 69 | 150000 | 6028 | 6028 | 0 | 0 | 0 |
+| Versions of today, 5000 rows/s | Benchmark's | 224 | 150000 | 11926 | 11926 | 105 | 0 | 0 |
+| Time ranges, a day of 5 rows | Default | 11 | 5 | 2 | 2 | 0 | 0 | 0 |
+| Time ranges, a day of 5 rows | Benchmark's | 21 | 5 | 5 | 5 | 5 | 5 | 5 |
+| Time ranges, a day of 30 rows | Default | 11 | 30 | 12 | 12 | 0 | 0 | 0 |
+| Time ranges, a day of 30 rows | Benchmark's | 21 | 30 | 28 | 28 | 28 | 27 | 0 |
+| Time ranges, a day of 1000 rows | Default | 11 | 1000 | 142 | 142 | 0 | 0 | 0 |
+| Time ranges, a day of 1000 rows | Benchmark's | 21 | 1000 | 297 | 297 | 9 | 0 | 0 |
+| Dimension filters, a table of 30 rows | Default | 39 | 30 | 14 | 14 | 14 | 0 | 0 |
+| Dimension filters, a table of 30 rows | Benchmark's | 100 | 30 | 30 | 30 | 30 | 30 | 30 |
+| Dimension filters, a table of 1000 rows | Default | 265 | 1000 | 166 | 166 | 0 | 0 | 0 |
+| Dimension filters, a table of 1000 rows | Benchmark's | 598 | 1000 | 323 | 323 | 18 | 0 | 0 |
+| Slow stream, after 68500 rows | Default | 99 | 44 | 44 | 42 | 0 | 0 | 0 |
+| Slow stream, after 68500 rows | Benchmark's | 104 | 44 | 44 | 44 | 44 | 37 | 0 |
+| Slow stream and public state, after 68500 rows | Default | 99 | 44 | 44 | 44 | 42 | 0 | 0 |
+| Slow stream and public state, after 68500 rows | Benchmark's | 104 | 44 | 44 | 44 | 44 | 44 | 0 |
+| Slow stream, after 12 rows | Default | 933 | 32 | 32 | 32 | 32 | 28 | 0 |
+| Slow stream, after 12 rows | Benchmark's | 938 | 32 | 32 | 32 | 32 | 28 | 0 |
+| Slow stream and public state, after 12 rows | Default | 933 | 32 | 32 | 32 | 32 | 32 | 11 |
+| Slow stream and public state, after 12 rows | Benchmark's | 938 | 32 | 32 | 32 | 32 | 32 | 11 |
+| Thresholds below the maximum | Default | 14 | 68500 | 0 | 0 | 0 | 0 | 0 |
+| Thresholds below the maximum | Benchmark's | 254 | 68500 | 30 | 30 | 30 | 30 | 29 |
 
-The wrong guess was that one dimension per query separates the dimensions. The measures link them again. The second was that a second of a fast stream is a crowd: it is for today, but at 5,000 rows/s a past day gains 1.7 rows a second.
+In the slow streams the buyer takes only one breakdown under either grant; with the benchmark's it could use the first attack instead. Seeds 2 and 3 have zeros in the same cells of the default grant's rows, and 3 and 7 whole rows in place of 11.
 
-## Tightening the defaults
+Whole rows remain only in a table so small that its breakdowns are solvable, and whose dictionaries grow with nearly every row. Two dimensions also leak wherever writers are a dimension and their rows arrive alone, because each writer's row count is public.
 
-No default was changed, because none that keeps ordinary queries working removes the attack.
+## Proof shapes
 
-| Option | Effect | Why not |
+The prover named capacity, range and width classes from all rows, withheld ones included. In a test, two tables with one answer had capacity classes 0 and 2. Plans that the default grant allows now take the highest class. That alone would size "by port and day, last week" for every day of its segments, so the public bound on the number of groups now counts only the values that the filter passes.
+
+One core, 2^21 rows in two pieces, 800 ports, grouped by port and day; best of three on a loaded machine:
+
+| Filter | Pieces + final step, named classes | Fixed classes |
 |---|---|---|
-| Release points every 2 s | Whole late rows: 92% to 93% at 5,000 rows/s, 83% to 21% at 50,000 | It only outruns this search: 92% still lose their measures and two dimensions. Every answer is half a second older on average |
-| Every 8 s, the most that the 10 s limit leaves | 94% and 0% | The same; 46% lose two dimensions at 50,000 rows/s |
-| A larger `min_group_size` | Not measured. The compared groups are large; only their difference is small | |
-| A smaller `max_cells`, or a default `query_budget` | Not measured. Twelve answers of at most 4,800 cells suffice for the first rows | They limit the quantity, and break legitimate queries first |
-| No time together with a dimension | Leaves sets like the `today` rows: no whole row | It denies "average dwell per port over 30 days". An owner gets it by declaring no `time_column` |
-| Late rows become visible to aggregate grants once an hour | 6,000 rows a day and hour at 5,000 rows/s, again like `today` | An answer would omit saved rows for longer than 10 s. A writer gets it by loading late rows in batches |
+| Last 7 days | 138 + 18 ms | 133 + 20 ms |
+| Last 30 days | 210 + 40 ms | 241 + 65 ms |
+| Five ports | 282 + 19 ms | 281 + 21 ms |
 
-The last is the cheapest real improvement, as an opt-in: the late lane is already separate, so it needs a row watermark in the table's head and a piece that stops there.
+Plans that need an opt-in keep their classes: the highest capacity of a percentile's histogram is one row for each row of the table, at 0.3 M rows/s against 8.
 
 ## Next step: provable noise
 
@@ -74,4 +111,4 @@ Any number of queries by any number of buyers then reveals at most the noisy row
 | Variances | The client subtracts the known noise variance |
 | `min`, `max`, percentiles, thresholds | Biased; a noisy grant should deny them |
 
-It leaves counts exact, so a lone late row still shows its dimensions, and noisy measures still link them. Hiding those needs the hourly watermark as well, or randomized response on the codes, which 800 values make far too noisy.
+It leaves counts exact, so a lone late row still shows its unlimited dimension, and the dimension rule must stay. Hiding that too needs late rows to be released in batches, or randomized response on the codes, which 800 values make far too noisy.

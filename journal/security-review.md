@@ -25,12 +25,12 @@ The second review found two errors in the proxy: see [library-assumptions.md](li
 
 | Finding | Why it stays |
 |---|---|
-| Differencing recovers whole late rows under the default grant | [differencing.md](differencing.md) |
+| Differencing recovers a row's measures and one dimension under the default grant | [differencing.md](differencing.md) |
 | A coordinator that holds a grant gets unsuppressed partial results from the workers, unpaid | Inherent in a final step that one node proves |
 | Free keys under a `PUBLIC` grant can fill a coordinator's table of 2^20 buyers, which all tables share | It needs a deposit for each buyer |
 | A result above `max_cells` is refused after it is proved, free of charge | The number of shown groups is known only then |
 | A replica's check of a sequencer's commitments errs with probability 2^-63, not 2^-120 | Its weights are secret, so each attempt costs a request |
-| Capacity classes and page ranges depend on withheld rows | Listed as public in `docs/security.md` |
+| Page ranges, and the classes of plans that need an opt-in, depend on withheld rows | Listed as public in `docs/security.md` |
 
 ## Checked and found sound
 
