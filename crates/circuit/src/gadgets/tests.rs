@@ -111,11 +111,14 @@ fn can_satisfy(mut circuit: Circuit, inputs: &[IntVector]) -> bool {
 
 #[test]
 fn every_limb_and_both_ends_of_a_range_are_checked() {
-    let small = Gadget([span_bits(24)], |[x]| x.assert_small(x.bounds.max));
-    assert!(small.holds_for([&[0, (1 << 24) - 1]]));
-    for (value, upper_limb) in [(-1, -1), (-1, 0), (1 << 24, 1 << 12), (1 << 24, 0)] {
-        let changes = [("limb", to_vector([upper_limb]))];
-        assert!(!small.holds_after(&[to_vector([value])], &changes));
+    let small = Gadget([span_bits(16)], |[x]| x.assert_small(x.bounds.max));
+    let holds_with = |value: i32, upper_limb: i32| {
+        small.holds_after(&[to_vector([value])], &[("limb", to_vector([upper_limb]))])
+    };
+    // The forgeries below rely on two limbs of 8 bits.
+    assert!(holds_with((1 << 16) - 1, (1 << 8) - 1));
+    for (value, upper_limb) in [(-1, -1), (-1, 0), (1 << 16, 1 << 8), (1 << 16, 0)] {
+        assert!(!holds_with(value, upper_limb));
     }
     let exact = Gadget([span_bits(8)], |[x]| x.assert_within(Interval::new(-3, 9)));
     let verdicts = [-4, -3, 9, 10].map(|value| exact.holds_for([&[value]]));
