@@ -4,12 +4,12 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
+use parking_lot::Mutex;
 use rand::{
     RngExt, SeedableRng,
     rngs::StdRng,
     seq::{IndexedRandom, SliceRandom},
 };
-use rayon::prelude::*;
 use tallyhouse_ingest::testing::LinkFaults;
 use tallyhouse_ledger::LaneId;
 use tallyhouse_primitives::{ClusterId, Digest, NodeId};
@@ -285,10 +285,22 @@ fn saved_rows_are_held_and_appear_exactly_once() {
         .with_env_filter(filter.from_env_lossy())
         .try_init();
     let is_failure = |seed: &u64| std::panic::catch_unwind(|| run_seed(*seed)).is_err();
-    let failed_seeds: Vec<u64> = read_seed_range()
-        .into_par_iter()
-        .filter(is_failure)
-        .collect();
+    // Not Rayon: a worker that waits for the product's parallel code would steal another seed, and
+    // start its runtime inside the current one.
+    let seeds = Mutex::new(read_seed_range());
+    let list_failures = || {
+        let own_seeds = std::iter::from_fn(|| seeds.lock().next());
+        Vec::from_iter(own_seeds.filter(is_failure))
+    };
+    let failed_seeds = std::thread::scope(|scope| {
+        let thread_count = std::thread::available_parallelism().unwrap().get();
+        let threads = Vec::from_iter((0..thread_count).map(|_| scope.spawn(list_failures)));
+        Vec::from_iter(
+            threads
+                .into_iter()
+                .flat_map(|thread| thread.join().unwrap()),
+        )
+    });
     assert!(failed_seeds.is_empty(), "the seeds {failed_seeds:?} failed");
 }
 
