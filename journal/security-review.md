@@ -76,11 +76,11 @@ It covers `verifier`, `circuit`, `views`, `commit`, `ledger`, the verifying half
 | | Mutants | Killed | Survived |
 |---|---|---|---|
 | Before | 457 | 272 | 185 |
-| After, with the checks that were added since | 501 | 486 | 15 |
+| After, with the checks that were added since | 504 | 488 | 16 |
 
 "Before" counts the libraries' tests, and the network tests of under 14 s for the conditions of the client, the verifier, plans and ledger proofs. Slower tests may have killed more.
 
-Most survivors had one cause: a forgery that changes one value fails several checks, so no test needed any single one. The new tests make forgeries that are consistent except for one check. Among the checks that no test had needed: the client's check of the finalization on state reads, receipts and saved answers; an answer's age at delivery; absorption into the transcript; the range of limbs and of quotients; the key of the piece cache; and the owner's signature on a revocation. None of them was wrong.
+Most survivors had one cause: a forgery that changes one value fails several checks, so no test needed any single one. The new tests make forgeries that are consistent except for one check. Among the checks that no test had needed: the client's check of the finalization on state reads, receipts and saved answers; an answer's age at delivery; absorption into the transcript; the range of limbs and of quotients; the key of the piece cache; and the owner's signature on a revocation. None of them was wrong. A last run of all mutants found that narrower limbs had already made one new test pass for another reason; it now asserts the width that it needs.
 
 | Remaining survivors | Count | Why |
 |---|---|---|
@@ -88,4 +88,4 @@ Most survivors had one cause: a forgery that changes one value fails several che
 | Cofactor clearing; a validator key's subgroup flag | 2 | The pairing ignores torsion, and blst rejects infinity again. Kept, because blst requires them |
 | Overflow of view ids and of revenue | 2 | Unreachable in a test |
 | Order of coordinators, deadline, overload, retries of stale requests and receipts, a joined table's release point, the client's check of its own record | 9 | They select a retry or an error message, not what is accepted |
-| The client's call of the price limit | 1 | Only the slower payment tests reach it, and they were not run on mutants |
+| The covers in a known piece's digest; the early version check of a reply | 2 | The restored answer is verified as a whole |
