@@ -58,16 +58,36 @@ Seed 77, the hot cluster rolled back in the burst. A build and a run took five m
 | Resident memory; cancellation; deferred hedges; a class for wide scans; typed gathers | 1.7% | 470 ms | 4.4 s | 9.2 s | 0.69 | Page zeroing in proofs: 2.4 to 0.8 cores. Gathers: over 0.5 to about 0.15. Piece proofs: 5,933 to 4,007 |
 | Queue order by the query's arrival; `SCHED_IDLE`; the newest run on all its holders; selectivity from the number of codes | 0.6% | 173 ms | 604 ms | 1.5 s | 0.59 | The newest run's holders: 319, 151, 73 s of proving to 128, 126, 115. Includes decimal digits, a cheaper `MAX`, a fresh table and a higher priority against the other programs |
 | A dominant run is split; penalties only for much slower nodes | 0.45% | 138 ms | 338 ms | 478 ms | 0.56 | Includes a faster point addition, and a rollback that no longer deletes files during the run |
+| Later hedges for wide scans; backlogs per class | 0.3% | 125 ms | 290 ms | 452 ms | 0.51 | Rows in long pieces: 777 to 634 million. Includes cheaper thresholds, one stream lane and load reports. The p99 fell from 4.1 to 2.4 s |
 
-The last build had a p99 of 1.3 s and no miss with seed 78, at 0.43 core-seconds.
+The fourth build had a p99 of 1.3 s and no miss with seed 78, at 0.43 core-seconds. The final one had 2.4 s and 2 misses with seed 79, at 0.43.
 
-- **Memory.** The old pool kept whole mappings and matched them by size, so it held more than it used and evicted what it needed. Buffers now come from the lowest free range of one arena. `mimalloc` returned every block above 32 MiB at once, whatever its purge delay, and moved growing vectors to fresh mappings. The cost: a node's resident memory no longer falls after a scan, and its peak rose from 2.6 GB to 2.9-4.7 GB of 6.
+- **Memory.** The old pool kept whole mappings and matched them by size, so it held more than it used and evicted what it needed. Buffers now come from the lowest free range of one arena. `mimalloc` returned every block above 32 MiB at once, whatever its purge delay, and moved growing vectors to fresh mappings. The cost: a node's resident memory no longer falls after a scan, and its peak rose from 2.6 GB to as much as 4.7 GB of 6. On 60 machines a node reached 3,094 MiB of its 2,560, so the arena shrank from a third of the budget to a fifth, and proofs from five eighths to half. With that and smaller circuits the peak at S is 2.4 GB.
 - **Nice values were not enough.** With 18 short proofs runnable at nice 3 and wide scans at nice 14, the short ones got 8.6 cores. The likely reason is that the kernel finds no idle core when a thread wakes, and puts it beside another short one. It treats a core that runs only `SCHED_IDLE` threads as idle. The cost: any other busy program starves wide scans, as the compilers did in these runs.
 - **Three queues per query.** The tail, the checks and the final step each waited behind newer queries: 4 s for 130 ms of work.
 - **Avoiding the stream candidates' clusters** suits 60 clusters. With three holders it sent the newest run, which every query reads, to one node.
 - **Penalties scattered the caches.** An honest worker that lost a race was ranked last by one coordinator and not by the others, so three coordinators sent one piece to three workers.
 - **A queue limit refused a lone large scan**, whose own pieces exceeded it. Only other requesters' work counts now.
 - **Disk stalls look like consensus faults.** Gaps of 3.6 s between headers, and answers delivered 1.2 s after their proof, came from `fsync` on the one shared disk, with up to 81 processes blocked.
+
+### Refusing the excess
+
+Queue limits in estimated CPU time were too lenient, because jobs take two to three times their estimate on a saturated machine. A coordinator now refuses by the measured wait of its short jobs. Clients used to retry until their timeout, which only moved the queue; they now stop after a tenth of it. At three times the rate, refusals took 2.8 s at the median and 5.8 s at p90. Those without any proof took 1.8 s, partly because a busy coordinator deferred a hedge before it refused it; that order is now reversed, and was not measured again. The 28% that were refused after some of their proofs had run took 5.1 s.
+
+### The second schema
+
+`retail` with nothing declared missed 32% of its queries: a filter on one of 20,000 products scans its whole window. Four indexes cut that to 2.6%. That run showed three more gaps: the segments of a split wide scan ran at the priority of medium jobs, a buyer's scan delayed its own cheap queries, and thresholds on `BIGINT` and wide `DECIMAL` columns were slow. With those fixed, and the other changes of the last step, 1.1% were missed, nearly all of them ad hoc scans, and the published p99 fell from 4.9 s to 895 ms. Indexing every dimension by default was rejected, because an index's bounds are public.
+
+### Distance to the roofline
+
+| Stage | Measured | Bound |
+|---|---|---|
+| All work, per answer | 0.43 to 0.51 core-s | 0.48 fills 32 cores in the burst; the workload's budget is 0.36 |
+| Short proofs, per answer | 0.11 | About 0.06: 1.7 fresh pieces at 22 ms of curve work and checks, and 0.85 final steps |
+| Long and wide pieces | 5.8 cores for 634 million rows a minute: about 550 ns a row on a saturated machine | 115 ns on an idle core (`ad-hoc-scans.md`) |
+| Consensus, RPC and planning | 3.4 cores, 1.0 of them in the kernel | Not computed. Each of the 27 nodes without rows takes 0.03, and each validator 0.11 |
+
+Not tried: views over the raw pages of the tail and of a load's last segment (50,000 and 61,000 rows in most fresh pieces), and an order among the wide scans of different nodes. Five that arrive in one burst share the idle cores and all finish late.
 
 ### A piece per node, per segment or per cluster
 
