@@ -60,7 +60,7 @@ Seed 77, the hot cluster rolled back in the burst. A build and a run took five m
 | A dominant run is split; penalties only for much slower nodes | 0.45% | 138 ms | 338 ms | 478 ms | 0.56 | Includes a faster point addition, and a rollback that no longer deletes files during the run |
 | Later hedges for wide scans; backlogs per class | 0.3% | 125 ms | 290 ms | 452 ms | 0.51 | Rows in long pieces: 777 to 634 million. Includes cheaper thresholds, one stream lane and load reports. The p99 fell from 4.1 to 2.4 s |
 
-The fourth build had a p99 of 1.3 s and no miss with seed 78, at 0.43 core-seconds. The final one had 2.4 s and 2 misses with seed 79, at 0.43.
+The fourth build had a p99 of 1.3 s and no miss with seed 78, at 0.43 core-seconds. The final one had 2.4 s and 2 misses with seed 79, at 0.43, and after a restart 3.3 s and 8 misses with seed 77, at 0.50.
 
 - **Memory.** The old pool kept whole mappings and matched them by size, so it held more than it used and evicted what it needed. Buffers now come from the lowest free range of one arena. `mimalloc` returned every block above 32 MiB at once, whatever its purge delay, and moved growing vectors to fresh mappings. The cost: a node's resident memory no longer falls after a scan, and its peak rose from 2.6 GB to as much as 4.7 GB of 6. On 60 machines a node reached 3,094 MiB of its 2,560, so the arena shrank from a third of the budget to a fifth, and proofs from five eighths to half. With that and smaller circuits the peak at S is 2.4 GB.
 - **Nice values were not enough.** With 18 short proofs runnable at nice 3 and wide scans at nice 14, the short ones got 8.6 cores. The likely reason is that the kernel finds no idle core when a thread wakes, and puts it beside another short one. It treats a core that runs only `SCHED_IDLE` threads as idle. The cost: any other busy program starves wide scans, as the compilers did in these runs.
