@@ -142,4 +142,9 @@ mod tests {
             assert_eq!(codec::encode(&account).len(), stored.len());
         }
     }
+
+    #[test]
+    fn malformed_account_is_decoded_in_bounded_memory() {
+        tallyhouse_fuzz::fuzz_type::<super::CreditAccount>(&[]);
+    }
 }

@@ -111,3 +111,11 @@ impl KnownPieces {
         Ok(answer)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn malformed_delta_is_decoded_in_bounded_memory() {
+        tallyhouse_fuzz::fuzz_type::<super::AnswerDelta>(&[]);
+    }
+}
