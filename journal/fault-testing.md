@@ -76,3 +76,9 @@ It cost 45 s until the writer resent to all candidates, and 60 s until they comp
 ## Fuzzing
 
 The fuzzing is seeded mutation and generation, not coverage-guided. A counting allocator bounds the peak heap of each input. It covers the request and response of every call, commonware's votes and certificates, blocks between validators, and the files of nodes and clients. It does not reach commonware's handshake, resolver envelope or journal reader, or TLS and HTTP/2.
+
+One long run found no panic and no excess allocation in 16 minutes: 300,000 rounds for each call and public type, 200,000 for batches and objects, 50,000 for validators' messages and the chain and state files, and 10,000 for key and ceremony files. Answer deltas and credit accounts have had only the default 500 rounds.
+
+## The simulation's own flaw
+
+A rerun of the 10,000 seeds failed one, which passed alone. Seeds ran on Rayon's pool, and a worker that waited for the product's parallel code stole another seed and started a Tokio runtime inside its own. Seeds now run on plain threads, and all 10,000 pass at 2b35fcb with that change.
