@@ -27,12 +27,12 @@ Writers send this packed form too, so dictionary look-ups (0.6 us per row) happe
 Building a block took 9.9 us per row, nearly all of it MSMs at three levels. The roofline is 70 ns per point addition: about 45 non-zero windows x 3 levels = 9.5 us. So only fewer additions help.
 
 - **Nearly constant vectors** (validity bits, the day) are now committed as `c * ones + sparse rest`, with one shared commitment to ones. Alternating runs, old and new: 9.90 and 7.10, 9.87 and 9.09, 9.91 and 8.03 us per row.
-- **Not built: replicas check the sequencer's commitments with a random linear combination.** Estimated at 4 us per row in place of 8, for all replicas but one. It needs subgroup checks of 630 points per block, and puts the sequencer's and the replicas' work in series. It is the largest remaining gain.
+- **Replicas check the sequencer's commitments to a block** with a random linear combination. It was first estimated at half the cost of computing them, and left out. The estimate combined the vectors but not the pages; see [scaling](scaling.md#checking-in-place-of-computing).
 - **Not built: stream chunks to `f + 3` candidates in place of `2f + 2`.** It would save a third of the streaming CPU at `f = 6`, and cost a download whenever two replicas fail.
 
 ## Protocol
 
-- Proposals carry no commitments, so the sequencer and the replicas compute at the same time.
+- Proposals that complete no block carry no commitments, so the sequencer and the replicas compute at the same time.
 - Replicas may sign forks. The ledger picks one, and both are stored until then. This removed all persistent voting state.
 - Every stall (censorship, a withheld certificate, a revoked grant, a restarted sequencer) has one cure: a new epoch.
 - A replica never computes a chunk that is already saved. Downloading its result is cheaper.

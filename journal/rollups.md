@@ -82,6 +82,6 @@ interval and the table differed, so this change's own share (one piece) is by co
 - Deriving an index costs its point additions, about one for every eight varying bits of a row ([joint MSMs](msm.md#joint-msms)).
 - When a stream segment fills, its blocks' views vanish and queries scan a million raw rows until the
   new ones are attested: an estimated 1 to 4 s. Keeping the blocks as a second cover would close that.
-- All `2f + 2` candidates derive every view. Fetching attested parts from a peer would cut that to `f + 2`.
+- All `2f + 2` candidates compute the indexes of every streamed block. Only those of segments are [checked](scaling.md#checking-in-place-of-computing).
 - A long window still takes one piece per run. A coordinator with copies of the small views could
   prove many runs as one piece.
