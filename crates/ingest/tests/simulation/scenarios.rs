@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tallyhouse_ledger::{LaneId, Operation, testing::derive_user_key};
+use tallyhouse_plan::{Aggregate, Expr, QueryPlan, ViewDefinition, ViewKind};
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
     ErrorKind, Misbehavior, RpcError,
@@ -339,6 +340,46 @@ fn full_segments_migrate_and_old_holders_delete_them_only_afterwards() {
             }
         }
         assert!(migrated_count > 0);
+    });
+}
+
+#[test]
+fn a_migration_waits_for_the_views_of_new_holders_for_a_bounded_time() {
+    run_simulated(async {
+        let (mut fixture, writer) = (Fixture::start(12, 1, 1, 0).await, Writer::new(0, STREAM, 0));
+        let operation = Operation::CreateView {
+            table: fixture.table,
+            name: "total".into(),
+            definition: ViewDefinition {
+                kind: ViewKind::Materialized,
+                sql: "SELECT count(*) FROM rows".into(),
+                plan: QueryPlan {
+                    filter: Expr::TRUE,
+                    group_keys: Vec::new(),
+                    aggregates: vec![Aggregate::COUNT_ROWS],
+                    suppression: None,
+                },
+            },
+        };
+        let ledger = &mut fixture.network.ledger;
+        (ledger.execute_operation(&derive_user_key(0), operation)).unwrap();
+        fixture.save_batch(&writer, 1..1_025).await;
+        fixture.save_batch(&writer, 1_025..2_049).await;
+        let units = fixture.list_units();
+        let list_migrating = |fixture: &Fixture| {
+            let segments = units.iter().map(|(segment, _)| *segment);
+            Vec::from_iter(segments.map(|x| fixture.get_state().is_segment_migrating(x)))
+        };
+        fixture.wait_for_seconds(8).await;
+        assert_eq!(list_migrating(&fixture), [true, true]);
+        for node in fixture.network.nodes.values() {
+            node.store.mark_views_derived(units[0].1.content);
+        }
+        fixture.wait_for_seconds(4).await;
+        assert_eq!(list_migrating(&fixture), [false, true]);
+        fixture.wait_for_seconds(15).await;
+        assert_eq!(list_migrating(&fixture), [false, false]);
+        assert!(fixture.is_repaired());
     });
 }
 
