@@ -82,3 +82,16 @@ One long run found no panic and no excess allocation in 16 minutes: 300,000 roun
 ## The simulation's own flaw
 
 A rerun of the 10,000 seeds failed one, which passed alone. Seeds ran on Rayon's pool, and a worker that waited for the product's parallel code stole another seed and started a Tokio runtime inside its own. Seeds now run on plain threads, and all 10,000 pass at 2b35fcb with that change.
+
+## A second check, by separate code
+
+After the changes to circuits, commitment checks, payment and the default grant, two networks ran at the same time on the optimized `dev` build of e125b62, with views, caches, suppression and payment on. Besides the history checker, a script that shares no code with the product checked the records for receipts, row counts of every version, forks, order, age, small counts and charges.
+
+| Run | Answers, with suppressed groups | Writes | Credits | Errors | Violations | Oldest state | p99 of queries, writes |
+|---|---|---|---|---|---|---|---|
+| 10 minutes, 10 x 2 nodes, 15 random faults of up to 79 s | 1,424, 564 | 24,000 | 7,210 | 1 refusal for overload | 0 | 8.8 s | 11.0 s, 10.2 s |
+| 7.5 minutes, 10 x 1 nodes, each of the 22 kinds once | 1,035, 531 | 18,000 | 5,265 | 0 | 0 | 9.0 s | 11.4 s, 11.1 s |
+
+**Both runs missed the p99 latency targets.** The load average fell from over 400 during the first half. Both networks were slow in the same two periods, under different faults, which points to the shared machine; the second period began when 5 GB were deleted from their disk. That cause was not confirmed by a quiet run. In the second half, the p90 of each 5 s was at most 1.1 s, except for 10 s around a slow cluster in the second run. An earlier run on a starved machine had writes of up to 33 s, and no violation either.
+
+The records do not test revocation, loss of quorum or the dimension rule. Their tests do.
