@@ -92,6 +92,6 @@ After the changes to circuits, commitment checks, payment and the default grant,
 | 10 minutes, 10 x 2 nodes, 15 random faults of up to 79 s | 1,424, 564 | 24,000 | 7,210 | 1 refusal for overload | 0 | 8.8 s | 11.0 s, 10.2 s |
 | 7.5 minutes, 10 x 1 nodes, each of the 22 kinds once | 1,035, 531 | 18,000 | 5,265 | 0 | 0 | 9.0 s | 11.4 s, 11.1 s |
 
-**Both runs missed the p99 latency targets.** The load average fell from over 400 during the first half. Both networks were slow in the same two periods, under different faults, which points to the shared machine; the second period began when 5 GB were deleted from their disk. That cause was not confirmed by a quiet run. In the second half, the p90 of each 5 s was at most 1.1 s, except for 10 s around a slow cluster in the second run. An earlier run on a starved machine had writes of up to 33 s, and no violation either.
+**Both runs missed the p99 latency targets.** The load average fell from over 400 during the first half. Both networks were slow in the same two periods, under different faults, which points to the shared machine; the second period began about when 5 GB were deleted from their disk. That cause was not confirmed by a quiet run. From 260 s on, with faults continuing, the p90 of each 5 s was at most 1.1 s in both. An earlier run on a starved machine had writes of up to 33 s, and no violation either.
 
 The records do not test revocation, loss of quorum or the dimension rule. Their tests do.
