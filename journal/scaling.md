@@ -23,12 +23,11 @@ rows; the files of replaced blocks, which stay for 30 s, are the likely cause.
 3. **Polling for the slowest holder.** A bulk segment has exactly `f + 2` holders, so its views need
    every one. The others asked all signers ten times a second. Machines with no work left were only
    45 to 72% idle, against 85% on an idle network. Collectors now back off.
-4. **Uneven placement, not fixed.** Replica sets tile the network, but the signers are a hashed
-   rotation of each set: 1.2 to 3.6 GB a machine. The backfill's last tenth took a third of its time.
-   Rotating by `(first node + (f + 2) x round) mod (2f + 2)` should be even. It changes the order of
-   candidates in existing networks, so it was left for a new format.
+4. **Uneven placement.** Replica sets tiled the network, but the signers were a hashed rotation of
+   each set: 1.2 to 3.6 GB a machine. The backfill's last tenth took a third of its time. Sets now
+   start `f + 2` nodes apart and are not rotated: 2.83 to 2.98 GB.
 
-## 500 million rows: queries
+## 500 million rows: the first collapse
 
 All runs have 2,000 queries a minute and 50,000 rows/s, and no faults.
 
@@ -52,13 +51,81 @@ All runs have 2,000 queries a minute and 50,000 rows/s, and no faults.
 - **Faults make it worse.** With six candidates faulty, the other eight must all sign every chunk and
   view, so the slowest sets the pace. They also serve repair, which moved 5.9 GB.
 
+## Checking in place of computing
+
+Every replica computed every commitment, and every holder every index: 402 s to load and 13 minutes
+to backfill. An earlier estimate said that a random linear combination would halve the cost, because
+it combined the 34 vectors of a block into one vector of wide scalars at three levels. It missed two
+things. All *pages* share their bases, so a whole block or index folds into 4,096 values, at one
+integer multiplication a value. And the upper levels need no rows: a pairing relates them to the pages.
+
+| Option | Verdict |
+|---|---|
+| One subgroup check a point | Reasoned: 40 µs x 6,000 points would be most of an index's check |
+| No subgroup check | Sound for verifiers, which clear cofactors. But a holder that recomputes a lost view would get another root |
+| **64 random subset sums** | Chosen: about 2 µs a point, plus 3 ms |
+| Checking pages of streamed chunks too | Reasoned: a chunk's few thousand rows cost about as much to compute, and replicas would wait for the sequencer |
+| Checking the indexes of blocks too | Not built. Estimated at 0.25 cores a candidate, for a round trip before each attestation |
+
+A segment's index took 1.3 to 2.5 s to compute and 0.15 to 0.23 s to check, on one loaded machine. On
+60 machines, together with even placement and joint MSMs (1.6 times by themselves), the load fell from
+402 to 78 s and the backfill to 148 s. Materialized views are now about a third of the backfill.
+
+## Spreading the stream
+
+| Option | Verdict |
+|---|---|
+| Always several candidate sets | Rejected on paper. Each set adds two uncached tail pieces to every query, and with checks one set carries 50,000 rows/s in about 1.2 cores a candidate |
+| **One lane, and more while it is busy** | Chosen. 400,000 rows/s spread within 15 s; before, 200,000 was not sustained |
+| Candidates that change with each run, so that nothing migrates | Not built. Coordinators, audits and the writers' failover all assume stable candidates |
+| Only `f + 3` candidates store a chunk | Not built. Six faulty candidates would then cause downloads on the write path |
+
+A stream's first run now migrates like the others, if the network is large.
+
+## 500 million rows: from 19% of timeouts to the tail
+
+All runs have 2,000 queries a minute and 50,000 rows/s, no faults, and a timeout of 15 s. Each row
+also includes prover, scheduler and answer-size changes that have their own journal pages.
+
+| Build | Seed | Missed | All: p50 / p99 | Busy cores of 240 |
+|---|---|---|---|---|
+| Before | | 19% | | Candidates saturated |
+| + checks, even placement, migration of first runs | 11 | 1.6% | 0.47 s / miss | 156; all machines saturate in the burst |
+| + one stream lane, load probes, faster scans, resident memory, new job classes | 11 | 0.12% | 0.21 / 3.4 s | 117 |
+| The same, just after a restart that left a few nodes down, with debug logs | 21 | | 18% of queries above 2 s | 161 |
+
+The load probes' own gain was not measured; `experiments/scan_workers.patch` has a switch for that.
+The logs of the last run showed what the slow *cheap* queries had waited for. Of 395:
+
+| Last piece | Count | Cause | Change |
+|---|---|---|---|
+| The newest run | 161 | A migrated segment was attested before its new holders had its views, so each query scanned a million raw rows there | The attestation waits for the views |
+| The tail | 129 | When a segment fills, the views of its blocks vanish. The raw scans then slowed the derivation. They also ran only on the few nodes that had signed for both the stream and the late lane | Materialized views are merged from the blocks' and run above all proofs. Any signer proves tails |
+| Others | 105 | Mostly the queues of those same nodes | |
+
+Those three changes were deployed together, with the halving of large runs, in the build of the
+600 s run of `docs/scaling.md`. That run has other queries, so their gain is not established. Its
+first minute, before the faults, had published queries at 0.18 s (p50) and 0.91 s (p90). The figures
+marked † there are from the third row's build, but 400,000 rows/s is from the second's, whose writers
+started in two lanes and not one. That may be why 500,000 rows/s took 45 s to spread.
+
+- **Wrong guess:** that a replaced candidate costs only a download. It also began a new epoch with
+  the next sequencer, which in a run with six faulty candidates was faulty too: writes stalled for
+  3.3 s, 40 s after the faults. The sequencer now stays.
+- **Wrong guess:** that a scan's latency is its proving. See the plot: about 1.1 s does not shrink with
+  more workers.
+- Parallel code in the product made the ingest simulation fail for 3 of 1,500 seeds, and only in
+  parallel runs: a waiting Rayon worker stole another seed and nested two runtimes. Seeds now run on
+  plain threads, and 0 to 1,999 pass.
+
 ## What to try next
 
 | Option | Estimate |
 |---|---|
-| Stream lanes on separate replica sets | Three sets cut ingest and views from 2.3 to 0.8 cores a node, for two more tail pieces a query |
-| Migrate a lane's first run, like later ones | Takes 16 million rows that every query reads off the candidates |
-| Derive a segment's views only on its final replica set | Halves the candidates' view work |
-| No indexes on the blocks of fast lanes | Saves 0.55 cores a candidate, and adds 0.2 to 0.45 of raw scans. Rejected |
-| One pairing check for all pieces of a query | The client takes 3 ms a piece, and the coordinator 12 |
-| Omit pieces that the client has cached | Published answers are 160 KB at the median |
+| Keep a segment's blocks in the manifest until its own views are attested | Removes the remaining seconds of raw scans after every million streamed rows |
+| One pairing check for all pieces at the coordinator | It spends 25 to 30 ms a piece, which is 0.4 s of a whole-table scan |
+| Count a query's partial results against the coordinator's memory | Needed: coordinators reached 7.3 GB in a budget of 2.5 |
+| Let writers leave a lane before its receipts arrive, when their own latency is high | A stream that starts at 500,000 rows/s would not queue for 30 s |
+| Merge pieces in a tree | The only way to bound the answers and the client's time at 20 billion rows |
+| Refuse a scan whose estimate exceeds what the network can prove in its timeout | Such scans now take idle cores for 30 s and then fail |
+| No indexes on the blocks of fast lanes | Saves 0.5 cores a candidate, and adds 0.2 to 0.45 of raw scans. Rejected |
