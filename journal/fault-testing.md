@@ -67,7 +67,9 @@ The long local gaps span two or three views, so timeouts do not explain them. Th
 
 ## 50,000 rows/s for 10 minutes
 
-10 x 5 nodes and 40 writers took 5 to 10 cores, at most 270 MiB a node and 8.7 GB of disk. A trial of 20 s had a p99 of 0.55 s. The full run saved all 240,000 writes with a p50 of 0.38 s, but its p99 was 44 s. The first six minutes had two gaps of about 3 s. Then a probe's fsyncs took up to 1.5 s, the chain stalled for 12 s, and one lane changed its sequencer at least five times while it worked off the backlog. The machine had no idle core throughout. The run has not been repeated on an idle one, and rotations under a backlog are the first thing to examine.
+10 x 5 nodes and 40 writers took 5 to 10 cores, at most 270 MiB a node and 8.7 GB of disk. A trial of 20 s had a p99 of 0.55 s. The full run saved all 240,000 writes with a p50 of 0.38 s, but its p99 was 44 s. The first six minutes had two gaps of about 3 s. Then a probe's fsyncs took up to 1.5 s, the chain stalled for 12 s, and one lane changed its sequencer at least five times while it worked off the backlog. The machine had no idle core throughout. Rotations under a backlog remain to be examined.
+
+On the idle machine, with a later build, the same run had a p50 of 230 ms, a p99 of 410 ms and a maximum of 809 ms, and no node logged a warning.
 
 ## A censor on a bulk lane
 
