@@ -253,6 +253,25 @@ fn a_distinct_count_cannot_use_a_ghost_or_split_key() {
     assert_rejected(&plan, Stage::Final, &ghost, OUT_OF_RANGE);
 }
 
+/// A join to a small table is a step function of the key. Here ports 20 and 30 have a match.
+#[test]
+fn a_joined_row_cannot_be_dropped_or_doubled() {
+    let mut plan = build_plan(PORT_ID, &[]);
+    plan.filter = test_at_least(PORT_ID, 15);
+    let honest_keys: Replacement = ("group key", 0, &[20, 30]);
+    assert_harmless(&plan, &[honest_keys, ("group sum", 0, &[2, 1])]);
+    let changes: [(&[i128], &[i128]); 4] = [
+        (&[20, 30], &[1, 1]),
+        (&[20, 30], &[3, 1]),
+        (&[20], &[2]),
+        (&[10, 20, 30], &[1, 2, 1]),
+    ];
+    for (keys, row_counts) in changes {
+        let replacements = [("group key", 0, keys), ("group sum", 0, row_counts)];
+        assert_rejected(&plan, Stage::Piece, &replacements, "on bus");
+    }
+}
+
 #[test]
 fn a_changed_result_is_rejected() {
     fn append_row(result: &mut QueryResult, key: i32) {
