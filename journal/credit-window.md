@@ -45,3 +45,16 @@ The benchmark's checker compares each buyer's settled credits with the prices of
 The extra round trip was not measured alone.
 
 A wrong assumption surfaced on the way: local profiles shared their high-water marks, so a streaming writer overtook every answer of the buyer beside it, and queries took 1 to 9 s. Marks are now per key. Profiles still share the height of the last write, as a lower bound at the start of a query.
+
+## One key on several machines
+
+Two clients with one key and separate state directories were delivered 15,335 credits' worth of answers and settled 14,355. Both extended the same cumulative voucher, so concurrent answers counted once. The options were reasoned, not timed:
+
+| Option | Why not |
+|---|---|
+| A channel for each machine in the ledger | Exact under every fault, but each short-lived container adds a ledger entry that can never be deleted, and a cloned state directory collides again |
+| A vector of per-machine totals beside each voucher | Grows in the same way, in every request |
+| Sign again when the coordinator shows an equal voucher | A lying coordinator shows the conflict to both machines, without end. A fixed tie-break makes it safe, but its loser may be the one that was already acknowledged |
+| **Lock the account at the coordinator while signing** | Chosen. One more round trip, after the rows are returned, and concurrent answers share it |
+
+Each verified answer is still added once to totals that the key itself signed, so the buyer's guarantee is unchanged. The debt is stored between the answer and its voucher, since a script may exit in between. Its removal is synced before the voucher is sent: otherwise a power loss would restore it, and it would be paid twice.

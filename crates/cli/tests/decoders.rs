@@ -11,7 +11,7 @@ use tallyhouse_primitives::Signed;
 use tallyhouse_query::messages::{GetWorkerLoad, ProvePiece, ReadTexts};
 use tallyhouse_rpc::{
     Rpc, RpcError,
-    messages::{chain::*, health::*, ingest::*, query::*, state::*, sync::*},
+    messages::{chain::*, health::*, ingest::*, payment::*, query::*, state::*, sync::*},
 };
 use tallyhouse_verifier::Answer;
 
@@ -30,7 +30,8 @@ macro_rules! fuzz_calls {
 fuzz_calls! {
     chain_calls: SubmitRecord, GetHeader, GetStatus;
     ingest_calls: SubmitBatches, GetReceipt, ProposeChunk, FetchObject;
-    query_calls: AnswerQuery, GetAnswerKey, PayVoucher, ProvePiece, GetWorkerLoad, ReadTexts;
+    query_calls: AnswerQuery, GetAnswerKey, ProvePiece, GetWorkerLoad, ReadTexts;
+    payment_calls: LockAccount, PayVoucher;
     health_calls: GetStorageHealth, ListAvoidedWorkers;
     state_calls: ReadState, ReadDictionary, ReadManifest;
     sync_calls: GetBlocks, GetSnapshot, GetCandidate, GetRecoveryReport, ForwardRecord;

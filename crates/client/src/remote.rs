@@ -294,10 +294,7 @@ impl<'a> RemoteSource<'a> {
             table: table_id,
             plan: plan.clone(),
         };
-        let voucher = terms.map(|_| {
-            self.wallet
-                .sign_latest_voucher(table_id, coordinator.cluster)
-        });
+        let voucher = terms.map(|_| self.wallet.sign_latest_voucher(table_id, coordinator));
         let call = AnswerQuery {
             request: self.session.sign(request),
             voucher: voucher.transpose()?,

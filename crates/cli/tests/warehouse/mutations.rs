@@ -17,7 +17,7 @@ use tallyhouse_query::messages::{PieceId, ProvePiece, ReadTexts, UnitGroup};
 use tallyhouse_rpc::{
     Pool, Rpc,
     credentials::decode_verifier_key,
-    messages::{chain::*, ingest::*, query::PayVoucher, state::*, sync::*},
+    messages::{chain::*, ingest::*, payment::PayVoucher, state::*, sync::*},
 };
 use tallyhouse_schema::DayRange;
 use tallyhouse_verifier::{CompiledQuery, NoCache, verify_answer};
@@ -173,7 +173,11 @@ async fn mutated_requests_leave_the_nodes_intact() {
     };
     for voucher in list_mutations(&voucher, usize::MAX) {
         let signed = session.sign(voucher);
-        _ = (pool.call(node, &PayVoucher(signed.clone()), CALL_TIMEOUT)).await;
+        let payment = PayVoucher {
+            voucher: signed.clone(),
+            lock: None,
+        };
+        _ = (pool.call(node, &payment, CALL_TIMEOUT)).await;
         _ = (pool.call(
             node,
             &SubmitRecord(Record::Settlement(signed)),

@@ -8,7 +8,10 @@ use tallyhouse_ledger::{Account, Operation, Parameters, StateQuery, StateReader,
 use tallyhouse_primitives::codec;
 use tallyhouse_rpc::{
     RpcError,
-    messages::query::{AnswerKey, GetAnswerKey, PayVoucher, QueryReply},
+    messages::{
+        payment::PayVoucher,
+        query::{AnswerKey, GetAnswerKey, QueryReply},
+    },
 };
 use tallyhouse_verifier::Answer;
 use tokio::time::{Instant, sleep, timeout};
@@ -84,6 +87,32 @@ async fn each_delivered_answer_is_charged_once() {
     );
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn machines_that_share_a_key_pay_for_all_their_answers() {
+    let fixture = Fixture::start_with_rows().await;
+    fixture.grant_aggregate("price = 5").await;
+    let directories = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let clients = directories.each_ref().map(|directory| {
+        let profile = Profile {
+            state_dir: directory.path().into(),
+            ..fixture.load_profile("buyer")
+        };
+        Client::from_profile(&profile).unwrap()
+    });
+    let (round_count, concurrency) = (10, 4 * clients.len());
+    for _ in 0..round_count {
+        let queries = (clients.iter().cycle().take(concurrency)).map(|x| run_sql(x, COUNT_ROWS));
+        for response in join_all(queries).await {
+            assert_eq!(response.unwrap().price, 5);
+        }
+    }
+    let expected = 5 * round_count * concurrency as u64;
+    assert_eq!(
+        wait_until_spent(&clients[0], expected).await.spent,
+        expected
+    );
+}
+
 /// Obtains an encrypted answer from the first coordinator, and returns it with the result of asking
 /// for its key. Returns `None` if the credit window is full.
 async fn take_answer(fixture: &Fixture) -> Option<(QueryReply, AnswerKey)> {
@@ -153,7 +182,10 @@ async fn a_buyer_gets_no_more_unpaid_answers_than_the_credit_window() {
         answer_count: 12,
         amount: 12 * 5,
     };
-    let payment = PayVoucher(session.sign(voucher));
+    let payment = PayVoucher {
+        voucher: session.sign(voucher),
+        lock: None,
+    };
     session
         .pool()
         .call(coordinator, &payment, TIMEOUT)

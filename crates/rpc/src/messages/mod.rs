@@ -3,6 +3,7 @@
 pub mod chain;
 pub mod health;
 pub mod ingest;
+pub mod payment;
 pub mod query;
 pub mod state;
 pub mod sync;

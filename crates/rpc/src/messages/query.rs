@@ -94,12 +94,3 @@ impl AnswerKey {
         output.into()
     }
 }
-
-/// Pays a coordinator for answers that the buyer has verified.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct PayVoucher(pub Signed<Voucher>);
-
-impl Rpc for PayVoucher {
-    const METHOD: &'static str = "/tallyhouse.v1.Query/PayVoucher";
-    type Response = ();
-}

@@ -7,22 +7,28 @@
 //! Each buyer's account is written to a file before a key is returned. The file is not synced:
 //! vouchers are cumulative, so after a power loss the buyer's next one restores its payments.
 
+mod account_locks;
+
 use std::{collections::HashMap, fs, io, path::PathBuf, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{
     AggregateTerms, Escrow, EscrowId, Parameters, Privilege, Record, Rejection, StateReader,
-    Voucher,
+    TableId, Voucher,
 };
-use tallyhouse_primitives::{ClusterId, NodeId, Signed};
+use tallyhouse_primitives::{ClusterId, NodeId, Signable, Signed};
 use tallyhouse_rpc::{
     Chain, RpcError, ServiceContext,
-    messages::query::{AnswerKey, AnswerTicket, GetAnswerKey, PayVoucher, QueryReply},
+    messages::{
+        payment::{AccountLock, AccountLockRequest, LockAccount, PayVoucher},
+        query::{AnswerKey, AnswerTicket, GetAnswerKey, QueryReply},
+    },
     state_file::{StateFile, StateFileError},
 };
 use tallyhouse_verifier::check_freshness;
 
+use self::account_locks::AccountLocks;
 use crate::{admission::AdmittedQuery, credit_account::CreditAccount};
 
 const SETTLEMENT_INTERVAL: Duration = Duration::from_secs(3);
@@ -34,6 +40,7 @@ pub(crate) struct Billing {
     cluster: ClusterId,
     directory: PathBuf,
     buyers: Mutex<HashMap<EscrowId, BuyerState>>,
+    locks: AccountLocks,
     tickets: moka::sync::Cache<AnswerTicket, Arc<EncryptedAnswer>>,
 }
 
@@ -89,16 +96,17 @@ impl Billing {
             cluster: context.node.cluster,
             directory,
             buyers: Mutex::new(buyers),
+            locks: AccountLocks::default(),
             tickets: moka::sync::Cache::builder()
                 .max_capacity(MAX_TICKETS)
                 .eviction_policy(moka::policy::EvictionPolicy::lru())
                 .time_to_live(Duration::from_millis(ticket_lifetime_ms))
                 .build(),
         });
-        context.router.register_method(
-            &billing,
-            async |billing: Arc<Self>, _, PayVoucher(voucher)| billing.accept_voucher(voucher),
-        );
+        context.router.register_method(&billing, Self::lock_account);
+        context
+            .router
+            .register_method(&billing, Self::receive_payment);
         context.router.register_method(&billing, Self::deliver_key);
         tokio::spawn(billing.clone().settle_periodically());
         Ok(billing)
@@ -140,30 +148,77 @@ impl Billing {
         update(buyers.entry(id).or_default())
     }
 
-    pub fn accept_voucher(&self, signed: Signed<Voucher>) -> Result<(), RpcError> {
+    /// Returns the account of the signer of `signed`, if that may pay this cluster for `table`.
+    fn authenticate_buyer(
+        &self,
+        signed: &Signed<impl Signable>,
+        table: TableId,
+        cluster: ClusterId,
+    ) -> Result<EscrowId, RpcError> {
         signed
             .verify_signature(self.chain.genesis().network_id())
             .map_err(RpcError::denied)?;
-        let voucher = signed.message;
-        if voucher.cluster != self.cluster {
+        if cluster != self.cluster {
             return Err(RpcError::invalid(format!(
-                "the voucher is for cluster {}, not {}",
-                voucher.cluster, self.cluster
+                "the payment is for cluster {cluster}, not {}",
+                self.cluster
             )));
         }
+        let (buyer, latest) = (signed.signer, self.chain.get_latest());
         let id = EscrowId {
-            table: voucher.table,
-            buyer: signed.signer,
-            cluster: self.cluster,
+            table,
+            buyer,
+            cluster,
         };
         // A funded escrow can be settled after a revocation.
-        if self.chain.get_latest().state.get_escrow(id).balance == 0 {
-            self.chain.get_latest().state.check_privilege(
-                id.table,
-                id.buyer,
-                Privilege::Aggregate,
-            )?;
+        if latest.state.get_escrow(id).balance == 0 {
+            (latest.state).check_privilege(table, buyer, Privilege::Aggregate)?;
         }
+        Ok(id)
+    }
+
+    async fn lock_account(
+        self: Arc<Self>,
+        _peer: Option<NodeId>,
+        LockAccount(signed): LockAccount,
+    ) -> Result<AccountLock, RpcError> {
+        let AccountLockRequest { table, cluster } = signed.message;
+        let account = self.authenticate_buyer(&signed, table, cluster)?;
+        let id = self.locks.acquire_lock(account).await;
+        let voucher = (self.buyers.lock().get(&account)).and_then(|buyer| buyer.voucher.clone());
+        let latest = self.chain.get_latest();
+        Ok(AccountLock {
+            id,
+            voucher,
+            settled_answer_count: latest.state.get_escrow(account).settled_answer_count,
+            height: latest.height(),
+        })
+    }
+
+    async fn receive_payment(
+        self: Arc<Self>,
+        _peer: Option<NodeId>,
+        PayVoucher { voucher, lock }: PayVoucher,
+    ) -> Result<(), RpcError> {
+        let Voucher { table, cluster, .. } = voucher.message;
+        let buyer = voucher.signer;
+        self.accept_voucher(voucher)?;
+        if let Some(lock) = lock {
+            self.locks.release_lock(
+                EscrowId {
+                    table,
+                    buyer,
+                    cluster,
+                },
+                lock,
+            );
+        }
+        Ok(())
+    }
+
+    pub fn accept_voucher(&self, signed: Signed<Voucher>) -> Result<(), RpcError> {
+        let voucher = signed.message;
+        let id = self.authenticate_buyer(&signed, voucher.table, voucher.cluster)?;
         self.update_buyer(id, |buyer| {
             let paid = self.get_paid_totals(id, buyer);
             if voucher.answer_count > paid.answer_count && voucher.amount >= paid.amount {
@@ -298,6 +353,7 @@ impl Billing {
     async fn settle_periodically(self: Arc<Self>) {
         loop {
             tokio::time::sleep(SETTLEMENT_INTERVAL).await;
+            self.locks.remove_expired();
             for record in self.list_settlements() {
                 if let Err(error) = self.chain.submit_record(record).await {
                     tracing::debug!(%error, "a settlement was not submitted, and will be again");
