@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use tallyhouse_circuit::{InputData, PieceStatement, prove_piece};
 use tallyhouse_ledger::{State, Unit, ViewAttestation, ViewId};
 use tallyhouse_materializer::{Materializer, PreparedView, ViewData};
-use tallyhouse_primitives::{Digest, Geometry, Level};
+use tallyhouse_primitives::{Digest, Geometry, Identity, Level};
 use tallyhouse_rpc::RpcError;
 use tallyhouse_schema::DayRange;
 use tallyhouse_storage::StorageError;
@@ -52,6 +52,17 @@ struct ChosenView {
 }
 
 impl UsableViews {
+    /// Returns the views that can answer `query` for `_requester` in `state`.
+    #[allow(dead_code, reason = "admission is about to call it")]
+    pub fn for_requester(
+        materializer: &Materializer,
+        state: &State,
+        query: &CompiledQuery,
+        _requester: Identity,
+    ) -> Self {
+        Self::new(materializer, state, query)
+    }
+
     pub fn new(materializer: &Materializer, state: &State, query: &CompiledQuery) -> Self {
         let mut usable = Self::default();
         for view in materializer.list_views(state, query.table()) {

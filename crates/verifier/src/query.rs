@@ -6,11 +6,12 @@ use tallyhouse_circuit::{CircuitError, QueryCircuit};
 use tallyhouse_ledger::{Genesis, ManifestQuery, Table};
 use tallyhouse_plan::{Expr, QueryPlan, QueryResult};
 use tallyhouse_primitives::{Digest, I256};
-use tallyhouse_schema::{Encoding, Layout, VectorIndex, decode_short_text};
+use tallyhouse_schema::{Dictionaries, Encoding, Layout, VectorIndex, decode_short_text};
 
 /// A validated plan, bound to one version of a table.
 pub struct CompiledQuery {
     table: Table,
+    dictionaries: Dictionaries,
     pub(crate) max_view_count: usize,
     circuit: QueryCircuit,
     manifest_query: ManifestQuery,
@@ -41,6 +42,7 @@ impl CompiledQuery {
         let keys = plan.group_keys.iter().enumerate();
         Ok(Self {
             table: table.clone(),
+            dictionaries: Dictionaries::new(),
             max_view_count: genesis.parameters().max_views_per_table as usize,
             manifest_query: ManifestQuery {
                 table: table.id,
@@ -65,6 +67,19 @@ impl CompiledQuery {
                 .collect(),
             circuit,
         })
+    }
+
+    /// Adds the dictionaries of the table's version. Without them, the filter prunes no part of a
+    /// view by a date or numeric dimension, so a cover that omits such parts is rejected.
+    pub fn with_dictionaries(self, dictionaries: &Dictionaries) -> Self {
+        Self {
+            dictionaries: dictionaries.clone(),
+            ..self
+        }
+    }
+
+    pub fn dictionaries(&self) -> &Dictionaries {
+        &self.dictionaries
     }
 
     pub fn table(&self) -> &Table {
