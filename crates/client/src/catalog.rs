@@ -41,6 +41,11 @@ pub(crate) trait AnswerSource: Sync {
         name: &TableName,
     ) -> impl Future<Output = Result<Option<(Query, StateProof)>, ClientError>> + Send;
 
+    /// Returns whether [`Self::answer_plan`] can answer the plan with this [`compute_plan_id`].
+    fn can_answer_plan(&self, _plan_id: &Digest) -> bool {
+        true
+    }
+
     fn answer_plan(
         &self,
         table: &TableSnapshot,
@@ -182,6 +187,14 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
         let (query, proof) = self.source.read_view(&name).await?.ok_or(error)?;
         self.record.lock().views.insert(name, proof);
         Ok(NamedRelation::View(query))
+    }
+
+    fn can_execute_plan(&self, name: &tallyhouse_sql::TableName, plan: &QueryPlan) -> bool {
+        let record = self.record.lock();
+        let table = record
+            .tables
+            .get(&resolve_name(name, self.default_namespace));
+        table.is_some_and(|(table, _)| self.source.can_answer_plan(&compute_plan_id(table, plan)))
     }
 
     async fn execute_plan(

@@ -4,7 +4,9 @@ use std::{sync::Arc, time::Duration};
 
 use tallyhouse_primitives::Identity;
 use tallyhouse_rpc::credentials::decode_verifier_key;
-use tallyhouse_sql::{Bindings, Datum, Description, SqlType, Statement, parse_statement};
+use tallyhouse_sql::{
+    Bindings, Datum, Description, SqlType, Statement, WindowScope, parse_statement,
+};
 use tokio::time::Instant;
 
 use crate::{
@@ -34,6 +36,7 @@ pub struct StatementOptions {
 pub struct Client {
     session: Arc<Session>,
     namespace: Identity,
+    window_scope: WindowScope,
     pub(crate) price_limit: PriceLimit,
     pub(crate) caches: Arc<QueryCaches>,
     pub(crate) wallet: Arc<Wallet>,
@@ -72,6 +75,7 @@ impl Client {
             namespace,
             caches: Arc::new(QueryCaches::new(verifier_key)),
             delivery_gate: Arc::default(),
+            window_scope: WindowScope::default(),
             writers: WriterCache::default(),
         })
     }
@@ -80,6 +84,11 @@ impl Client {
         let mut client = Self::new(Arc::new(profile.open_session()), profile.namespace)?;
         client.price_limit.max_price = profile.max_price;
         Ok(client)
+    }
+
+    pub fn with_window_scope(mut self, window_scope: WindowScope) -> Self {
+        self.window_scope = window_scope;
+        self
     }
 
     pub fn session(&self) -> &Arc<Session> {
@@ -101,6 +110,7 @@ impl Client {
             now_microseconds: self.session.clock().now_ms() as i64 * 1_000,
             parameters: options.parameters.clone(),
             parameter_types: options.parameter_types.clone(),
+            window_scope: self.window_scope,
         }
     }
 

@@ -81,6 +81,11 @@ impl TableCommitment {
 impl QueryResponse {
     /// Returns the warning to show if a grant made the result incomplete.
     pub fn describe_withheld_data(&self) -> Option<&'static str> {
+        if self.output.partial_operation.is_some() {
+            return Some(
+                "PARTIAL RESULT: a window function, LIMIT or condition covers only the groups and values that the grant shows",
+            );
+        }
         match (
             self.output.has_suppressed_groups,
             self.output.has_withheld_values,

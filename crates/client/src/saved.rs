@@ -177,6 +177,7 @@ impl SavedAnswer {
             now_microseconds: self.now_microseconds,
             parameters: self.parameters.iter().map(to_datum).collect(),
             parameter_types: self.parameter_types.clone(),
+            ..Bindings::default()
         };
         let output =
             query
@@ -235,6 +236,10 @@ impl AnswerSource for SavedSource<'_> {
         };
         let view = proof.verify(&self.certified.header, |state| find_view(state, name))?;
         Ok(view.map(|(_, query)| (query, proof.clone())))
+    }
+
+    fn can_answer_plan(&self, plan_id: &Digest) -> bool {
+        self.saved.answers.contains_key(plan_id)
     }
 
     async fn answer_plan(

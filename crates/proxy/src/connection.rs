@@ -306,6 +306,7 @@ impl Connection {
         let mut state = self.state.lock();
         match response {
             Response::Rows(mut response) => {
+                state.settings.check_partial_result(&response.output)?;
                 let warning = response.describe_withheld_data();
                 let output = QueryOutput {
                     rows: std::mem::take(&mut response.output.rows),

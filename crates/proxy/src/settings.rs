@@ -2,9 +2,13 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use tallyhouse_client::ClientError;
+use tallyhouse_client::{
+    ClientError,
+    sql::{QueryOutput, SqlState},
+};
 
 pub(crate) const SERVER_VERSION: &str = "15.0";
+const PARTIAL_RESULTS: &str = "partial_results";
 const MAX_SETTINGS: usize = 256;
 const MAX_VALUE_BYTES: usize = 1_024;
 
@@ -73,6 +77,22 @@ impl Settings {
         timeout
             .filter(|timeout| !timeout.is_zero())
             .unwrap_or(self.default_timeout)
+    }
+
+    /// Refuses a partial result unless the connection has opted in: most tools drop notices.
+    pub fn check_partial_result(&self, output: &QueryOutput) -> Result<(), ClientError> {
+        let is_allowed = self.values.get(PARTIAL_RESULTS).is_some_and(|value| {
+            ["on", "true", "yes", "1"].contains(&value.to_ascii_lowercase().as_str())
+        });
+        match output.partial_operation {
+            Some(operation) if !is_allowed => {
+                let message = format!(
+                    "{operation} would cover only the groups and values that the aggregate grant shows; exclude small groups with HAVING count(*) >= the grant's min_group_size, or accept such results with SET {PARTIAL_RESULTS} = on"
+                );
+                Err(SqlState::Denied.with_message(message).into())
+            }
+            _ => Ok(()),
+        }
     }
 
     pub fn get_value(&self, name: &str) -> Result<String, ClientError> {

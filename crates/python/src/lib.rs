@@ -159,6 +159,7 @@ fn convert_response<'py>(
         response.output.has_suppressed_groups,
     )?;
     fields.set_item("has_withheld_values", response.output.has_withheld_values)?;
+    fields.set_item("is_partial", response.output.partial_operation.is_some())?;
     fields.set_item("warning", response.describe_withheld_data())?;
     fields.set_item("price", response.price)?;
     fields.set_item("proof_bytes", response.proof_bytes)?;

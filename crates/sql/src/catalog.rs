@@ -32,6 +32,11 @@ pub trait Catalog: Sync {
         async { Ok(NamedRelation::Table(self.get_table(name).await?)) }
     }
 
+    /// Returns whether [`Self::execute_plan`] can answer `plan`, which the query can do without.
+    fn can_execute_plan(&self, _name: &TableName, _plan: &QueryPlan) -> bool {
+        true
+    }
+
     /// Returns the verified result of a plan that is valid and that the table's grant allows.
     /// Independent plans of one statement are executed concurrently.
     fn execute_plan(
@@ -92,6 +97,20 @@ pub struct Bindings {
     pub parameters: Vec<Datum>,
     /// The declared parameter types. A missing or `None` entry is inferred from the statement.
     pub parameter_types: Vec<Option<SqlType>>,
+    pub window_scope: WindowScope,
+}
+
+/// What a window aggregate covers when an aggregate grant withholds some of its input.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum WindowScope {
+    /// The total of a partition is proved by one more answer, and any other frame that contains a
+    /// withheld value is withheld.
+    #[default]
+    AllRows,
+    /// Only the shown groups and values, which makes the result partial. This saves the answer for
+    /// each total, and is off by default because a share then differs from the true one. Use it to
+    /// compare with a reference that drops small groups first. See `journal/withheld-data.md`.
+    ShownData,
 }
 
 impl TableInfo {

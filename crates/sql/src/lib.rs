@@ -16,8 +16,11 @@ mod query;
 mod statement;
 mod value;
 
-pub use catalog::{Access, Bindings, Catalog, NamedRelation, PlanOutput, TableInfo, TableName};
+pub use catalog::{
+    Access, Bindings, Catalog, NamedRelation, PlanOutput, TableInfo, TableName, WindowScope,
+};
 pub use error::{SqlError, SqlState};
+pub use local::PartialOperation;
 pub use lower::MAX_FULL_READ_ROWS;
 pub use output::{Description, Explanation, OutputColumn, QueryOutput};
 pub use statement::{

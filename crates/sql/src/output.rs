@@ -9,7 +9,7 @@ use arrow::{
 use tallyhouse_plan::QueryPlan;
 
 use crate::{
-    Datum, SqlState, SqlType, TableName,
+    Datum, PartialOperation, SqlState, SqlType, TableName,
     error::{Result, bail},
     value::numeric,
 };
@@ -35,6 +35,9 @@ pub struct QueryOutput {
     pub has_suppressed_groups: bool,
     /// Whether a grant withheld any value that the query read, even one that is not in `rows`.
     pub has_withheld_values: bool,
+    /// Set if the rows cover only the groups and values that a grant shows, and so can differ from
+    /// the result over the whole table. Otherwise each cell is exact or [`Datum::Withheld`].
+    pub partial_operation: Option<PartialOperation>,
 }
 
 /// The result of `EXPLAIN`.

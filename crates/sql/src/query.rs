@@ -9,8 +9,8 @@ use tallyhouse_plan::{
 };
 
 use crate::{
-    Access, Bindings, Catalog, Description, Explanation, NamedRelation, PlanOutput, Query,
-    QueryOutput, SqlError, SqlType, TableName,
+    Access, Bindings, Catalog, Datum, Description, Explanation, NamedRelation, PlanOutput, Query,
+    QueryOutput, SqlError, SqlState, SqlType, TableName, WindowScope,
     bind::{Binder, Tables, Views},
     error::bail,
     explain,
@@ -18,15 +18,17 @@ use crate::{
     logical::{
         ColumnId, ColumnSet, Node, Relation, fold, limit::narrow_limits, prune::prune_columns,
     },
-    lower::{Planner, Request},
+    lower::{Planner, Request, rewrite_totals},
 };
 
 /// A bound query, and the progress of its execution.
+#[derive(Clone)]
 struct Execution {
     relation: Relation,
     description: Description,
     tables: Tables,
     allocator: ColumnId,
+    window_scope: WindowScope,
     /// The decoded result of each request so far.
     results: Vec<Rows>,
     /// The flags so far.
@@ -51,23 +53,22 @@ impl Query {
     ) -> Result<QueryOutput, C::Error> {
         let mut execution = self.bind(catalog, &bindings.parameter_types).await?;
         execution.prepare(Some(bindings))?;
-        loop {
-            let requests = execution.plan_round(false)?;
-            if requests.is_empty() {
-                break;
+        let mut with_totals = execution.clone();
+        let output = execution.run(catalog, |_| true).await??;
+        let is_affected = output.partial_operation.is_some()
+            || output.rows.iter().flatten().any(Datum::is_withheld);
+        // A total costs an answer, so it is proved only if the groups turn out not to add up to it.
+        if is_affected
+            && bindings.window_scope == WindowScope::AllRows
+            && rewrite_totals(&mut with_totals.relation, &mut with_totals.allocator)
+        {
+            let is_available =
+                |request: &Request| catalog.can_execute_plan(&request.table, &request.plan);
+            if let Ok(exact) = with_totals.run(catalog, is_available).await? {
+                return Ok(exact);
             }
-            execution
-                .execute_requests(catalog, &requests, |_| true)
-                .await?;
         }
-        let rows = Evaluator::new(&execution.results)
-            .run(&execution.relation, &Context::default())?
-            .rows;
-        Ok(QueryOutput {
-            columns: execution.description.columns,
-            rows,
-            ..execution.output
-        })
+        Ok(output)
     }
 
     /// Plans the query. It executes only those plans that other plans may be built from, and none
@@ -164,6 +165,7 @@ impl Query {
                     description,
                     tables,
                     allocator,
+                    window_scope: WindowScope::default(),
                     results: Vec::new(),
                     output: QueryOutput::default(),
                 });
@@ -177,9 +179,46 @@ impl Query {
 }
 
 impl Execution {
+    /// Runs all rounds and the remainder. The outer error is the catalog's.
+    async fn run<C: Catalog>(
+        mut self,
+        catalog: &C,
+        is_available: impl Fn(&Request) -> bool,
+    ) -> Result<Result<QueryOutput, SqlError>, C::Error> {
+        loop {
+            let requests = match self.plan_round(false) {
+                Ok(requests) if requests.is_empty() => return Ok(self.evaluate_remainder()),
+                Ok(requests) if requests.iter().all(&is_available) => requests,
+                Ok(_) => {
+                    return Ok(Err(
+                        SqlState::Unsupported.with_message("a plan has no answer")
+                    ));
+                }
+                Err(error) => return Ok(Err(error)),
+            };
+            self.execute_requests(catalog, &requests, |_| true).await?;
+        }
+    }
+
+    fn evaluate_remainder(self) -> Result<QueryOutput, SqlError> {
+        let evaluator = Evaluator::new(&self.results, self.window_scope);
+        Ok(QueryOutput {
+            columns: self.description.columns,
+            rows: evaluator.run(&self.relation, &Context::default())?.rows,
+            partial_operation: self
+                .output
+                .partial_operation
+                .or(evaluator.get_partial_operation()),
+            ..self.output
+        })
+    }
+
     fn prepare(&mut self, bindings: Option<&Bindings>) -> Result<(), SqlError> {
         self.relation
             .visit_scalars(&mut |scalar| fold::substitute_bindings(scalar, bindings))?;
+        self.window_scope = bindings
+            .map(|bindings| bindings.window_scope)
+            .unwrap_or_default();
         narrow_limits(&mut self.relation, &mut self.allocator);
         let columns = ColumnSet::from_iter(self.relation.list_columns());
         prune_columns(&mut self.relation, &columns);
@@ -187,7 +226,15 @@ impl Execution {
     }
 
     fn plan_round(&mut self, is_view: bool) -> Result<Vec<Request>, SqlError> {
-        Planner::new(&self.results, &mut self.allocator, is_view).plan_round(&mut self.relation)
+        let planner = Planner::new(
+            &self.results,
+            &mut self.allocator,
+            is_view,
+            self.window_scope,
+        );
+        let (requests, partial_operation) = planner.plan_round(&mut self.relation)?;
+        self.output.partial_operation = self.output.partial_operation.or(partial_operation);
+        Ok(requests)
     }
 
     /// Executes equal plans once, and different ones concurrently. A plan on a table for which

@@ -39,6 +39,11 @@ impl<S: SqlSystem> DB for Connection<S> {
                 .has_suppressed_groups
                 .then(|| vec!["(groups withheld)".into()]),
         );
+        rows.extend(
+            output
+                .partial_operation
+                .map(|operation| vec![format!("(partial: {operation})")]),
+        );
         Ok(DBOutput::Rows {
             types: vec![DefaultColumnType::Any; output.columns.len()],
             rows,

@@ -109,7 +109,7 @@ fn check_query(
     compare_outputs(&actual.map_err(|failure| failure.to_string())?, &expected)?;
     report.matched_count += 1;
     match system.run_statement(User::Buyer, sql) {
-        // A withheld value is NULL, which changes whatever is filtered or sorted by it.
+        // Rows that are sorted by a withheld value are in another order.
         Ok(output) if output.has_withheld_values && !query.is_aggregation_last => {}
         Ok(mut output) => {
             let cells = output

@@ -184,6 +184,7 @@ pub fn build_json_object(response: &QueryResponse) -> Value {
         "rows": Vec::from_iter(output.rows.iter().map(|row| Vec::from_iter(row.iter().map(convert_datum)))),
         "has_suppressed_groups": output.has_suppressed_groups,
         "has_withheld_values": output.has_withheld_values,
+        "is_partial": output.partial_operation.is_some(),
         "commitments": Vec::from_iter(commitments),
         "price": response.price,
         "proof_bytes": response.proof_bytes,

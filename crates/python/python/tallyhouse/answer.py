@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Any, SupportsBytes
 
 import pyarrow as pa
 
-from .errors import InvalidRequestError, WithheldDataWarning
+from .errors import InvalidRequestError, PartialResultWarning, WithheldDataWarning
 
 if TYPE_CHECKING:
     import pandas as pd
@@ -42,6 +42,7 @@ class Answer:
     commitments: tuple[Commitment, ...]
     has_suppressed_groups: bool
     has_withheld_values: bool
+    is_partial: bool
     price: int
     proof_bytes: int
     verify_ms: float
@@ -98,7 +99,8 @@ class Answer:
 def build_answer(fields: dict[str, Any]) -> Answer:
     """Convert the native module's `fields`, and warn the user's code about withheld data."""
     if fields["warning"] is not None:
-        warnings.warn(fields["warning"], WithheldDataWarning, stacklevel=3)
+        category = PartialResultWarning if fields["is_partial"] else WithheldDataWarning
+        warnings.warn(fields["warning"], category, stacklevel=3)
     commitments = tuple(
         Commitment(
             table,
@@ -119,6 +121,7 @@ def build_answer(fields: dict[str, Any]) -> Answer:
         commitments=commitments,
         has_suppressed_groups=fields["has_suppressed_groups"],
         has_withheld_values=fields["has_withheld_values"],
+        is_partial=fields["is_partial"],
         price=fields["price"],
         proof_bytes=fields["proof_bytes"],
         verify_ms=fields["verify_ms"],

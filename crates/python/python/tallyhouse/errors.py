@@ -27,3 +27,7 @@ class VerificationError(Error):
 
 class WithheldDataWarning(UserWarning):
     """A grant withheld groups or values that cover too few rows."""
+
+
+class PartialResultWarning(WithheldDataWarning):
+    """A window function, LIMIT or condition covers only the data that a grant shows."""

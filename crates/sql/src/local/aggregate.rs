@@ -8,7 +8,7 @@ use tallyhouse_plan::Fraction;
 use super::{
     Context, Evaluator, Row, Rows,
     arithmetic::{add_non_null, apply_operator},
-    check_result_size,
+    check_not_withheld, check_result_size,
 };
 use crate::{
     Datum, SqlType,
@@ -22,6 +22,8 @@ pub(super) struct Accumulator<'a> {
     result: Datum,
     /// The weight of each value, kept only for `DISTINCT` and percentiles.
     histogram: BTreeMap<Datum, i64>,
+    /// Whether the result omits a row because its value or its filter is withheld.
+    pub has_withheld_input: bool,
 }
 
 impl<'a> Accumulator<'a> {
@@ -35,14 +37,17 @@ impl<'a> Accumulator<'a> {
             call,
             result,
             histogram: BTreeMap::new(),
+            has_withheld_input: false,
         }
     }
 
     pub fn add_row(&mut self, evaluator: &Evaluator, context: &Context) -> Result<()> {
-        if !evaluator.accepts([&self.call.filter], context)? {
-            return Ok(());
-        }
-        let value = evaluator.evaluate(&self.call.argument, context)?;
+        let value = match evaluator.test_conjuncts([&self.call.filter], context)? {
+            Some(false) => return Ok(()),
+            Some(true) => evaluator.evaluate(&self.call.argument, context)?,
+            None => Datum::Withheld,
+        };
+        self.has_withheld_input |= value.is_withheld();
         let mut weight = evaluator
             .evaluate_count(&self.call.weight, context)?
             .unwrap_or(0) as i64;
@@ -147,7 +152,9 @@ impl Evaluator<'_> {
     /// Evaluates the fraction of a percentile to nine decimal digits, in lowest terms.
     pub fn evaluate_fraction(&self, fraction: &Scalar) -> Result<Option<Fraction>> {
         const DENOMINATOR: u32 = 1_000_000_000;
-        let Datum::Double(value) = self.evaluate_constant(fraction)? else {
+        let fraction = self.evaluate_constant(fraction)?;
+        check_not_withheld([&fraction], "the fraction of a percentile")?;
+        let Datum::Double(value) = fraction else {
             return Ok(None);
         };
         if !(0.0..=1.0).contains(&value) {
@@ -203,7 +210,8 @@ impl Evaluator<'_> {
                     .iter()
                     .zip(set)
                     .map(evaluate_key)
-                    .collect::<Result<_>>()?;
+                    .collect::<Result<Row>>()?;
+                check_not_withheld(&key, "a GROUP BY or DISTINCT key")?;
                 for accumulator in groups.entry(key).or_insert_with(create_accumulators) {
                     accumulator.add_row(self, &context)?;
                 }
@@ -214,7 +222,12 @@ impl Evaluator<'_> {
             }
             for (mut row, accumulators) in groups {
                 for accumulator in accumulators {
-                    row.push(accumulator.get_result(self)?);
+                    let is_known = input.missing.is_none() && !accumulator.has_withheld_input;
+                    row.push(if is_known {
+                        accumulator.get_result(self)?
+                    } else {
+                        Datum::Withheld
+                    });
                 }
                 row.push(Datum::Integer(set_index));
                 output.push(row);

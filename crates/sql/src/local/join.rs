@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use super::{Context, Evaluator, Row, Rows, check_result_size};
+use super::{Context, Evaluator, Row, Rows, check_not_withheld, check_result_size};
 use crate::{
     Datum,
     error::Result,
@@ -41,6 +41,7 @@ impl<'a> JoinIndex<'a> {
             .into_iter()
             .enumerate()
         {
+            check_not_withheld(&key, "a join condition")?;
             if !key.iter().any(Datum::is_null) {
                 index.row_indexes.entry(key).or_default().push(row_index);
             }
@@ -51,6 +52,7 @@ impl<'a> JoinIndex<'a> {
     /// Returns the indexes of the rows that match the row of `context`.
     pub fn find_matches(&self, evaluator: &Evaluator, context: &Context) -> Result<Vec<usize>> {
         let key = evaluator.evaluate_all(self.probe_keys.iter().copied(), context)?;
+        check_not_withheld(&key, "a join condition")?;
         let mut matches = Vec::new();
         for index in self.row_indexes.get(&key).into_iter().flatten() {
             if evaluator.accepts(
@@ -74,10 +76,14 @@ impl Evaluator<'_> {
         outer: &Context,
     ) -> Result<Vec<Row>> {
         let index = JoinIndex::build(self, &right, conjuncts)?;
-        let (left_nulls, right_nulls) = (
-            vec![Datum::Null; left.columns.len()],
-            vec![Datum::Null; right.columns.len()],
-        );
+        // An unmatched row may match one that is missing.
+        let [left_nulls, right_nulls] = [&left, &right].map(|side| {
+            let padding = side
+                .missing
+                .as_ref()
+                .map_or(Datum::Null, |_| Datum::Withheld);
+            vec![padding; side.columns.len()]
+        });
         let (mut joined, mut is_matched) = (Vec::new(), vec![false; right.rows.len()]);
         for row in &left.rows {
             let matches = index.find_matches(self, &outer.with_row(&left.columns, row))?;

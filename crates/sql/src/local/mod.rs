@@ -7,16 +7,18 @@ mod relation;
 mod scalar;
 mod text;
 mod window;
+mod withheld;
 
 use std::{
-    cell::{Cell, RefCell},
+    cell::{Cell, OnceCell, RefCell},
     collections::HashMap,
 };
 
 pub use join::JoinIndex;
+pub use withheld::{MissingRows, PartialOperation, check_not_withheld, refuse_withheld_input};
 
 use crate::{
-    Datum,
+    Datum, WindowScope,
     error::{Result, bail},
     logical::ColumnId,
 };
@@ -33,6 +35,10 @@ pub type Row = Vec<Datum>;
 pub struct Rows {
     pub columns: Vec<ColumnId>,
     pub rows: Vec<Row>,
+    /// Set if the true result can have more rows.
+    pub missing: Option<MissingRows>,
+    /// Whether the rows were sorted by a value that is withheld.
+    pub has_unknown_order: bool,
 }
 
 /// The current row of a query and of each enclosing query.
@@ -47,8 +53,20 @@ pub struct Context<'a> {
 pub struct Evaluator<'a> {
     /// The rows of each `Proved` node.
     results: &'a [Rows],
+    window_scope: WindowScope,
+    partial_operation: OnceCell<PartialOperation>,
     step_count: Cell<u64>,
     regexes: RefCell<HashMap<text::Pattern, regex::Regex>>,
+}
+
+impl Rows {
+    pub fn new(columns: Vec<ColumnId>, rows: Vec<Row>) -> Self {
+        Self {
+            columns,
+            rows,
+            ..Self::default()
+        }
+    }
 }
 
 impl<'a> Context<'a> {
@@ -73,9 +91,10 @@ impl<'a> Context<'a> {
 }
 
 impl<'a> Evaluator<'a> {
-    pub fn new(results: &'a [Rows]) -> Self {
+    pub fn new(results: &'a [Rows], window_scope: WindowScope) -> Self {
         Self {
             results,
+            window_scope,
             ..Self::default()
         }
     }

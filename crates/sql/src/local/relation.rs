@@ -9,7 +9,10 @@ use std::{
 
 use sqlparser::ast::SetOperator;
 
-use super::{Context, Evaluator, Row, Rows, check_result_size};
+use super::{
+    Context, Evaluator, MissingRows, PartialOperation, Row, Rows, check_not_withheld,
+    check_result_size, refuse_withheld_input,
+};
 use crate::{
     Datum,
     error::{Result, bail},
@@ -22,6 +25,8 @@ impl Evaluator<'_> {
         let inputs = (relation.inputs.iter())
             .map(|input| self.run_input(input, &relation.node, outer))
             .collect::<Result<Vec<_>>>()?;
+        let mut missing = self.derive_missing_rows(&relation.node, &inputs)?;
+        let mut has_unknown_order = inputs.iter().any(|input| input.has_unknown_order);
         let mut inputs = inputs.into_iter();
         let input = inputs.next().unwrap_or_default();
         let mut inputs = inputs.map(Cow::into_owned);
@@ -32,12 +37,18 @@ impl Evaluator<'_> {
                 .iter()
                 .map(|row| self.evaluate_all(row, outer))
                 .collect::<Result<_>>()?,
-            Node::Lookup { key, rows, .. } => rows
-                .get(&self.evaluate(key, outer)?)
-                .cloned()
-                .unwrap_or_default(),
+            Node::Lookup { key, rows, .. } => {
+                let key = self.evaluate(key, outer)?;
+                missing = key.is_withheld().then(MissingRows::default);
+                rows.get(&key).cloned().unwrap_or_default()
+            }
             Node::Filter(conjuncts) => filter_rows(input.into_owned(), outer, |context| {
-                self.accepts(conjuncts, context)
+                let outcome = self.test_conjuncts(conjuncts, context)?;
+                if outcome.is_none() {
+                    self.record_partial_operation(PartialOperation::Condition);
+                    missing = Some(MissingRows::default());
+                }
+                Ok(outcome == Some(true))
             })?,
             Node::Project(outputs) => {
                 check_result_size(input.rows.len(), outputs.len())?;
@@ -45,7 +56,7 @@ impl Evaluator<'_> {
                 match input {
                     Cow::Borrowed(input) => self.map_rows(input, scalars, outer)?,
                     // Each input row is freed at once, so that the next output row reuses its memory.
-                    Cow::Owned(Rows { columns, rows }) => (rows.into_iter())
+                    Cow::Owned(Rows { columns, rows, .. }) => (rows.into_iter())
                         .map(|row| {
                             self.evaluate_all(scalars.clone(), &outer.with_row(&columns, &row))
                         })
@@ -62,17 +73,28 @@ impl Evaluator<'_> {
             Node::Aggregate(grouping) => self.run_grouping(grouping, &input, outer)?,
             Node::Window(calls) => self.run_windows(calls, input.into_owned(), outer)?,
             Node::Sort(keys) => {
-                self.sort_rows(keys, input.into_owned(), usize::MAX, outer)?
-                    .rows
+                let sorted = self.sort_rows(keys, input.into_owned(), usize::MAX, outer)?;
+                has_unknown_order = sorted.has_unknown_order;
+                sorted.rows
             }
             Node::DistinctOn(keys) => {
+                if missing.is_some() || has_unknown_order {
+                    self.record_partial_operation(PartialOperation::DistinctOn);
+                }
                 let mut seen = HashSet::new();
                 filter_rows(input.into_owned(), outer, |context| {
-                    Ok(seen.insert(self.evaluate_all(keys, context)?))
+                    let key = self.evaluate_all(keys, context)?;
+                    check_not_withheld(&key, "DISTINCT ON")?;
+                    Ok(seen.insert(key))
                 })?
             }
             Node::Limit { offset, limit } => {
                 let range = self.evaluate_range(offset, limit, outer)?;
+                let is_full = input.rows.len() >= range.end;
+                if !range.is_empty() && (range.start > 0 || is_full) {
+                    self.check_truncation(&relation.inputs[0], &input);
+                }
+                missing = missing.filter(|_| !is_full);
                 Vec::from_iter(
                     input
                         .into_owned()
@@ -96,7 +118,43 @@ impl Evaluator<'_> {
         let columns = relation.list_columns();
         check_result_size(rows.len(), columns.len())?;
         self.count_steps(rows.len() * (1 + columns.len()))?;
-        Ok(Rows { columns, rows })
+        Ok(Rows {
+            columns,
+            rows,
+            missing,
+            has_unknown_order,
+        })
+    }
+
+    /// Returns which rows the result of `node` lacks because `inputs` lack rows.
+    fn derive_missing_rows(
+        &self,
+        node: &Node,
+        inputs: &[Cow<Rows>],
+    ) -> Result<Option<MissingRows>> {
+        if let Node::SetOperation {
+            operator,
+            keeps_duplicates,
+        } = node
+            && (*operator != SetOperator::Union || !keeps_duplicates)
+            && (inputs.iter().any(|input| input.has_withheld_values())
+                || *operator == SetOperator::Except
+                    && inputs[1..].iter().any(|input| input.missing.is_some()))
+        {
+            return refuse_withheld_input(&operator.to_string());
+        }
+        let missing = inputs.iter().find_map(|input| input.missing.clone());
+        Ok(match node {
+            Node::Proved { index, .. } => self.results[*index].missing.clone(),
+            Node::Project(outputs) => missing.map(|missing| missing.project(outputs)),
+            Node::Filter(conjuncts) => missing.filter(|missing| {
+                !conjuncts
+                    .iter()
+                    .any(|conjunct| self.rejects_missing_rows(conjunct, missing))
+            }),
+            Node::Sort(_) | Node::Window(_) | Node::Limit { .. } => missing,
+            _ => missing.map(|_| MissingRows::default()),
+        })
     }
 
     /// Evaluates an input of `parent`. It borrows a proved result, and sorts only as many rows as a
@@ -131,6 +189,7 @@ impl Evaluator<'_> {
                 values.push(self.evaluate(&key.value, &outer.with_row(&input.columns, row))?);
             }
         }
+        input.has_unknown_order = values.iter().any(Datum::is_withheld);
         let get_values = |index: usize| &values[index * keys.len()..][..keys.len()];
         let compare = |left: &usize, right: &usize| {
             compare_keys(keys, get_values(*left), get_values(*right)).then(left.cmp(right))
@@ -179,6 +238,9 @@ impl Evaluator<'_> {
             && input.list_outer_columns().is_empty()
         {
             let table = self.run(input, &Context::default())?;
+            if table.has_withheld_data() {
+                return Ok(());
+            }
             let mut rows = HashMap::<Datum, Vec<Row>>::new();
             for (mut key, row) in self
                 .map_rows(&table, [own_key].into_iter(), &Context::default())?
@@ -225,11 +287,12 @@ impl Evaluator<'_> {
                 InvalidParameter,
                 "a LIMIT, OFFSET or frame offset must not be negative, but is {count}"
             ),
+            Datum::Withheld => refuse_withheld_input("a LIMIT, OFFSET or frame offset"),
             _ => Ok(None),
         }
     }
 
-    fn repeat_rows(&self, count: &Scalar, Rows { columns, rows }: Rows) -> Result<Vec<Row>> {
+    fn repeat_rows(&self, count: &Scalar, Rows { columns, rows, .. }: Rows) -> Result<Vec<Row>> {
         let mut repeated = Vec::with_capacity(rows.len());
         for row in rows {
             let count = self
@@ -258,7 +321,10 @@ fn filter_rows(
 
 pub(super) fn compare_keys(keys: &[SortKey], left: &[Datum], right: &[Datum]) -> Ordering {
     let compare = |(key, (left, right)): (&SortKey, (&Datum, &Datum))| {
-        let is_reversed = if left.is_null() || right.is_null() {
+        // Withheld values are last in both directions.
+        let is_reversed = if left.is_withheld() || right.is_withheld() {
+            false
+        } else if left.is_null() || right.is_null() {
             key.has_nulls_first
         } else {
             key.is_descending

@@ -1,6 +1,6 @@
 //! Evaluation of expressions.
 
-use super::{Context, Evaluator, Row, arithmetic};
+use super::{Context, Evaluator, Row, arithmetic, refuse_withheld_input};
 use crate::{
     Datum, SqlType,
     error::{Result, bail},
@@ -24,18 +24,31 @@ impl Evaluator<'_> {
             .collect()
     }
 
-    /// Returns whether every conjunct is true.
+    /// Returns whether every conjunct of a join condition is true.
     pub fn accepts<'s>(
         &self,
         conjuncts: impl IntoIterator<Item = &'s Scalar>,
         context: &Context,
     ) -> Result<bool> {
+        self.test_conjuncts(conjuncts, context)?
+            .map_or_else(|| refuse_withheld_input("a join condition"), Ok)
+    }
+
+    /// Returns whether every conjunct is true, or `None` if that depends on a withheld value.
+    pub fn test_conjuncts<'s>(
+        &self,
+        conjuncts: impl IntoIterator<Item = &'s Scalar>,
+        context: &Context,
+    ) -> Result<Option<bool>> {
+        let mut outcome = Some(true);
         for conjunct in conjuncts {
-            if !self.evaluate(conjunct, context)?.is_true() {
-                return Ok(false);
+            match self.evaluate(conjunct, context)? {
+                Datum::Withheld => outcome = None,
+                value if value.is_true() => {}
+                _ => return Ok(Some(false)),
             }
         }
-        Ok(true)
+        Ok(outcome)
     }
 
     pub fn evaluate(&self, scalar: &Scalar, context: &Context) -> Result<Datum> {
@@ -79,26 +92,32 @@ impl Evaluator<'_> {
                             return Ok(Datum::Boolean(decisive));
                         }
                         Datum::Boolean(_) => {}
-                        null => result = null,
+                        // `Withheld` is greater than `Null`, which is greater than a boolean.
+                        unknown => result = result.max(unknown),
                     }
                 }
                 Ok(result)
             }
-            Operator::IsNull => Ok(Datum::Boolean(evaluate(&operands[0])?.is_null())),
-            Operator::IsTrue => Ok(Datum::Boolean(evaluate(&operands[0])?.is_true())),
+            Operator::IsNull | Operator::IsTrue => Ok(match evaluate(&operands[0])? {
+                Datum::Withheld => Datum::Withheld,
+                value if scalar.operator == Operator::IsNull => Datum::Boolean(value.is_null()),
+                value => Datum::Boolean(value.is_true()),
+            }),
             Operator::Case => self.evaluate_case(operands, context),
             Operator::Coalesce => {
                 let mut values = operands.iter().map(evaluate);
                 values
-                    .find(|value| !value.as_ref().is_ok_and(Datum::is_null))
+                    .find(|value| !matches!(value, Ok(Datum::Null)))
                     .unwrap_or(Ok(Datum::Null))
             }
             Operator::Extreme(direction) => {
-                let values = self
-                    .evaluate_all(operands, context)?
-                    .into_iter()
-                    .filter(|value| !value.is_null());
+                let values = self.evaluate_all(operands, context)?;
+                if values.iter().any(Datum::is_withheld) {
+                    return Ok(Datum::Withheld);
+                }
                 Ok(values
+                    .into_iter()
+                    .filter(|value| !value.is_null())
                     .reduce(|best, value| {
                         if value.cmp(&best) == *direction {
                             value
@@ -119,21 +138,14 @@ impl Evaluator<'_> {
 
     fn evaluate_case(&self, operands: &[Scalar], context: &Context) -> Result<Datum> {
         let (branches, default) = operands.as_chunks::<2>();
-        let (mut chosen, mut is_withheld) = (&default[0], false);
         for [condition, result] in branches {
-            let condition = self.evaluate(condition, context)?;
-            is_withheld |= matches!(condition, Datum::Withheld);
-            if condition.is_true() {
-                chosen = result;
-                break;
+            match self.evaluate(condition, context)? {
+                Datum::Withheld => return Ok(Datum::Withheld),
+                Datum::Boolean(true) => return self.evaluate(result, context),
+                _ => {}
             }
         }
-        let result = self.evaluate(chosen, context)?;
-        Ok(if is_withheld && result.is_null() {
-            Datum::Withheld
-        } else {
-            result
-        })
+        self.evaluate(&default[0], context)
     }
 
     fn evaluate_subquery(
@@ -143,8 +155,10 @@ impl Evaluator<'_> {
         operands: &[Scalar],
         context: &Context,
     ) -> Result<Datum> {
-        let mut rows = self.run(relation, context)?.rows;
+        let result = self.run(relation, context)?;
+        let (mut rows, is_incomplete) = (result.rows, result.missing.is_some());
         match kind {
+            _ if is_incomplete && rows.is_empty() => Ok(Datum::Withheld),
             SubqueryKind::Exists => Ok(Datum::Boolean(!rows.is_empty())),
             SubqueryKind::Value if rows.len() > 1 => bail!(
                 CardinalityViolation,
@@ -157,7 +171,7 @@ impl Evaluator<'_> {
             SubqueryKind::In => {
                 let value = self.evaluate(&operands[0], context)?;
                 Ok(test_membership(&value, rows.is_empty(), |datum| {
-                    rows.iter().any(|row| row[0] == *datum)
+                    is_incomplete && datum.is_withheld() || rows.iter().any(|row| row[0] == *datum)
                 }))
             }
         }
@@ -222,12 +236,13 @@ impl Evaluator<'_> {
     }
 }
 
-/// Evaluates `value IN (set)`.
+/// Evaluates `value IN (set)`. A withheld element stands for any number of unknown ones.
 fn test_membership(value: &Datum, is_empty: bool, contains: impl Fn(&Datum) -> bool) -> Datum {
     match value {
         _ if is_empty => Datum::Boolean(false),
+        _ if !value.is_null() && contains(value) => Datum::Boolean(true),
+        _ if contains(&Datum::Withheld) => Datum::Withheld,
         _ if value.is_null() => value.clone(),
-        _ if contains(value) => Datum::Boolean(true),
         _ if contains(&Datum::Null) => Datum::Null,
         _ => Datum::Boolean(false),
     }

@@ -6,11 +6,11 @@ use indexmap::IndexMap;
 use sqlparser::ast::WindowFrameUnits;
 
 use super::{
-    Context, Evaluator, Row, Rows, aggregate::Accumulator, check_result_size,
+    Context, Evaluator, PartialOperation, Row, Rows, aggregate::Accumulator, check_result_size,
     relation::compare_keys,
 };
 use crate::{
-    Datum,
+    Datum, WindowScope,
     error::{Result, bail},
     logical::{ColumnId, FrameBound, Window, WindowCall, WindowFunction},
 };
@@ -53,13 +53,26 @@ impl Evaluator<'_> {
         let partition_keys = self.map_rows(input, window.partition.iter(), outer)?;
         let sort_keys = self.map_rows(input, window.order.iter().map(|key| &key.value), outer)?;
         let mut partitions = IndexMap::<Row, Vec<(usize, Row)>>::new();
+        let mut results = Vec::new();
         for (partition_key, member) in partition_keys
             .into_iter()
             .zip(sort_keys.into_iter().enumerate())
         {
-            partitions.entry(partition_key).or_default().push(member);
+            if partition_key
+                .iter()
+                .chain(&member.1)
+                .any(Datum::is_withheld)
+            {
+                results.push((member.0, Datum::Withheld));
+            } else {
+                partitions.entry(partition_key).or_default().push(member);
+            }
         }
-        let mut results = Vec::new();
+        if !partitions.is_empty()
+            && (input.missing.is_some() || input.has_unknown_order || !results.is_empty())
+        {
+            self.record_partial_operation(PartialOperation::Window);
+        }
         for mut members in partitions.into_values() {
             members.sort_by(|left, right| compare_keys(&window.order, &left.1, &right.1));
             let (indexes, sort_keys): (Vec<_>, Vec<_>) = members.into_iter().unzip();
@@ -103,6 +116,13 @@ impl Partition<'_> {
                 .iter()
                 .try_for_each(|context| accumulator.add_row(self.evaluator, context))?;
             accumulated = frame;
+            if accumulator.has_withheld_input {
+                if self.evaluator.window_scope == WindowScope::AllRows {
+                    return Ok(Datum::Withheld);
+                }
+                self.evaluator
+                    .record_partial_operation(PartialOperation::Window);
+            }
             accumulator.get_result(self.evaluator)
         };
         indexes.map(aggregate_frame).collect()

@@ -2,14 +2,14 @@
 
 use std::collections::HashMap;
 
-use tallyhouse_plan::{Cell, QueryPlan, ResultRow};
+use tallyhouse_plan::{Aggregate, Cell, QueryPlan, ResultRow};
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{DataType, Dictionary, decode_short_text, encode_text};
 
 use crate::{
     Datum, PlanOutput, SqlState, SqlType, TableName,
     error::{Result, bail},
-    local::{Rows, check_result_size},
+    local::{MissingRows, Rows, check_result_size},
     logical::ColumnId,
     value::numeric,
 };
@@ -179,10 +179,30 @@ impl Request {
             };
             rows.push(self.columns.iter().map(get_default).collect());
         }
+        let lacks_rows = output.result.has_suppressed_groups && !self.has_default_row;
         Ok(Rows {
-            columns: self.columns.iter().map(|column| column.id).collect(),
-            rows,
+            missing: lacks_rows.then(|| self.describe_suppressed_groups()),
+            ..Rows::new(self.columns.iter().map(|column| column.id).collect(), rows)
         })
+    }
+
+    fn describe_suppressed_groups(&self) -> MissingRows {
+        // A group with too few contributors can have any number of rows.
+        let Some(rule) = self
+            .plan
+            .suppression
+            .filter(|rule| rule.contributors.is_none())
+        else {
+            return MissingRows::default();
+        };
+        let counts = self.columns.iter().filter(|column| match column.origin {
+            Origin::Count(index) => self.plan.aggregates[index] == Aggregate::COUNT_ROWS,
+            _ => false,
+        });
+        MissingRows {
+            count_columns: counts.map(|column| column.id).collect(),
+            min_group_size: rule.min_group_size,
+        }
     }
 }
 

@@ -213,11 +213,7 @@ impl Lowerer<'_> {
         };
         Domain {
             key,
-            rows: Rows {
-                columns: vec![self.columns[usize::from(index)]],
-                rows,
-            }
-            .into(),
+            rows: Rows::new(vec![self.columns[usize::from(index)]], rows).into(),
         }
     }
 
@@ -282,11 +278,7 @@ impl Lowerer<'_> {
         };
         let domain = Domain {
             key,
-            rows: Rows {
-                columns: vec![id],
-                rows,
-            }
-            .into(),
+            rows: Rows::new(vec![id], rows).into(),
         };
         self.time_domains
             .borrow_mut()
@@ -352,11 +344,7 @@ impl Lowerer<'_> {
         self.extend_domain(
             Domain {
                 key,
-                rows: Rows {
-                    columns: Vec::new(),
-                    rows: vec![Vec::new()],
-                }
-                .into(),
+                rows: Rows::new(Vec::new(), vec![Vec::new()]).into(),
             },
             side,
             &[],
@@ -404,11 +392,7 @@ impl Lowerer<'_> {
         Ok((
             Domain {
                 key,
-                rows: Rows {
-                    columns: vec![marker],
-                    rows,
-                }
-                .into(),
+                rows: Rows::new(vec![marker], rows).into(),
             },
             Scalar::from_column(marker, side_key.sql_type),
         ))
@@ -426,6 +410,7 @@ impl Lowerer<'_> {
         let Rows {
             mut columns,
             mut rows,
+            ..
         } = Arc::unwrap_or_clone(domain.rows);
         let kept_count = if columns == [marker] {
             0
@@ -448,7 +433,7 @@ impl Lowerer<'_> {
         columns.extend(side.columns.iter().chain([&marker]));
         self.joined_domains.push(Domain {
             key: domain.key,
-            rows: Rows { columns, rows }.into(),
+            rows: Rows::new(columns, rows).into(),
         });
         Ok(())
     }

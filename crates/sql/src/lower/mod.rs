@@ -18,6 +18,7 @@ mod predicate;
 mod request;
 mod resolution;
 mod source;
+mod totals;
 
 use std::cell::{Cell, OnceCell, RefCell};
 
@@ -28,6 +29,7 @@ use tallyhouse_schema::{Column, ColumnIndex, DayRange, TableSchema};
 pub use decode::Request;
 pub use grouping::MAX_FULL_READ_ROWS;
 pub use planner::Planner;
+pub use totals::rewrite_totals;
 
 use crate::{
     Access, SqlError, SqlState, TableInfo,

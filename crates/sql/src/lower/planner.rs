@@ -11,9 +11,9 @@ use super::{
     source::{Source, find_main_input, is_source},
 };
 use crate::{
-    Access, Datum,
+    Access, Datum, WindowScope,
     error::{Result, bail},
-    local::{Context, Evaluator, Rows},
+    local::{Context, Evaluator, PartialOperation, Rows, refuse_withheld_input},
     logical::{
         ColumnId, Grouping, Node, Operator, Relation, Scalar, SubqueryKind, fold::fold_root,
     },
@@ -30,6 +30,8 @@ const LATEST_ROW: &str = "\"latest row per key\" (a window function or DISTINCT 
 pub struct Planner<'a> {
     evaluator: Evaluator<'a>,
     result_count: usize,
+    /// Whether any result so far lacks groups or values.
+    has_withheld_data: bool,
     allocator: &'a mut ColumnId,
     is_view: bool,
     requests: Vec<Request>,
@@ -37,9 +39,15 @@ pub struct Planner<'a> {
 
 impl<'a> Planner<'a> {
     /// `results` has the rows of all requests of earlier rounds.
-    pub fn new(results: &'a [Rows], allocator: &'a mut ColumnId, is_view: bool) -> Self {
+    pub fn new(
+        results: &'a [Rows],
+        allocator: &'a mut ColumnId,
+        is_view: bool,
+        window_scope: WindowScope,
+    ) -> Self {
         Self {
-            evaluator: Evaluator::new(results),
+            evaluator: Evaluator::new(results, window_scope),
+            has_withheld_data: results.iter().any(Rows::has_withheld_data),
             result_count: results.len(),
             allocator,
             is_view,
@@ -48,9 +56,12 @@ impl<'a> Planner<'a> {
     }
 
     /// Replaces scans by requests, and returns those. If there are none, `relation` can be run.
-    pub fn plan_round(mut self, relation: &mut Relation) -> Result<Vec<Request>> {
+    pub fn plan_round(
+        mut self,
+        relation: &mut Relation,
+    ) -> Result<(Vec<Request>, Option<PartialOperation>)> {
         self.resolve_relation(relation, RAW_SELECT)?;
-        Ok(self.requests)
+        Ok((self.requests, self.evaluator.get_partial_operation()))
     }
 
     /// Returns whether `relation` can be run. `consumer` describes what reads its rows.
@@ -134,8 +145,10 @@ impl<'a> Planner<'a> {
             if relation.list_outer_columns().is_empty() {
                 scalar.operator = match kind {
                     SubqueryKind::In => {
-                        let rows = self.evaluator.run(relation, &Context::default())?.rows;
-                        Operator::InSet(Arc::new(BTreeSet::from_iter(rows.into_iter().flatten())))
+                        let result = self.evaluator.run(relation, &Context::default())?;
+                        let mut set = BTreeSet::from_iter(result.rows.into_iter().flatten());
+                        set.extend(result.missing.map(|_| Datum::Withheld));
+                        Operator::InSet(Arc::new(set))
                     }
                     _ => Operator::Literal(self.evaluator.evaluate_constant(scalar)?),
                 };
@@ -143,6 +156,31 @@ impl<'a> Planner<'a> {
         }
         fold_root(scalar, &self.evaluator)?;
         Ok(is_ready)
+    }
+
+    fn reads_withheld_data(&self, relation: &Relation) -> Result<bool> {
+        if !crate::explain::has_scans(relation) && relation.list_outer_columns().is_empty() {
+            return Ok(self
+                .evaluator
+                .run(relation, &Context::default())?
+                .has_withheld_data());
+        }
+        let (mut scalars, mut relations) = (
+            relation.node.list_scalars(),
+            Vec::from_iter(&relation.inputs),
+        );
+        while let Some(scalar) = scalars.pop() {
+            match &scalar.operator {
+                Operator::Literal(Datum::Withheld) => return Ok(true),
+                Operator::InSet(set) if set.contains(&Datum::Withheld) => return Ok(true),
+                Operator::Subquery(_, subquery) => relations.push(subquery),
+                _ => {}
+            }
+            scalars.extend(&scalar.operands);
+        }
+        relations.into_iter().try_fold(false, |is_found, input| {
+            Ok(is_found || self.reads_withheld_data(input)?)
+        })
     }
 
     fn request_source(
@@ -156,6 +194,15 @@ impl<'a> Planner<'a> {
                 LimitExceeded,
                 "the statement needs more than {MAX_REQUESTS} proofs"
             );
+        }
+        // A projection is evaluated locally. Anything else can become a look-up table of the plan.
+        let planned = if matches!(relation.node, Node::Project(_)) {
+            &relation.inputs[0]
+        } else {
+            &relation
+        };
+        if self.has_withheld_data && self.reads_withheld_data(planned)? {
+            return refuse_withheld_input("a filter, join or aggregate over a table's rows");
         }
         let source = Source::flatten(relation.inputs.remove(0), &self.evaluator)?;
         source.inline_projections(&mut relation.node, &self.evaluator)?;
@@ -172,7 +219,7 @@ impl<'a> Planner<'a> {
     }
 }
 
-fn has_aggregate_grant(relation: &Relation) -> bool {
+pub(super) fn has_aggregate_grant(relation: &Relation) -> bool {
     matches!(&relation.node, Node::Scan(scan) if scan.table.access != Access::Select)
         || relation.inputs.iter().any(has_aggregate_grant)
 }

@@ -21,7 +21,7 @@ use crate::error::{Result, bail};
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub enum Datum {
     Null,
-    /// A NULL in place of a value that an aggregate grant withholds, or of one computed from it.
+    /// An unknown value: one that an aggregate grant withholds, or that depends on withheld data.
     Withheld,
     Boolean(bool),
     /// A `smallint`, `integer` or `bigint`.
@@ -44,6 +44,10 @@ impl Datum {
     /// Returns whether this is `Null` or `Withheld`.
     pub fn is_null(&self) -> bool {
         matches!(self, Self::Null | Self::Withheld)
+    }
+
+    pub fn is_withheld(&self) -> bool {
+        matches!(self, Self::Withheld)
     }
 
     pub(crate) fn is_true(&self) -> bool {
@@ -144,7 +148,8 @@ impl Datum {
             Self::Timestamp(_) => 6,
             Self::TimestampTz(_) => 7,
             Self::Interval(_) => 8,
-            Self::Null | Self::Withheld => 9,
+            Self::Null => 9,
+            Self::Withheld => 10,
         }
     }
 }

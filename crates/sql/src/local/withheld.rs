@@ -1,0 +1,127 @@
+//! What is known about the rows and values that an aggregate grant withholds.
+//!
+//! A [`Datum::Withheld`] is an unknown value, not a NULL. Each operator that reads one, or reads
+//! rows of which some are missing, returns the true result or a withheld one, records a
+//! [`PartialOperation`], or fails.
+
+use std::fmt;
+
+use super::{Context, Evaluator, Rows};
+use crate::{
+    Datum,
+    error::{Result, bail},
+    logical::{ColumnId, Node, Relation, Scalar},
+};
+
+/// The largest `min_group_size` for which a condition is evaluated on every smaller count.
+const MAX_ENUMERATED_COUNT: u32 = 10_000;
+
+/// Describes the rows that a relation may lack because of withheld groups.
+#[derive(Debug, Clone, Default)]
+pub struct MissingRows {
+    /// The columns whose value is in `1..min_group_size` in every missing row.
+    pub count_columns: Vec<ColumnId>,
+    pub min_group_size: u32,
+}
+
+/// An operation that was evaluated over only the groups and values that a grant shows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PartialOperation {
+    Window,
+    Limit,
+    DistinctOn,
+    Condition,
+}
+
+impl fmt::Display for PartialOperation {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Window => "a window function",
+            Self::Limit => "ORDER BY with LIMIT or OFFSET",
+            Self::DistinctOn => "DISTINCT ON",
+            Self::Condition => "a HAVING or WHERE condition",
+        })
+    }
+}
+
+impl MissingRows {
+    pub(super) fn project(mut self, outputs: &[(ColumnId, Scalar)]) -> Self {
+        let counts = outputs.iter().filter(|(_, value)| self.is_count(value));
+        self.count_columns = counts.map(|(column, _)| *column).collect();
+        self
+    }
+
+    fn is_count(&self, scalar: &Scalar) -> bool {
+        (scalar.as_column()).is_some_and(|column| self.count_columns.contains(&column))
+    }
+}
+
+impl Rows {
+    pub fn has_withheld_values(&self) -> bool {
+        self.rows.iter().flatten().any(Datum::is_withheld)
+    }
+
+    pub fn has_withheld_data(&self) -> bool {
+        self.missing.is_some() || self.has_withheld_values()
+    }
+}
+
+/// Fails if any of the `values` that `operation` compares is withheld.
+pub fn check_not_withheld<'a>(
+    values: impl IntoIterator<Item = &'a Datum>,
+    operation: &str,
+) -> Result<()> {
+    match values.into_iter().any(Datum::is_withheld) {
+        true => refuse_withheld_input(operation),
+        false => Ok(()),
+    }
+}
+
+pub fn refuse_withheld_input<T>(operation: &str) -> Result<T> {
+    bail!(
+        Denied,
+        "{operation} depends on a group or value that the aggregate grant withholds; exclude small groups with HAVING count(*) >= the grant's min_group_size, or use larger groups"
+    )
+}
+
+impl Evaluator<'_> {
+    /// Returns the first operation that covered only the shown data.
+    pub fn get_partial_operation(&self) -> Option<PartialOperation> {
+        self.partial_operation.get().copied()
+    }
+
+    pub(super) fn record_partial_operation(&self, operation: PartialOperation) {
+        self.partial_operation.get_or_init(|| operation);
+    }
+
+    /// Returns whether `conjunct` rejects every missing row, as `count(*) >= min_group_size` does.
+    pub(super) fn rejects_missing_rows(&self, conjunct: &Scalar, missing: &MissingRows) -> bool {
+        let columns = &missing.count_columns;
+        let rejects_count = |count: u32| {
+            let row = vec![Datum::Integer(count.into()); columns.len()];
+            self.test_conjuncts([conjunct], &Context::default().with_row(columns, &row))
+                == Ok(Some(false))
+        };
+        (1..=MAX_ENUMERATED_COUNT).contains(&missing.min_group_size)
+            && (conjunct.list_columns().iter()).all(|column| columns.contains(column))
+            && (1..missing.min_group_size).all(rejects_count)
+    }
+
+    /// Accounts for a `LIMIT` or `OFFSET` that selects among `rows`, the result of `input`.
+    pub(super) fn check_truncation(&self, input: &Relation, rows: &Rows) {
+        let is_exact = rows
+            .missing
+            .as_ref()
+            .is_none_or(|missing| match &input.node {
+                Node::Sort(keys) => keys[0].is_descending && missing.is_count(&keys[0].value),
+                _ => !has_sort(input),
+            });
+        if !is_exact || rows.has_unknown_order {
+            self.record_partial_operation(PartialOperation::Limit);
+        }
+    }
+}
+
+fn has_sort(relation: &Relation) -> bool {
+    matches!(relation.node, Node::Sort(_)) || relation.inputs.iter().any(has_sort)
+}
