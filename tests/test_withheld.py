@@ -6,8 +6,8 @@ from pathlib import Path
 import pandas as pd
 import pytest
 import sqlalchemy
-import tallyhouse
 
+import tallyhouse
 from network import TIMEOUT_SECONDS, User
 
 TOTALS = "SELECT port, sum(count(*)) OVER ()::int FROM shipments GROUP BY 1 ORDER BY 1"

@@ -86,7 +86,8 @@ pub(crate) fn compile_query(
     table: &TableSnapshot,
     plan: &QueryPlan,
 ) -> Result<CompiledQuery, ClientError> {
-    CompiledQuery::new(genesis, &table.table, plan).map_err(ClientError::invalid)
+    let query = CompiledQuery::new(genesis, &table.table, plan).map_err(ClientError::invalid)?;
+    Ok(query.with_dictionaries(&table.dictionaries))
 }
 
 impl PlanAnswer {
