@@ -16,6 +16,7 @@ mod lying_nodes;
 mod query;
 mod remote;
 mod response;
+mod routing;
 mod saved;
 mod session;
 mod tables;

@@ -3,9 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tallyhouse_ledger::{LaneId, Operation, StateProof, StateQuery, TableName};
+use tallyhouse_ledger::{Operation, StateProof, StateQuery, TableName};
 use tallyhouse_plan::QueryPlan;
-use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
     AttemptError, ErrorKind as RpcErrorKind,
     messages::{
@@ -29,6 +29,7 @@ use crate::{
     error::{NETWORK_OVERLOADED_SQLSTATE, NODE_OVERLOADED_SQLSTATE},
     price_limit::PriceLimit,
     query::Attempt,
+    routing::rank_coordinators,
     session::CALL_TIMEOUT,
     views::find_view,
     wallet::Wallet,
@@ -142,41 +143,6 @@ impl<'a> RemoteSource<'a> {
         }
     }
 
-    /// Returns the coordinators of `table` in an order that depends only on `affinity`.
-    async fn rank_coordinators(
-        &self,
-        table: &TableSnapshot,
-        affinity: Digest,
-    ) -> Result<Vec<NodeId>, ClientError> {
-        let (id, header) = (
-            table.table.id,
-            HeaderChoice::AtHeight(table.header().height),
-        );
-        let mut nodes = match self.caches.coordinators.get(&id) {
-            Some(nodes) => nodes,
-            None => {
-                let nodes = self
-                    .session
-                    .read_lane(id, LaneId::Stream(0), header)
-                    .await?
-                    .candidates;
-                self.caches.coordinators.insert(id, nodes.clone());
-                nodes
-            }
-        };
-        let genesis = self.session.genesis();
-        let mut extra = genesis.list_extra_coordinators(id, table.table.head.row_count);
-        extra.retain(|node| nodes.iter().all(|other| other.cluster != node.cluster));
-        nodes.extend(&extra);
-        nodes.sort_by_cached_key(|node| {
-            (
-                !extra.contains(node),
-                Digest::hash_value("tallyhouse/coordinator-order/v1", &(affinity, node)),
-            )
-        });
-        Ok(nodes)
-    }
-
     /// Records the plan's use of a dimension in the grant, unless it is there already. Returns the
     /// height of the block that did so, or 0.
     async fn claim_dimension(
@@ -206,7 +172,7 @@ impl<'a> RemoteSource<'a> {
             plan_id,
             known_pieces: self.caches.get_known_pieces(plan_id),
         });
-        let mut coordinators = self.rank_coordinators(table, plan_id).await?;
+        let mut coordinators = rank_coordinators(self.session, self.caches, table, plan_id).await?;
         if let Some(terms) = table.get_aggregate_terms() {
             self.price_limit
                 .check_price(&table.table.definition.name, terms.price)?;

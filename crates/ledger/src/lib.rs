@@ -17,6 +17,7 @@ mod placement;
 mod proofs;
 mod records;
 mod rejection;
+mod serving;
 mod state;
 #[cfg(feature = "testing")]
 pub mod testing;

@@ -4,7 +4,7 @@
 //! a window of `2f + 2` consecutive nodes, of which the first `f + 2` normally hold the rows.
 //! Consecutive runs start `f + 2` nodes apart, so their holders tile the network exactly.
 
-use tallyhouse_primitives::{ClusterId, Digest, Level, NodeId};
+use tallyhouse_primitives::{ClusterId, Digest, NodeId};
 
 use crate::{Genesis, LaneId, SegmentId, TableId};
 
@@ -105,21 +105,6 @@ impl Genesis {
         };
         let offset = self.candidate_count() as u64 + window_index * self.append_quorum() as u64;
         self.list_nodes_from(self.locate_candidates(table, lane) + offset)
-    }
-
-    /// Returns the nodes that coordinate queries on a table of `row_count` rows in preference to its
-    /// stream lanes' candidates, which are busy with ingest. There are none until the table has
-    /// enough runs to reach every cluster, and [`State::is_coordinator`](crate::State) accepts only
-    /// those whose cluster it has reached.
-    pub fn list_extra_coordinators(&self, table: TableId, row_count: u64) -> Vec<NodeId> {
-        let (count, cluster_count) = (self.candidate_count(), self.cluster_count());
-        let run_rows = self.geometry().row_capacity(Level::Segment) as u64
-            * u64::from(self.parameters().run_length);
-        let min_row_count = run_rows * cluster_count.div_ceil(self.append_quorum()) as u64;
-        if !self.has_spare_clusters() || row_count < min_row_count {
-            return Vec::new();
-        }
-        self.list_lane_order(table, LaneId::Stream(0))[count..3 * count].to_vec()
     }
 
     /// Returns the order in which nodes become candidates of a lane. It is the same for the lanes of

@@ -278,7 +278,7 @@ async fn answers_state_views_errors_logs_and_metrics_contain_no_row() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn an_extra_coordinator_gets_partial_results_only_once_its_cluster_stores_rows() {
+async fn a_node_gets_partial_results_only_once_it_is_a_read_replica() {
     let mut options = NetworkOptions {
         cluster_count: 12,
         nodes_per_cluster: 1,
@@ -290,8 +290,10 @@ async fn an_extra_coordinator_gets_partial_results_only_once_its_cluster_stores_
     fixture.grant_aggregate("min_group_size = 10").await;
     let (buyer, plan) = (&fixture.buyer, build_allowed_plan());
     let table = fixture.read_table(buyer).await;
-    let extra = (fixture.network.genesis()).list_extra_coordinators(table.table.id, u64::MAX);
-    let worker = fixture.list_coordinators(&table)[0];
+    let candidates = fixture.list_coordinators(&table);
+    let replicas =
+        (fixture.network.genesis()).list_read_replicas(table.table.id, u64::MAX, &candidates);
+    let worker = candidates[0];
     let sign_call = async |coordinator: NodeId, plan: &QueryPlan| {
         let table = fixture.read_table(buyer).await;
         let mut call = fixture.sign_request(buyer, &table, plan);
@@ -311,14 +313,14 @@ async fn an_extra_coordinator_gets_partial_results_only_once_its_cluster_stores_
         pool.call(worker, &call, TIMEOUT).await.map(drop)
     };
     let expect_refusal = || async {
-        match forward_plan(extra[0], &plan).await.expect_err("a piece") {
+        match forward_plan(replicas[0], &plan).await.expect_err("a piece") {
             error if error.message.contains("is not a coordinator") => Ok(()),
             error => Err(error.into()),
         }
     };
     (retry_until(Instant::now() + TIMEOUT, expect_refusal).await).unwrap();
 
-    // Full segments move to other clusters.
+    // Each full segment adds a read replica.
     fixture.append_rows(100..2 * ROW_COUNT).await;
     let request_answer = |coordinator: NodeId| {
         let (sign_call, fixture, plan) = (&sign_call, &fixture, &plan);
@@ -327,7 +329,7 @@ async fn an_extra_coordinator_gets_partial_results_only_once_its_cluster_stores_
             Ok((coordinator, fixture.send_request(&call).await?))
         }
     };
-    let mut nodes = extra.iter().cycle();
+    let mut nodes = replicas.iter().cycle();
     let attempt = || request_answer(*nodes.next().unwrap());
     let (coordinator, reply) = (retry_until(Instant::now() + TIMEOUT, attempt).await).unwrap();
     let result = codec::decode::<Answer>(&reply.answer).unwrap().result;
@@ -340,7 +342,7 @@ async fn an_extra_coordinator_gets_partial_results_only_once_its_cluster_stores_
     let error = (retry_until(Instant::now() + TIMEOUT, attempt).await).unwrap_err();
     assert_eq!(error.kind, tallyhouse_client::ErrorKind::Denied);
 
-    // The client tries the extra coordinators first.
+    // The client tries the read replicas first.
     fixture.grant_aggregate("price = 5").await;
     let sql = "SELECT port, count(*) FROM calls GROUP BY port ORDER BY port";
     let lines = query_lines(buyer, sql).await;

@@ -9,13 +9,20 @@ use tokio::time::Instant;
 use super::{Funds, Wallet};
 use crate::{ClientError, ErrorKind, retry_until};
 
-/// An escrow is filled for this many answers, and refilled in the background at half of that.
-const FUNDED_ANSWER_COUNT: u64 = 200;
+/// A table's escrows together are filled for this many answers. Each is refilled in the background
+/// at half of its share.
+const FUNDED_ANSWER_COUNT: u64 = 800;
 /// The age at which escrows are read again, which also spaces out background refills.
 const ESCROW_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
 const REFILL_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Wallet {
+    /// Returns the answers for which one escrow is filled. Half of them cover a credit window.
+    fn count_funded_answers(&self, coordinators: &[NodeId]) -> u64 {
+        let window = self.session.genesis().parameters().credit_window_answers;
+        (FUNDED_ANSWER_COUNT / coordinators.len() as u64).max(window.saturating_mul(2))
+    }
+
     /// Returns the total that `cluster` expects this key's escrow to have covered.
     fn get_committed_amount(
         &self,
@@ -65,10 +72,9 @@ impl Wallet {
             self.refill_escrows(table, price, &coordinators, deadline)
                 .await?;
             available = self.list_available(table, price, &coordinators)?;
-        } else if available
-            .iter()
-            .any(|credits| *credits < price.saturating_mul(FUNDED_ANSWER_COUNT / 2))
-        {
+        } else if available.iter().any(|credits| {
+            *credits < price.saturating_mul(self.count_funded_answers(&coordinators) / 2)
+        }) {
             let (wallet, coordinators) = (self.clone(), coordinators.clone());
             self.spawn_task(async move {
                 let is_recent = wallet
@@ -155,7 +161,7 @@ impl Wallet {
         Ok(balance)
     }
 
-    /// Spreads the balance over the escrows that are low, up to [`FUNDED_ANSWER_COUNT`] answers each.
+    /// Spreads the balance over the escrows that are low.
     async fn refill_escrows(
         &self,
         table: TableId,
@@ -169,8 +175,10 @@ impl Wallet {
             .iter()
             .fold(balance, |sum, credits| sum.saturating_add(*credits));
         // Half of a small balance stays free, for other tables and for the busiest coordinators.
-        let target =
-            price * (total / price / (2 * coordinators.len() as u64)).clamp(1, FUNDED_ANSWER_COUNT);
+        let target = price
+            * (total / price / (2 * coordinators.len() as u64))
+                .min(self.count_funded_answers(coordinators))
+                .max(1);
         let mut operations = Vec::new();
         for (node, credits) in coordinators.iter().zip(available) {
             let (paid, escrow) = (

@@ -200,20 +200,6 @@ impl State {
         holders.cloned().unwrap_or_default()
     }
 
-    /// Returns whether `node` may coordinate queries on `table`. A coordinator sees partial results
-    /// before suppression, so its cluster must be one that is trusted with rows of the table.
-    pub fn is_coordinator(&self, table: TableId, node: NodeId) -> Result<bool, Rejection> {
-        if (self.get_lane(table, LaneId::Stream(0))?.candidates).contains(&node) {
-            return Ok(true);
-        }
-        let row_count = self.get_content(table)?.row_count;
-        let mut holders = self.list_segments(table).flat_map(|(_, x)| &x.nodes);
-        Ok(
-            (self.genesis().list_extra_coordinators(table, row_count)).contains(&node)
-                && holders.any(|holder| holder.cluster == node.cluster),
-        )
-    }
-
     /// Returns every segment of `table` that has saved rows, in no particular order.
     pub fn list_segments(
         &self,

@@ -526,35 +526,29 @@ fn permanent_sessions_last_until_the_drop_and_leave_room_for_others() {
 }
 
 #[test]
-fn an_extra_coordinator_needs_a_segment_in_its_cluster() {
-    let mut config = testing::build_genesis_config(12, 2);
-    config.parameters.run_length = 1;
-    let mut fixture = Fixture::from_config(config);
+fn a_table_gains_a_read_replica_with_each_segment_up_to_a_limit() {
+    let mut fixture = Fixture::from_config(testing::build_genesis_config(14, 2));
     let (table, genesis) = (fixture.table, fixture.chain.state.genesis().clone());
-    (0..4).for_each(|_| fixture.append_rows(STREAM, SEGMENT_ROWS));
-    let extra = genesis.list_extra_coordinators(table, (4 * SEGMENT_ROWS).into());
-    assert_eq!(extra.len(), 8);
-    let list_coordinators = |fixture: &Fixture| {
-        let nodes = genesis.list_nodes().map(|(node, _)| node);
-        Vec::from_iter(nodes.filter(|x| fixture.chain.state.is_coordinator(table, *x).unwrap()))
-    };
-    let mut expected = fixture.get_lane(STREAM).candidates;
-    expected.sort();
-    assert_eq!(list_coordinators(&fixture), expected);
-
-    let find_new_holder = |index| {
-        let segment = SegmentId {
-            table,
-            lane: STREAM,
-            index,
-        };
-        let holder = genesis.list_repair_order(segment)[0];
-        let coordinator = extra.iter().find(|x| x.cluster == holder.cluster)?;
-        Some((segment, holder, *coordinator))
-    };
-    let (segment, holder, coordinator) = (1..4).find_map(find_new_holder).unwrap();
-    attest_segment(&mut fixture, segment, holder, SEGMENT_ROWS).unwrap();
-    expected.push(coordinator);
-    expected.sort();
-    assert_eq!(list_coordinators(&fixture), expected);
+    for index in 0..10 {
+        let state = &fixture.chain.state;
+        let replicas = state.list_read_replicas(table).unwrap();
+        assert_eq!(replicas.len() as u64, index.min(8));
+        let mut coordinators = [fixture.get_lane(STREAM).candidates, replicas.clone()].concat();
+        for (node, _) in genesis.list_nodes() {
+            let is_coordinator = state.is_coordinator(table, node).unwrap();
+            assert_eq!(is_coordinator, coordinators.contains(&node));
+            let can_copy =
+                |lane, index| state.is_read_replica(SegmentId { table, lane, index }, node);
+            assert_eq!(can_copy(STREAM, index), replicas.contains(&node));
+            assert!(!can_copy(LaneId::Bulk(0), 0));
+            assert!((0..index).all(|full| !can_copy(STREAM, full)));
+        }
+        coordinators.sort();
+        assert!(
+            coordinators
+                .windows(2)
+                .all(|x| x[0].cluster != x[1].cluster)
+        );
+        fixture.append_rows(STREAM, SEGMENT_ROWS);
+    }
 }

@@ -14,8 +14,8 @@ use std::{collections::HashMap, fs, io, path::PathBuf, sync::Arc, time::Duration
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{
-    AggregateTerms, Escrow, EscrowId, Parameters, Privilege, Record, Rejection, StateReader,
-    TableId, Voucher,
+    AggregateTerms, Escrow, EscrowId, LaneId, Parameters, Privilege, Record, Rejection,
+    StateReader, TableId, Voucher,
 };
 use tallyhouse_primitives::{ClusterId, NodeId, Signable, Signed};
 use tallyhouse_rpc::{
@@ -271,6 +271,15 @@ impl Billing {
             buyer: query.request.signer,
             cluster: self.cluster,
         };
+        // Each cluster counts a budget by itself, so more coordinators would multiply it.
+        if terms.query_budget.is_some() {
+            let lane = query.block.state.get_lane(id.table, LaneId::Stream(0))?;
+            if lane.candidates.iter().all(|x| x.cluster != self.cluster) {
+                return Err(RpcError::unavailable(
+                    "a read replica does not coordinate queries under a query_budget",
+                ));
+            }
+        }
         self.update_buyer(id, |buyer| self.check_credit(id, terms, buyer))?;
         let named_access = query.block.state.get_access(id.table, id.buyer);
         let named_terms = named_access.and_then(|access| access.aggregate);

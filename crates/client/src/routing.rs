@@ -1,0 +1,41 @@
+//! The order in which a plan is sent to a table's coordinators.
+
+use tallyhouse_ledger::LaneId;
+use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_rpc::messages::state::HeaderChoice;
+
+use crate::{ClientError, Session, TableSnapshot, caches::QueryCaches};
+
+/// Returns the coordinators of `table` in an order that depends only on `plan_id`, so that equal
+/// plans meet one cache, and the plans about one busy key do not meet on one node.
+pub(crate) async fn rank_coordinators(
+    session: &Session,
+    caches: &QueryCaches,
+    table: &TableSnapshot,
+    plan_id: Digest,
+) -> Result<Vec<NodeId>, ClientError> {
+    let id = table.table.id;
+    let candidates = match caches.coordinators.get(&id) {
+        Some(nodes) => nodes,
+        None => {
+            let header = HeaderChoice::AtHeight(table.header().height);
+            let lane = session.read_lane(id, LaneId::Stream(0), header).await?;
+            caches.coordinators.insert(id, lane.candidates.clone());
+            lane.candidates
+        }
+    };
+    let replicas = match table.get_aggregate_terms() {
+        Some(terms) if terms.query_budget.is_some() => Vec::new(),
+        _ => (session.genesis()).list_read_replicas(id, table.table.head.row_count, &candidates),
+    };
+    // The candidates also ingest, so they come last if the replicas can do without them.
+    let prefers_replicas = replicas.len() >= 2 * candidates.len();
+    let mut nodes = [candidates.as_slice(), &replicas].concat();
+    nodes.sort_by_cached_key(|node| {
+        (
+            prefers_replicas && candidates.contains(node),
+            Digest::hash_value("tallyhouse/coordinator-order/v1", &(plan_id, node)),
+        )
+    });
+    Ok(nodes)
+}
