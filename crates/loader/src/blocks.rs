@@ -2,12 +2,17 @@
 
 use std::io::{ErrorKind, Read};
 
-use memchr::{memchr, memchr_iter, memrchr};
+use memchr::{memchr, memchr_iter, memchr2_iter, memrchr};
 
-use crate::InputError;
+use crate::{
+    InputError,
+    records::{Dialect, RecordError},
+};
 
 const BLOCK_BYTES: usize = 512 << 10;
 const MAX_RECORD_BYTES: usize = 20 << 20;
+pub(crate) const ENCODING_ERROR: &str =
+    "the text is not UTF-8; name its encoding, as in --encoding windows-1252";
 
 /// Whole records.
 pub(crate) struct Block {
@@ -45,13 +50,14 @@ impl Block {
         match str::from_utf8(&self.bytes) {
             Ok(text) => (text, None),
             Err(error) => {
-                let cause =
-                    "the text is not UTF-8; name its encoding, as in --encoding windows-1252";
                 let end = find_last_line_end(&self.bytes[..=error.valid_up_to()]).unwrap_or(0);
                 let text = str::from_utf8(&self.bytes[..end]).unwrap_or_default();
                 (
                     text,
-                    Some(InputError::new(cause).at_line(self.find_line(error.valid_up_to()))),
+                    Some(
+                        InputError::new(ENCODING_ERROR)
+                            .at_line(self.find_line(error.valid_up_to())),
+                    ),
                 )
             }
         }
@@ -64,41 +70,24 @@ fn find_last_line_end(bytes: &[u8]) -> Option<usize> {
     Some(index + 1)
 }
 
-/// Where the last complete record ends, and the position of a quote that is not properly closed.
-#[derive(Default)]
-struct Boundary {
-    end: usize,
-    open_quote: Option<usize>,
-    is_malformed: bool,
-}
-
-/// `delimiter` is `None` if the format has no quoted line breaks.
-fn find_boundary(bytes: &[u8], delimiter: Option<u8>) -> Boundary {
-    let is_separator = |byte: u8| Some(byte) == delimiter || byte == b'\n' || byte == b'\r';
-    let find_quote = |start: usize| Some(start + memchr(b'"', &bytes[start..])?);
-    let (mut boundary, mut start) = (Boundary::default(), 0);
+/// Returns the end of the last complete record, and the first quote that is not properly closed.
+/// `dialect` is `None` if the format has no quoted line breaks.
+fn find_boundary(bytes: &[u8], dialect: Option<Dialect>) -> (usize, Option<(usize, RecordError)>) {
+    let (mut boundary, mut start) = (0, 0);
     loop {
-        let quote = delimiter.and_then(|_| find_quote(start));
+        let quote = dialect.and_then(|_| Some(start + memchr(b'"', &bytes[start..])?));
         let unquoted = &bytes[start..quote.map_or(bytes.len(), |quote| quote + 1)];
-        boundary.end = find_last_line_end(unquoted).map_or(boundary.end, |end| start + end);
-        let Some(quote) = quote else { return boundary };
+        boundary = find_last_line_end(unquoted).map_or(boundary, |end| start + end);
+        let Some((quote, dialect)) = quote.zip(dialect) else {
+            return (boundary, None);
+        };
         start = quote + 1;
         // A quote inside an unquoted field is an ordinary character.
-        let mut is_quoted = quote == 0 || is_separator(bytes[quote - 1]);
-        while is_quoted {
-            match find_quote(start).map(|index| (index, bytes.get(index + 1).copied())) {
-                Some((index, Some(b'"'))) => start = index + 2,
-                Some((index, Some(next))) if is_separator(next) => {
-                    (start, is_quoted) = (index + 1, false)
-                }
-                found => {
-                    let is_malformed = found.is_some_and(|(_, next)| next.is_some());
-                    return Boundary {
-                        open_quote: Some(quote),
-                        is_malformed,
-                        ..boundary
-                    };
-                }
+        let field_start = quote - dialect.count_padding(bytes[..quote].iter().rev());
+        if field_start == 0 || dialect.is_separator(bytes[field_start - 1]) {
+            match dialect.find_closing_quote(bytes, quote) {
+                Ok((_, field_end)) => start = field_end,
+                Err(error) => return (boundary, Some((quote, error))),
             }
         }
     }
@@ -117,14 +106,18 @@ impl BlockReader {
         }
     }
 
-    /// Reads more input. The input always ends in a line break.
-    fn fill_buffer(&mut self) -> Result<(), InputError> {
+    pub fn is_stream(&self) -> bool {
+        self.is_stream
+    }
+
+    /// Reads more of the record at `record_offset`. The input always ends in a line break.
+    fn fill_buffer(&mut self, record_offset: usize) -> Result<(), InputError> {
         let bytes = &mut self.pending.bytes;
-        if bytes.len() > MAX_RECORD_BYTES {
+        if bytes.len() - record_offset > MAX_RECORD_BYTES {
             let cause = format!(
                 "the record is longer than {MAX_RECORD_BYTES} bytes; is a closing quote missing?"
             );
-            return Err(InputError::new(cause).at_line(self.pending.first_line));
+            return Err(InputError::new(cause).at_line(self.pending.find_line(record_offset)));
         }
         let start = bytes.len();
         let result = if self.is_stream {
@@ -174,34 +167,58 @@ impl BlockReader {
             match length {
                 Some(length) => return Ok(Some(&self.pending.bytes[offset..offset + length])),
                 None if self.is_at_end => return Ok(None),
-                None => self.fill_buffer()?,
+                None => self.fill_buffer(offset)?,
             }
         }
     }
 
-    /// Returns the next records. With a `delimiter`, fields may be quoted as in RFC 4180.
-    pub fn read_block(&mut self, delimiter: Option<u8>) -> Result<Option<Block>, InputError> {
+    /// Consumes lines while `is_skipped` holds for their number and bytes. Returns the number of
+    /// the next line.
+    pub fn skip_lines(
+        &mut self,
+        is_skipped: impl Fn(u64, &[u8]) -> bool,
+    ) -> Result<u64, InputError> {
+        let (mut line, mut offset) = (self.pending.first_line, 0);
+        while let Some(bytes) = self
+            .peek_line(offset)?
+            .filter(|bytes| is_skipped(line, bytes))
+        {
+            (line, offset) = (line + 1, offset + bytes.len());
+            if offset >= BLOCK_BYTES {
+                self.take_block(std::mem::take(&mut offset));
+            }
+        }
+        self.take_block(offset);
+        Ok(line)
+    }
+
+    /// Returns the next records, at most about `max_record_count`. With a `dialect`, fields may be
+    /// quoted as in RFC 4180.
+    pub fn read_block(
+        &mut self,
+        dialect: Option<Dialect>,
+        max_record_count: usize,
+    ) -> Result<Option<Block>, InputError> {
+        // No record ends before this offset.
+        let mut scanned_length = 0;
         loop {
-            let boundary = find_boundary(&self.pending.bytes, delimiter);
-            if boundary.end > 0 {
-                return Ok(Some(self.take_block(boundary.end)));
+            let bytes = &self.pending.bytes;
+            let line_break =
+                memchr2_iter(b'\n', b'\r', &bytes[scanned_length..]).nth(max_record_count);
+            scanned_length = line_break.map_or(bytes.len(), |index| scanned_length + index + 1);
+            let is_exhausted = scanned_length == bytes.len();
+            match find_boundary(&bytes[..scanned_length], dialect) {
+                (end @ 1.., _) => return Ok(Some(self.take_block(end))),
+                (_, Some((quote, error)))
+                    if error != RecordError::UnclosedQuote || is_exhausted && self.is_at_end =>
+                {
+                    return Err(InputError::new(error).at_line(self.pending.find_line(quote)));
+                }
+                // Quoted line breaks were counted. Doubling keeps the repeated scans linear.
+                _ if !is_exhausted => scanned_length = bytes.len().min(2 * scanned_length),
+                _ if self.is_at_end => return Ok(None),
+                _ => self.fill_buffer(0)?,
             }
-            if let Some(quote) = boundary
-                .open_quote
-                .filter(|_| boundary.is_malformed || self.is_at_end)
-            {
-                let cause = match boundary.is_malformed {
-                    true => {
-                        "text follows the closing quote of a field; a quote inside a quoted field is written twice"
-                    }
-                    false => "a quoted field has no closing quote",
-                };
-                return Err(InputError::new(cause).at_line(self.pending.find_line(quote)));
-            }
-            if self.is_at_end {
-                return Ok(None);
-            }
-            self.fill_buffer()?;
         }
     }
 }

@@ -1,92 +1,30 @@
 //! Arrow arrays, from Parquet files, as values of a table's columns.
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray, RecordBatch},
+    array::{Array, ArrayRef, AsArray},
     compute::{CastOptions, cast_with_options},
     datatypes::{
-        DataType as ArrowType, Decimal128Type, Float32Type, Float64Type, Int64Type, Schema,
-        TimeUnit,
+        DataType as ArrowType, Decimal128Type, Float32Type, Float64Type, Int64Type, TimeUnit,
     },
 };
-use tallyhouse_schema::{DataType, MICROSECONDS_PER_DAY, RowBatch, TableSchema, Value};
+use tallyhouse_schema::{DataType, MICROSECONDS_PER_DAY, Value};
 
 use crate::{
     InputError, ReadOptions,
-    columns::map_columns,
-    datetime::convert_microseconds,
-    number::{Decimal, convert_float},
+    datetime::{convert_microseconds, round_to_microseconds},
+    number::{Decimal, NumberError, convert_float},
     text::ValueParser,
 };
 
-/// The column in which pandas stores a data frame's unnamed index.
-pub(crate) const PANDAS_INDEX_COLUMN: &str = "__index_level_0__";
-
-pub(crate) struct ArrowConverter {
-    /// The table's column for each field.
-    targets: Vec<Option<usize>>,
-    parsers: Vec<ValueParser>,
-    options: ReadOptions,
-}
-
-impl ArrowConverter {
-    pub fn new(
-        input: &Schema,
-        schema: &TableSchema,
-        options: &ReadOptions,
-    ) -> Result<Self, InputError> {
-        let names = input.fields().iter().map(|field| field.name().as_str());
-        let names = names.map(|name| {
-            if name == PANDAS_INDEX_COLUMN {
-                ""
-            } else {
-                name
-            }
-        });
-        Ok(Self {
-            targets: map_columns(names, schema, options)?,
-            parsers: ValueParser::build_for_schema(schema),
-            options: options.clone(),
-        })
-    }
-
-    /// `first_row` is the index of the batch's first row in its input.
-    pub fn convert_batch(
-        &self,
-        batch: &RecordBatch,
-        first_row: u64,
-    ) -> Result<RowBatch, InputError> {
-        let convert_column = |(index, parser)| match self
-            .targets
-            .iter()
-            .position(|target| *target == Some(index))
-        {
-            Some(field) => ColumnConverter {
-                parser,
-                options: &self.options,
-                first_row,
-            }
-            .convert_array(batch.column(field)),
-            None => Ok(vec![Value::Null; batch.num_rows()]),
-        };
-        Ok(RowBatch {
-            columns: self
-                .parsers
-                .iter()
-                .enumerate()
-                .map(convert_column)
-                .collect::<Result<_, _>>()?,
-        })
-    }
-}
-
-struct ColumnConverter<'a> {
-    parser: &'a ValueParser,
-    options: &'a ReadOptions,
-    first_row: u64,
+pub(crate) struct ColumnConverter<'a> {
+    pub parser: &'a ValueParser,
+    pub options: &'a ReadOptions,
+    /// The index of the array's first row in its input.
+    pub first_row: u64,
 }
 
 impl ColumnConverter<'_> {
-    fn convert_array(&self, array: &ArrayRef) -> Result<Vec<Value>, InputError> {
+    pub fn convert_array(&self, array: &ArrayRef) -> Result<Vec<Value>, InputError> {
         let (source, target) = (array.data_type(), self.parser.column.data_type);
         let cast_to = |arrow_type: &ArrowType| {
             let options = CastOptions {
@@ -103,19 +41,21 @@ impl ColumnConverter<'_> {
             _ if array.logical_null_count() == array.len() => {
                 self.collect_values((0..array.len()).map(|_| None), Ok)
             }
-            ArrowType::Dictionary(_, values) => self.convert_array(&cast_to(values)?),
-            ArrowType::Utf8 => self.collect_values(array.as_string::<i32>().iter(), |text| {
+            ArrowType::Utf8View => self.collect_values(array.as_string_view().iter(), |text| {
                 self.parser.parse_text(text, self.options)
             }),
-            ArrowType::LargeUtf8
-            | ArrowType::Utf8View
-            | ArrowType::Binary
-            | ArrowType::LargeBinary
-            | ArrowType::BinaryView => self.convert_array(&cast_to(&ArrowType::Utf8)?),
+            ArrowType::BinaryView => self.collect_values(array.as_binary_view().iter(), |bytes| {
+                let report = |_| {
+                    self.parser
+                        .build_error("the binary value is not UTF-8 text")
+                };
+                self.parser
+                    .parse_text(str::from_utf8(bytes).map_err(report)?, self.options)
+            }),
             _ if self.parser.is_text()
                 && (source.is_primitive() || *source == ArrowType::Boolean) =>
             {
-                self.convert_array(&cast_to(&ArrowType::Utf8)?)
+                self.convert_array(&cast_to(&ArrowType::Utf8View)?)
             }
             ArrowType::Int64 if is_number => {
                 self.collect_integers(array.as_primitive::<Int64Type>().iter(), |integer| {
@@ -138,13 +78,12 @@ impl ColumnConverter<'_> {
             ArrowType::UInt64 if is_number => {
                 self.convert_array(&cast_to(&ArrowType::Decimal128(38, 0))?)
             }
-            ArrowType::Decimal32(_, scale)
-            | ArrowType::Decimal64(_, scale)
-            | ArrowType::Decimal256(_, scale)
-                if is_number =>
-            {
-                self.convert_array(&cast_to(&ArrowType::Decimal128(38, *scale))?)
-            }
+            // Its text has at most 38 digits without the trailing zeros, if any column can hold it.
+            ArrowType::Decimal256(..) if is_number => self.collect_integers(
+                cast_to(&ArrowType::Utf8View)?.as_string_view().iter(),
+                |text| Decimal::parse(text)?.rescale(scale, rounds),
+            ),
+            ArrowType::Float16 if is_number => self.convert_array(&cast_to(&ArrowType::Float32)?),
             _ if is_number && (source.is_integer() || *source == ArrowType::Boolean) => {
                 self.convert_array(&cast_to(&ArrowType::Int64)?)
             }
@@ -168,7 +107,11 @@ impl ColumnConverter<'_> {
                         .iter(),
                     |ticks| {
                         let microseconds = match nanoseconds_per_tick {
-                            1 => (i128::from(ticks) + 500).div_euclid(1_000),
+                            // DuckDB writes infinity as the largest number of ticks.
+                            1 if ticks.unsigned_abs() >= i64::MAX as u64 => {
+                                return Err("is out of range");
+                            }
+                            1 => round_to_microseconds(ticks.into()),
                             _ => i128::from(ticks) * (nanoseconds_per_tick / 1_000),
                         };
                         convert_microseconds(microseconds, target)
@@ -187,10 +130,18 @@ impl ColumnConverter<'_> {
         floats: impl Iterator<Item = Option<T>>,
     ) -> Result<Vec<Value>, InputError> {
         let (scale, rounds) = (self.parser.scale, self.options.rounds_numbers);
+        let is_integer_column = !matches!(self.parser.column.data_type, DataType::Decimal { .. });
         let factor = 10f64.powi(scale.into());
         self.collect_integers(
             floats.map(|float| float.filter(|float| !(*float).into().is_nan())),
             |float| {
+                if float.into().is_infinite() {
+                    return Err(NumberError::Overflow);
+                }
+                // The shortest representation of a large integer has other final digits.
+                if is_integer_column && float.into().fract() == 0.0 {
+                    return Ok(float.into() as i128);
+                }
                 // A decimal of at most 15 digits that rounds to the value is its shortest representation.
                 let scaled = (float.into() * factor).round();
                 match size_of::<T>() == 8

@@ -4,28 +4,56 @@ use tallyhouse_schema::TableSchema;
 
 use crate::{InputError, ReadOptions, error::quote_text};
 
+/// More words than any valid column name has.
+const MAX_NAME_WORDS: usize = 256;
+
 /// Returns `name` in lower case, with underscores between its words.
 pub(crate) fn normalize_name(name: &str) -> String {
     let words = name.split(|character: char| !character.is_alphanumeric());
-    Vec::from_iter(words.filter(|word| !word.is_empty()))
+    Vec::from_iter(words.filter(|word| !word.is_empty()).take(MAX_NAME_WORDS))
         .join("_")
         .to_lowercase()
+}
+
+/// Returns the name of a new column for field `index`. An unnamed third field is `column_3`.
+pub(crate) fn build_column_name(index: usize, name: &str) -> String {
+    match normalize_name(name) {
+        name if name.is_empty() => format!("column_{}", index + 1),
+        name => name,
+    }
+}
+
+/// Finds the column for field `index`, which is called `name` or is unnamed.
+pub(crate) fn find_field_column(schema: &TableSchema, index: usize, name: &str) -> Option<usize> {
+    find_column(schema, name).or_else(|| {
+        schema
+            .find_column(&build_column_name(index, name))
+            .map(usize::from)
+    })
 }
 
 /// Finds the column that is called `name`, or else the only one that differs from it in case,
 /// spacing and punctuation alone.
 pub(crate) fn find_column(schema: &TableSchema, name: &str) -> Option<usize> {
-    schema.find_column(name).map(usize::from).or_else(|| {
+    let exact = schema.find_column(name);
+    let normalized = || {
+        let name = normalize_name(name);
+        find_only_column(schema, |other| {
+            !name.is_empty() && normalize_name(other) == name
+        })
+    };
+    exact.map(usize::from).or_else(normalized).or_else(|| {
         let to_key = |name: &str| normalize_name(name).replace('_', "");
         let key = to_key(name);
-        let columns = schema.columns().iter().enumerate();
-        let mut matches =
-            columns.filter(|(_, column)| !key.is_empty() && to_key(&column.name) == key);
-        matches
-            .next()
-            .filter(|_| matches.next().is_none())
-            .map(|(index, _)| index)
+        find_only_column(schema, |other| !key.is_empty() && to_key(other) == key)
     })
+}
+
+fn find_only_column(schema: &TableSchema, is_match: impl Fn(&str) -> bool) -> Option<usize> {
+    let columns = schema.columns().iter().enumerate();
+    let mut matches = columns.filter(|(_, column)| is_match(&column.name));
+    let (index, _) = matches.next()?;
+    matches.next().is_none().then_some(index)
 }
 
 pub(crate) fn list_column_names(schema: &TableSchema) -> String {
@@ -40,15 +68,15 @@ pub(crate) fn report_extra_column(schema: &TableSchema, name: &str) -> InputErro
     InputError::new(cause).in_column(name)
 }
 
-/// Returns the table's column for each of `names`. Empty names have none.
+/// Returns the table's column for each of `names`. An empty name may have none.
 pub(crate) fn map_columns<'a>(
     names: impl IntoIterator<Item = &'a str>,
     schema: &TableSchema,
     options: &ReadOptions,
 ) -> Result<Vec<Option<usize>>, InputError> {
     let mut targets = Vec::new();
-    for name in names {
-        let target = find_column(schema, name);
+    for (index, name) in names.into_iter().enumerate() {
+        let target = find_field_column(schema, index, name);
         if target.is_none() && !name.trim().is_empty() && !options.ignores_extra_columns {
             return Err(report_extra_column(schema, name));
         }

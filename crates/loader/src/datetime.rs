@@ -39,6 +39,10 @@ pub(crate) fn parse_datetime(
     convert_microseconds(microseconds, data_type)
 }
 
+pub(crate) fn round_to_microseconds(nanoseconds: i128) -> i128 {
+    (nanoseconds + 500).div_euclid(1_000)
+}
+
 /// Converts microseconds since 1970-01-01 to the integer encoding of `data_type`.
 pub(crate) fn convert_microseconds(
     microseconds: i128,

@@ -2,6 +2,7 @@
 
 use std::{fmt, io};
 
+use parquet::errors::ParquetError;
 use tallyhouse_client::ClientError;
 
 const MAX_QUOTED_CHARACTERS: usize = 60;
@@ -82,6 +83,12 @@ impl fmt::Display for InputError {
 
 impl From<io::Error> for InputError {
     fn from(error: io::Error) -> Self {
+        Self::new(error)
+    }
+}
+
+impl From<ParquetError> for InputError {
+    fn from(error: ParquetError) -> Self {
         Self::new(error)
     }
 }

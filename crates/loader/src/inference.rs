@@ -11,14 +11,13 @@ use tallyhouse_schema::{
 use crate::{
     InputError, ReadOptions, Source,
     blocks::BlockReader,
-    columnar::PANDAS_INDEX_COLUMN,
-    columns::normalize_name,
+    columns::{build_column_name, normalize_name},
     datetime::{ORDER_ERROR, parse_datetime},
-    delimited::read_header_names,
     error::quote_text,
+    header_inference::infer_column_names,
     json_lines::{parse_members, split_lines},
     number::{Decimal, NumberError, parse_written_number},
-    source::Content,
+    source::{Content, Pass},
     text::is_null_spelling,
 };
 
@@ -130,6 +129,9 @@ impl Profile {
         if is_null_spelling(text) {
             return Kind::Null;
         }
+        if text.len() > MAX_DICTIONARY_TEXT_BYTES {
+            return Kind::Text;
+        }
         if text.eq_ignore_ascii_case("true") || text.eq_ignore_ascii_case("false") {
             return Kind::Boolean;
         }
@@ -171,7 +173,9 @@ impl Profile {
                     time_of_day.is_some() || time % i128::from(MICROSECONDS_PER_DAY) != 0;
                 Kind::Datetime {
                     has_time,
-                    has_zone: time_of_day.is_some_and(|rest| rest.contains(is_zone_character)),
+                    has_zone: time_of_day.is_some_and(|rest| rest.contains(is_zone_character))
+                        || parse_datetime(text, DataType::Timestamp, options.date_order)
+                            != Ok(time),
                 }
             }
             Err(cause) if cause == ORDER_ERROR => {
@@ -195,7 +199,7 @@ impl Profile {
                     .merge(profile.kind);
             }
             profile.has_long_text |= text.len() > MAX_DICTIONARY_TEXT_BYTES;
-            if profile.distinct_texts.len() <= MAX_DIMENSION_VALUES {
+            if !profile.has_long_text && profile.distinct_texts.len() <= MAX_DIMENSION_VALUES {
                 profile.distinct_texts.insert(text);
             }
         }
@@ -212,11 +216,23 @@ impl Profile {
     }
 }
 
+/// Returns whether `text` is a number, a date, a timestamp or a boolean.
+pub(crate) fn is_typed_value(text: &str, options: &ReadOptions) -> bool {
+    // A number with a leading zero is loaded as text, but is no column name either.
+    Decimal::parse(text).is_ok()
+        || !matches!(
+            Profile::default().classify_text(text, options),
+            Kind::Null | Kind::Text
+        )
+}
+
 /// Returns the type of a Parquet column, unless it depends on the values.
 fn convert_arrow_type(arrow_type: &ArrowType) -> Option<DataType> {
     Some(match arrow_type {
-        ArrowType::Dictionary(_, values) => return convert_arrow_type(values),
-        ArrowType::Float32 | ArrowType::Float64 => return None,
+        ArrowType::Float16
+        | ArrowType::Float32
+        | ArrowType::Float64
+        | ArrowType::Decimal256(39.., _) => return None,
         ArrowType::Boolean => DataType::Boolean,
         ArrowType::Int8 | ArrowType::UInt8 | ArrowType::Int16 => DataType::SmallInt,
         ArrowType::UInt16 | ArrowType::Int32 => DataType::Integer,
@@ -225,13 +241,12 @@ fn convert_arrow_type(arrow_type: &ArrowType) -> Option<DataType> {
             precision: 20,
             scale: 0,
         },
-        ArrowType::Decimal32(precision, scale)
-        | ArrowType::Decimal64(precision, scale)
-        | ArrowType::Decimal128(precision, scale)
-        | ArrowType::Decimal256(precision, scale) => DataType::Decimal {
-            precision: *precision.min(&38),
-            scale: (*scale).clamp(0, 38) as u8,
-        },
+        ArrowType::Decimal128(precision, scale) | ArrowType::Decimal256(precision, scale) => {
+            DataType::Decimal {
+                precision: *precision,
+                scale: (*scale).clamp(0, 38) as u8,
+            }
+        }
         ArrowType::Date32 | ArrowType::Date64 => DataType::Date,
         ArrowType::Timestamp(_, None) => DataType::Timestamp,
         ArrowType::Timestamp(..) => DataType::TimestampTz,
@@ -239,22 +254,33 @@ fn convert_arrow_type(arrow_type: &ArrowType) -> Option<DataType> {
     })
 }
 
-/// Returns the keys of all objects, in order of first appearance.
+/// Returns the normalized keys of all objects, in order of first appearance.
 fn list_json_keys(mut reader: BlockReader) -> Result<Vec<String>, InputError> {
-    let mut keys = Vec::<String>::new();
-    while let Some(block) = reader.read_block(None)? {
+    let (mut names, mut keys) = (Vec::new(), HashSet::new());
+    while let Some(block) = reader.read_block(None, usize::MAX)? {
         for (offset, line) in split_lines(block.decode_text().0) {
             for (key, _) in parse_members(line)
                 .map_err(|error| error.at_line(block.find_line(offset)))?
                 .unwrap_or_default()
             {
-                if keys.len() <= MAX_COLUMNS && !keys.iter().any(|known| *known == key.0) {
-                    keys.push(key.0.into_owned());
+                if keys.contains(&*key.0) {
+                    continue;
+                }
+                let name = normalize_name(&key.0);
+                if !names.contains(&name) {
+                    names.push(name);
+                    keys.insert(key.0.into_owned());
+                }
+                if names.len() > MAX_COLUMNS {
+                    let cause = format!(
+                        "the objects have more than {MAX_COLUMNS} distinct keys, the column limit of a table"
+                    );
+                    return Err(InputError::new(cause).at_line(block.find_line(offset)));
                 }
             }
         }
     }
-    Ok(keys)
+    Ok(names)
 }
 
 /// Returns each column's name, and its type if the format declares one.
@@ -263,30 +289,22 @@ fn list_input_columns(
     options: &ReadOptions,
 ) -> Result<Vec<(String, Option<DataType>)>, InputError> {
     let names = match source.open_content(options, Arc::default())? {
-        Content::Csv(mut reader) => read_header_names(&mut reader, options)?,
+        Content::Csv(mut reader) => infer_column_names(&mut reader, options)?,
         Content::JsonLines(reader) => list_json_keys(reader)?,
-        Content::Parquet(builder) => {
-            let fields = builder
-                .schema()
-                .fields()
-                .iter()
-                .filter(|field| field.name() != PANDAS_INDEX_COLUMN);
-            return Ok(fields
-                .map(|field| (field.name().clone(), convert_arrow_type(field.data_type())))
-                .collect());
+        Content::Parquet(file) => {
+            let columns = file.columns.iter().enumerate().filter(|(_, column)| {
+                let is_ignored = options.ignores_extra_columns && column.unsupported_type.is_some();
+                !column.is_row_index() && !is_ignored
+            });
+            return Ok(Vec::from_iter(columns.map(|(index, column)| {
+                (
+                    build_column_name(index, &column.name),
+                    convert_arrow_type(&column.value_type),
+                )
+            })));
         }
     };
-    let choose_name = |(number, name)| {
-        (
-            if options.is_headerless {
-                format!("column_{number}")
-            } else {
-                name
-            },
-            None,
-        )
-    };
-    Ok((1..).zip(names).map(choose_name).collect())
+    Ok(names.into_iter().map(|name| (name, None)).collect())
 }
 
 /// Reads all of `sources`, which are files, and takes the columns from the first. It blocks.
@@ -299,11 +317,7 @@ pub fn propose_schema(
         .ok_or_else(|| InputError::new("there is no input"))?;
     let declared = list_input_columns(first, options)?;
     let build_column = |(name, data_type): &(String, Option<DataType>)| {
-        Column::new(
-            normalize_name(name),
-            data_type.unwrap_or(TEXT_TYPE),
-            Role::Plain,
-        )
+        Column::new(name, data_type.unwrap_or(TEXT_TYPE), Role::Plain)
     };
     let text_schema =
         TableSchema::new(declared.iter().map(build_column).collect()).map_err(InputError::new)?;
@@ -317,7 +331,9 @@ pub fn propose_schema(
                     .map(|values| Profile::from_values(values, &task_options)),
             )
         };
-        for batch_profiles in source.read_batches(&text_schema, options, profile_rows) {
+        for batch_profiles in
+            source.start_pass(Pass::Inference, &text_schema, options, profile_rows)
+        {
             profiles
                 .iter_mut()
                 .zip(batch_profiles?)

@@ -4,7 +4,7 @@ use std::{borrow::Cow, collections::HashMap, fmt};
 
 use serde::{
     Deserialize, Deserializer,
-    de::{MapAccess, Visitor},
+    de::{Error, MapAccess, Visitor},
 };
 use serde_json::value::RawValue;
 use tallyhouse_schema::{TableSchema, Value};
@@ -15,6 +15,7 @@ use crate::{
     columns::{find_column, report_extra_column},
     number::convert_float,
     pipeline::ParsedRows,
+    records::MAX_FIELDS,
     text::ValueParser,
 };
 
@@ -39,6 +40,11 @@ impl<'a> Visitor<'a> for Members<'a> {
 
     fn visit_map<M: MapAccess<'a>>(mut self, mut map: M) -> Result<Self, M::Error> {
         while let Some(member) = map.next_entry()? {
+            if self.0.len() == MAX_FIELDS {
+                return Err(M::Error::custom(format!(
+                    "it has more than {MAX_FIELDS} keys"
+                )));
+            }
             self.0.push(member);
         }
         Ok(self)

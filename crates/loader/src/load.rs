@@ -11,7 +11,7 @@ use tallyhouse_primitives::Digest;
 use tallyhouse_schema::{RowBatch, TableSchema, Value};
 use tokio_util::sync::CancellationToken;
 
-use crate::{InputError, ReadOptions, Source};
+use crate::{InputError, ReadOptions, Source, totals::ColumnTotals};
 
 /// Loads inputs into one table.
 pub struct Loader {
@@ -72,16 +72,21 @@ impl CheckedFile {
     ) -> Result<Self, InputError> {
         let mut batches = source.read_batches(schema, options, |rows| {
             let bytes = serialize_rows(&rows);
-            (blake3::hash(&bytes), bytes)
+            (blake3::hash(&bytes), bytes, ColumnTotals::from_rows(&rows))
         });
         let mut hasher = blake3::Hasher::new_derive_key("tallyhouse/loaded-rows/v1");
         let (mut batch_hashes, mut row_count) = (Vec::new(), 0);
+        let mut totals = ColumnTotals::default();
         while let Some(batch) = batches.read_batch().await? {
-            let (hash, bytes) = batch.content;
+            let (hash, bytes, batch_totals) = batch.content;
+            totals.append_totals(batch_totals);
             hasher.update(&bytes);
             batch_hashes.push(hash);
             row_count += batch.row_count as u64;
             report_progress(batch.progress);
+        }
+        if options.rejects_total_row {
+            totals.check_last_row(schema, row_count)?;
         }
         let rows_digest = Digest(hasher.finalize().into());
         Ok(Self {

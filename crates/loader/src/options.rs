@@ -1,5 +1,7 @@
 //! How an input is read.
 
+use std::num::NonZero;
+
 use encoding_rs::Encoding;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -16,6 +18,13 @@ pub enum DateOrder {
     MonthFirst,
 }
 
+/// The meaning of the CSV field `""` in a `VARCHAR` column.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum QuotedEmpty {
+    Null,
+    Text,
+}
+
 /// The default reads every unambiguous input, and rejects the rest.
 #[derive(Debug, Clone, Default)]
 pub struct ReadOptions {
@@ -27,10 +36,16 @@ pub struct ReadOptions {
     pub delimiter: Option<u8>,
     /// The CSV input has no header, and has the table's columns in order.
     pub is_headerless: bool,
+    /// The line of the only CSV header, counted from 1. `None` searches for it.
+    pub header_line: Option<NonZero<u64>>,
     /// Further spellings of NULL, in columns of any type.
     pub null_texts: Vec<String>,
     /// An empty CSV field in a `VARCHAR` column is the empty string instead of NULL.
     pub keeps_empty_text: bool,
+    /// `None` decides by which other fields are quoted.
+    pub quoted_empty: Option<QuotedEmpty>,
+    /// Rejects a file whose last row has the totals of the others.
+    pub rejects_total_row: bool,
     pub date_order: Option<DateOrder>,
     /// `b'.'` or `b','`. The other one then separates thousands.
     pub decimal_separator: Option<u8>,

@@ -7,12 +7,18 @@ use std::{
 };
 
 use futures::{channel::oneshot, executor::block_on};
-use tallyhouse_schema::{RowBatch, Value};
+use tallyhouse_schema::{RowBatch, TableSchema, Value};
 use tokio::sync::mpsc;
 
 use crate::{InputError, text::ValueParser};
 
 const MAX_QUEUED_TASKS: usize = 24;
+/// Missing columns become NULLs, so the size of a task's input does not bound its output.
+const MAX_TASK_VALUES: usize = 1 << 19;
+
+pub(crate) fn get_max_task_rows(schema: &TableSchema) -> usize {
+    MAX_TASK_VALUES / schema.columns().len()
+}
 
 /// The rows of a part of the input, up to its first error.
 pub(crate) struct ParsedRows {

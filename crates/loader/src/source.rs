@@ -11,27 +11,46 @@ use std::{
     },
 };
 
+use encoding_rs::Encoding;
 use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::read::MultiGzDecoder;
-use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
 use tallyhouse_schema::{RowBatch, TableSchema};
 
 use crate::{
     Batches, Format, InputError, ReadOptions,
     blocks::{Block, BlockReader},
-    columnar::ArrowConverter,
     delimited::CsvParser,
     json_lines::JsonParser,
-    pipeline::{ParsedRows, Task, TaskReader},
+    parquet_file::ParquetFile,
+    pipeline::{ParsedRows, Task, TaskReader, get_max_task_rows},
+    records::Dialect,
 };
 
 const GZIP_SIGNATURE: &[u8] = b"\x1f\x8b";
 const PARQUET_SIGNATURE: &[u8] = b"PAR1";
-const ZIP_SIGNATURE: &[u8] = b"PK\x03\x04";
+/// The first bytes of formats that would otherwise be taken for CSV.
+const UNSUPPORTED_FORMATS: [(&[u8], &str); 9] = [
+    (
+        b"PK\x03\x04",
+        "a ZIP archive or a workbook; extract it, or save it as CSV",
+    ),
+    (b"\xd0\xcf\x11\xe0", "an Excel workbook; save it as CSV"),
+    (
+        b"\x28\xb5\x2f\xfd",
+        "compressed with Zstandard; decompress it",
+    ),
+    (b"\xfd7zX", "compressed with xz; decompress it"),
+    (b"BZh9", "compressed with bzip2; decompress it"),
+    (b"\x04\x22\x4d\x18", "compressed with LZ4; decompress it"),
+    (b"7z\xbc\xaf", "a 7-Zip archive; extract it"),
+    (b"Obj\x01", "an Avro file; convert it to Parquet"),
+    (
+        b"%PDF",
+        "a PDF document, expected CSV, JSON Lines or Parquet",
+    ),
+];
 /// On Linux, each opening of it has its own position.
 const STANDARD_INPUT_PATH: &str = "/dev/stdin";
-const PARQUET_BATCH_ROWS: usize = 16_384;
-const MAX_LEADING_BLANK_BYTES: usize = 4_096;
 
 /// A file, or a stream such as a pipe, which can be read only once.
 #[derive(Debug, Clone)]
@@ -45,7 +64,15 @@ pub struct Source {
 pub(crate) enum Content {
     Csv(BlockReader),
     JsonLines(BlockReader),
-    Parquet(Box<ParquetRecordBatchReaderBuilder<File>>),
+    Parquet(ParquetFile),
+}
+
+/// What the rows are read for.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Pass {
+    /// The column types are not known yet, so the checks that depend on them are left out.
+    Inference,
+    Load,
 }
 
 struct CountingReader(Box<dyn Read + Send>, Arc<AtomicU64>);
@@ -79,22 +106,39 @@ fn peek_signature(input: &mut Box<dyn Read + Send>) -> io::Result<Vec<u8>> {
     Ok(signature)
 }
 
-fn starts_with_object(reader: &mut BlockReader) -> Result<bool, InputError> {
-    let mut offset = 0;
-    while offset < MAX_LEADING_BLANK_BYTES
-        && let Some(line) = reader.peek_line(offset)?
-    {
-        match line.trim_ascii() {
-            [] => offset += line.len(),
-            [b'['] | [b'[', b'{', ..] => {
-                return Err(InputError::new(
-                    "the input is a JSON array, expected one object per line",
-                ));
-            }
-            text => return Ok(text.starts_with(b"{")),
-        }
+fn detect_text_format(
+    reader: &mut BlockReader,
+    options: &ReadOptions,
+) -> Result<Format, InputError> {
+    if options.header_line.is_some() {
+        return Ok(Format::Csv);
     }
-    Ok(false)
+    reader.skip_lines(|_, line| line.trim_ascii().is_empty())?;
+    let line = reader.peek_line(0)?.unwrap_or_default();
+    let line_length = line.len();
+    let tokens = line.iter().filter(|byte| !byte.is_ascii_whitespace());
+    match &Vec::from_iter(tokens.take(5).map(u8::to_ascii_lowercase))[..] {
+        [b'['] | [b'[', b'{' | b'[' | b']' | b'"' | b'0'..=b'9', ..] => Err(InputError::new(
+            "the input is a JSON array, expected one object per line; use --format csv if it is CSV",
+        )),
+        b"<?xml" | b"<!doc" | b"<html" | b"<tabl" => Err(InputError::new(
+            "the input is XML or HTML, expected CSV, JSON Lines or Parquet",
+        )),
+        [b'{', ..] if !options.is_headerless && options.delimiter.is_none() => {
+            Ok(Format::JsonLines)
+        }
+        [b'{', b'"', ..] => Ok(Format::JsonLines),
+        [b'#' | b'/' | b'`', ..]
+            if reader
+                .peek_line(line_length)?
+                .is_some_and(|next| next.starts_with(b"{\"")) =>
+        {
+            Err(InputError::new(
+                "the input is JSON Lines below a comment; remove the comment, or use --format csv if it is CSV",
+            ))
+        }
+        _ => Ok(Format::Csv),
+    }
 }
 
 impl Source {
@@ -149,10 +193,9 @@ impl Source {
             input = Box::new(MultiGzDecoder::new(input));
         }
         let signature = peek_signature(&mut input)?;
-        if signature == ZIP_SIGNATURE {
-            return Err(InputError::new(
-                "the input is a ZIP archive or a workbook; extract it, or save it as CSV",
-            ));
+        let mut formats = UNSUPPORTED_FORMATS.iter();
+        if let Some((_, description)) = formats.find(|(prefix, _)| signature == *prefix) {
+            return Err(InputError::new(format!("the input is {description}")));
         }
         if options
             .format
@@ -173,23 +216,23 @@ impl Source {
                     file
                 }
             };
-            return Ok(Content::Parquet(Box::new(
-                ParquetRecordBatchReaderBuilder::try_new(file).map_err(InputError::new)?,
-            )));
+            return ParquetFile::open(file).map(Content::Parquet);
         }
         // Without a decoder for UTF-8, invalid bytes are reported instead of replaced.
-        let encoding = options
-            .encoding
-            .filter(|encoding| *encoding != encoding_rs::UTF_8);
+        // A byte order mark overrides the option.
+        let encoding = options.encoding.filter(|encoding| {
+            *encoding != encoding_rs::UTF_8 && Encoding::for_bom(&signature).is_none()
+        });
         let text = DecodeReaderBytesBuilder::new()
             .encoding(encoding)
             .utf8_passthru(true)
             .strip_bom(true)
             .build(input);
         let mut reader = BlockReader::new(Box::new(text), self.is_stream());
-        Ok(match options.format {
-            Some(Format::JsonLines) => Content::JsonLines(reader),
-            None if starts_with_object(&mut reader)? => Content::JsonLines(reader),
+        let format =
+            (options.format).map_or_else(|| detect_text_format(&mut reader, options), Ok)?;
+        Ok(match format {
+            Format::JsonLines => Content::JsonLines(reader),
             _ => Content::Csv(reader),
         })
     }
@@ -201,12 +244,23 @@ impl Source {
         options: &ReadOptions,
         map: impl Fn(RowBatch) -> T + Send + Sync + 'static,
     ) -> Batches<T> {
+        self.start_pass(Pass::Load, schema, options, map)
+    }
+
+    pub(crate) fn start_pass<T: Send + 'static>(
+        &self,
+        pass: Pass,
+        schema: &TableSchema,
+        options: &ReadOptions,
+        map: impl Fn(RowBatch) -> T + Send + Sync + 'static,
+    ) -> Batches<T> {
         let (source, schema, options) = (self.clone(), schema.clone(), options.clone());
-        Batches::start(move || source.open_tasks(&schema, &options), map)
+        Batches::start(move || source.open_tasks(pass, &schema, &options), map)
     }
 
     fn open_tasks(
         &self,
+        pass: Pass,
         schema: &TableSchema,
         options: &ReadOptions,
     ) -> Result<TaskReader, InputError> {
@@ -218,32 +272,37 @@ impl Source {
             })
         };
         Ok(match content {
-            Content::Csv(mut reader) => match CsvParser::open(&mut reader, schema, options)? {
-                Some(parser) => read_text_tasks(
-                    reader,
-                    Some(parser.delimiter),
-                    move |block| parser.parse_block(block),
-                    get_progress,
-                ),
-                None => Box::new(|| Ok(None)),
-            },
+            Content::Csv(mut reader) => {
+                match CsvParser::open(&mut reader, schema, options, pass)? {
+                    Some(parser) => read_text_tasks(
+                        reader,
+                        Some(parser.dialect),
+                        get_max_task_rows(schema),
+                        move |block| parser.parse_block(block),
+                        get_progress,
+                    ),
+                    None => Box::new(|| Ok(None)),
+                }
+            }
             Content::JsonLines(reader) => {
                 let parser = JsonParser::new(schema, options);
                 read_text_tasks(
                     reader,
                     None,
+                    get_max_task_rows(schema),
                     move |block| parser.parse_block(block),
                     get_progress,
                 )
             }
-            Content::Parquet(builder) => read_parquet_tasks(*builder, schema, options)?,
+            Content::Parquet(file) => file.read_tasks(schema, options)?,
         })
     }
 }
 
 fn read_text_tasks(
     mut reader: BlockReader,
-    delimiter: Option<u8>,
+    dialect: Option<Dialect>,
+    max_task_rows: usize,
     parse_block: impl Fn(&Block) -> ParsedRows + Send + Sync + 'static,
     get_progress: impl Fn() -> f64 + 'static,
 ) -> TaskReader {
@@ -254,37 +313,6 @@ fn read_text_tasks(
             parse: Box::new(move || parse_block(&block)),
             progress: get_progress(),
         };
-        Ok(reader.read_block(delimiter)?.map(build_task))
+        Ok(reader.read_block(dialect, max_task_rows)?.map(build_task))
     })
-}
-
-fn read_parquet_tasks(
-    builder: ParquetRecordBatchReaderBuilder<File>,
-    schema: &TableSchema,
-    options: &ReadOptions,
-) -> Result<TaskReader, InputError> {
-    let converter = Arc::new(ArrowConverter::new(builder.schema(), schema, options)?);
-    let total_row_count = builder.metadata().file_metadata().num_rows();
-    let mut reader = builder
-        .with_batch_size(PARQUET_BATCH_ROWS)
-        .build()
-        .map_err(InputError::new)?;
-    let mut row_count = 0;
-    Ok(Box::new(move || {
-        let (converter, first_row) = (converter.clone(), row_count);
-        let Some(batch) = reader
-            .next()
-            .transpose()
-            .map_err(|error| InputError::new(error).at_row(first_row + 1))?
-        else {
-            return Ok(None);
-        };
-        row_count += batch.num_rows() as u64;
-        Ok(Some(Task {
-            parse: Box::new(move || {
-                ParsedRows::from_result(converter.convert_batch(&batch, first_row))
-            }),
-            progress: row_count as f64 / total_row_count as f64,
-        }))
-    }))
 }

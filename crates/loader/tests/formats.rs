@@ -1,12 +1,12 @@
 //! Each spelling of a file gives the rows of the clean file, or an error with its position.
 
-use std::{fs, io::Write, sync::Arc};
+use std::{fs, io::Write, num::NonZero, sync::Arc};
 
 use arrow::array::*;
 use flate2::{Compression, write::GzEncoder};
 use parquet::arrow::ArrowWriter;
 use tallyhouse_loader::{
-    CheckedFile, DateOrder, InputError, ReadOptions, Source, propose_schema, read_file,
+    CheckedFile, DateOrder, InputError, QuotedEmpty, ReadOptions, Source, propose_schema, read_file,
 };
 use tallyhouse_schema::{Column, DataType, Role, TableSchema, Value};
 use tempfile::NamedTempFile;
@@ -334,4 +334,193 @@ fn proposal_fits_every_row() {
     let checked =
         futures::executor::block_on(CheckedFile::check(source, &schema, &options, |_| {}));
     assert_eq!(checked.unwrap().row_count, 30_001);
+}
+
+/// Returns the column names and the row count that `load --create` finds.
+fn infer_table(content: &[u8], options: &ReadOptions) -> Result<(String, u64), InputError> {
+    let file = write_file(content);
+    let source = Source::from_path(file.path())?;
+    let columns = propose_schema(std::slice::from_ref(&source), options)?.columns;
+    let names = Vec::from_iter(columns.iter().map(|column| column.name.as_str())).join(" ");
+    let schema = TableSchema::new(columns).unwrap();
+    let checked =
+        futures::executor::block_on(CheckedFile::check(source, &schema, options, |_| {}))?;
+    Ok((names, checked.row_count))
+}
+
+#[test]
+fn new_tables_get_the_header_and_every_row() {
+    let cases = [
+        ("id,port\n1,A,\n2,B,\n3,C,\n", "id port", 3),
+        ("name,port\na,A,\nb,B,\nc,C,\n", "name port", 3),
+        ("id,port,\n1,A\n2,B\n", "id port", 2),
+        ("id,port\n", "id port", 0),
+        ("id\n1\n2\n", "id", 2),
+        ("name\na\nb;c\nd\n", "name", 3),
+        ("id,\"Weight\n(kg)\"\n1,2\n", "id weight_kg", 1),
+        (",id,port\n0,1,A\n1,2,B\n", "column_1 id port", 2),
+        (",cost\n0,5\n1,6\n", "column_1 cost", 2),
+        ("#,name,%\n1,a,5\n", "column_1 name column_3", 1),
+        (
+            "country,2023,2024\nNL,1,2\nDE,3,4\n",
+            "country 2023 2024",
+            2,
+        ),
+        ("region,NA,EU\nx,1,2\n", "region na eu", 1),
+        ("id,tags\n1,a|b|c\n2,d|e|f\n3,g|h|i\n", "id tags", 3),
+        (
+            "name\tcity, state\na\tX, Y\nb\tZ, W\n",
+            "name city_state",
+            2,
+        ),
+        ("sep=;\nname;port\na;A\nb;B\n", "name port", 2),
+        (
+            "Report,,\n,,\nname,port,firm\na,A,x\nb,B,y\n",
+            "name port firm",
+            2,
+        ),
+        ("Ports, 2024\nid;port\n1;A\n2;B\n", "id port", 2),
+        (
+            "Created,2024-01-05\nBy,Ann\n\nid,port,cost\n1,A,2\n2,B,3\n",
+            "id port cost",
+            2,
+        ),
+        ("id,port\n1,A\n\u{feff}id,port\n2,B\n", "id port", 2),
+        ("id,port\r\r\n1,A\r\r\n2,B\r\r\n", "id port", 2),
+        ("id,note\n1,\"a\nb;c;d\ne;f;g\nh;i;j\"\n", "id note", 1),
+        ("firm,cost\nShell,5\nEni,6\nTotal,7\n", "firm cost", 3),
+    ];
+    for (content, names, row_count) in cases {
+        let actual = infer_table(content.as_bytes(), &ReadOptions::default());
+        assert_eq!(actual, Ok((names.to_owned(), row_count)), "{content:?}");
+    }
+}
+
+#[test]
+fn ambiguous_inputs_of_new_tables_name_the_cause() {
+    let cases: [(&[u8], &str); 20] = [
+        (b"1,A\n2,B\n3,C\n", "--no-header"),
+        (b"id,cost\n,EUR\n1,5\n2,6\n", "units"),
+        (b"// Ports\n{\"id\":1}\n", "comment"),
+        (b"Ann,NL\nBob,NL\n", "--no-header"),
+        (b"id,port\n1,A,x\n2,B,y\n3,C,z\n", "--header-line"),
+        (b"name,port\na,A,x\nb,B,y\nc,C,z\n", "--header-line"),
+        (b"cost\n1,5\n2,5\n3,5\n", "--header-line"),
+        (b"name\nDoe, Jane\nRoe, Jim\nPoe, Al\n", "--header-line"),
+        (b"Report\nid\n1\n2\n", "or line 2 may be the header"),
+        (
+            b"Report,Ports\n\nid,port\n1,A\n2,B\n",
+            "or line 3 may be the header",
+        ),
+        (
+            b"port,weight\ncode,kg\nA,1\nB,2\n",
+            "or line 2 may be the header",
+        ),
+        (b"name;cost, EUR\na;1,5\nb;2,5\n", "--delimiter"),
+        (b"port,cost\nA,5\nB,6\nTotal,11\n", "--keep-total-row"),
+        (b"id,gr\xf6\xdfe\n1,2\n", "--encoding windows-1252"),
+        (b"i\0d\0\n\x001\0\n\0", "--encoding utf-16le"),
+        (b"[ {\"id\": 1} ]", "JSON array"),
+        (b"[\"id\"]\n[1]\n", "JSON array"),
+        (b"<html>\n<table>\n", "HTML"),
+        (b"\x28\xb5\x2f\xfd\x00", "Zstandard"),
+        (b"\n\n", "no header"),
+    ];
+    for (content, expected) in cases {
+        let options = ReadOptions {
+            rejects_total_row: true,
+            ..ReadOptions::default()
+        };
+        let result = infer_table(content, &options);
+        let is_expected = (result.as_ref()).is_err_and(|error| error.cause.contains(expected));
+        assert!(is_expected, "{}: {result:?}", content.escape_ascii());
+    }
+    let options = ReadOptions {
+        header_line: NonZero::new(2),
+        ..ReadOptions::default()
+    };
+    assert_eq!(
+        infer_table(b"Report\nid\n1\n2\n", &options),
+        Ok(("id".into(), 2))
+    );
+    let options = ReadOptions {
+        is_headerless: true,
+        ..ReadOptions::default()
+    };
+    assert_eq!(
+        infer_table(b",A\n2,B\n", &options),
+        Ok(("column_1 column_2".into(), 2))
+    );
+}
+
+#[test]
+fn no_row_is_taken_for_a_title_and_no_header_for_a_row() {
+    let error = read_shipments(format!("0,x,1,2024-01-04\n{CLEAN}")).unwrap_err();
+    assert!(error.cause.contains("use --header-line 2"), "{error}");
+    assert_eq!(read_shipments(CLEAN.repeat(2)).unwrap().len(), 4);
+    let options = ReadOptions {
+        allows_missing_columns: true,
+        ignores_extra_columns: true,
+        ..ReadOptions::default()
+    };
+    let rows = read_rows(
+        format!("Port name,,,\n{CLEAN}"),
+        &build_shipment_schema(),
+        &options,
+    );
+    assert_eq!(rows, read_shipments(CLEAN));
+    let schema = build_schema(&[("name", TEXT), ("port", TEXT)]);
+    let content = "name,port\na,A\n".repeat(2);
+    let error = read_rows(&content, &schema, &ReadOptions::default()).unwrap_err();
+    assert!(
+        error
+            .to_string()
+            .starts_with("line 3: the line repeats the header")
+    );
+    let options = ReadOptions {
+        header_line: NonZero::new(1),
+        ..ReadOptions::default()
+    };
+    assert_eq!(read_rows(&content, &schema, &options).unwrap().len(), 3);
+    let options = ReadOptions {
+        is_headerless: true,
+        ..ReadOptions::default()
+    };
+    let error = read_rows("a;1,5\n", &schema, &options).unwrap_err();
+    assert!(error.cause.contains("--delimiter"), "{error}");
+}
+
+#[test]
+fn quotes_distinguish_an_empty_text_from_null() {
+    let read_name = |content: &str, id_type, quoted_empty| {
+        let schema = build_schema(&[("id", id_type), ("name", TEXT)]);
+        let options = ReadOptions {
+            quoted_empty,
+            ..ReadOptions::default()
+        };
+        read_rows(content, &schema, &options).map(|rows| rows[0][1].clone())
+    };
+    let (empty, all_quoted) = (Value::Text(String::new()), "\"id\",\"name\"\n\"1\",\"\"\n");
+    let cases = [
+        ("id,name\n1,\"\"\n", None, empty.clone()),
+        ("id,name\n,\"\"\n", None, empty.clone()),
+        ("id,name\n1,\n", None, Value::Null),
+        ("id,name\n1,\"\"\n", Some(QuotedEmpty::Null), Value::Null),
+        (all_quoted, None, Value::Null),
+        (all_quoted, Some(QuotedEmpty::Text), empty),
+        (
+            "\"id\", \"name\"\n1, \" a,\nb\" \n",
+            None,
+            Value::Text(" a,\nb".into()),
+        ),
+    ];
+    for (content, quoted_empty, expected) in cases {
+        assert_eq!(
+            read_name(content, DataType::Integer, quoted_empty),
+            Ok(expected),
+            "{content:?}"
+        );
+    }
+    let error = read_name(all_quoted, TEXT, None).unwrap_err();
+    assert!(error.cause.contains("--quoted-empty"), "{error}");
 }

@@ -1,8 +1,10 @@
 //! The flags that say how an input is written.
 
+use std::num::NonZero;
+
 use anyhow::{Context, bail};
 use encoding_rs::Encoding;
-use tallyhouse_loader::{DateOrder, Format, ReadOptions};
+use tallyhouse_loader::{DateOrder, Format, QuotedEmpty, ReadOptions};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Input")]
@@ -19,12 +21,21 @@ pub struct ReadArguments {
     /// The CSV input has no header, and has the table's columns in order
     #[arg(long)]
     no_header: bool,
+    /// The line of the CSV header, counted from 1 [default: found among the first 50 lines]
+    #[arg(long, value_name = "NUMBER", conflicts_with = "no_header")]
+    header_line: Option<NonZero<u64>>,
     /// Read TEXT as NULL in every column. Outside VARCHAR columns, NA, N/A, NULL, \N, NaN and None already are
     #[arg(long = "null", value_name = "TEXT", allow_hyphen_values = true)]
     null_texts: Vec<String>,
     /// Read an empty CSV field in a VARCHAR column as the empty string instead of NULL
     #[arg(long)]
     keep_empty_text: bool,
+    /// The meaning of the CSV field "" [default: text, unless every field of its row is quoted]
+    #[arg(long, value_parser = ["null", "text"], conflicts_with = "keep_empty_text")]
+    quoted_empty: Option<String>,
+    /// Load a last row that has the totals of the others, which is otherwise rejected
+    #[arg(long)]
+    keep_total_row: bool,
     /// The order in dates such as 01/02/2024, which are otherwise rejected
     #[arg(long, value_parser = ["dmy", "mdy"])]
     date_order: Option<String>,
@@ -66,6 +77,12 @@ impl ReadArguments {
             encoding: self.encoding,
             delimiter: self.delimiter,
             is_headerless: self.no_header,
+            header_line: self.header_line,
+            quoted_empty: self.quoted_empty.as_deref().map(|name| match name {
+                "null" => QuotedEmpty::Null,
+                _ => QuotedEmpty::Text,
+            }),
+            rejects_total_row: !self.keep_total_row,
             null_texts: self.null_texts.clone(),
             keeps_empty_text: self.keep_empty_text,
             date_order: self.date_order.as_deref().map(|name| {

@@ -1,0 +1,212 @@
+//! Reads a Parquet file as parsing tasks of bounded size.
+
+use std::{collections::VecDeque, fs::File, ops::Range, sync::Arc};
+
+use arrow::{
+    array::{Array, AsArray, RecordBatch},
+    datatypes::{DataType as ArrowType, Schema},
+};
+use parquet::{
+    arrow::{
+        ProjectionMask,
+        arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder},
+        parquet_to_arrow_schema,
+    },
+    file::metadata::ParquetStatisticsPolicy,
+    schema::types::{SchemaDescriptor, Type},
+};
+use tallyhouse_schema::{MAX_TEXT_BYTES, RowBatch, TableSchema, Value};
+
+use crate::{
+    InputError, ReadOptions,
+    columnar::ColumnConverter,
+    columns::{map_columns, report_extra_column},
+    parquet_pages::measure_row_bytes,
+    parquet_types::ParquetColumn,
+    pipeline::{ParsedRows, Task, TaskReader, get_max_task_rows},
+    text::ValueParser,
+};
+
+const MAX_BATCH_ROWS: usize = 16_384;
+const MAX_BATCH_BYTES: u64 = 16 << 20;
+const MAX_TASK_TEXT_BYTES: usize = 4 << 20;
+
+pub(crate) struct ParquetFile {
+    file: File,
+    metadata: ArrowReaderMetadata,
+    pub columns: Vec<ParquetColumn>,
+}
+
+impl ParquetFile {
+    pub fn open(file: File) -> Result<Self, InputError> {
+        let options =
+            ArrowReaderOptions::new().with_column_stats_policy(ParquetStatisticsPolicy::SkipAll);
+        let hinted = ArrowReaderMetadata::load(&file, options.clone())?;
+        let declared = parquet_to_arrow_schema(hinted.parquet_schema(), None)?;
+        let root = hinted.parquet_schema().root_schema();
+        let (mut columns, mut types, mut fields) = (Vec::new(), Vec::new(), Vec::new());
+        for (index, parquet_type) in root.get_fields().iter().enumerate() {
+            let field = declared.field(index);
+            let column = ParquetColumn::new(parquet_type, field, hinted.schema().field(index));
+            types.push(column.override_type(parquet_type)?);
+            fields.push(field.clone().with_data_type(column.storage_type.clone()));
+            columns.push(column);
+        }
+        let root = Type::group_type_builder(root.name())
+            .with_fields(types)
+            .build()?;
+        let options = options
+            .with_parquet_schema(Arc::new(SchemaDescriptor::new(Arc::new(root))))
+            .with_schema(Arc::new(Schema::new(fields)));
+        Ok(Self {
+            metadata: ArrowReaderMetadata::load(&file, options)?,
+            file,
+            columns,
+        })
+    }
+
+    /// Returns the index in the file and the index in the table of each column to read.
+    fn select_columns(
+        &self,
+        schema: &TableSchema,
+        options: &ReadOptions,
+    ) -> Result<Vec<(usize, usize)>, InputError> {
+        let names = (self.columns.iter()).map(|column| match column.is_row_index() {
+            true => "",
+            false => column.name.as_str(),
+        });
+        let mut selection = Vec::new();
+        for (index, target) in map_columns(names, schema, options)?.into_iter().enumerate() {
+            let column = &self.columns[index];
+            match (target, &column.unsupported_type) {
+                (Some(target), None) => selection.push((index, target)),
+                (Some(_), Some(description)) => {
+                    let cause = format!(
+                        "its type is {description}, which no column can hold; convert it, or leave it out of the table and use --ignore-extra-columns"
+                    );
+                    return Err(InputError::new(cause).in_column(&column.name));
+                }
+                (None, _) if options.ignores_extra_columns || column.is_row_index() => {}
+                (None, _) => return Err(report_extra_column(schema, &column.name)),
+            }
+        }
+        Ok(selection)
+    }
+
+    pub fn read_tasks(
+        self,
+        schema: &TableSchema,
+        options: &ReadOptions,
+    ) -> Result<TaskReader, InputError> {
+        let selection = self.select_columns(schema, options)?;
+        let (metadata, descriptor) = (self.metadata.metadata(), self.metadata.parquet_schema());
+        let total_row_count = metadata.file_metadata().num_rows();
+        let groups = metadata.row_groups().iter();
+        let group_row_count: i128 = groups.map(|group| i128::from(group.num_rows())).sum();
+        if group_row_count != i128::from(total_row_count) {
+            return Err(InputError::new(format!(
+                "the file is damaged: its footer counts {total_row_count} rows, and its row groups {group_row_count}"
+            )));
+        }
+        let mask = ProjectionMask::roots(descriptor, selection.iter().map(|(index, _)| *index));
+        let leaves =
+            Vec::from_iter((0..descriptor.num_columns()).filter(|leaf| mask.leaf_included(*leaf)));
+        let row_bytes = measure_row_bytes(&self.file, metadata, &leaves)?;
+        let max_rows = MAX_BATCH_ROWS.min(get_max_task_rows(schema));
+        let mut reader =
+            ParquetRecordBatchReaderBuilder::new_with_metadata(self.file, self.metadata)
+                .with_projection(mask)
+                .with_batch_size(((MAX_BATCH_BYTES / row_bytes) as usize).clamp(1, max_rows))
+                .build()?;
+        let get_column = |(index, target): (usize, usize)| (self.columns[index].clone(), target);
+        let converter = Arc::new(BatchConverter {
+            columns: selection.into_iter().map(get_column).collect(),
+            parsers: ValueParser::build_for_schema(schema),
+            options: options.clone(),
+        });
+        let (mut slices, mut row_count) = (VecDeque::new(), 0);
+        Ok(Box::new(move || {
+            let (converter, first_row) = (converter.clone(), row_count);
+            if slices.is_empty()
+                && let Some(batch) = reader.next()
+            {
+                let batch = batch.map_err(|error| InputError::new(error).at_row(first_row + 1))?;
+                let ranges = partition_rows(&batch, first_row)?.into_iter();
+                slices.extend(ranges.map(|rows| batch.slice(rows.start, rows.len())));
+            }
+            let Some(batch) = slices.pop_front() else {
+                return match row_count == total_row_count as u64 {
+                    true => Ok(None),
+                    false => Err(InputError::new(format!(
+                        "the file is damaged: it has {row_count} rows, expected {total_row_count}"
+                    ))),
+                };
+            };
+            row_count += batch.num_rows() as u64;
+            Ok(Some(Task {
+                parse: Box::new(move || {
+                    ParsedRows::from_result(converter.convert_batch(&batch, first_row))
+                }),
+                progress: row_count as f64 / total_row_count as f64,
+            }))
+        }))
+    }
+}
+
+/// Cuts `batch` into ranges of about [`MAX_TASK_TEXT_BYTES`]. A text above the limit is an error
+/// here, before it is copied.
+fn partition_rows(batch: &RecordBatch, first_row: u64) -> Result<Vec<Range<usize>>, InputError> {
+    let mut row_lengths = vec![0; batch.num_rows()];
+    for (array, field) in batch.columns().iter().zip(batch.schema_ref().fields()) {
+        let views = match array.data_type() {
+            ArrowType::Utf8View => array.as_string_view().views(),
+            ArrowType::BinaryView => array.as_binary_view().views(),
+            _ => continue,
+        };
+        let nulls = array.nulls();
+        for row in (0..views.len()).filter(|row| nulls.is_none_or(|nulls| nulls.is_valid(*row))) {
+            let length = views[row] as u32 as usize;
+            if length > MAX_TEXT_BYTES {
+                let cause = format!("the text has {length} bytes; the limit is {MAX_TEXT_BYTES}");
+                let error = InputError::new(cause).in_column(field.name());
+                return Err(error.at_row(first_row + row as u64 + 1));
+            }
+            row_lengths[row] += length;
+        }
+    }
+    let (mut ranges, mut start, mut byte_count) = (Vec::new(), 0, 0);
+    for (end, length) in (1..).zip(row_lengths) {
+        byte_count += length;
+        if byte_count >= MAX_TASK_TEXT_BYTES || end == batch.num_rows() {
+            ranges.push(start..end);
+            (start, byte_count) = (end, 0);
+        }
+    }
+    Ok(ranges)
+}
+
+struct BatchConverter {
+    /// Each column of a batch, with its index in the table.
+    columns: Vec<(ParquetColumn, usize)>,
+    parsers: Vec<ValueParser>,
+    options: ReadOptions,
+}
+
+impl BatchConverter {
+    /// `first_row` is the index of the batch's first row in its input.
+    fn convert_batch(&self, batch: &RecordBatch, first_row: u64) -> Result<RowBatch, InputError> {
+        let mut columns = vec![Vec::new(); self.parsers.len()];
+        for ((column, target), array) in self.columns.iter().zip(batch.columns()) {
+            let converter = ColumnConverter {
+                parser: &self.parsers[*target],
+                options: &self.options,
+                first_row,
+            };
+            columns[*target] = converter.convert_array(&column.decode_array(array)?)?;
+        }
+        for values in &mut columns {
+            values.resize(batch.num_rows(), Value::Null);
+        }
+        Ok(RowBatch { columns })
+    }
+}

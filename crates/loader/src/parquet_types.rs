@@ -1,0 +1,174 @@
+//! The Arrow type of each Parquet column, and decoders for the types that the `parquet` crate
+//! reads with a loss.
+
+use std::sync::Arc;
+
+use arrow::{
+    array::{
+        ArrayRef, AsArray, IntervalMonthDayNanoArray, StringViewArray, TimestampMicrosecondArray,
+    },
+    compute::cast,
+    datatypes::{DataType as ArrowType, Field, IntervalMonthDayNano, IntervalUnit, TimeUnit},
+};
+use parquet::{
+    basic::{LogicalType, Type as PhysicalType},
+    errors::ParquetError,
+    schema::types::{Type, TypePtr},
+};
+use tallyhouse_schema::{MAX_TEXT_BYTES, MICROSECONDS_PER_DAY};
+
+use crate::{InputError, datetime::round_to_microseconds};
+
+/// The column in which pandas stores a data frame's unnamed index.
+const PANDAS_INDEX_COLUMN: &str = "__index_level_0__";
+const UNIX_EPOCH_JULIAN_DAY: i128 = 2_440_588;
+/// The length of an INT96 and of an INTERVAL.
+const RAW_LENGTH: i32 = 12;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Decoder {
+    Library,
+    /// The library's nanoseconds wrap outside the years 1677 to 2262.
+    Int96,
+    /// The library drops the months.
+    Interval,
+    Uuid,
+}
+
+/// A top-level column of a Parquet file.
+#[derive(Debug, Clone)]
+pub(crate) struct ParquetColumn {
+    pub name: String,
+    /// The type that the `parquet` crate is asked for. Views do not expand a dictionary's texts.
+    pub storage_type: ArrowType,
+    /// The type that [`Self::decode_array`] returns.
+    pub value_type: ArrowType,
+    /// The description of a type that no column can hold.
+    pub unsupported_type: Option<String>,
+    decoder: Decoder,
+}
+
+impl ParquetColumn {
+    /// `declared` follows from `parquet_type`, and `hinted` also from the Arrow schema that some
+    /// writers embed. That can be stale, so it only annotates plain integers and adds a time zone.
+    pub fn new(parquet_type: &Type, declared: &Field, hinted: &Field) -> Self {
+        let hinted_type = match hinted.data_type() {
+            ArrowType::Dictionary(_, values) => values,
+            other => other,
+        };
+        let is_uuid = parquet_type.get_basic_info().logical_type_ref() == Some(&LogicalType::Uuid);
+        let raw_type = ArrowType::FixedSizeBinary(RAW_LENGTH);
+        let read_as =
+            |arrow_type: &ArrowType| (Decoder::Library, arrow_type.clone(), arrow_type.clone());
+        let extension = hinted.extension_type_name();
+        let (decoder, storage_type, value_type) = match declared.data_type() {
+            ArrowType::Timestamp(..) if parquet_type.get_physical_type() == PhysicalType::INT96 => {
+                let zone =
+                    matches!(hinted_type, ArrowType::Timestamp(_, Some(_))).then(|| "UTC".into());
+                (
+                    Decoder::Int96,
+                    raw_type,
+                    ArrowType::Timestamp(TimeUnit::Microsecond, zone),
+                )
+            }
+            ArrowType::Interval(_) => (
+                Decoder::Interval,
+                raw_type,
+                ArrowType::Interval(IntervalUnit::MonthDayNano),
+            ),
+            binary @ ArrowType::FixedSizeBinary(16) if is_uuid => {
+                (Decoder::Uuid, binary.clone(), ArrowType::Utf8View)
+            }
+            binary @ ArrowType::FixedSizeBinary(_) => {
+                (Decoder::Library, binary.clone(), ArrowType::BinaryView)
+            }
+            ArrowType::Int8 if extension == Some("arrow.bool8") => {
+                (Decoder::Library, ArrowType::Int8, ArrowType::Boolean)
+            }
+            ArrowType::Utf8 => read_as(&ArrowType::Utf8View),
+            ArrowType::Binary => read_as(&ArrowType::BinaryView),
+            ArrowType::Int32 | ArrowType::Int64 => read_as(hinted_type),
+            other => read_as(other),
+        };
+        let unsupported_type = match (declared.data_type(), extension) {
+            (ArrowType::Struct(_), _) => Some("a struct".to_owned()),
+            (ArrowType::Map(..), _) => Some("a map".to_owned()),
+            (nested, _) if nested.is_nested() => Some("a list".to_owned()),
+            (ArrowType::FixedSizeBinary(length), _) if *length as usize > MAX_TEXT_BYTES => Some(
+                format!("a binary of {length} bytes, above the limit of {MAX_TEXT_BYTES}"),
+            ),
+            // For example, the integers of `pandas.period` count periods since 1970.
+            (_, Some(name)) if value_type.is_numeric() => Some(format!("the extension {name:?}")),
+            _ => None,
+        };
+        Self {
+            name: declared.name().clone(),
+            storage_type,
+            value_type,
+            unsupported_type,
+            decoder,
+        }
+    }
+
+    /// Returns whether the column only has the row numbers of a pandas data frame.
+    pub fn is_row_index(&self) -> bool {
+        self.name == PANDAS_INDEX_COLUMN && self.value_type.is_integer()
+    }
+
+    /// Returns the type under which the `parquet` crate reads the column's pages.
+    pub fn override_type(&self, parquet_type: &TypePtr) -> Result<TypePtr, ParquetError> {
+        if !matches!(self.decoder, Decoder::Int96 | Decoder::Interval) {
+            return Ok(parquet_type.clone());
+        }
+        Type::primitive_type_builder(&self.name, PhysicalType::FIXED_LEN_BYTE_ARRAY)
+            .with_repetition(parquet_type.get_basic_info().repetition())
+            .with_length(RAW_LENGTH)
+            .build()
+            .map(Arc::new)
+    }
+
+    /// Converts `array` from `storage_type` to `value_type`.
+    pub fn decode_array(&self, array: &ArrayRef) -> Result<ArrayRef, InputError> {
+        let iter_bytes = || array.as_fixed_size_binary().iter();
+        Ok(match self.decoder {
+            Decoder::Library => cast(array, &self.value_type).map_err(InputError::new)?,
+            Decoder::Int96 => Arc::new(
+                TimestampMicrosecondArray::from_iter(
+                    iter_bytes().map(|bytes| bytes.map(decode_int96)),
+                )
+                .with_data_type(self.value_type.clone()),
+            ),
+            Decoder::Interval => Arc::new(IntervalMonthDayNanoArray::from_iter(
+                iter_bytes().map(|bytes| bytes.map(decode_interval)),
+            )),
+            Decoder::Uuid => Arc::new(StringViewArray::from_iter(
+                iter_bytes().map(|bytes| bytes.map(format_uuid)),
+            )),
+        })
+    }
+}
+
+fn read_words(bytes: &[u8]) -> [u32; 3] {
+    std::array::from_fn(|index| u32::from_le_bytes(bytes.as_chunks().0[index]))
+}
+
+/// Returns microseconds since 1970. They saturate, so that the range check of the column fails.
+fn decode_int96(bytes: &[u8]) -> i64 {
+    let [low, high, julian_day] = read_words(bytes);
+    let nanoseconds = (u64::from(high) << 32 | u64::from(low)).cast_signed();
+    let days = i128::from(julian_day.cast_signed()) - UNIX_EPOCH_JULIAN_DAY;
+    let microseconds =
+        days * i128::from(MICROSECONDS_PER_DAY) + round_to_microseconds(nanoseconds.into());
+    microseconds.clamp(i64::MIN.into(), i64::MAX.into()) as i64
+}
+
+fn decode_interval(bytes: &[u8]) -> IntervalMonthDayNano {
+    let [months, days, milliseconds] = read_words(bytes);
+    let nanoseconds = i64::from(milliseconds) * 1_000_000;
+    IntervalMonthDayNano::new(months.cast_signed(), days.cast_signed(), nanoseconds)
+}
+
+fn format_uuid(bytes: &[u8]) -> String {
+    let groups = [0..4, 4..6, 6..8, 8..10, 10..16];
+    groups.map(|range| hex::encode(&bytes[range])).join("-")
+}
