@@ -3,6 +3,7 @@
 mod allowance;
 mod bounds;
 mod expression;
+mod facts;
 mod policy;
 mod query;
 pub mod reference;
@@ -12,6 +13,7 @@ mod step;
 pub use allowance::{DimensionAllowance, DimensionUse};
 pub use bounds::{Interval, TableBounds};
 pub use expression::{Expr, MAX_EXPRESSION_DEPTH, Operand};
+pub use facts::{ColumnDays, FilterOutcome, RowFacts, RowSet};
 pub use policy::{AggregatePolicy, PolicyViolation};
 pub use query::{
     Aggregate, AggregateFunction, ContributorMinimum, Fraction, PlanError, QueryPlan, Suppression,

@@ -5,7 +5,7 @@ use std::{
     io,
     path::Path,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicU64, Ordering},
     },
 };
@@ -42,7 +42,10 @@ pub struct Store {
     entries: RwLock<BTreeMap<Digest, Entry>>,
     temporary_file_count: AtomicU64,
     corruption_count: AtomicU64,
+    insertion_listener: OnceLock<InsertionListener>,
 }
+
+type InsertionListener = Box<dyn Fn(&Origin) + Send + Sync>;
 
 impl Entry {
     fn new(object: &Object) -> Self {
@@ -89,7 +92,13 @@ impl Store {
             entries: RwLock::new(entries),
             temporary_file_count: AtomicU64::new(0),
             corruption_count: AtomicU64::new(0),
+            insertion_listener: OnceLock::new(),
         })
+    }
+
+    /// Calls `listener` after each object that is stored from now on. Only the first call has effect.
+    pub fn set_insertion_listener(&self, listener: impl Fn(&Origin) + Send + Sync + 'static) {
+        _ = self.insertion_listener.set(Box::new(listener));
     }
 
     /// Records that this process has the indexes and materialized views of the unit `content`.
@@ -118,6 +127,9 @@ impl Store {
             .iter()
             .map(|object| (object.digest(), Entry::new(object)));
         self.entries.write().extend(entries);
+        if let Some(listener) = self.insertion_listener.get() {
+            objects.iter().for_each(|x| listener(&x.metadata.origin));
+        }
         Ok(())
     }
 
