@@ -81,23 +81,31 @@ def write_contents(network: Network, directory: Path) -> None:
         (buyer if sql == SUM_BY_PORT else owner).run_sql(sql, "--save-answer", directory / name)
 
 
+def write_archive(directory: Path, archive_path: Path) -> None:
+    (directory / "network/nodes.json").unlink(missing_ok=True)
+    for log_path in directory.glob("network/nodes/*/node.log"):
+        log_path.unlink()
+    with tarfile.open(archive_path, "x:xz") as archive:
+        archive.add(directory, ".")
+
+
 def create_archive(archive_path: Path) -> None:
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)
         flags = ("--small-geometry", "--nodes-per-cluster=1", "--threads-per-node=2")
         with run_network(directory / "network", *flags) as network:
             write_contents(network, directory)
-        (directory / "network/nodes.json").unlink()
-        for log_path in directory.glob("network/nodes/*/node.log"):
-            log_path.unlink()
-        with tarfile.open(archive_path, "x:xz") as archive:
-            archive.add(directory, ".")
+        write_archive(directory, archive_path)
 
 
-if __name__ == "__main__":
+def backdate_child_processes() -> None:
     os.environ.update(
         LD_PRELOAD="/usr/$LIB/faketime/libfaketimeMT.so.1",
         FAKETIME="-2y",
         FAKETIME_DONT_FAKE_MONOTONIC="1",
     )
+
+
+if __name__ == "__main__":
+    backdate_child_processes()
     create_archive(Path(sys.argv[1]))

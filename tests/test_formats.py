@@ -1,11 +1,16 @@
 """Networks and answers that earlier releases stored still open, whole."""
 
+import fcntl
 import json
-import subprocess
+import tempfile
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 from pathlib import Path
 
 import pytest
 
+from format_corpus import extract_archive, extract_result
 from format_fixture import (
     PORTS,
     PRICE,
@@ -16,16 +21,26 @@ from format_fixture import (
     format_rows,
     get_dwell,
 )
-from network import User, run_network
+from network import Network, User, run_network
 
 FORMAT_VERSIONS = (1,)
 
 
 @pytest.fixture(params=FORMAT_VERSIONS)
 def directory(request: pytest.FixtureRequest, tmp_path: Path) -> Path:
-    archive_path = Path(__file__).parent / f"fixtures/format-{request.param}.tar.xz"
-    subprocess.run(["tar", "--extract", "--file", archive_path], cwd=tmp_path, check=True)
+    extract_archive(f"format-{request.param}", tmp_path)
     return tmp_path
+
+
+@contextmanager
+def run_stored_network(directory: Path) -> Iterator[Network]:
+    """Run a network, after any other copy of it has stopped: its genesis file fixes the ports."""
+    genesis = json.loads((directory / "network/genesis.json").read_text())
+    lock_path = Path(tempfile.gettempdir()) / f"{genesis['clusters'][0]['consensus_address']}.lock"
+    with lock_path.open("w") as lock_file:
+        fcntl.flock(lock_file, fcntl.LOCK_EX)
+        with run_network(directory / "network") as network:
+            yield network
 
 
 def compute_sums(row_count: int) -> list[list[object]]:
@@ -50,8 +65,27 @@ def test_saved_answers_verify(directory: Path) -> None:
     assert rows == format_rows(range(3))
 
 
+@pytest.mark.parametrize("version", FORMAT_VERSIONS)
+@pytest.mark.parametrize("geometry", ["small", "large"])
+def test_saved_answers_of_every_shape_verify(version: int, geometry: str, tmp_path: Path) -> None:
+    extract_archive(f"format-{version}-answers", tmp_path, f"./{geometry}")
+    user = User(tmp_path / geometry / "profiles/buyer.toml")
+    expected = json.loads((tmp_path / geometry / "expected.json").read_text())
+
+    def verify_answer(name: str) -> object:
+        try:
+            path = tmp_path / geometry / name
+            return extract_result(user.run_command("verify", "--format=json", path).stdout)
+        except AssertionError as error:
+            return str(error)
+
+    with ThreadPoolExecutor(4) as executor:
+        results = dict(zip(expected, executor.map(verify_answer, expected), strict=True))
+    assert {name: result for name, result in results.items() if result != expected[name]} == {}
+
+
 def test_stored_network_keeps_its_rows_grants_and_views(directory: Path) -> None:
-    with run_network(directory / "network") as network:
+    with run_stored_network(directory) as network:
         owner, writer, buyer = network.owner, network.writer, network.buyer
         # The stored session recognizes the file, so that this adds no row.
         owner.run_command("load", "shipments", directory / "rows.csv")
