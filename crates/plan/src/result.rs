@@ -13,7 +13,7 @@ pub struct QueryResult {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ResultRow {
     /// One value for each of the plan's `group_keys`.
-    #[serde(with = "wide_integers")]
+    #[serde(with = "tallyhouse_primitives::codec::wide_integers")]
     pub keys: Vec<I256>,
     /// One cell for each of the plan's `aggregates`.
     pub cells: Vec<Cell>,
@@ -26,23 +26,4 @@ pub enum Cell {
     /// The value fails [`crate::Suppression::shows_value`].
     Withheld,
     Value(#[serde(with = "tallyhouse_primitives::codec::wide_integer")] I256),
-}
-
-mod wide_integers {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-    use tallyhouse_primitives::{I256, codec::wide_integer};
-
-    #[derive(Serialize, Deserialize)]
-    struct Element(#[serde(with = "wide_integer")] I256);
-
-    pub fn serialize<S: Serializer>(values: &[I256], serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_seq(values.iter().copied().map(Element))
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<I256>, D::Error> {
-        Ok(Vec::<Element>::deserialize(deserializer)?
-            .into_iter()
-            .map(|element| element.0)
-            .collect())
-    }
 }

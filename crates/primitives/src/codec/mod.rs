@@ -74,3 +74,23 @@ pub mod wide_integer {
         Ok(I256::from_words(high ^ (low >> 127), low))
     }
 }
+
+/// As [`wide_integer`], for a list.
+pub mod wide_integers {
+    use ethnum::I256;
+    use serde::{Deserialize, Deserializer, Serialize, Serializer};
+
+    #[derive(Serialize, Deserialize)]
+    struct Element(#[serde(with = "super::wide_integer")] I256);
+
+    pub fn serialize<S: Serializer>(values: &[I256], serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(values.iter().copied().map(Element))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<I256>, D::Error> {
+        Ok(Vec::<Element>::deserialize(deserializer)?
+            .into_iter()
+            .map(|element| element.0)
+            .collect())
+    }
+}
