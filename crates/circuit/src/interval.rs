@@ -112,6 +112,24 @@ pub(crate) fn divide_floor(dividend: I256, divisor: I256) -> I256 {
     }
 }
 
+/// Serializes a list of intervals as the list of their ends. Use with `#[serde(with)]`.
+pub(crate) mod interval_list {
+    use serde::{Deserializer, Serializer};
+    use tallyhouse_plan::Interval;
+    use tallyhouse_primitives::codec::wide_integers;
+
+    pub fn serialize<S: Serializer>(list: &[Interval], serializer: S) -> Result<S::Ok, S::Error> {
+        let ends = Vec::from_iter(list.iter().flat_map(|bounds| [bounds.min, bounds.max]));
+        wide_integers::serialize(&ends, serializer)
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<Interval>, D::Error> {
+        let ends = wide_integers::deserialize(input)?;
+        let pairs = ends.as_chunks().0.iter();
+        Ok(pairs.map(|[min, max]| Interval::new(*min, *max)).collect())
+    }
+}
+
 /// Returns the element-wise union of lists of equal length.
 pub(crate) fn unite_bounds(lists: impl IntoIterator<Item = Vec<Interval>>) -> Vec<Interval> {
     combine_lists(lists, Interval::union)

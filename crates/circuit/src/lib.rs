@@ -1,8 +1,8 @@
 //! Compilation of query plans to constraint programs and witnesses.
 //!
 //! A query is proved in *pieces*, each of which maps a set of units to hidden, committed partial
-//! results, and one *final step*, which merges them and reveals the result. `docs/circuits.md`
-//! describes the constraints.
+//! results; *merges*, which map partial results to partial results; and *final steps*, which
+//! reveal the result. `docs/circuits.md` describes the constraints.
 
 mod builder;
 mod cost;
@@ -11,6 +11,7 @@ mod gadgets;
 mod interval;
 mod merge;
 mod packing;
+mod partial;
 mod piece;
 mod query;
 mod term;
@@ -19,7 +20,10 @@ mod tests;
 
 pub use cost::Cost;
 pub use error::CircuitError;
-pub use merge::{FinalProof, estimate_final_cost, prove_final, verify_final};
+pub use merge::{
+    Cut, FinalProof, FinalStatement, KeyRanges, MAX_RANGE_COUNT, MergeSecret, MergeStatement,
+    estimate_final_cost, exceeds_row_count, prove_final, verify_final,
+};
 pub use piece::{
     InputData, InputId, PieceProof, PieceSecret, PieceStatement, Rollup, VerifiedPiece,
     check_secret, prove_piece, verify_piece,

@@ -1,6 +1,6 @@
 //! The decomposition of a plan into partial results that pieces compute and the final step merges.
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tallyhouse_plan::{
     Aggregate, AggregateFunction, AggregatePolicy, Expr, QueryPlan, StepFunction, TableBounds,
 };
@@ -33,7 +33,7 @@ pub struct QueryCircuit {
 }
 
 /// The tables that every piece of a query outputs: one of sums and extremes, then the histograms.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Partials {
     pub group_key_count: usize,
     pub sum_count: usize,
@@ -42,7 +42,7 @@ pub(crate) struct Partials {
 }
 
 /// The values of an argument on the rows that one of the sums counts.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Sample {
     /// An index into [`QueryCircuit::keys`].
     pub argument: usize,
@@ -158,6 +158,11 @@ impl QueryCircuit {
 
     pub fn plan(&self) -> &QueryPlan {
         &self.plan
+    }
+
+    /// Returns whether the shape of every proof must depend on public data only.
+    pub fn has_fixed_classes(&self) -> bool {
+        self.has_fixed_classes
     }
 
     /// Returns, in increasing order, every vector that a piece of this query may read.

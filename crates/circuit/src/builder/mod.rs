@@ -14,7 +14,7 @@ use std::{
     sync::Arc,
 };
 
-pub(crate) use circuit::{Circuit, CircuitProof, FormatVersion};
+pub(crate) use circuit::{Circuit, CircuitProof};
 pub(crate) use evaluation::{Evaluator, Lane, copy_runs, split_tasks};
 use rayon::prelude::*;
 use tallyhouse_plan::Interval;
@@ -71,6 +71,18 @@ pub(crate) struct TableRef<'a> {
     pub row_bits: u32,
 }
 
+/// Classes grow fourfold from a quarter of a page to 16 pages, and twofold from there.
+fn get_class_capacity(geometry: Geometry, class: u8) -> usize {
+    let bits = u32::from(geometry.page_bits) - 2 + u32::from(class) + u32::from(class.min(3));
+    1 << bits.min(usize::BITS - 2)
+}
+
+/// Returns the capacity of the lowest class that holds `group_count` groups.
+pub(crate) fn find_class_capacity(geometry: Geometry, group_count: usize) -> usize {
+    let mut capacities = (0..u8::MAX).map(|class| get_class_capacity(geometry, class));
+    (capacities.find(|capacity| *capacity >= group_count)).unwrap_or(usize::MAX)
+}
+
 impl<'a> Builder<'a> {
     pub fn new(geometry: Geometry, role: Role<'a>) -> Self {
         Self {
@@ -114,18 +126,14 @@ impl<'a> Builder<'a> {
 
     /// Returns the capacity of the smallest class.
     pub fn get_least_capacity(&self) -> usize {
-        1 << (self.geometry.page_bits - 2)
+        get_class_capacity(self.geometry, 0)
     }
 
     /// Returns a public capacity of at most `max_count.next_power_of_two()` rows that holds
     /// `get_count()`. The proof reveals its class, unless `max_count` fits the smallest one.
     pub fn choose_capacity(&self, max_count: usize, get_count: impl FnOnce() -> usize) -> usize {
-        // Classes grow fourfold up to 16 pages, and twofold from there.
-        let get_capacity = |class: u8| {
-            let bits = self.get_least_capacity().ilog2() + u32::from(class);
-            let bits = (bits + u32::from(class.min(3))).min(usize::BITS - 2);
-            max_count.min(1 << bits).next_power_of_two()
-        };
+        let get_capacity =
+            |class| (max_count.min(get_class_capacity(self.geometry, class))).next_power_of_two();
         if max_count <= get_capacity(0) {
             return get_capacity(0);
         }
@@ -155,6 +163,10 @@ impl<'a> Builder<'a> {
     /// depends on public data alone.
     pub fn set_fixed_classes(&self, is_fixed: bool) {
         self.state.borrow_mut().has_fixed_classes = is_fixed;
+    }
+
+    pub fn has_fixed_classes(&self) -> bool {
+        self.state.borrow().has_fixed_classes
     }
 
     fn exchange_class(&self, typical_class: u8, get_class: impl FnOnce() -> u8) -> u8 {

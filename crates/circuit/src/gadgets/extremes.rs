@@ -2,7 +2,7 @@
 
 use std::cell::LazyCell;
 
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{I256, IntVector};
 
@@ -12,7 +12,7 @@ use crate::{
     interval::IntervalExt,
 };
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Direction {
     Min,
     Max,

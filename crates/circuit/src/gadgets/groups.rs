@@ -2,6 +2,7 @@
 
 use std::cell::OnceCell;
 
+use serde::{Deserialize, Serialize};
 use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{I256, IntVector};
 
@@ -13,7 +14,7 @@ use super::{
 };
 use crate::{
     builder::{Builder, TableRef, Wire},
-    interval::{IntervalExt, add_bounds, unite_bounds},
+    interval::{IntervalExt, add_bounds, interval_list, unite_bounds},
     packing::Packing,
 };
 
@@ -30,15 +31,17 @@ pub(crate) struct Rows<'a> {
 }
 
 /// What is publicly known about a set of groups.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct GroupShape {
+    #[serde(with = "interval_list")]
     pub key_bounds: Vec<Interval>,
     /// Each contains the sum over any subset of the rows.
+    #[serde(with = "interval_list")]
     pub sum_bounds: Vec<Interval>,
     pub max_group_count: usize,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum GroupLayout {
     /// The row index is the packed key, so keys are distinct and sorted by construction.
     Dense,
@@ -51,7 +54,7 @@ pub(crate) enum GroupLayout {
 pub(crate) struct GroupTable<'a> {
     pub rows: Rows<'a>,
     /// 0 on the rows that hold no group and may repeat a key.
-    is_active: Wire<'a>,
+    pub is_active: Wire<'a>,
 }
 
 /// The groups of some source rows, before they are committed to.
@@ -167,6 +170,14 @@ impl<'a, 's> Grouping<'a, 's> {
             self.commit_layout(layout, true),
             layout == GroupLayout::Dense,
         )
+    }
+
+    /// As [`Self::commit_sorted_groups`], in a table whose keys are committed.
+    pub fn commit_sparse_sorted_groups(&self) -> GroupTable<'a> {
+        let max_count = self.shape.max_group_count;
+        let capacity = (self.builder).choose_capacity(max_count, || self.count_groups());
+        let groups = self.commit_layout(GroupLayout::Sparse { capacity }, true);
+        self.connect_sources(groups, false)
     }
 
     /// Commits to the sums of the first `row_count` groups, whose keys are public columns.

@@ -14,5 +14,5 @@ pub(crate) use aggregation::RowLocator;
 pub(crate) use extremes::{Direction, ExtremeSource, prove_extreme};
 pub(crate) use functions::pack_wires;
 pub(crate) use groups::{GroupLayout, GroupShape, GroupTable, Grouping, Rows};
-pub(crate) use order::RankSelector;
+pub(crate) use order::{RankSelector, assert_increasing};
 pub(crate) use slots::{SlotMap, select_rows};

@@ -17,7 +17,7 @@ use crate::{
 /// Keys are not range-checked, so a dishonest prover may insert keys outside `bounds`. Each step
 /// still raises the first word that changes by a small positive amount, and the steps cannot add up
 /// to the field's order. Hence no key repeats, and keys within `bounds` appear in their true order.
-pub(super) fn assert_increasing<'a>(bounds: &[Interval], keys: &[Wire<'a>], is_active: Wire<'a>) {
+pub(crate) fn assert_increasing<'a>(bounds: &[Interval], keys: &[Wire<'a>], is_active: Wire<'a>) {
     let table = is_active.table;
     let is_next_active = is_active.read_next_row();
     is_active.assert_boolean();

@@ -3,17 +3,17 @@
 use tallyhouse_plan::{AggregateFunction, Fraction, Interval};
 use tallyhouse_primitives::I256;
 
-use super::inputs::MergedInput;
 use crate::{
     builder::Wire,
-    gadgets::{ExtremeSource, GroupTable, Grouping, RankSelector, Rows, prove_extreme},
+    gadgets::{GroupTable, Grouping, RankSelector, Rows},
+    partial::TableSources,
     query::{AggregateParts, Partials},
 };
 
 /// Derives aggregates from the exact sums of distinct, sorted groups.
 pub(super) struct Aggregator<'a, 's> {
     groups: &'s GroupTable<'a>,
-    totals: &'s MergedInput<'a>,
+    totals: &'s TableSources<'a>,
     extremes: Vec<Wire<'a>>,
     histograms: Vec<Histogram<'a>>,
 }
@@ -29,26 +29,12 @@ impl<'a, 's> Aggregator<'a, 's> {
     pub fn new(
         partials: &Partials,
         groups: &'s GroupTable<'a>,
-        totals: &'s MergedInput<'a>,
-        histograms: &[MergedInput<'a>],
+        totals: &'s TableSources<'a>,
+        histograms: &[TableSources<'a>],
     ) -> Self {
-        let group_keys = partials.list_group_keys();
-        let extremes = partials
-            .extremes
-            .iter()
-            .enumerate()
-            .map(|(index, (direction, sample))| {
-                let to_source = |(rows, extremes): &(Rows<'a>, Vec<Wire<'a>>)| ExtremeSource {
-                    rows: rows.select_columns(&group_keys, &[sample.count]),
-                    value: extremes[index],
-                    is_exact: None,
-                };
-                let sources = Vec::from_iter(totals.sources.iter().map(to_source));
-                let target = groups.rows.select_columns(&group_keys, &[sample.count]);
-                let bounds = totals.extreme_bounds[index];
-                prove_extreme(*direction, &sources, &target, &totals.shape, bounds)
-            });
-        let merge_histogram = |input: &MergedInput<'a>| {
+        let extremes = (partials.extremes.iter().enumerate())
+            .map(|(index, x)| totals.prove_extreme(partials, index, &[x.1.count], &groups.rows));
+        let merge_histogram = |input: &TableSources<'a>| {
             let (builder, sources) = (groups.rows.table.builder, input.list_rows());
             Histogram {
                 rows: (Grouping::new(builder, &sources, &input.shape).commit_sorted_groups()).rows,
@@ -61,6 +47,18 @@ impl<'a, 's> Aggregator<'a, 's> {
             totals,
             extremes: extremes.collect(),
             histograms: histograms.iter().map(merge_histogram).collect(),
+        }
+    }
+
+    /// Proves that each histogram has, in non-negative counts, exactly the contributing rows of the
+    /// groups. Whole pieces imply that, and the pages of a key range do not.
+    pub fn match_histogram_totals(&self, partials: &Partials) {
+        let groups = &self.groups.rows;
+        for (Histogram { rows, .. }, sample) in self.histograms.iter().zip(&partials.histograms) {
+            rows.sums[0].is_positive();
+            let bus = groups.table.builder.add_bus();
+            (rows.table).add_interaction(bus, &rows.keys[..groups.keys.len()], &rows.sums);
+            (groups.table).add_interaction(bus, &groups.keys, &[-groups.sums[sample.count]]);
         }
     }
 

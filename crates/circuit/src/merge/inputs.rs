@@ -1,59 +1,79 @@
-//! The outputs of pieces, as tables of the final step.
-
-use std::ops::Range;
+//! The outputs of pieces, as tables of a merge or a final step.
 
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::{Geometry, Level};
+use tallyhouse_primitives::Level;
 use tallyhouse_proof::{Column, UnitShape};
 
+use super::statement::{MergeStatement, Page, PageId, TableSlice};
 use crate::{
-    VerifiedPiece,
-    builder::{Builder, Wire},
+    builder::{Builder, TableRef, Wire},
     gadgets::{GroupLayout, GroupShape, Rows},
     interval::unite_bounds,
-    piece::outputs::OutputTable,
+    partial::{OutputTable, SourceRows, TableSources},
 };
 
 /// More sparse outputs than this share one table, at the price of padding each to whole pages.
 const MAX_SEPARATE_TABLES: usize = 16;
 
-/// One output table of one piece.
-pub(super) struct PieceTable<'p> {
-    table: &'p OutputTable,
-    /// The parts of each column, which are its pages.
-    columns: Vec<Range<usize>>,
+/// Declares the pages of a statement as inputs of a program.
+pub(super) struct PageReader<'a> {
+    pub builder: &'a Builder<'a>,
+    pages: Vec<Page>,
+    /// The part index of the first page.
+    first_part: usize,
 }
 
-/// The union of the same output table of all pieces.
-pub(super) struct MergedInput<'a> {
-    pub shape: GroupShape,
-    pub extreme_bounds: Vec<Interval>,
-    /// Rows, and their extremes.
-    pub sources: Vec<(Rows<'a>, Vec<Wire<'a>>)>,
-}
-
-/// Returns, for each output table, its instance in each piece that has outputs. Parts are numbered
-/// in the order of pieces, columns and pages.
-pub(super) fn list_piece_tables<'p>(pieces: &[&'p VerifiedPiece]) -> Vec<Vec<PieceTable<'p>>> {
-    let mut instances = Vec::new();
-    let mut part_count = 0;
-    for piece in pieces {
-        instances.resize_with(instances.len().max(piece.tables.len()), Vec::new);
-        let mut parts = piece.commitments.iter().map(|pages| {
-            part_count += pages.len();
-            part_count - pages.len()..part_count
-        });
-        for (table, instances) in piece.tables.iter().zip(&mut instances) {
-            let column_count = table.list_column_bounds().len();
-            let columns = parts.by_ref().take(column_count).collect();
-            instances.push(PieceTable { table, columns });
+impl<'a> PageReader<'a> {
+    pub fn new(builder: &'a Builder<'a>, statement: &MergeStatement, first_part: usize) -> Self {
+        Self {
+            builder,
+            pages: statement.list_pages(builder.geometry),
+            first_part,
         }
     }
-    instances
-}
 
-impl<'a> MergedInput<'a> {
-    pub fn new(builder: &'a Builder<'a>, instances: &[PieceTable]) -> Self {
+    /// Returns the concatenation of the pages with `ids`, each extended to a full page.
+    pub fn read_pages(
+        &self,
+        table: TableRef<'a>,
+        ids: impl IntoIterator<Item = PageId>,
+        bounds: Interval,
+    ) -> Wire<'a> {
+        let units = ids.into_iter().map(|id| {
+            let index = self.pages.partition_point(|page| page.id < id);
+            let (level, row_count) = (Level::Page, self.pages[index].row_count);
+            (UnitShape { level, row_count }, self.first_part + index)
+        });
+        table.read_column(Column::Committed(self.builder.add_input(units)), bounds)
+    }
+
+    /// Returns the sources of the totals and of each histogram, or none if no piece has outputs.
+    pub fn read_tables(&self, statement: &MergeStatement) -> Vec<TableSources<'a>> {
+        let mut slices = statement.list_slices(self.builder.geometry);
+        slices.sort_by_key(|slice| slice.partial);
+        let read_table = |instances: &[TableSlice]| {
+            let merged = merge_tables(&Vec::from_iter(instances));
+            let sources = match &statement.range {
+                Some(range) => range.read_slices(self, instances, &merged),
+                None => self.read_instances(instances),
+            };
+            let mut shape = merged.shape;
+            if statement.range.is_some() {
+                let row_count = sources.iter().map(|source| source.rows.row_count).sum();
+                shape.max_group_count = shape.max_group_count.min(row_count);
+            }
+            TableSources {
+                shape,
+                extreme_bounds: merged.extreme_bounds,
+                sources,
+            }
+        };
+        let tables = slices.chunk_by(|left, right| left.partial == right.partial);
+        tables.map(read_table).collect()
+    }
+
+    /// Reads all rows of the same output table of each piece.
+    fn read_instances(&self, instances: &[TableSlice]) -> Vec<SourceRows<'a>> {
         let has_many_instances = instances.len() > MAX_SEPARATE_TABLES;
         let shares_table =
             |left: &OutputTable, right: &OutputTable| match (left.layout, right.layout) {
@@ -64,7 +84,7 @@ impl<'a> MergedInput<'a> {
                 (GroupLayout::Sparse { .. }, GroupLayout::Sparse { .. }) => has_many_instances,
                 _ => false,
             };
-        let mut batches: Vec<Vec<&PieceTable>> = Vec::new();
+        let mut batches: Vec<Vec<&TableSlice>> = Vec::new();
         for instance in instances {
             match batches
                 .iter_mut()
@@ -74,80 +94,53 @@ impl<'a> MergedInput<'a> {
                 None => batches.push(vec![instance]),
             }
         }
-        let (shape, extreme_bounds) = merge_bounds(&Vec::from_iter(instances));
-        Self {
-            shape,
-            extreme_bounds,
-            sources: batches.iter().map(|x| read_batch(builder, x)).collect(),
-        }
+        batches.iter().map(|x| self.read_batch(x)).collect()
     }
 
-    pub fn list_rows(&self) -> Vec<Rows<'a>> {
-        self.sources.iter().map(|(rows, _)| rows.clone()).collect()
-    }
-}
-
-impl PieceTable<'_> {
-    fn list_pages(&self, geometry: Geometry, column: usize) -> Vec<(UnitShape, usize)> {
-        let pages = UnitShape::list_pages(geometry, self.table.count_rows());
-        pages
-            .into_iter()
-            .zip(self.columns[column].clone())
-            .collect()
-    }
-}
-
-fn merge_bounds(instances: &[&PieceTable]) -> (GroupShape, Vec<Interval>) {
-    let shape = GroupShape::merge(instances.iter().map(|x| &x.table.shape));
-    let extreme_bounds = instances.iter().map(|x| x.table.extreme_bounds.clone());
-    (shape, unite_bounds(extreme_bounds))
-}
-
-/// Reads compatible instances as one table. Dense sums are added cell by cell, which costs no
-/// rows. Everything else is concatenated.
-fn read_batch<'a>(builder: &'a Builder<'a>, batch: &[&PieceTable]) -> (Rows<'a>, Vec<Wire<'a>>) {
-    let geometry = builder.geometry;
-    let (shape, extreme_bounds) = merge_bounds(batch);
-    let merged = OutputTable {
-        shape,
-        extreme_bounds,
-        layout: batch[0].table.layout,
-    };
-    let is_dense = merged.layout == GroupLayout::Dense;
-    let is_additive = is_dense && merged.extreme_bounds.is_empty();
-    let summands = Vec::from_iter(batch.chunks(if is_additive { 1 } else { batch.len() }));
-    let page_rows = geometry.row_capacity(Level::Page);
-    let row_count = (summands[0].iter()).fold(0usize, |end, instance| {
-        end.next_multiple_of(page_rows) + instance.table.count_rows()
-    });
-    let table = builder.add_table("piece outputs", row_count);
-    let read_column = |(column, bounds): (usize, Interval)| {
-        let add_summand = |sum: Wire<'a>, instances: &&[&PieceTable]| {
-            let pages = instances
-                .iter()
-                .flat_map(|x| x.list_pages(geometry, column));
-            sum + table.read_column(Column::Committed(builder.add_input(pages)), bounds)
+    /// Reads compatible instances as one table. Dense sums are added cell by cell, which costs no
+    /// rows. Everything else is concatenated.
+    fn read_batch(&self, batch: &[&TableSlice]) -> SourceRows<'a> {
+        let merged = merge_tables(batch);
+        let is_dense = merged.layout == GroupLayout::Dense;
+        let is_additive = is_dense && merged.extreme_bounds.is_empty();
+        let summands = Vec::from_iter(batch.chunks(if is_additive { 1 } else { batch.len() }));
+        let page_rows = self.builder.geometry.row_capacity(Level::Page);
+        let row_count = (summands[0].iter()).fold(0usize, |end, instance| {
+            end.next_multiple_of(page_rows) + instance.table.count_rows()
+        });
+        let table = self.builder.add_table("piece outputs", row_count);
+        let read_column = |(column, bounds): (usize, Interval)| {
+            let add_summand = |sum: Wire<'a>, instances: &&[&TableSlice]| {
+                let ids = instances.iter().flat_map(|instance| {
+                    (instance.pages.clone()).map(move |page| instance.get_page_id(column, page))
+                });
+                sum + self.read_pages(table, ids, bounds)
+            };
+            (summands.iter().fold(table.add_constant(0), add_summand)).with_bounds(bounds)
         };
-        (summands.iter().fold(table.add_constant(0), add_summand)).with_bounds(bounds)
-    };
-    let column_bounds = merged.list_column_bounds().into_iter();
-    let mut columns = column_bounds.enumerate().map(read_column);
-    let keys = match is_dense {
-        true => merged.shape.read_dense_keys(table),
-        false => columns
-            .by_ref()
-            .take(merged.shape.key_bounds.len())
-            .collect(),
-    };
-    let rows = Rows {
-        table,
-        row_count,
-        keys,
-        sums: columns
-            .by_ref()
-            .take(merged.shape.sum_bounds.len())
-            .collect(),
-        has_unproved_sums: !is_dense,
-    };
-    (rows, columns.collect())
+        let column_bounds = merged.list_column_bounds().into_iter();
+        let mut columns = column_bounds.enumerate().map(read_column);
+        let keys = match is_dense {
+            true => merged.shape.read_dense_keys(table),
+            false => columns.by_ref().take(merged.count_key_columns()).collect(),
+        };
+        let rows = Rows {
+            table,
+            row_count,
+            keys,
+            sums: (columns.by_ref().take(merged.shape.sum_bounds.len())).collect(),
+            has_unproved_sums: !is_dense,
+        };
+        let extremes = columns.map(|value| (value, None)).collect();
+        SourceRows { rows, extremes }
+    }
+}
+
+/// Returns the bounds of the union of `instances`, with the layout of the first.
+fn merge_tables(instances: &[&TableSlice]) -> OutputTable {
+    OutputTable {
+        shape: GroupShape::merge(instances.iter().map(|x| &x.table.shape)),
+        extreme_bounds: unite_bounds(instances.iter().map(|x| x.table.extreme_bounds.clone())),
+        ..*instances[0].table
+    }
 }

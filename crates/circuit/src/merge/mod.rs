@@ -1,64 +1,206 @@
-//! The final step: a proof that a result follows from the outputs of pieces.
+//! The proofs over the outputs of pieces: merges, which output hidden tables as a piece does, and
+//! final steps, which reveal a result.
 
 mod aggregates;
 mod inputs;
+mod ranges;
 pub(crate) mod reveal;
+pub(crate) mod splitting;
+mod statement;
 
+use std::sync::Arc;
+
+pub use ranges::{Cut, MAX_RANGE_COUNT};
 use serde::{Deserialize, Serialize};
+pub use splitting::{KeyRanges, exceeds_row_count};
+pub use statement::{MergeSecret, MergeStatement};
 use tallyhouse_commit::{BatchVerifier, Commitment, ProverKey};
-use tallyhouse_plan::QueryResult;
-use tallyhouse_primitives::{Geometry, IntSlice, IntVector, Level};
-use tallyhouse_proof::{CommittedPage, InputUnit};
+use tallyhouse_plan::{QueryResult, Suppression};
+use tallyhouse_primitives::IntVector;
 
-use self::reveal::build_final;
+use self::{inputs::PageReader, reveal::build_final};
 use crate::{
-    CircuitError, Cost, PieceSecret, QueryCircuit, VerifiedPiece,
+    CircuitError, Cost, InputData, PieceProof, PieceSecret, PieceStatement, QueryCircuit,
+    VerifiedPiece,
     builder::{Builder, CircuitProof, Role},
     cost::estimate_cost,
+    partial::{OutputTable, commit_outputs},
 };
 
-/// A zero-knowledge proof that a [`QueryResult`] is the merge of some pieces.
+/// The transcript also absorbs the program and the commitments, which determine a merge's outputs.
+const MERGE_CONTEXT: &[u8] = b"tallyhouse/circuit/merge/v2";
+
+/// A zero-knowledge proof of a [`FinalStatement`].
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FinalProof(pub(crate) CircuitProof);
 
-/// Merges `pieces` and proves the result, on the current rayon pool. The proof is valid only for
-/// `context` and this order of pieces.
-///
-/// A secret that fails [`check_secret`](crate::check_secret) yields an error or an invalid proof.
+/// What a final step proves: that a [`QueryResult`] is that of `query` over the rows behind
+/// `merged` and those of `scan`.
+#[derive(Clone, Copy)]
+pub struct FinalStatement<'a> {
+    pub query: &'a QueryCircuit,
+    /// The proof is valid for these bytes only.
+    pub context: &'a [u8],
+    pub merged: &'a MergeStatement,
+    /// Units that the step reads itself, which saves the outputs and the opening of a piece.
+    pub scan: Option<&'a PieceStatement>,
+}
+
+impl MergeStatement {
+    /// Proves the merge into hidden tables, on the current rayon pool.
+    ///
+    /// A secret that fails [`check_secret`](crate::check_secret) yields an error or an invalid proof.
+    pub fn prove_outputs(
+        &self,
+        key: &ProverKey,
+        query: &QueryCircuit,
+        secret: &MergeSecret,
+    ) -> Result<(PieceProof, PieceSecret), CircuitError> {
+        let (pages, units) = secret.open_pages(query, self)?;
+        let parts = Vec::from_iter(pages.iter().map(IntVector::as_slice));
+        let builder = Builder::new(query.geometry, Role::Prover { parts: &parts });
+        self.build_outputs(&builder, query)?;
+        let circuit = builder.finish();
+        let (proof, outputs) = circuit.prove(key, MERGE_CONTEXT, &parts, &units)?;
+        Ok((PieceProof(proof), PieceSecret::new(&circuit, outputs)))
+    }
+
+    /// Checks the field equations of `proof`, and adds its curve equations to `batch`. The result
+    /// stands for the units of all pieces of the statement.
+    ///
+    /// # Soundness
+    ///
+    /// The result means nothing until [`BatchVerifier::verify`] succeeds.
+    pub fn verify_outputs(
+        &self,
+        query: &QueryCircuit,
+        proof: &PieceProof,
+        batch: &mut BatchVerifier,
+    ) -> Result<VerifiedPiece, CircuitError> {
+        let builder = Builder::new(query.geometry, proof.0.get_verifier_role());
+        let tables = self.build_outputs(&builder, query)?;
+        let inputs = Vec::from_iter(self.iter_commitments(query));
+        Ok(VerifiedPiece {
+            partials: query.partials.clone(),
+            tables,
+            commitments: (builder.finish()).verify(batch, MERGE_CONTEXT, &inputs, &proof.0)?,
+        })
+    }
+
+    /// Estimates the cost of [`Self::prove_outputs`].
+    pub fn estimate_cost(&self, query: &QueryCircuit) -> Result<Cost, CircuitError> {
+        estimate_cost(query.geometry, |builder| {
+            self.build_outputs(builder, query).map(drop)
+        })
+    }
+
+    pub(crate) fn build_outputs<'a>(
+        &self,
+        builder: &'a Builder<'a>,
+        query: &QueryCircuit,
+    ) -> Result<Vec<OutputTable>, CircuitError> {
+        self.check_shape(query)?;
+        if self.range.is_some() {
+            return Err(CircuitError::MalformedProof("a merge has a key range"));
+        }
+        builder.set_fixed_classes(query.has_fixed_classes);
+        let inputs = PageReader::new(builder, self, 0).read_tables(self);
+        Ok(commit_outputs(builder, &query.partials, &inputs))
+    }
+
+    fn iter_commitments(&self, query: &QueryCircuit) -> impl Iterator<Item = Commitment> {
+        (self.list_pages(query.geometry).into_iter()).map(|page| page.commitment)
+    }
+}
+
+impl FinalStatement<'_> {
+    /// Computes and proves the result, on the current rayon pool. `scan_inputs` follows
+    /// [`PieceStatement::list_inputs`].
+    ///
+    /// A secret that fails [`check_secret`](crate::check_secret) yields an error or an invalid proof.
+    pub fn prove_result(
+        self,
+        key: &ProverKey,
+        secret: &MergeSecret,
+        scan_inputs: &[InputData],
+    ) -> Result<(QueryResult, FinalProof), CircuitError> {
+        let (pages, page_units) = secret.open_pages(self.query, self.merged)?;
+        let (vectors, mut units) = match self.scan {
+            Some(scan) => scan.open_inputs(scan_inputs)?,
+            None => Default::default(),
+        };
+        units.extend(page_units);
+        let mut parts = Vec::from_iter(vectors.iter().map(|vector| vector.as_slice()));
+        parts.extend(pages.iter().map(IntVector::as_slice));
+        let builder = Builder::new(self.query.geometry, Role::Prover { parts: &parts });
+        let result = build_final(&builder, self, None)?;
+        let (proof, _) = (builder.finish()).prove(key, &self.bind_context(), &parts, &units)?;
+        Ok((result, FinalProof(proof)))
+    }
+
+    /// Checks the field equations of `proof`, and adds its curve equations to `batch`.
+    ///
+    /// # Soundness
+    ///
+    /// `result` is proved only once [`BatchVerifier::verify`] succeeds. The scan and the statement
+    /// of each piece must have the digest of one that `query` built, and those statements must
+    /// cover each unit that can pass the filter exactly once.
+    pub fn verify_result(
+        self,
+        result: &QueryResult,
+        proof: &FinalProof,
+        batch: &mut BatchVerifier,
+    ) -> Result<(), CircuitError> {
+        let builder = Builder::new(self.query.geometry, proof.0.get_verifier_role());
+        build_final(&builder, self, Some(result))?;
+        let mut commitments = self.scan.map_or(Vec::new(), |x| x.commitments.clone());
+        commitments.extend(self.merged.iter_commitments(self.query));
+        (builder.finish()).verify(batch, &self.bind_context(), &commitments, &proof.0)?;
+        Ok(())
+    }
+
+    /// Estimates the cost of [`Self::prove_result`].
+    pub fn estimate_cost(self) -> Result<Cost, CircuitError> {
+        // Under suppression the table of groups is sized by capacity class, not by the result.
+        let mut query = self.query.clone();
+        query.plan.suppression.get_or_insert(Suppression {
+            min_group_size: 1,
+            contributors: None,
+        });
+        let statement = FinalStatement {
+            query: &query,
+            ..self
+        };
+        estimate_cost(query.geometry, |builder| {
+            build_final(builder, statement, Some(&QueryResult::default())).map(drop)
+        })
+    }
+
+    fn bind_context(self) -> Vec<u8> {
+        [&self.query.plan_digest.0, self.context].concat()
+    }
+}
+
+/// Calls [`FinalStatement::prove_result`] for whole `pieces` and no scan.
 pub fn prove_final(
     key: &ProverKey,
     query: &QueryCircuit,
     context: &[u8],
     pieces: &[(&VerifiedPiece, &PieceSecret)],
 ) -> Result<(QueryResult, FinalProof), CircuitError> {
-    let (mut columns, mut units) = (Vec::new(), Vec::new());
-    for (piece, secret) in pieces {
-        columns.extend(secret.decode_columns(piece)?);
-        let blinders = secret.columns.iter().flat_map(|column| &column.blinders);
-        let pages = piece.commitments.iter().flatten().zip(blinders);
-        units.extend(pages.map(|(&commitment, &blinder)| {
-            InputUnit::from(CommittedPage {
-                commitment,
-                blinder,
-            })
-        }));
-    }
-    let parts = split_pages(query.geometry, &columns);
-    let builder = Builder::new(query.geometry, Role::Prover { parts: &parts });
-    let pieces = Vec::from_iter(pieces.iter().map(|(piece, _)| *piece));
-    let result = build_final(&builder, query, &pieces, None)?;
-    let (proof, _) =
-        (builder.finish()).prove(key, &bind_context(query, context), &parts, &units)?;
-    Ok((result, FinalProof(proof)))
+    let (pieces, secrets): (_, Vec<_>) =
+        (pieces.iter().map(|x| (Arc::new(x.0.clone()), x.1))).unzip();
+    let merged = &MergeStatement::new(pieces);
+    let statement = FinalStatement {
+        query,
+        context,
+        merged,
+        scan: None,
+    };
+    statement.prove_result(key, &merged.select_secret(query.geometry, &secrets)?, &[])
 }
 
-/// Checks the field equations of `proof`, and adds its curve equations to `batch`.
-///
-/// # Soundness
-///
-/// `result` is proved only once [`BatchVerifier::verify`] succeeds. Each piece must have been
-/// verified for a statement with the digest of one that `query` built, and those statements must
-/// cover each unit that can pass the filter exactly once.
+/// Calls [`FinalStatement::verify_result`] for whole `pieces` and no scan.
 pub fn verify_final(
     query: &QueryCircuit,
     context: &[u8],
@@ -67,12 +209,13 @@ pub fn verify_final(
     proof: &FinalProof,
     batch: &mut BatchVerifier,
 ) -> Result<(), CircuitError> {
-    let builder = Builder::new(query.geometry, proof.0.get_verifier_role());
-    build_final(&builder, query, pieces, Some(result))?;
-    let commitments: Vec<Commitment> = pieces.iter().flat_map(|x| x.commitments.concat()).collect();
-    let context = bind_context(query, context);
-    (builder.finish()).verify(batch, &context, &commitments, &proof.0)?;
-    Ok(())
+    let statement = FinalStatement {
+        query,
+        context,
+        merged: &MergeStatement::new(pieces.iter().map(|x| Arc::new((*x).clone())).collect()),
+        scan: None,
+    };
+    statement.verify_result(result, proof, batch)
 }
 
 /// Estimates the cost of [`prove_final`].
@@ -80,29 +223,11 @@ pub fn estimate_final_cost(
     query: &QueryCircuit,
     pieces: &[&VerifiedPiece],
 ) -> Result<Cost, CircuitError> {
-    // Under suppression the table of groups is sized by capacity class, not by the result.
-    let mut query = query.clone();
-    query
-        .plan
-        .suppression
-        .get_or_insert(tallyhouse_plan::Suppression {
-            min_group_size: 1,
-            contributors: None,
-        });
-    estimate_cost(query.geometry, |builder| {
-        build_final(builder, &query, pieces, Some(&QueryResult::default())).map(drop)
-    })
-}
-
-pub(crate) fn split_pages(geometry: Geometry, columns: &[IntVector]) -> Vec<IntSlice<'_>> {
-    let page_rows = geometry.row_capacity(Level::Page);
-    let pages = columns.iter().flat_map(|column| {
-        let starts = (0..column.len()).step_by(page_rows);
-        starts.map(move |start| column.as_slice().slice(start..start + page_rows))
-    });
-    pages.collect()
-}
-
-fn bind_context(query: &QueryCircuit, context: &[u8]) -> Vec<u8> {
-    [&query.plan_digest.0, context].concat()
+    let statement = FinalStatement {
+        query,
+        context: &[],
+        merged: &MergeStatement::new(pieces.iter().map(|x| Arc::new((*x).clone())).collect()),
+        scan: None,
+    };
+    statement.estimate_cost()
 }

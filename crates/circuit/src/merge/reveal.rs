@@ -5,15 +5,13 @@ use tallyhouse_plan::{
 };
 use tallyhouse_primitives::{I256, IntVector};
 
-use super::{
-    aggregates::Aggregator,
-    inputs::{MergedInput, list_piece_tables},
-};
+use super::{FinalStatement, aggregates::Aggregator, inputs::PageReader};
 use crate::{
-    CircuitError, QueryCircuit, VerifiedPiece,
+    CircuitError,
     builder::{Builder, TableRef, Wire},
     gadgets::{GroupLayout, GroupShape, Grouping, Rows},
     interval::IntervalExt,
+    piece::outputs::read_scans,
 };
 
 /// Revealed values stay below 2^250, so distinct integers are distinct field elements.
@@ -30,16 +28,30 @@ struct Disclosure<'a> {
 /// Adds the final step. The verifier passes the result as `claim`; the prover receives it.
 pub(crate) fn build_final<'a>(
     builder: &'a Builder<'a>,
-    query: &QueryCircuit,
-    pieces: &[&VerifiedPiece],
+    statement: FinalStatement,
     claim: Option<&QueryResult>,
 ) -> Result<QueryResult, CircuitError> {
-    if let Some(index) = pieces.iter().position(|x| x.partials != query.partials) {
-        return Err(CircuitError::ForeignPiece { index });
+    let FinalStatement {
+        query,
+        merged,
+        scan,
+        ..
+    } = statement;
+    merged.check_shape(query)?;
+    if scan.is_some_and(|scan| merged.range.is_some() || scan.partials != query.partials) {
+        return Err(CircuitError::MalformedProof(
+            "its scan belongs to another query, or to a key range",
+        ));
     }
     builder.set_fixed_classes(query.has_fixed_classes);
-    let instances = list_piece_tables(pieces);
-    let inputs = Vec::from_iter(instances.iter().map(|x| MergedInput::new(builder, x)));
+    let mut inputs = scan.map_or(Vec::new(), |scan| read_scans(builder, scan));
+    let reader = PageReader::new(builder, merged, scan.map_or(0, |x| x.list_inputs().len()));
+    for (index, tables) in reader.read_tables(merged).into_iter().enumerate() {
+        match inputs.get_mut(index) {
+            Some(input) => input.extend_sources(tables),
+            None => inputs.push(tables),
+        }
+    }
     let Some((totals, histograms)) = inputs.split_first() else {
         return match claim.is_none_or(|result| *result == QueryResult::default()) {
             true => Ok(QueryResult::default()),
@@ -52,7 +64,14 @@ pub(crate) fn build_final<'a>(
     let sources = totals.list_rows();
     let grouping = Grouping::new(builder, &sources, shape);
     let (groups, is_listed) = match (plan.suppression, claim) {
-        (Some(_), _) => (grouping.commit_sorted_groups(), None),
+        (Some(_), _) => match &merged.range {
+            Some(range) => {
+                let groups = grouping.commit_sparse_sorted_groups();
+                range.bound_hidden_keys(&reader, &groups, &shape.key_bounds);
+                (groups, None)
+            }
+            None => (grouping.commit_sorted_groups(), None),
+        },
         (None, _) => {
             let (row_count, keys) = match claim {
                 Some(result) => (result.rows.len(), list_key_columns(plan, result)),
@@ -64,6 +83,9 @@ pub(crate) fn build_final<'a>(
         }
     };
     let mut aggregator = Aggregator::new(&query.partials, &groups, totals, histograms);
+    if merged.range.is_some() {
+        aggregator.match_histogram_totals(&query.partials);
+    }
     let (table, sums) = (groups.rows.table, &groups.rows.sums);
     let is_shown = match (is_listed, plan.suppression) {
         (Some(is_listed), _) => {

@@ -12,7 +12,7 @@ use tallyhouse_primitives::{I256, IntVector};
 use super::{code_search::CodeSearch, scan::ScanRows};
 use crate::{
     builder::{Builder, Wire},
-    gadgets::{Direction, ExtremeSource, GroupShape, Grouping, Rows},
+    gadgets::{Direction, GroupShape, Grouping, Rows},
     query::Partials,
 };
 
@@ -162,14 +162,9 @@ fn bound_value<'a>(
 }
 
 impl<'a> CoarseCells<'a> {
-    /// Returns the bounds of the extreme with index `extreme`. `rows` are the cells with the
-    /// columns that it reads.
-    pub fn build_source(&self, rows: Rows<'a>, extreme: usize) -> ExtremeSource<'a> {
+    /// Returns each cell's bound on the extreme with index `extreme`, and whether it is exact.
+    pub fn get_extreme(&self, extreme: usize) -> (Wire<'a>, Option<Wire<'a>>) {
         let keys = &self.rows.keys[self.group_key_count + 2 * extreme..];
-        ExtremeSource {
-            rows,
-            value: keys[0],
-            is_exact: Some(keys[1]),
-        }
+        (keys[0], Some(keys[1]))
     }
 }

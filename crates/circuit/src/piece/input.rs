@@ -14,7 +14,7 @@ pub struct InputData<'a> {
 }
 
 /// All rows of a unit.
-pub(super) enum UnitRows<'a> {
+pub(crate) enum UnitRows<'a> {
     Borrowed(IntSlice<'a>),
     Owned(IntVector),
 }

@@ -12,6 +12,8 @@ pub(crate) mod secret;
 mod staging;
 mod statement;
 
+use std::ops::Range;
+
 pub use input::InputData;
 use rayon::prelude::*;
 pub use rollup::Rollup;
@@ -21,25 +23,66 @@ pub use statement::{InputId, PieceStatement};
 use tallyhouse_commit::{BatchVerifier, Commitment, ProverKey};
 use tallyhouse_proof::{InputUnit, check_length};
 
-use self::outputs::{OutputTable, build_outputs};
+use self::{input::UnitRows, outputs::build_outputs};
 use crate::{
     CircuitError,
     builder::{Builder, CircuitProof, Role},
+    partial::OutputTable,
     query::Partials,
 };
 
-/// A zero-knowledge proof of a [`PieceStatement`]. It contains the commitments to the outputs.
+/// A zero-knowledge proof of a [`PieceStatement`] or a merge. It contains the commitments to the
+/// outputs.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PieceProof(pub(crate) CircuitProof);
 
-/// The committed outputs of a piece whose proof was accepted.
-#[derive(Debug, Clone, PartialEq, Eq)]
+/// The committed outputs of a piece or a merge whose proof was accepted. A decoded value is only a
+/// description for a prover, and proves nothing.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VerifiedPiece {
     pub(crate) partials: Partials,
     /// Empty if the statement shows that no row passes the filter.
     pub(crate) tables: Vec<OutputTable>,
     /// The pages of each column of each table.
     pub(crate) commitments: Vec<Vec<Commitment>>,
+}
+
+impl VerifiedPiece {
+    /// Returns the number of committed values.
+    pub fn count_cells(&self) -> usize {
+        (self
+            .tables
+            .iter()
+            .map(|x| x.count_rows() * x.count_columns()))
+        .sum()
+    }
+
+    /// Returns each table with the indexes of its columns.
+    pub(crate) fn iter_tables(&self) -> impl Iterator<Item = (&OutputTable, Range<usize>)> {
+        self.tables.iter().scan(0, |end, table| {
+            let start = std::mem::replace(end, *end + table.count_columns());
+            Some((table, start..*end))
+        })
+    }
+}
+
+impl PieceStatement {
+    /// Returns the rows and the opening hint of each input.
+    pub(crate) fn open_inputs<'a>(
+        &self,
+        inputs: &[InputData<'a>],
+    ) -> Result<(Vec<UnitRows<'a>>, Vec<InputUnit>), CircuitError> {
+        check_length("inputs", self.list_inputs().len(), inputs.len())?;
+        let vectors = (inputs.par_iter().zip(&self.row_counts))
+            .map(|(input, row_count)| input.join_runs(*row_count))
+            .collect::<Result<Vec<_>, _>>()?;
+        let to_unit = |(input, commitment): (&InputData, &Commitment)| InputUnit {
+            commitment: *commitment,
+            hint: input.hint.clone(),
+        };
+        let units = inputs.iter().zip(&self.commitments).map(to_unit);
+        Ok((vectors, units.collect()))
+    }
 }
 
 /// Proves `statement` on the current rayon pool. `inputs` follows [`PieceStatement::list_inputs`].
@@ -50,21 +93,13 @@ pub fn prove_piece(
     statement: &PieceStatement,
     inputs: &[InputData],
 ) -> Result<(PieceProof, PieceSecret), CircuitError> {
-    check_length("inputs", statement.list_inputs().len(), inputs.len())?;
-    let vectors = (inputs.par_iter().zip(&statement.row_counts))
-        .map(|(input, row_count)| input.join_runs(*row_count))
-        .collect::<Result<Vec<_>, _>>()?;
+    let (vectors, units) = statement.open_inputs(inputs)?;
     let parts = Vec::from_iter(vectors.iter().map(|vector| vector.as_slice()));
     let builder = Builder::new(statement.geometry, Role::Prover { parts: &parts });
     let circuit = tracing::trace_span!("witnesses").in_scope(|| {
         build_outputs(&builder, statement);
         builder.finish()
     });
-    let to_unit = |(input, commitment): (&InputData, &Commitment)| InputUnit {
-        commitment: *commitment,
-        hint: input.hint.clone(),
-    };
-    let units = Vec::from_iter(inputs.iter().zip(&statement.commitments).map(to_unit));
     let (proof, pages) = circuit.prove(key, &statement.digest().0, &parts, &units)?;
     Ok((PieceProof(proof), PieceSecret::new(&circuit, pages)))
 }

@@ -1,7 +1,5 @@
 //! The circuit of a piece: scans, an optional compaction, and the output tables.
 
-use tallyhouse_plan::Interval;
-
 use super::{
     PieceStatement,
     coarsening::{CoarseCells, can_coarsen, coarsen_rows},
@@ -9,8 +7,8 @@ use super::{
 };
 use crate::{
     builder::Builder,
-    gadgets::{ExtremeSource, GroupLayout, GroupShape, Grouping, Rows, prove_extreme},
-    interval::IntervalExt,
+    gadgets::{GroupShape, Grouping, Rows},
+    partial::{OutputTable, SourceRows, TableSources, commit_outputs},
     query::Partials,
 };
 
@@ -21,34 +19,24 @@ const COMPACTION_RATIO: usize = 16;
 /// The ratio at which exact cells cost less than the marks of coarse ones.
 const COMPACTION_RATIO_BEFORE_COARSENING: usize = 32;
 
-/// The public description of one output table. Its committed columns are the keys (unless it is
-/// dense), then the sums, then the extremes.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub(crate) struct OutputTable {
-    pub shape: GroupShape,
-    pub layout: GroupLayout,
-    pub extreme_bounds: Vec<Interval>,
-}
-
-impl OutputTable {
-    pub fn count_rows(&self) -> usize {
-        self.shape.count_rows(self.layout)
-    }
-
-    /// Returns the bounds of each committed column.
-    pub fn list_column_bounds(&self) -> Vec<Interval> {
-        let key_bounds =
-            (self.shape.key_bounds.iter()).filter(|_| self.layout != GroupLayout::Dense);
-        let bounds = (key_bounds.chain(&self.shape.sum_bounds)).chain(&self.extreme_bounds);
-        bounds.map(|bounds| bounds.include_zero()).collect()
-    }
-}
-
 /// Adds the piece. Returns its output tables, whose columns are the program's outputs in order.
 pub(crate) fn build_outputs<'a>(
     builder: &'a Builder<'a>,
     statement: &PieceStatement,
 ) -> Vec<OutputTable> {
+    commit_outputs(
+        builder,
+        &statement.partials,
+        &read_scans(builder, statement),
+    )
+}
+
+/// Adds the scans, whose parts come first. Returns the sources of the totals and of each histogram,
+/// or none if no row can pass the filter.
+pub(crate) fn read_scans<'a>(
+    builder: &'a Builder<'a>,
+    statement: &PieceStatement,
+) -> Vec<TableSources<'a>> {
     let PieceStatement {
         scans, partials, ..
     } = statement;
@@ -65,61 +53,32 @@ pub(crate) fn build_outputs<'a>(
     }
     let (sources, coarse_cells) = reduce_rows(builder, &scan_rows, &shape, partials);
 
-    let commit_output = |keys: &[usize], sums: &[usize], needs_bus: bool| {
-        let sources = Vec::from_iter(sources.iter().map(|x| x.select_columns(keys, sums)));
+    let select_table = |keys: &[usize], sums: &[usize]| {
         let scan_shapes = Vec::from_iter(scans.iter().map(|x| x.select_shape(keys, sums)));
-        let shape = GroupShape::merge(scan_shapes.iter());
-        let grouping = Grouping::new(builder, &sources, &shape);
-        let layout = grouping.choose_layout();
-        let rows = match needs_bus {
-            true => grouping.commit_groups(layout).rows,
-            false => grouping.commit_unproved_groups(layout).rows,
+        let select_source = |source: &Rows<'a>| SourceRows {
+            rows: source.select_columns(keys, sums),
+            extremes: Vec::new(),
         };
-        let committed_keys = rows.keys.iter().filter(|_| layout != GroupLayout::Dense);
-        committed_keys
-            .chain(&rows.sums)
-            .for_each(|x| x.mark_output());
-        let max_group_count = shape.max_group_count.min(rows.row_count);
-        let table = OutputTable {
-            shape: GroupShape {
-                max_group_count,
-                ..shape
-            },
-            layout,
+        TableSources {
+            shape: GroupShape::merge(scan_shapes.iter()),
             extreme_bounds: Vec::new(),
-        };
-        (table, rows)
+            sources: sources.iter().map(select_source).collect(),
+        }
     };
     let group_keys = partials.list_group_keys();
-    let all_sums = Vec::from_iter(0..partials.sum_count);
-    // The bus of an extreme over all rows can carry every sum, which saves one leaf a row.
-    let carrier = partials.extremes.iter().position(|x| x.1.count == 0);
-    let (mut totals, rows) = commit_output(&group_keys, &all_sums, carrier.is_none());
-    for (index, (direction, sample)) in partials.extremes.iter().enumerate() {
-        let sums = match carrier == Some(index) {
-            true => &all_sums[..],
-            false => &[sample.count],
-        };
-        let to_source = |source: &Rows<'a>| {
-            let rows = source.select_columns(&group_keys, sums);
-            match &coarse_cells {
-                Some(cells) => cells.build_source(rows, index),
-                None => ExtremeSource {
-                    rows,
-                    value: source.keys[sample.argument],
-                    is_exact: None,
-                },
-            }
-        };
-        let sources = Vec::from_iter(sources.iter().map(to_source));
-        let target = rows.select_columns(&group_keys, sums);
-        let bounds = shape.key_bounds[sample.argument];
-        prove_extreme(*direction, &sources, &target, &totals.shape, bounds).mark_output();
-        totals.extreme_bounds.push(bounds);
+    let mut totals = select_table(&group_keys, &Vec::from_iter(0..partials.sum_count));
+    for (index, (_, sample)) in partials.extremes.iter().enumerate() {
+        (totals.extreme_bounds).push(shape.key_bounds[sample.argument]);
+        for (selected, source) in totals.sources.iter_mut().zip(&sources) {
+            selected.extremes.push(match &coarse_cells {
+                Some(cells) => cells.get_extreme(index),
+                None => (source.keys[sample.argument], None),
+            });
+        }
     }
     let histograms = partials.histograms.iter().map(|sample| {
         let keys = [&group_keys[..], &[sample.argument]].concat();
-        commit_output(&keys, &[sample.count], true).0
+        select_table(&keys, &[sample.count])
     });
     std::iter::once(totals).chain(histograms).collect()
 }

@@ -12,30 +12,28 @@ use tallyhouse_plan::{
 use tallyhouse_primitives::I256;
 
 use super::{
-    fixture::{Cheat, TestTable, count_seeds},
+    fixture::{Cheat, TestTable, count_occurrences, count_seeds},
     generator::Generator,
     shipments::*,
 };
 
 /// Replaces the given occurrence, counted from 0, of the witness with the given label.
-type Replacement<'a> = (&'static str, usize, &'a [i128]);
+pub(super) type Replacement<'a> = (&'static str, usize, &'a [i128]);
 
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Stage {
     Piece,
+    Merge,
     Final,
 }
 
-fn run_cheat(
+pub(super) fn run_cheat(
     plan: &QueryPlan,
     stage: Stage,
     replacements: &[Replacement],
 ) -> Result<QueryResult, String> {
-    let labels = RefCell::new(Vec::new());
     let replaced_count = Counter::new(0);
-    let tamper = |label: &'static str, values: &mut Vec<I256>| {
-        let occurrence = labels.borrow().iter().filter(|x| **x == label).count();
-        labels.borrow_mut().push(label);
+    let tamper = count_occurrences(|label, occurrence, values| {
         if let Some((.., new)) = replacements
             .iter()
             .find(|x| (x.0, x.1) == (label, occurrence))
@@ -43,19 +41,25 @@ fn run_cheat(
             *values = new.iter().copied().map(I256::from).collect();
             replaced_count.set(replaced_count.get() + 1);
         }
-    };
+    });
     let cheat = Cheat {
         piece: (stage == Stage::Piece).then_some(&tamper),
+        merge: (stage == Stage::Merge).then_some(&tamper),
         final_step: (stage == Stage::Final).then_some(&tamper),
         result: None,
     };
     let outcome = build_small_table().check_query(plan, 1, cheat);
-    assert_eq!(replaced_count.get(), replacements.len(), "{labels:?}");
+    assert_eq!(replaced_count.get(), replacements.len());
     outcome
 }
 
 #[track_caller]
-fn assert_rejected(plan: &QueryPlan, stage: Stage, replacements: &[Replacement], reason: &str) {
+pub(super) fn assert_rejected(
+    plan: &QueryPlan,
+    stage: Stage,
+    replacements: &[Replacement],
+    reason: &str,
+) {
     let error = run_cheat(plan, stage, replacements).expect_err("the cheat was accepted");
     assert!(
         error.contains(reason),
@@ -356,6 +360,7 @@ pub(super) fn perturb_witnesses(
         };
         let cheat = Cheat {
             piece: (stage == Stage::Piece).then_some(&tamper),
+            merge: (stage == Stage::Merge).then_some(&tamper),
             final_step: (stage == Stage::Final).then_some(&tamper),
             result: None,
         };

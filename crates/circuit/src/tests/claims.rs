@@ -3,13 +3,13 @@
 use tallyhouse_commit::{BatchVerifier, CompressedPoint, UnitHint};
 use tallyhouse_field::{Field, Scalar, ScalarExt};
 use tallyhouse_plan::{AggregateFunction::*, Cell, Expr, QueryPlan, QueryResult};
-use tallyhouse_primitives::{Geometry, I256, IntSlice};
+use tallyhouse_primitives::{Geometry, I256, IntSlice, IntVector};
 
 use super::{
     fixture::{CONTEXT, Cheat, KEY},
     shipments::*,
 };
-use crate::{piece::secret::ColumnValues, *};
+use crate::*;
 
 /// Returns the order of the field.
 pub fn get_modulus() -> I256 {
@@ -95,8 +95,8 @@ fn a_secret_of_another_shape_or_magnitude_is_refused() {
     let piece = verify_piece(&statement, &proof, &mut batch).unwrap();
     let changes: [fn(&mut PieceSecret); 3] = [
         |secret| secret.columns.extend_from_within(..1),
-        |secret| secret.columns[0].values = ColumnValues::Narrow(vec![0; 5]),
-        |secret| secret.columns[0].values = ColumnValues::Narrow(vec![-1]),
+        |secret| secret.columns[0].values = IntVector::U8(vec![1; 5]),
+        |secret| secret.columns[0].values = IntVector::I32(vec![-1]),
     ];
     for (index, change) in changes.into_iter().enumerate() {
         let mut secret = secret.clone();

@@ -1,17 +1,22 @@
 //! Tables of units, and the two ways to run a query over them: direct checking and real proofs.
 
-use std::{ops::Range, sync::LazyLock};
+use std::{
+    cell::RefCell,
+    ops::Range,
+    sync::{Arc, LazyLock},
+};
 
 use tallyhouse_commit::{BatchVerifier, Commitment, CompressedPoint, ProverKey, UnitHint};
 use tallyhouse_field::{Field, Scalar};
 use tallyhouse_plan::{QueryPlan, QueryResult, reference::execute_plan};
-use tallyhouse_primitives::{Geometry, IntSlice, IntVector, Level, codec};
-use tallyhouse_proof::{UnitShape, ValueVector, check_program};
+use tallyhouse_primitives::{Geometry, I256, IntSlice, IntVector, Level, codec};
+use tallyhouse_proof::{CommittedPage, UnitShape, check_program};
 use tallyhouse_schema::{Dictionaries, EncodedRows, Layout, RowBatch, TableSchema, UnitInfo};
 
 use crate::{
     builder::{Builder, Circuit, Role, Tamper},
-    merge::{reveal::build_final, split_pages},
+    merge::reveal::build_final,
+    partial::OutputTable,
     piece::outputs::build_outputs,
     *,
 };
@@ -45,10 +50,15 @@ pub struct TestTable {
 pub struct Cheat<'a> {
     /// Applies to the first piece.
     pub piece: Option<Tamper<'a>>,
+    /// If set, all pieces pass through one merge, to which it applies.
+    pub merge: Option<Tamper<'a>>,
     pub final_step: Option<Tamper<'a>>,
     /// Changes the result that is sent to the verifier.
     pub result: Option<&'a dyn Fn(&mut QueryResult)>,
 }
+
+/// The outputs of a piece or a merge, with placeholders for commitments and blinders.
+pub type Outputs = (Arc<VerifiedPiece>, PieceSecret);
 
 /// Everything that a verifier receives, and the statements that it builds.
 #[derive(Clone)]
@@ -114,39 +124,42 @@ impl TestTable {
         cheat: Cheat,
     ) -> Result<QueryResult, String> {
         let query = self.compile_query(plan).unwrap();
-        let (mut pieces, mut columns) = (Vec::new(), Vec::new());
-        for units in self.list_pieces(piece_size) {
-            let statement = self.build_statement(&query, units.clone());
-            let parts = self.read_inputs(&statement, units.start);
-            let mut prover = Builder::new(GEOMETRY, Role::Prover { parts: &parts });
-            prover.tamper = cheat.piece.filter(|_| units.start == 0);
-            build_outputs(&prover, &statement);
-            let circuit = prover.finish();
-            let verifier = create_verifier(&circuit);
-            let tables = build_outputs(&verifier, &statement);
-            check_circuit(&verifier.finish(), &circuit, &parts, true)?;
-            let outputs = list_outputs(&circuit);
-            let to_pages = |column: &IntVector| {
-                vec![CompressedPoint([0; 48]); UnitShape::list_pages(GEOMETRY, column.len()).len()]
-            };
-            pieces.push(VerifiedPiece {
-                partials: statement.partials.clone(),
-                tables,
-                commitments: outputs.iter().map(to_pages).collect(),
-            });
-            columns.extend(outputs);
+        let mut pieces = self.check_pieces(&query, piece_size, cheat.piece)?;
+        if cheat.merge.is_some() {
+            pieces = vec![check_merge(&query, &pieces, cheat.merge)?];
         }
-        let pieces = Vec::from_iter(&pieces);
-        let parts = split_pages(GEOMETRY, &columns);
-        let mut prover = Builder::new(GEOMETRY, Role::Prover { parts: &parts });
-        prover.tamper = cheat.final_step;
-        let mut result = build_final(&prover, &query, &pieces, None).unwrap();
-        cheat.result.inspect(|change| change(&mut result));
-        let circuit = prover.finish();
-        let verifier = create_verifier(&circuit);
-        build_final(&verifier, &query, &pieces, Some(&result)).map_err(|x| x.to_string())?;
-        check_circuit(&verifier.finish(), &circuit, &parts, cheat.result.is_none())?;
-        Ok(result)
+        self.check_fused_final(&query, &pieces, 0..0, cheat)
+    }
+
+    /// `tamper` applies to the first piece.
+    pub fn check_pieces(
+        &self,
+        query: &QueryCircuit,
+        piece_size: usize,
+        tamper: Option<Tamper>,
+    ) -> Result<Vec<Outputs>, String> {
+        let check_piece = |units: Range<usize>| {
+            let statement = self.build_statement(query, units.clone());
+            let parts = self.read_inputs(&statement, units.start);
+            let tamper = tamper.filter(|_| units.start == 0);
+            check_outputs(query, &parts, tamper, |x| build_outputs(x, &statement))
+        };
+        self.list_pieces(piece_size).map(check_piece).collect()
+    }
+
+    /// Checks a final step that merges `pieces` and scans `units`.
+    pub fn check_fused_final(
+        &self,
+        query: &QueryCircuit,
+        pieces: &[Outputs],
+        units: Range<usize>,
+        cheat: Cheat,
+    ) -> Result<QueryResult, String> {
+        let scan = self.build_statement(query, units.clone());
+        let (merged, pages) = gather_pages(pieces);
+        let mut parts = self.read_inputs(&scan, units.start);
+        parts.extend(pages.iter().map(IntVector::as_slice));
+        check_final(query, &merged, Some(&scan), &parts, cheat)
     }
 
     /// Commits to the table and proves the query, passing every message through its encoding.
@@ -201,7 +214,7 @@ impl TestTable {
         (statement, proof, secret)
     }
 
-    fn commit_vector(&self, unit: usize, vector: u16) -> (Commitment, UnitHint) {
+    pub fn commit_vector(&self, unit: usize, vector: u16) -> (Commitment, UnitHint) {
         let blinder = Scalar::from(((unit as u64) << 16) + u64::from(vector)) + Scalar::ONE;
         KEY.commit_unit(
             self.units[unit].level,
@@ -215,7 +228,7 @@ impl TestTable {
         starts.map(move |start| start..self.units.len().min(start + piece_size))
     }
 
-    fn read_inputs(&self, statement: &PieceStatement, first_unit: usize) -> Vec<IntSlice<'_>> {
+    pub fn read_inputs(&self, statement: &PieceStatement, first_unit: usize) -> Vec<IntSlice<'_>> {
         let read = |id: &InputId| self.rows[first_unit + id.unit].get_vector(id.vector);
         statement.list_inputs().iter().map(read).collect()
     }
@@ -245,7 +258,7 @@ impl Answer {
     }
 }
 
-fn transmit<T: serde::Serialize + serde::de::DeserializeOwned>(message: &T) -> T {
+pub fn transmit<T: serde::Serialize + serde::de::DeserializeOwned>(message: &T) -> T {
     codec::decode(&codec::encode(message)).unwrap()
 }
 
@@ -267,15 +280,92 @@ fn check_circuit(
     check_program(GEOMETRY, &verifier.program, &assignment).map_err(|error| error.to_string())
 }
 
-/// Returns each output at its full length.
-fn list_outputs(circuit: &Circuit) -> Vec<IntVector> {
-    let witnesses = circuit.program.witnesses.iter().zip(&circuit.witnesses);
-    let outputs = witnesses.filter_map(|(shape, values)| match &**values {
-        ValueVector::Int(values) if shape.is_output => {
-            let values = (0..shape.row_count).map(|row| values.as_slice().get_padded(row));
-            Some(IntVector::from_values(&Vec::from_iter(values)))
-        }
-        _ => None,
-    });
-    outputs.collect()
+/// Checks the program that `build` adds, and returns its outputs.
+fn check_outputs(
+    query: &QueryCircuit,
+    parts: &[IntSlice],
+    tamper: Option<Tamper>,
+    build: impl for<'a> Fn(&'a Builder<'a>) -> Vec<OutputTable>,
+) -> Result<Outputs, String> {
+    let mut prover = Builder::new(GEOMETRY, Role::Prover { parts });
+    prover.tamper = tamper;
+    build(&prover);
+    let circuit = prover.finish();
+    let verifier = create_verifier(&circuit);
+    let tables = build(&verifier);
+    check_circuit(&verifier.finish(), &circuit, parts, true)?;
+    let commitment = CompressedPoint([0; 48]);
+    let create_page = |_| CommittedPage {
+        commitment,
+        blinder: Scalar::ONE,
+    };
+    let outputs = circuit.program.witnesses.iter().filter(|x| x.is_output);
+    let page_counts = outputs.map(|x| UnitShape::list_pages(GEOMETRY, x.row_count).len());
+    let piece = VerifiedPiece {
+        partials: query.partials.clone(),
+        tables,
+        commitments: (page_counts.clone().map(|count| vec![commitment; count])).collect(),
+    };
+    let pages = page_counts.map(|count| (0..count).map(create_page).collect());
+    Ok((piece.into(), PieceSecret::new(&circuit, pages.collect())))
+}
+
+pub fn split_outputs(outputs: &[Outputs]) -> (Vec<Arc<VerifiedPiece>>, Vec<&PieceSecret>) {
+    outputs.iter().map(|x| (x.0.clone(), &x.1)).unzip()
+}
+
+fn gather_pages(outputs: &[Outputs]) -> (MergeStatement, Vec<IntVector>) {
+    let (pieces, secrets) = split_outputs(outputs);
+    let statement = MergeStatement::new(pieces);
+    let secret = statement.select_secret(GEOMETRY, &secrets).unwrap();
+    let pages = secret.pad_pages(GEOMETRY, &statement);
+    (statement, pages)
+}
+
+pub fn check_merge(
+    query: &QueryCircuit,
+    children: &[Outputs],
+    tamper: Option<Tamper>,
+) -> Result<Outputs, String> {
+    let (statement, pages) = gather_pages(children);
+    let parts = Vec::from_iter(pages.iter().map(IntVector::as_slice));
+    check_outputs(query, &parts, tamper, |builder| {
+        statement.build_outputs(builder, query).unwrap()
+    })
+}
+
+pub fn check_final(
+    query: &QueryCircuit,
+    merged: &MergeStatement,
+    scan: Option<&PieceStatement>,
+    parts: &[IntSlice],
+    cheat: Cheat,
+) -> Result<QueryResult, String> {
+    let statement = FinalStatement {
+        query,
+        context: CONTEXT,
+        merged,
+        scan,
+    };
+    let mut prover = Builder::new(GEOMETRY, Role::Prover { parts });
+    prover.tamper = cheat.final_step;
+    let mut result = build_final(&prover, statement, None).map_err(|x| x.to_string())?;
+    cheat.result.inspect(|change| change(&mut result));
+    let circuit = prover.finish();
+    let verifier = create_verifier(&circuit);
+    build_final(&verifier, statement, Some(&result)).map_err(|x| x.to_string())?;
+    check_circuit(&verifier.finish(), &circuit, parts, cheat.result.is_none())?;
+    Ok(result)
+}
+
+/// Returns a [`Tamper`] that passes `change` each witness's label and its occurrence, from 0.
+pub fn count_occurrences(
+    change: impl Fn(&'static str, usize, &mut Vec<I256>),
+) -> impl Fn(&'static str, &mut Vec<I256>) {
+    let labels = RefCell::new(Vec::new());
+    move |label, values| {
+        let occurrence = labels.borrow().iter().filter(|x| **x == label).count();
+        labels.borrow_mut().push(label);
+        change(label, occurrence, values);
+    }
 }

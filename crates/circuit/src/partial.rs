@@ -1,0 +1,134 @@
+//! Partial tables: the hidden, committed outputs of a piece or a merge, and the rows that they group.
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_plan::Interval;
+
+use crate::{
+    builder::{Builder, Wire},
+    gadgets::{ExtremeSource, GroupLayout, GroupShape, Grouping, Rows, prove_extreme},
+    interval::{IntervalExt, interval_list, unite_bounds},
+    query::Partials,
+};
+
+/// The public description of one output table. Its committed columns are the keys (unless it is
+/// dense), then the sums, then the extremes.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct OutputTable {
+    pub shape: GroupShape,
+    pub layout: GroupLayout,
+    #[serde(with = "interval_list")]
+    pub extreme_bounds: Vec<Interval>,
+    /// Whether the layout depends on public data only.
+    pub has_fixed_layout: bool,
+}
+
+/// Everything that contributes to one partial table.
+pub(crate) struct TableSources<'a> {
+    pub shape: GroupShape,
+    pub extreme_bounds: Vec<Interval>,
+    pub sources: Vec<SourceRows<'a>>,
+}
+
+pub(crate) struct SourceRows<'a> {
+    pub rows: Rows<'a>,
+    /// The `value` and `is_exact` of each extreme's [`ExtremeSource`].
+    pub extremes: Vec<(Wire<'a>, Option<Wire<'a>>)>,
+}
+
+impl OutputTable {
+    pub fn count_rows(&self) -> usize {
+        self.shape.count_rows(self.layout)
+    }
+
+    /// Returns the number of committed key columns.
+    pub fn count_key_columns(&self) -> usize {
+        match self.layout {
+            GroupLayout::Dense => 0,
+            GroupLayout::Sparse { .. } => self.shape.key_bounds.len(),
+        }
+    }
+
+    pub fn count_columns(&self) -> usize {
+        self.count_key_columns() + self.shape.sum_bounds.len() + self.extreme_bounds.len()
+    }
+
+    /// Returns the bounds of each committed column.
+    pub fn list_column_bounds(&self) -> Vec<Interval> {
+        let key_bounds = self.shape.key_bounds.iter().take(self.count_key_columns());
+        let bounds = (key_bounds.chain(&self.shape.sum_bounds)).chain(&self.extreme_bounds);
+        bounds.map(|bounds| bounds.include_zero()).collect()
+    }
+}
+
+impl<'a> TableSources<'a> {
+    /// Adds the sources of the same partial table over other rows.
+    pub fn extend_sources(&mut self, other: Self) {
+        self.shape = GroupShape::merge([&self.shape, &other.shape].into_iter());
+        self.extreme_bounds = unite_bounds([self.extreme_bounds.clone(), other.extreme_bounds]);
+        self.sources.extend(other.sources);
+    }
+
+    pub fn list_rows(&self) -> Vec<Rows<'a>> {
+        self.sources.iter().map(|x| x.rows.clone()).collect()
+    }
+
+    /// Returns extreme number `index` of each row of `target`. Its bus also proves the sums with
+    /// the indexes `sums`, of which the first counts the extreme's rows.
+    pub fn prove_extreme(
+        &self,
+        partials: &Partials,
+        index: usize,
+        sums: &[usize],
+        target: &Rows<'a>,
+    ) -> Wire<'a> {
+        let group_keys = partials.list_group_keys();
+        let sources = Vec::from_iter(self.sources.iter().map(|source| ExtremeSource {
+            rows: source.rows.select_columns(&group_keys, sums),
+            value: source.extremes[index].0,
+            is_exact: source.extremes[index].1,
+        }));
+        let target = target.select_columns(&group_keys, sums);
+        let (direction, bounds) = (partials.extremes[index].0, self.extreme_bounds[index]);
+        prove_extreme(direction, &sources, &target, &self.shape, bounds)
+    }
+}
+
+/// Groups the totals and each histogram of `inputs`. Returns the tables, whose columns are the
+/// program's outputs in order.
+pub(crate) fn commit_outputs<'a>(
+    builder: &'a Builder<'a>,
+    partials: &Partials,
+    inputs: &[TableSources<'a>],
+) -> Vec<OutputTable> {
+    let commit_output = |input: &TableSources<'a>| {
+        let extremes = &partials.extremes[..input.extreme_bounds.len()];
+        // The bus of an extreme over all rows can carry every sum, which saves one leaf a row.
+        let carrier = extremes.iter().position(|(_, sample)| sample.count == 0);
+        let sources = input.list_rows();
+        let grouping = Grouping::new(builder, &sources, &input.shape);
+        let layout = grouping.choose_layout();
+        let rows = match carrier {
+            None => grouping.commit_groups(layout).rows,
+            Some(_) => grouping.commit_unproved_groups(layout).rows,
+        };
+        let committed_keys = rows.keys.iter().filter(|_| layout != GroupLayout::Dense);
+        (committed_keys.chain(&rows.sums)).for_each(|column| column.mark_output());
+        for (index, (_, sample)) in extremes.iter().enumerate() {
+            let sums = match carrier == Some(index) {
+                true => Vec::from_iter(0..partials.sum_count),
+                false => vec![sample.count],
+            };
+            (input.prove_extreme(partials, index, &sums, &rows)).mark_output();
+        }
+        OutputTable {
+            shape: GroupShape {
+                max_group_count: input.shape.max_group_count.min(rows.row_count),
+                ..input.shape.clone()
+            },
+            layout,
+            extreme_bounds: input.extreme_bounds.clone(),
+            has_fixed_layout: builder.has_fixed_classes(),
+        }
+    };
+    inputs.iter().map(commit_output).collect()
+}

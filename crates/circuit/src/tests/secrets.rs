@@ -1,0 +1,102 @@
+//! Workers whose proofs are valid, but whose outputs differ from those of an honest prover.
+
+use tallyhouse_commit::BatchVerifier;
+use tallyhouse_plan::{AggregateFunction::Sum, Expr, QueryPlan};
+use tallyhouse_primitives::I256;
+use tallyhouse_proof::InputUnit;
+
+use super::{fixture::*, shipments::*};
+use crate::{
+    builder::{Builder, Role},
+    piece::outputs::build_outputs,
+    *,
+};
+
+/// The key of the port, the key of the day, the row count, the count of values and their sum.
+type OutputRow = [i64; 5];
+
+const HONEST_ROWS: [OutputRow; 2] = [[10, 2, 2, 2, 12], [20, 3, 1, 1, 1]];
+
+/// Proves and verifies a piece whose output table has `rows`.
+fn prove_rows(rows: &[OutputRow]) -> (VerifiedPiece, PieceSecret) {
+    let shipments = vec![(10, Some(5)), (20, Some(1)), (10, Some(7))];
+    let padding = vec![(99, None); 200];
+    let table = build_table(&[vec![(1, None)], [shipments, padding].concat()]);
+    let plan = QueryPlan {
+        filter: !test_at_least(PORT_ID, 99),
+        group_keys: vec![Expr::Value(PORT_ID), Expr::Value(DAY)],
+        ..build_plan(PORT_ID, &[Sum])
+    };
+    let query = table.compile_query(&plan).unwrap();
+    let (statement, ..) = table.prove_units(&query, 1..2);
+    let sum_index = query.aggregates[0].source;
+    let tamper = count_occurrences(|label, occurrence, values| {
+        let column = match (label, occurrence) {
+            ("group key", _) => occurrence,
+            ("group sum", 0) => 2,
+            ("group sum", _) => 3 + usize::from(occurrence == sum_index),
+            _ => return,
+        };
+        *values = rows.iter().map(|row| I256::from(row[column])).collect();
+    });
+    let parts = table.read_inputs(&statement, 1);
+    let mut prover = Builder::new(GEOMETRY, Role::Prover { parts: &parts });
+    prover.tamper = Some(&tamper);
+    build_outputs(&prover, &statement);
+    let circuit = prover.finish();
+    let units = Vec::from_iter(statement.list_inputs().iter().map(|input| {
+        let (commitment, hint) = table.commit_vector(1, input.vector);
+        InputUnit { commitment, hint }
+    }));
+    let (proof, pages) = (circuit.prove(&KEY, &statement.digest().0, &parts, &units)).unwrap();
+    let mut batch = BatchVerifier::new(KEY.verifier_key());
+    let piece = verify_piece(&statement, &PieceProof(proof), &mut batch).unwrap();
+    batch.verify().unwrap();
+    (piece, PieceSecret::new(&circuit, pages))
+}
+
+#[test]
+fn only_the_honest_table_passes_the_check_of_a_secret() {
+    let (piece, secret) = prove_rows(&HONEST_ROWS);
+    assert_eq!(check_secret(&KEY, &piece, &secret), Ok(()));
+    let [first, second] = HONEST_ROWS;
+    let cases: [(&[OutputRow], &str); 7] = [
+        // The day 0 is outside the piece's key bounds, but within those of a padded column.
+        (
+            &[[7, 0, 0, 0, 1], [7, 0, 0, 0, -1], first, second],
+            "count 0",
+        ),
+        (
+            &[first, second, [30, 2, 0, 0, 1], [30, 2, 0, 0, -1]],
+            "count 0",
+        ),
+        (&[first, second, [30, 2, 0, 0, 0]], "count 0"),
+        (&[[0; 5], first, second], "count 0"),
+        (
+            &[first, second, [30, 2, 1, 0, 0], [30, 2, -1, 0, 0]],
+            "bounds",
+        ),
+        (
+            &[[10, 2, 1, 1, 900], [10, 2, 1, 1, -888], second],
+            "increase",
+        ),
+        (&[second, first], "increase"),
+    ];
+    for (rows, expected_reason) in cases {
+        let (piece, secret) = prove_rows(rows);
+        let error = check_secret(&KEY, &piece, &secret).unwrap_err();
+        assert!(
+            error.to_string().contains(expected_reason),
+            "{rows:?}: {error}"
+        );
+    }
+}
+
+#[test]
+fn a_needless_capacity_fails_the_check_of_a_secret() {
+    let (mut piece, secret) = prove_rows(&HONEST_ROWS);
+    assert_eq!(piece.tables[0].count_rows(), 64);
+    piece.tables[0].layout = gadgets::GroupLayout::Sparse { capacity: 256 };
+    let error = check_secret(&KEY, &piece, &secret).unwrap_err();
+    assert!(error.to_string().contains("capacity class"), "{error}");
+}
