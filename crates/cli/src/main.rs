@@ -40,6 +40,8 @@ fn find_exit_code(error: &anyhow::Error) -> u8 {
 fn main() -> ExitCode {
     use mimalloc::{option_set, sys};
     option_set(sys::mi_option_purge_delay, PURGE_DELAY_MS);
+    // The default multiplies the delay by 4.
+    option_set(sys::mi_option_arena_purge_mult, 1);
     option_set(
         sys::mi_option_arena_purge_immediate_size,
         IMMEDIATE_PURGE_KIB,

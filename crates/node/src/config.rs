@@ -9,6 +9,7 @@ use std::{
 
 use anyhow::Context;
 use serde::{Deserialize, Serialize};
+use tallyhouse_runtime::MemoryPool;
 
 /// The genesis file holds the addresses at which others reach the node.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -28,7 +29,7 @@ pub struct NodeConfig {
     pub threads: Option<NonZeroUsize>,
     /// Defaults to 1,024 per thread.
     pub memory_budget_mib: Option<NonZeroU64>,
-    /// The memory for cached proofs. Defaults to an eighth of the budget; 0 turns the caches off.
+    /// The memory for cached proofs. Defaults to a tenth of the budget; 0 turns the caches off.
     pub query_cache_mib: Option<u64>,
 }
 
@@ -55,6 +56,15 @@ impl NodeConfig {
             .threads
             .map_or_else(std::thread::available_parallelism, Ok)?
             .get())
+    }
+
+    pub(crate) fn build_memory_pool(&self) -> anyhow::Result<MemoryPool> {
+        let budget_bytes = self.get_memory_budget_bytes()?;
+        match self.query_cache_mib {
+            None => Ok(MemoryPool::new(budget_bytes)),
+            Some(mib) => MemoryPool::with_query_cache(budget_bytes, mib.saturating_mul(1 << 20))
+                .context("query_cache_mib is too large"),
+        }
     }
 
     pub fn get_memory_budget_bytes(&self) -> std::io::Result<u64> {

@@ -20,6 +20,7 @@ use tallyhouse_rpc::{
     credentials::{decode_verifier_key, read_genesis_file, read_key_file},
     serve_router, sync_parent_directory,
 };
+use tallyhouse_runtime::{build_io_runtime, configure_thread_pool, register_metrics};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -30,7 +31,6 @@ use crate::{NodeConfig, derive_validator_key, metrics::serve_metrics, services::
 
 /// Added to the nice value of the proving threads, so that they cannot starve consensus and I/O.
 const COMPUTE_NICENESS: i32 = 10;
-const MAX_IO_THREADS: usize = 4;
 /// The time that requests in progress get to finish after a signal.
 const DRAIN_PERIOD: Duration = Duration::from_millis(250);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(3);
@@ -50,15 +50,8 @@ pub fn run_node(config: NodeConfig, options: TestOptions) -> anyhow::Result<()> 
     setrlimit(Resource::Nofile, file_limit).context("cannot raise the limit on open files")?;
     let _lock = lock_data_directory(&config)?;
     let thread_count = config.get_thread_count()?;
-    rayon::ThreadPoolBuilder::new()
-        .num_threads(thread_count)
-        .thread_name(|index| format!("compute-{index}"))
-        .start_handler(|_| _ = rustix::process::nice(COMPUTE_NICENESS))
-        .build_global()?;
-    let runtime = tokio::runtime::Builder::new_multi_thread()
-        .worker_threads(thread_count.clamp(2, MAX_IO_THREADS))
-        .enable_all()
-        .build()?;
+    configure_thread_pool("compute", thread_count, COMPUTE_NICENESS).build_global()?;
+    let runtime = build_io_runtime(thread_count)?;
     let result = runtime.block_on(supervise_tasks(config, options));
     runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
     result
@@ -85,7 +78,7 @@ fn lock_data_directory(config: &NodeConfig) -> anyhow::Result<File> {
 async fn supervise_tasks(config: NodeConfig, options: TestOptions) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    let router = Router::new(config.get_memory_budget_bytes()?);
+    let router = Router::new(config.build_memory_pool()?);
     let mut tasks = JoinSet::new();
     start_tasks(config, options, &router, &mut tasks).await?;
     loop {
@@ -162,6 +155,7 @@ async fn start_tasks(
     let server = serve_router(listener, genesis.clone(), key.clone(), router.clone());
     tasks.spawn(async { Ok(server.await?) });
     let metrics = Arc::new(Mutex::new(Registry::with_prefix("tallyhouse")));
+    register_metrics(&mut metrics.lock(), router.memory());
     if let Some(address) = config.metrics_listen {
         tasks.spawn(serve_metrics(
             bind_listener(address).await?,
@@ -183,6 +177,7 @@ async fn start_tasks(
             genesis,
             chain,
             pool,
+            memory: router.memory().clone(),
             router,
             prover_key: Arc::new(prover_key),
             memory_budget_bytes: config.get_memory_budget_bytes()?,

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tallyhouse_runtime::{Consumer, MemoryPool};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::RpcError;
@@ -9,62 +10,51 @@ use crate::RpcError;
 /// A message of up to this size is not counted, so that large messages cannot block small ones.
 const UNCOUNTED_BYTES: usize = 4 << 10;
 
-/// The share of one method within the budget of its callers, who are either nodes or users.
+/// The share of one method within the memory of its callers, who are either nodes or users.
 pub(crate) struct MessageBudget {
     method: &'static str,
     method_kib: Arc<Semaphore>,
-    max_method_kib: u32,
-    callers_kib: Arc<Semaphore>,
+    memory: MemoryPool,
+    consumer: Consumer,
 }
 
 /// Releases its memory when it is dropped.
 #[derive(Default)]
 pub(crate) struct Reservation {
-    _permits: Option<[OwnedSemaphorePermit; 2]>,
+    _parts: Option<(OwnedSemaphorePermit, tallyhouse_runtime::Reservation)>,
 }
 
 fn convert_to_kib(byte_count: u64) -> u32 {
     byte_count.div_ceil(1 << 10).try_into().unwrap_or(u32::MAX)
 }
 
-/// Returns the semaphore that all methods share for one class of callers: a third of the memory.
-pub(crate) fn create_callers_semaphore(memory_budget_bytes: u64) -> Arc<Semaphore> {
-    Arc::new(Semaphore::new(
-        convert_to_kib(memory_budget_bytes / 3) as usize
-    ))
-}
-
 impl MessageBudget {
-    /// One method may use a quarter of the memory.
-    pub fn new(
-        method: &'static str,
-        memory_budget_bytes: u64,
-        callers_kib: Arc<Semaphore>,
-    ) -> Self {
-        let max_method_kib = convert_to_kib(memory_budget_bytes / 4);
+    /// One method may use three quarters of the limit of `consumer`.
+    pub fn new(method: &'static str, memory: &MemoryPool, consumer: Consumer) -> Self {
+        let method_kib = convert_to_kib(memory.get_limit(consumer) / 4 * 3);
         Self {
             method,
-            method_kib: Arc::new(Semaphore::new(max_method_kib as usize)),
-            max_method_kib,
-            callers_kib,
+            method_kib: Arc::new(Semaphore::new(method_kib as usize)),
+            memory: memory.clone(),
+            consumer,
         }
     }
 
-    /// A message that exceeds the method's whole share is admitted only while it is alone.
     pub fn reserve_bytes(&self, byte_count: usize) -> Result<Reservation, RpcError> {
         if byte_count <= UNCOUNTED_BYTES {
             return Ok(Reservation::default());
         }
-        let kib = convert_to_kib(byte_count as u64).min(self.max_method_kib);
-        let acquire = |semaphore: &Arc<Semaphore>| {
-            semaphore.clone().try_acquire_many_owned(kib).map_err(|_| {
-                RpcError::overloaded(format!(
-                    "the node has no memory for another {} message of {byte_count} bytes",
-                    self.method
-                ))
-            })
-        };
-        let _permits = Some([acquire(&self.method_kib)?, acquire(&self.callers_kib)?]);
-        Ok(Reservation { _permits })
+        let reservation = self.memory.try_reserve(self.consumer, byte_count as u64)?;
+        let kib = convert_to_kib(byte_count as u64);
+        let permit = self.method_kib.clone().try_acquire_many_owned(kib);
+        let permit = permit.map_err(|_| {
+            RpcError::overloaded(format!(
+                "the node has no memory for another {} message of {byte_count} bytes",
+                self.method
+            ))
+        })?;
+        Ok(Reservation {
+            _parts: Some((permit, reservation)),
+        })
     }
 }

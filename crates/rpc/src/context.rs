@@ -7,6 +7,7 @@ use prometheus_client::registry::Registry;
 use tallyhouse_commit::ProverKey;
 use tallyhouse_ledger::Genesis;
 use tallyhouse_primitives::{NodeId, SigningKey};
+use tallyhouse_runtime::MemoryPool;
 
 use crate::{Chain, MisbehaviorSwitch, Pool, Router};
 
@@ -28,6 +29,7 @@ pub struct ServiceContext {
     pub misbehavior: MisbehaviorSwitch,
     /// Served at `/metrics`, with the prefix `tallyhouse_`.
     pub metrics: Arc<Mutex<Registry>>,
+    pub memory: MemoryPool,
     /// The limit on the memory of the whole node.
     pub memory_budget_bytes: u64,
     /// The part of the budget for cached proofs, if it is configured.

@@ -4,6 +4,7 @@ use std::fmt::Display;
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::Rejection;
+use tallyhouse_runtime::MemoryError;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ErrorKind {
@@ -67,6 +68,15 @@ impl RpcError {
     /// Returns whether the same request can succeed later, or on another honest node.
     pub fn is_retryable(&self) -> bool {
         !matches!(self.kind, ErrorKind::Invalid | ErrorKind::Denied)
+    }
+}
+
+impl From<MemoryError> for RpcError {
+    fn from(error: MemoryError) -> Self {
+        match error {
+            MemoryError::ExceedsLimit { .. } => Self::invalid(error),
+            MemoryError::Exhausted { .. } => Self::overloaded(error),
+        }
     }
 }
 

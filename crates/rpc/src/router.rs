@@ -7,11 +7,12 @@ use futures::{FutureExt, future::BoxFuture};
 use parking_lot::RwLock;
 use serde::{Serialize, de::DeserializeOwned};
 use tallyhouse_primitives::{NodeId, codec};
+use tallyhouse_runtime::{Consumer, MemoryPool};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{
     RpcError,
-    budget::{MessageBudget, Reservation, create_callers_semaphore},
+    budget::{MessageBudget, Reservation},
 };
 
 /// A decoded request may take this much heap memory, plus twice its encoded size.
@@ -52,9 +53,7 @@ struct CallerLimits {
 #[derive(Clone)]
 pub struct Router {
     routes: Arc<RwLock<HashMap<&'static str, Arc<Route>>>>,
-    memory_budget_bytes: u64,
-    /// For users, then for nodes.
-    callers_kib: [Arc<Semaphore>; 2],
+    memory: MemoryPool,
 }
 
 /// A request that is within the limits on concurrency and memory, and whose body has not been read.
@@ -67,23 +66,20 @@ pub(crate) struct AdmittedRequest {
 
 impl Default for Router {
     fn default() -> Self {
-        Self::new(DEFAULT_MEMORY_BUDGET_BYTES)
+        Self::new(MemoryPool::new(DEFAULT_MEMORY_BUDGET_BYTES))
     }
 }
 
 impl Router {
-    /// Users' messages may take a third of `memory_budget_bytes`, and so may nodes'. A request
-    /// counts from before its body is read until it is handled, and a response until it is sent.
-    pub fn new(memory_budget_bytes: u64) -> Self {
-        Self {
-            routes: Arc::default(),
-            memory_budget_bytes,
-            callers_kib: [(); 2].map(|()| create_callers_semaphore(memory_budget_bytes)),
-        }
+    /// A request counts against `memory` from before its body is read until it is handled, and a
+    /// response until it is sent.
+    pub fn new(memory: MemoryPool) -> Self {
+        let routes = Arc::default();
+        Self { routes, memory }
     }
 
-    pub(crate) fn memory_budget_bytes(&self) -> u64 {
-        self.memory_budget_bytes
+    pub fn memory(&self) -> &MemoryPool {
+        &self.memory
     }
 
     /// Answers `R` with `handler`. Its first argument is the authenticated calling node, or `None`
@@ -120,9 +116,9 @@ impl Router {
             handler: Box::new(encoded_handler),
             max_request_bytes: R::MAX_REQUEST_BYTES,
             requires_node_key: R::REQUIRES_NODE_KEY,
-            limits: self.callers_kib.clone().map(|callers_kib| CallerLimits {
+            limits: [Consumer::UserMessages, Consumer::NodeMessages].map(|consumer| CallerLimits {
                 permits: Arc::new(Semaphore::new(R::MAX_CONCURRENT_REQUESTS)),
-                memory: MessageBudget::new(R::METHOD, self.memory_budget_bytes, callers_kib),
+                memory: MessageBudget::new(R::METHOD, &self.memory, consumer),
             }),
         };
         let previous = self.routes.write().insert(R::METHOD, Arc::new(route));

@@ -7,6 +7,7 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{Genesis, testing};
 use tallyhouse_primitives::{ClusterId, NodeId, SigningKey};
 use tallyhouse_rpc::{ErrorKind, Pool, Router, Rpc, serve_router};
+use tallyhouse_runtime::{Consumer, MemoryPool};
 use tokio::{
     net::TcpListener,
     sync::{mpsc, oneshot},
@@ -14,7 +15,7 @@ use tokio::{
 
 const TIMEOUT: Duration = Duration::from_secs(120);
 /// One method gets 25 MiB of it for users, and as much for nodes.
-const MEMORY_BUDGET_BYTES: u64 = 100 << 20;
+const MEMORY_BUDGET_BYTES: u64 = 200 << 20;
 const SERVER: NodeId = NodeId {
     cluster: ClusterId(0),
     index: 0,
@@ -66,11 +67,15 @@ impl Rpc for Hold {
 
 /// Serves [`Echo`] with `key` at the address of [`SERVER`].
 async fn start_server(key: SigningKey) -> (Arc<Genesis>, Router) {
+    start_server_with(key, MemoryPool::new(MEMORY_BUDGET_BYTES)).await
+}
+
+async fn start_server_with(key: SigningKey, memory: MemoryPool) -> (Arc<Genesis>, Router) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let mut config = testing::build_genesis_config(4, 1);
     config.clusters[0].nodes[0].address = listener.local_addr().unwrap().to_string();
     let genesis = Arc::new(Genesis::new(config).unwrap());
-    let router = Router::new(MEMORY_BUDGET_BYTES);
+    let router = Router::new(memory);
     router.register(async |peer, Echo(payload)| Ok((peer, payload)));
     tokio::spawn(serve_router(listener, genesis.clone(), key, router.clone()));
     (genesis, router)
@@ -159,14 +164,16 @@ async fn requests_in_progress_are_limited_by_encoded_and_decoded_size() {
 
 #[tokio::test]
 async fn users_at_their_connection_limit_do_not_exclude_nodes() {
-    let (genesis, _) = start_server(testing::derive_node_key(SERVER)).await;
+    let memory = MemoryPool::new(100 << 20);
+    let connection_count = memory.get_limit(Consumer::UserConnections) / (32 << 10);
+    let (genesis, _) = start_server_with(testing::derive_node_key(SERVER), memory).await;
     let connect = async |key: Option<&SigningKey>| {
         let pool = Pool::new(genesis.clone(), key);
         let result = pool.call(SERVER, &Echo(Bytes::new()), TIMEOUT).await;
         result.map(|_| pool)
     };
     let mut users = Vec::new();
-    for _ in 0..MEMORY_BUDGET_BYTES / (256 << 10) {
+    for _ in 0..connection_count {
         users.push(connect(None).await.unwrap());
     }
     assert_eq!(

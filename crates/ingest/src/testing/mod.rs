@@ -148,13 +148,15 @@ impl TestNetwork {
             endpoint.clone(),
             self.latest.clone(),
         );
+        let router = Router::default();
         let context = ServiceContext {
             node: id,
             key: derive_node_key(id),
             genesis,
             chain: publisher.chain().clone(),
             pool: Pool::from_transport(endpoint),
-            router: Router::default(),
+            memory: router.memory().clone(),
+            router,
             prover_key: PROVER_KEY.clone(),
             data_dir: Default::default(),
             misbehavior: node.misbehavior.clone(),

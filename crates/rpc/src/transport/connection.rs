@@ -10,7 +10,6 @@ use tallyhouse_primitives::NodeId;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
     net::TcpStream,
-    sync::OwnedSemaphorePermit,
 };
 use tokio_rustls::server::TlsStream;
 use tonic::transport::server::Connected;
@@ -20,7 +19,7 @@ pub(super) struct Connection {
     /// `None` for a user.
     pub peer: Option<NodeId>,
     /// Counts the connection against its caller's limit.
-    pub _permit: OwnedSemaphorePermit,
+    pub _permit: Box<dyn Send + Sync>,
 }
 
 impl Connected for Connection {

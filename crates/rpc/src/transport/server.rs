@@ -13,6 +13,7 @@ use futures::{StreamExt, future, stream};
 use http_body_util::BodyExt;
 use tallyhouse_ledger::Genesis;
 use tallyhouse_primitives::{Identity, NodeId, SigningKey, codec};
+use tallyhouse_runtime::{Consumer, MemoryPool};
 use tokio::{
     net::{TcpListener, TcpStream},
     sync::Semaphore,
@@ -34,19 +35,19 @@ const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// The interval and the timeout of the pings that find connections of vanished callers.
 const PING_INTERVAL: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
-/// Users may open one connection for this much of the node's memory budget.
-const BUDGET_BYTES_PER_USER_CONNECTION: u64 = 256 << 10;
+/// The TLS and HTTP/2 state of an idle connection.
+const CONNECTION_BYTES: u64 = 32 << 10;
 /// A node needs two. Those of its earlier processes can remain until a ping fails.
 const MAX_CONNECTIONS_PER_NODE: usize = 64;
 
 /// Users share one limit, so that they cannot exhaust the descriptors that nodes and files need.
 struct ConnectionLimits {
     nodes: HashMap<Identity, (NodeId, Arc<Semaphore>)>,
-    users: Arc<Semaphore>,
+    memory: MemoryPool,
 }
 
 impl ConnectionLimits {
-    fn new(genesis: &Genesis, memory_budget_bytes: u64) -> Self {
+    fn new(genesis: &Genesis, memory: MemoryPool) -> Self {
         let create_permits = |count| Arc::new(Semaphore::new(count));
         let nodes = genesis.list_nodes().map(|(id, node)| {
             (
@@ -54,21 +55,26 @@ impl ConnectionLimits {
                 (id, create_permits(MAX_CONNECTIONS_PER_NODE)),
             )
         });
-        let user_count = memory_budget_bytes.div_ceil(BUDGET_BYTES_PER_USER_CONNECTION);
         Self {
             nodes: nodes.collect(),
-            users: create_permits(user_count as usize),
+            memory,
         }
     }
 
     /// Returns `None`, which closes `stream`, if its caller has reached its limit.
     fn admit_connection(&self, stream: TlsStream<TcpStream>) -> Option<Connection> {
         let identity = tls::parse_identity(stream.get_ref().1.peer_certificates()?.first()?)?;
-        let (peer, permits) = match self.nodes.get(&identity) {
-            Some((node, permits)) => (Some(*node), permits),
-            None => (None, &self.users),
+        let (peer, _permit): (_, Box<dyn Send + Sync>) = match self.nodes.get(&identity) {
+            Some((node, permits)) => {
+                let permit = permits.clone().try_acquire_owned();
+                (Some(*node), Box::new(permit.ok()?))
+            }
+            None => {
+                let reservation =
+                    (self.memory).try_reserve(Consumer::UserConnections, CONNECTION_BYTES);
+                (None, Box::new(reservation.ok()?))
+            }
         };
-        let _permit = permits.clone().try_acquire_owned().ok()?;
         Some(Connection {
             stream,
             peer,
@@ -88,7 +94,7 @@ pub async fn serve_router(
     let connections = stream::unfold(listener, async |listener| {
         Some((accept_connection(&listener).await, listener))
     });
-    let limits = ConnectionLimits::new(&genesis, router.memory_budget_bytes());
+    let limits = ConnectionLimits::new(&genesis, router.memory().clone());
     let incoming = connections
         .map(move |stream| timeout(CONNECT_TIMEOUT, acceptor.accept(stream)))
         .buffer_unordered(MAX_CONCURRENT_HANDSHAKES)

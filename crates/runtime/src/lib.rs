@@ -1,0 +1,9 @@
+//! The resources that all services of a node share: its memory and its threads.
+
+mod memory;
+mod metrics;
+mod threads;
+
+pub use memory::{Consumer, MemoryError, MemoryPool, Reservation};
+pub use metrics::register_metrics;
+pub use threads::{build_io_runtime, configure_thread_pool, get_thread_cpu_time};

@@ -1,0 +1,19 @@
+# One memory pool
+
+**Problem.** Four crates each took a fraction of the node's budget, and the fractions added up to 175%. Two of them also admitted an oversized request by lowering its size to their limit. One GROUP BY took two validators past four times their budget.
+
+| Option | Verdict |
+|---|---|
+| One counter, first come first served (DataFusion's `GreedyMemoryPool`) | A flood of messages or a scan stops ingest, and with it the table |
+| A fixed share for each consumer | At 1 GiB, fourteen shares leave none that holds a 24 MiB batch and a 128 MiB answer |
+| A limit in the global allocator | It can only abort |
+| **A guaranteed share each, and one shared region of 15%** | Built. The sum is checked at compile time |
+
+Proving does not borrow. Its buffers stay resident in an arena, so the memory could not be given back, and a scheduler that knows its limit can refuse a query before it starts.
+
+A reservation bounds estimates, not allocations. The chain's state has no consumer: it is part of a baseline of 6%.
+
+## Libraries
+
+- moka admits a key to a full cache only if it was requested more often than the victim. A piece is inserted after one request, so a full cache kept 11% of new pieces. All caches of the pool are LRU.
+- mimalloc multiplies the purge delay of its arenas by 4, so 15 minutes were an hour. The multiplier is now 1.
