@@ -13,10 +13,10 @@ use crate::{
     *,
 };
 
-/// Two units with two rows of each of 520 ports. A table by port has three full or partial pages,
+/// Two units with one row of each of 700 ports. A table by port has three full or partial pages,
 /// and an empty one.
 fn build_wide_table() -> TestTable {
-    let build_unit = |unit| (0..1_040).map(move |row| (row / 2, Some(unit + row % 3)));
+    let build_unit = |unit| (0..700).map(move |row| (row, Some(unit + row % 3)));
     build_table(&[0, 1].map(|unit| build_unit(unit).collect()))
 }
 
@@ -147,7 +147,7 @@ fn a_cut_cannot_divide_a_group() {
         })
     };
     // Each half of the group would be withheld.
-    let plan = require_size(build_plan(PORT_ID, &[]), 3);
+    let plan = require_size(build_plan(PORT_ID, &[]), 2);
     assert!(check(&plan, 0, 0, 0).is_ok());
     for key_change in [-1, 0, 1] {
         assert!(

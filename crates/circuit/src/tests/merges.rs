@@ -98,6 +98,8 @@ fn an_extreme_cannot_change_in_a_merge() {
         ("group key", 0, &[10, 20, 30, 10, 10]),
         ("group sum", 1, &[6, 2, 1, 1, -1]),
         ("extreme", 0, &[-9, 1, 100, -50, -50]),
+        ("distance", 0, &[0, 0, 0]),
+        ("distance", 1, &[20, 1]),
     ];
     assert_rejected(&min, Stage::Merge, cancelling_rows, "is_positive");
 }
@@ -118,7 +120,7 @@ fn no_witness_of_a_merge_or_a_fused_scan_can_change_the_result() {
                 witness_count.set(0);
                 let tamper = |_, values: &mut Vec<I256>| {
                     if witness_count.replace(witness_count.get() + 1) == *target {
-                        values[1] += 1;
+                        values.iter_mut().take(2).for_each(|value| *value += 1);
                     }
                 };
                 let cheat = Cheat {
