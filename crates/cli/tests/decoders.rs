@@ -30,7 +30,7 @@ macro_rules! fuzz_calls {
 fuzz_calls! {
     chain_calls: SubmitRecord, GetHeader, GetStatus;
     ingest_calls: SubmitBatches, GetReceipt, ProposeChunk, FetchObject;
-    query_calls: AnswerQuery, GetAnswerKey, ProvePiece, GetWorkerLoad, ReadTexts;
+    query_calls: AnswerQuery, FetchAnswer, ProvePiece, GetWorkerLoad, ReadTexts;
     payment_calls: LockAccount, PayVoucher;
     health_calls: GetStorageHealth, ListAvoidedWorkers;
     state_calls: ReadState, ReadDictionary, ReadManifest;

@@ -20,7 +20,7 @@ pub(crate) struct Charge {
 enum Stage {
     /// The coordinator does not count the answer as unpaid.
     NotOwed,
-    KeyRequested,
+    Fetched,
     Verified,
 }
 
@@ -42,8 +42,8 @@ impl Charge {
         }
     }
 
-    pub fn record_key_request(&mut self) {
-        self.stage = Stage::KeyRequested;
+    pub fn record_fetch(&mut self) {
+        self.stage = Stage::Fetched;
     }
 
     pub fn record_verification(&mut self) {
@@ -57,14 +57,14 @@ impl Charge {
     }
 }
 
-/// An answer that is discarded after its key was requested stays in the coordinator's credit window.
+/// An answer that is discarded after it was fetched stays in the coordinator's credit window.
 /// Once such answers fill half of the window, the verified ones are paid for, to keep the window open.
 impl Drop for Charge {
     fn drop(&mut self) {
         let discard = || match self.stage {
             Stage::NotOwed => Ok(()),
             Stage::Verified if !self.wallet.has_spare_credit(self)? => self.wallet.pay_charge(self),
-            Stage::Verified | Stage::KeyRequested => self.wallet.record_unpaid(self),
+            Stage::Verified | Stage::Fetched => self.wallet.record_unpaid(self),
         };
         if let Err(error) = discard() {
             tracing::warn!(%error, "a discarded answer was not recorded");

@@ -9,7 +9,7 @@ use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
     AttemptError, ErrorKind as RpcErrorKind,
     messages::{
-        query::{AnswerQuery, AnswerTicket, GetAnswerKey, QueryRequest},
+        query::{AnswerQuery, AnswerTicket, FetchAnswer, QueryRequest},
         state::HeaderChoice,
     },
 };
@@ -41,21 +41,20 @@ const COORDINATOR_HEDGE_DELAY: Duration = Duration::from_millis(700);
 /// A statement is retried on overloaded coordinators for its timeout divided by this. Retries until
 /// the timeout would only move the coordinators' queues into the clients.
 const OVERLOAD_TIMEOUT_DIVISOR: u32 = 10;
-/// No key is requested for an answer that would be stale after this time.
+/// No answer is fetched that would be stale after this time.
 const DELIVERY_MARGIN: Duration = Duration::from_millis(500);
-const KEY_RETRY_DELAY: Duration = Duration::from_millis(20);
+const FETCH_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// PostgreSQL's serialization failure. The statement is repeated at once, at a newer header.
 pub(crate) const OVERTAKEN_SQLSTATE: &str = "40001";
 
 enum Reply {
     Verified(PlanAnswer),
-    Encrypted(EncryptedAnswer),
+    Pending(PendingAnswer),
 }
 
-/// An answer that costs nothing until its key is requested.
-struct EncryptedAnswer {
+/// An answer that costs nothing until it is fetched.
+struct PendingAnswer {
     coordinator: NodeId,
-    ciphertext: Bytes,
     ticket: AnswerTicket,
     charge: Option<Charge>,
 }
@@ -75,12 +74,13 @@ pub(crate) struct RemoteSource<'a> {
     price_limit: &'a PriceLimit,
     delivery: Arc<Delivery>,
     minimum: HeaderMinimum,
+    start: Instant,
     deadline: Instant,
     /// From this time on, overloaded coordinators end the statement.
     overload_deadline: Instant,
     /// The first table that was read, and the height that it selected.
     header: Mutex<Option<(TableName, u64)>>,
-    /// Read-locked by each plan that awaits its reply. No key is requested until all have one, since
+    /// Read-locked by each plan that awaits its reply. No answer is fetched until all have one, since
     /// the statement can be overtaken until then.
     pending_replies: RwLock<()>,
 }
@@ -103,6 +103,7 @@ impl<'a> RemoteSource<'a> {
             delivery,
             minimum,
             deadline,
+            start,
             overload_deadline: start + (deadline - start) / OVERLOAD_TIMEOUT_DIVISOR,
             header: Mutex::default(),
             pending_replies: RwLock::default(),
@@ -194,9 +195,9 @@ impl<'a> RemoteSource<'a> {
             let result = (self.session.failover())
                 .call_hedged(coordinators.clone(), COORDINATOR_HEDGE_DELAY, attempt)
                 .await;
-            let encrypted = match result {
+            let pending = match result {
                 Ok(Reply::Verified(answer)) => return Ok(answer),
-                Ok(Reply::Encrypted(encrypted)) => encrypted,
+                Ok(Reply::Pending(pending)) => pending,
                 Err(failures) => {
                     errors.extend(failures);
                     break;
@@ -205,8 +206,8 @@ impl<'a> RemoteSource<'a> {
             drop(pending_reply.take());
             drop(self.pending_replies.write().await);
             self.reserve_delivery(table).await?;
-            let coordinator = encrypted.coordinator;
-            match self.decrypt_answer(encrypted, table, &query).await {
+            let coordinator = pending.coordinator;
+            match self.fetch_answer(pending, table, &query).await {
                 Ok(answer) => return Ok(answer),
                 Err(error) => {
                     self.delivery.cancel_reservation();
@@ -283,15 +284,14 @@ impl<'a> RemoteSource<'a> {
             )
         });
         Ok(match reply.ticket {
-            Some(ticket) => Reply::Encrypted(EncryptedAnswer {
+            Some(ticket) => Reply::Pending(PendingAnswer {
                 coordinator,
-                ciphertext: reply.answer,
                 ticket,
                 charge,
             }),
             None => {
                 let answer = self
-                    .verify_reply(coordinator, table, query, move || reply.answer)
+                    .verify_reply(coordinator, table, query, reply.answer)
                     .await?;
                 Reply::Verified(PlanAnswer { charge, ..answer })
             }
@@ -318,53 +318,53 @@ impl<'a> RemoteSource<'a> {
             .map_err(ClientError::unavailable)
     }
 
-    async fn decrypt_answer(
+    async fn fetch_answer(
         &self,
-        EncryptedAnswer {
+        PendingAnswer {
             coordinator,
-            ciphertext,
             ticket,
             mut charge,
-        }: EncryptedAnswer,
+        }: PendingAnswer,
         table: &TableSnapshot,
         query: &Arc<PlanRequest>,
     ) -> Result<PlanAnswer, ClientError> {
-        charge.iter_mut().for_each(Charge::record_key_request);
-        let (request, deadline) = (GetAnswerKey(ticket), Instant::now() + CALL_TIMEOUT);
-        let key = loop {
+        charge.iter_mut().for_each(Charge::record_fetch);
+        let (request, deadline) = (FetchAnswer(ticket), Instant::now() + CALL_TIMEOUT);
+        // A statement that has run for long may have a large answer.
+        let timeout = CALL_TIMEOUT + self.start.elapsed();
+        let encoded = loop {
             match self
                 .session
                 .pool()
-                .call(coordinator, &request, CALL_TIMEOUT)
+                .call(coordinator, &request, timeout)
                 .await
             {
                 // The credit window is full until the vouchers of concurrent statements arrive.
                 Err(error)
                     if error.kind == RpcErrorKind::Overloaded && Instant::now() < deadline =>
                 {
-                    tokio::time::sleep(KEY_RETRY_DELAY).await
+                    tokio::time::sleep(FETCH_RETRY_DELAY).await
                 }
                 result => break result?,
             }
         };
-        let decrypt = move || key.apply_key_stream(&ciphertext);
         let answer = self
-            .verify_reply(coordinator, table, query, decrypt)
+            .verify_reply(coordinator, table, query, encoded)
             .await?;
         charge.iter_mut().for_each(Charge::record_verification);
         Ok(PlanAnswer { charge, ..answer })
     }
 
-    /// Verifies the result of `get_encoded` on a blocking thread.
+    /// Verifies `encoded` on a blocking thread.
     async fn verify_reply(
         &self,
         coordinator: NodeId,
         table: &TableSnapshot,
         query: &Arc<PlanRequest>,
-        get_encoded: impl FnOnce() -> Bytes + Send + 'static,
+        encoded: Bytes,
     ) -> Result<PlanAnswer, ClientError> {
         let (header, query, caches) = (*table.header(), query.clone(), self.caches.clone());
-        let verify = move || caches.verify_reply(&header, &query, &get_encoded());
+        let verify = move || caches.verify_reply(&header, &query, &encoded);
         let result = tokio::task::spawn_blocking(verify)
             .await
             .map_err(ClientError::verification)?;

@@ -8,10 +8,7 @@ use tallyhouse_ledger::{Account, Operation, Parameters, StateQuery, StateReader,
 use tallyhouse_primitives::codec;
 use tallyhouse_rpc::{
     RpcError,
-    messages::{
-        payment::PayVoucher,
-        query::{AnswerKey, GetAnswerKey, QueryReply},
-    },
+    messages::{payment::PayVoucher, query::FetchAnswer},
 };
 use tallyhouse_verifier::Answer;
 use tokio::time::{Instant, sleep, timeout};
@@ -113,21 +110,20 @@ async fn machines_that_share_a_key_pay_for_all_their_answers() {
     );
 }
 
-/// Obtains an encrypted answer from the first coordinator, and returns it with the result of asking
-/// for its key. Returns `None` if the credit window is full.
-async fn take_answer(fixture: &Fixture) -> Option<(QueryReply, AnswerKey)> {
+/// Fetches an encoded answer from the first coordinator. Returns `None` if the credit window is full.
+async fn take_answer(fixture: &Fixture) -> Option<Vec<u8>> {
     let attempt = || async {
         let table = fixture.read_table(&fixture.buyer).await;
         let call = fixture.sign_request(&fixture.buyer, &table, &build_allowed_plan());
         let take = async {
             let reply = fixture.send_request(&call).await?;
-            let request = GetAnswerKey(reply.ticket.unwrap());
+            let request = FetchAnswer(reply.ticket.unwrap());
             let (pool, coordinator) = (
                 fixture.buyer.session().pool(),
                 call.request.message.coordinator,
             );
-            let key = pool.call(coordinator, &request, TIMEOUT).await?;
-            Ok::<_, RpcError>((reply, key))
+            let encoded = pool.call(coordinator, &request, TIMEOUT).await?;
+            Ok::<_, RpcError>(encoded.to_vec())
         };
         match take.await {
             Err(error) if error.message.contains("credit window") => Ok(None),
@@ -167,12 +163,12 @@ async fn a_buyer_gets_no_more_unpaid_answers_than_the_credit_window() {
     let get_day = || Parameters::get_credit_day(session.clock().now_ms());
     let first_day = get_day();
 
-    // Answers whose key is not requested, such as the losers of hedges, do not count.
+    // Answers that are not fetched, such as the losers of hedges, do not count and reveal no length.
     for reply in join_all((0..window + 1).map(|_| fixture.send_plan(&fixture.buyer, &plan))).await {
-        assert!(codec::decode::<Answer>(&reply.unwrap().2.answer).is_err());
+        assert_eq!(reply.unwrap().2.answer.len(), 0);
     }
-    let (reply, key) = take_answer(&fixture).await.unwrap();
-    codec::decode::<Answer>(&key.apply_key_stream(&reply.answer)).unwrap();
+    let encoded = take_answer(&fixture).await.unwrap();
+    codec::decode::<Answer>(&encoded).unwrap();
     let mut taken_counts = vec![1 + count_taken_answers(&fixture, window + 8).await];
 
     // Each payment buys exactly one more answer, and a restart none.

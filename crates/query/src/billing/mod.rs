@@ -1,16 +1,17 @@
 //! The operator's side of payment: the credit window, and settlement of vouchers.
 //!
-//! An answer under a price or a query budget is sent encrypted, and counts as delivered when the
-//! buyer asks for its key. So the loser of a hedge, or an answer that arrives too late, costs neither
-//! side anything.
+//! Under a price or a query budget the buyer gets a ticket, and the answer counts as delivered when
+//! the buyer fetches it. So the loser of a hedge, or an answer that is ready too late, costs neither
+//! side anything, and reveals nothing.
 //!
-//! Each buyer's account is written to a file before a key is returned. The file is not synced:
+//! Each buyer's account is written to a file before an answer is returned. The file is not synced:
 //! vouchers are cumulative, so after a power loss the buyer's next one restores its payments.
 
 mod account_locks;
 
 use std::{collections::HashMap, fs, io, path::PathBuf, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{
@@ -22,7 +23,7 @@ use tallyhouse_rpc::{
     Chain, RpcError, ServiceContext,
     messages::{
         payment::{AccountLock, AccountLockRequest, LockAccount, PayVoucher},
-        query::{AnswerKey, AnswerTicket, GetAnswerKey, QueryReply},
+        query::{AnswerTicket, FetchAnswer, MAX_REPLY_BYTES, QueryReply},
     },
     state_file::{StateFile, StateFileError},
 };
@@ -33,7 +34,8 @@ use crate::{admission::AdmittedQuery, credit_account::CreditAccount};
 
 const SETTLEMENT_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_TRACKED_BUYERS: usize = 1 << 20;
-const MAX_TICKETS: u64 = 1 << 16;
+/// A client fetches its answer within a round trip, so the oldest ones are abandoned.
+const MAX_PENDING_BYTES: u64 = MAX_REPLY_BYTES as u64 / 4 * 5;
 
 pub(crate) struct Billing {
     chain: Chain,
@@ -41,7 +43,7 @@ pub(crate) struct Billing {
     directory: PathBuf,
     buyers: Mutex<HashMap<EscrowId, BuyerState>>,
     locks: AccountLocks,
-    tickets: moka::sync::Cache<AnswerTicket, Arc<EncryptedAnswer>>,
+    tickets: moka::sync::Cache<AnswerTicket, Arc<PendingAnswer>>,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -62,9 +64,9 @@ pub(crate) struct Sale {
     price: u64,
 }
 
-struct EncryptedAnswer {
+struct PendingAnswer {
     sale: Sale,
-    key: AnswerKey,
+    encoded: Bytes,
     is_delivered: Mutex<bool>,
 }
 
@@ -98,7 +100,8 @@ impl Billing {
             buyers: Mutex::new(buyers),
             locks: AccountLocks::default(),
             tickets: moka::sync::Cache::builder()
-                .max_capacity(MAX_TICKETS)
+                .max_capacity(MAX_PENDING_BYTES)
+                .weigher(|_, answer: &Arc<PendingAnswer>| answer.encoded.len() as u32)
                 .eviction_policy(moka::policy::EvictionPolicy::lru())
                 .time_to_live(Duration::from_millis(ticket_lifetime_ms))
                 .build(),
@@ -107,7 +110,9 @@ impl Billing {
         context
             .router
             .register_method(&billing, Self::receive_payment);
-        context.router.register_method(&billing, Self::deliver_key);
+        context
+            .router
+            .register_method(&billing, Self::deliver_answer);
         tokio::spawn(billing.clone().settle_periodically());
         Ok(billing)
     }
@@ -290,7 +295,7 @@ impl Billing {
         }))
     }
 
-    /// Returns the reply with the encoded `answer`, which is encrypted if its delivery counts.
+    /// Returns the reply with the encoded `answer`, or with a ticket for it if its delivery counts.
     pub fn build_reply(&self, sale: Option<Sale>, answer: Vec<u8>) -> QueryReply {
         let voucher =
             (sale.as_ref()).and_then(|sale| self.buyers.lock().get(&sale.escrow)?.voucher.clone());
@@ -303,25 +308,25 @@ impl Billing {
                 voucher,
             };
         };
-        let (ticket, key) = (rand::random(), AnswerKey(rand::random()));
-        let encrypted = EncryptedAnswer {
+        let ticket = rand::random();
+        let pending = PendingAnswer {
             sale,
-            key,
+            encoded: answer.into_boxed_slice().into(),
             is_delivered: Mutex::new(false),
         };
-        self.tickets.insert(ticket, Arc::new(encrypted));
+        self.tickets.insert(ticket, Arc::new(pending));
         QueryReply {
-            answer: key.apply_key_stream(&answer),
+            answer: Bytes::new(),
             ticket: Some(ticket),
             voucher,
         }
     }
 
-    async fn deliver_key(
+    async fn deliver_answer(
         self: Arc<Self>,
         _peer: Option<NodeId>,
-        GetAnswerKey(ticket): GetAnswerKey,
-    ) -> Result<AnswerKey, RpcError> {
+        FetchAnswer(ticket): FetchAnswer,
+    ) -> Result<Bytes, RpcError> {
         let answer = (self.tickets.get(&ticket)).ok_or_else(|| {
             RpcError::unavailable("the answer's ticket is unknown or has expired")
         })?;
@@ -331,7 +336,7 @@ impl Billing {
             price,
         } = answer.sale;
         let mut is_delivered = answer.is_delivered.lock();
-        // The key must not outlast a revocation.
+        // The ticket must not outlast a revocation.
         let (latest, now_ms) = (self.chain.get_latest(), self.chain.clock().now_ms());
         check_freshness(self.chain.genesis().parameters(), latest.header(), now_ms)
             .map_err(RpcError::unavailable)?;
@@ -356,7 +361,8 @@ impl Billing {
             })?;
             *is_delivered = true;
         }
-        Ok(answer.key)
+        self.tickets.invalidate(&ticket);
+        Ok(answer.encoded.clone())
     }
 
     async fn settle_periodically(self: Arc<Self>) {

@@ -12,7 +12,7 @@ use crate::Rpc;
 pub const MAX_QUERY_REQUEST_BYTES: usize = 8 << 20;
 pub const MAX_ANSWER_BYTES: usize = 512 << 20;
 /// Lower than the limit between nodes, whose messages carry the secrets of the partial results.
-const MAX_REPLY_BYTES: usize = 128 << 20;
+pub const MAX_REPLY_BYTES: usize = 128 << 20;
 
 /// A plan to prove against the state at `height`. It expires with that header.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,9 +48,9 @@ pub struct AnswerQuery {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct QueryReply {
-    /// An encoded answer, which only the verifier decodes.
+    /// An encoded answer, which only the verifier decodes. Empty if there is a `ticket`.
     pub answer: Bytes,
-    /// Set if `answer` is encrypted, as it is under a price or a query budget.
+    /// Set under a price or a query budget, where even the answer's length must wait for the delivery.
     pub ticket: Option<AnswerTicket>,
     /// The latest voucher that the coordinator has from this buyer.
     pub voucher: Option<Signed<Voucher>>,
@@ -64,33 +64,15 @@ impl Rpc for AnswerQuery {
     type Response = QueryReply;
 }
 
-/// A random name of an encrypted answer.
+/// A random name of an answer that awaits its delivery.
 pub type AnswerTicket = [u8; 16];
 
-/// Asks for the key of an encrypted answer. The first such call counts the answer as delivered.
+/// Returns the encoded answer of a ticket. The first such call counts the answer as delivered.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct GetAnswerKey(pub AnswerTicket);
+pub struct FetchAnswer(pub AnswerTicket);
 
-impl Rpc for GetAnswerKey {
-    const METHOD: &'static str = "/tallyhouse.v1.Query/GetAnswerKey";
-    type Response = AnswerKey;
-}
-
-/// The random key of one answer. The answer's proof authenticates it.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct AnswerKey(pub [u8; 32]);
-
-impl AnswerKey {
-    /// Encrypts or decrypts `bytes`, with the output of keyed BLAKE3 as the key stream.
-    pub fn apply_key_stream(&self, bytes: &[u8]) -> Bytes {
-        let mut output = vec![0; bytes.len()];
-        let mut hasher = blake3::Hasher::new_keyed(&self.0);
-        hasher.update(b"tallyhouse/answer-key/v1");
-        hasher.finalize_xof().fill(&mut output);
-        output
-            .iter_mut()
-            .zip(bytes)
-            .for_each(|(x, byte)| *x ^= byte);
-        output.into()
-    }
+impl Rpc for FetchAnswer {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/FetchAnswer";
+    const MAX_RESPONSE_BYTES: usize = MAX_REPLY_BYTES;
+    type Response = Bytes;
 }
