@@ -1,22 +1,67 @@
 //! A Serde adapter that estimates the heap memory of a value while it is decoded, and stops at a
 //! limit. One encoded byte can become an element of hundreds of bytes, so a limit on the encoding
-//! does not bound memory.
+//! does not bound memory. It also looks ahead for the markers of extensions.
 
-use std::{cell::Cell, fmt};
+use std::{cell::Cell, convert::Infallible, fmt};
 
+use postcard::{UnexpectedEnd, de_flavors::Flavor};
 use serde::de::{
     DeserializeSeed, Deserializer, EnumAccess, Error, MapAccess, SeqAccess, VariantAccess, Visitor,
 };
 
+use super::extension;
+
 /// A B-tree allocates room for this many entries with its first one.
 const MAP_NODE_ENTRIES: usize = 11;
 
-pub(super) struct Meter {
+pub(super) struct Meter<'de> {
     pub heap_bytes: Cell<usize>,
     pub max_heap_bytes: usize,
+    pub bytes: &'de [u8],
+    /// The number of `bytes` that have been read.
+    pub offset: Cell<usize>,
 }
 
-impl Meter {
+/// The input of the postcard decoder, which shares its offset with the meter.
+pub(super) struct Source<'de>(pub &'de Meter<'de>);
+
+impl<'de> Flavor<'de> for Source<'de> {
+    type Remainder = &'de [u8];
+    type PopError = UnexpectedEnd;
+    type FinalizeError = Infallible;
+
+    #[inline]
+    fn pop(&mut self) -> Result<u8, UnexpectedEnd> {
+        let offset = self.0.offset.get();
+        let byte = self.0.bytes.get(offset).ok_or(UnexpectedEnd)?;
+        self.0.offset.set(offset + 1);
+        Ok(*byte)
+    }
+
+    #[inline]
+    fn size_hint(&self) -> Option<usize> {
+        Some(self.0.get_unread_bytes().len())
+    }
+
+    #[inline]
+    fn try_take_n(&mut self, byte_count: usize) -> Result<&'de [u8], UnexpectedEnd> {
+        let bytes = self.0.get_unread_bytes().get(..byte_count);
+        let bytes = bytes.ok_or(UnexpectedEnd)?;
+        self.0.offset.update(|offset| offset + byte_count);
+        Ok(bytes)
+    }
+
+    fn finalize(self) -> Result<&'de [u8], Infallible> {
+        Ok(self.0.get_unread_bytes())
+    }
+}
+
+impl<'de> Meter<'de> {
+    #[inline]
+    fn get_unread_bytes(&self) -> &'de [u8] {
+        self.bytes.get(self.offset.get()..).unwrap_or_default()
+    }
+
     pub fn is_exceeded(&self) -> bool {
         self.heap_bytes.get() > self.max_heap_bytes
     }
@@ -45,7 +90,7 @@ impl Meter {
 /// Implements each Serde trait that `T` implements.
 pub(super) struct Metered<'a, T> {
     inner: T,
-    meter: &'a Meter,
+    meter: &'a Meter<'a>,
     inline_bytes: usize,
     /// The factor on the size of a collection's next element. 0 for a tuple, whose fields are inline.
     heap_copies: usize,
@@ -126,11 +171,30 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Metered<'_, D> {
         deserialize_unit_struct(name: &'static str) => 0;
         deserialize_newtype_struct(name: &'static str) => 0;
         deserialize_tuple(length: usize) => 0;
-        deserialize_tuple_struct(name: &'static str, length: usize) => 0;
         deserialize_struct(name: &'static str, fields: Names) => 0;
         deserialize_enum(name: &'static str, variants: Names) => 0;
         deserialize_seq() => 1;
         deserialize_map() => MAP_NODE_ENTRIES;
+    }
+
+    #[inline]
+    fn deserialize_tuple_struct<V: Visitor<'de>>(
+        self,
+        name: &'static str,
+        length: usize,
+        visitor: V,
+    ) -> Result<V::Value, Self::Error> {
+        let visitor = self.wrap_visitor::<V, Self::Error>(visitor, 0)?;
+        if name != extension::TYPE_NAME {
+            return self.inner.deserialize_tuple_struct(name, length, visitor);
+        }
+        // An extension passes its version as `length`.
+        let marker = extension::build_marker(length as u8);
+        if !self.meter.get_unread_bytes().starts_with(&marker) {
+            return visitor.visit_none();
+        }
+        self.meter.offset.update(|offset| offset + marker.len());
+        visitor.visit_some(self.inner)
     }
 
     fn is_human_readable(&self) -> bool {

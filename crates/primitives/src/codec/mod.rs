@@ -1,10 +1,12 @@
 //! The binary encoding of every stored, signed and transmitted value.
 
+mod extension;
 mod meter;
 
 use serde::{Serialize, de::DeserializeOwned};
 
-use self::meter::Meter;
+pub use self::extension::{Extension, find_format_version};
+use self::meter::{Meter, Source};
 
 /// [`decode`] lets a value take this much heap memory, plus a multiple of its encoded size.
 const FIXED_HEAP_BYTES: usize = 256 << 20;
@@ -42,8 +44,10 @@ pub fn decode_with_limit<T: DeserializeOwned>(
     let meter = Meter {
         heap_bytes: 0.into(),
         max_heap_bytes,
+        bytes,
+        offset: 0.into(),
     };
-    let mut source = postcard::Deserializer::from_bytes(bytes);
+    let mut source = postcard::Deserializer::from_flavor(Source(&meter));
     let value = T::deserialize(meter.wrap(&mut source, size_of::<T>()));
     let reason = match value.and_then(|value| Ok((value, source.finalize()?))) {
         Ok((value, [])) => return Ok((value, meter.heap_bytes.get())),
