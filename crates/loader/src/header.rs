@@ -225,6 +225,7 @@ pub(crate) fn read_header(
     options: &ReadOptions,
 ) -> Result<Option<(Record, Vec<Record>)>, InputError> {
     let column_count = schema.columns().len();
+    let required_count = column_count - usize::from(schema.find_writer_column().is_some());
     let mut position = skip_leading_lines(reader, options)?;
     let end_line = position.line + MAX_HEADER_LINE;
     // `best` is the score and the index of the first record with the highest score.
@@ -238,7 +239,7 @@ pub(crate) fn read_header(
             break;
         };
         let filled_count = record.count_filled_fields();
-        let is_specific = match_count >= column_count.min(2) || options.allows_missing_columns;
+        let is_specific = match_count >= required_count.min(2) || options.allows_missing_columns;
         let is_header = options.header_line.is_some()
             || is_specific && 2 * match_count > filled_count.min(column_count);
         let score = (is_header, match_count);
