@@ -47,3 +47,13 @@ the limit grows with the file.
 
 Text had the same fault in another form: 512 KiB of `{}` lines are 45 million NULLs in a table of 256
 columns. A task now has at most 2^19 values.
+
+## Dictionary values of a failed write
+
+A write registered its values batch by batch, so one that exceeded a limit had already used up nearly
+the whole dictionary. Removing unused entries would reuse codes, which signed batches in flight,
+cached pieces and clients' dictionary prefixes all rely on. Registering everything in one transaction
+does not fit its 512 KiB. The client now runs the ledger's own quota check on all values first. It
+still registers them only just before their rows are sent, so an interrupt leaves few, and the resumed
+load uses those. Two concurrent writers can both pass the check; preventing that needs reservations
+in the ledger.

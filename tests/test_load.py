@@ -7,7 +7,7 @@ from pathlib import Path
 
 import duckdb
 
-from network import EXECUTABLE, User, run_network
+from network import EXECUTABLE, Network, User, run_network
 
 HEADER = "id,port\n"
 
@@ -93,3 +93,42 @@ def test_created_tables_equal_duckdb_in_every_format(owner: User, tmp_path: Path
         texts = ", ".join(f"{name}::text" for name in names)
         rows = owner.query_rows(f"SELECT {texts} FROM {table} AS t ORDER BY t.row_id")
         assert rows == [list(row) for row in expected]
+
+
+def test_refused_writes_register_no_dictionary_values(network: Network, tmp_path: Path) -> None:
+    def write_ports(prefix: str, count: int) -> Path:
+        path = tmp_path / f"{prefix}.csv"
+        path.write_text(HEADER + "".join(f"{index},{prefix}{index}\n" for index in range(count)))
+        return path
+
+    owner, writer, quota = network.owner, network.writer, 262_143 * 40 // 100
+    create_table(owner, "coded")
+    owner.run_sql(f"GRANT INSERT ON coded TO '{writer.get_identity()}'")
+    refused_loads = [
+        (owner, [write_ports("a", 262_144)], "262143"),
+        (owner, [write_ports("b", 200_000), write_ports("c", 62_144)], "262143"),
+        (writer, [write_ports("d", quota + 1)], str(quota)),
+    ]
+    for user, paths, limit in refused_loads:
+        for flags in (["--dry-run"], []):
+            error = user.run_command("load", *flags, "coded", *paths, expected_code=2).stderr
+            assert limit in error and "no rows were saved" in error
+    writer.run_command("load", "coded", write_ports("e", quota - 2_000))
+    # These values take three transactions, of which the first is within the quota.
+    rows = ", ".join(f"({index}, '{index:0>250}')" for index in range(2_500))
+    insert = f"INSERT INTO coded VALUES {rows}"
+    assert str(quota) in writer.run_command("sql", stdin=insert, expected_code=2).stderr
+    stream = HEADER + "".join(f"{index},{index:s>250}\n" for index in range(2_500))
+    writer.run_command("load", "coded", "-", stdin=stream, expected_code=2)
+    [[saved_count]] = owner.query_rows("SELECT count(*) FROM coded")
+    writer.run_command("load", "coded", write_ports("f", quota - saved_count))
+    assert owner.query_rows("SELECT count(*) FROM coded") == [[quota]]
+    owner.run_sql("DROP TABLE coded")
+
+
+def test_dry_run_checks_the_writer_column(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE attributed (id INT, firm TEXT) WITH (writer_column = 'firm')")
+    path = tmp_path / "rows.csv"
+    path.write_text("id,firm\n1,\n2,Acme\n")
+    error = owner.run_command("load", "--dry-run", "attributed", path, expected_code=2).stderr
+    assert "the writer column must be omitted" in error

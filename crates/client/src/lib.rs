@@ -33,10 +33,11 @@ pub use response::{QueryResponse, Response, TableCommitment};
 pub use saved::SavedAnswer;
 pub use session::{Session, StateRead, retry_until};
 pub use tables::{TableSnapshot, UNKNOWN_TABLE_SQLSTATE};
-pub use tallyhouse_rpc::messages::state::HeaderChoice;
+pub use tallyhouse_rpc::{credentials::read_genesis_file, messages::state::HeaderChoice};
 pub use tallyhouse_sql as sql;
 pub use write::{
-    BatchReceipt, Load, LoadOptions, LoadReport, PendingWrite, TableWriter, WriteError, WritePart,
+    BatchReceipt, DimensionValues, Load, LoadOptions, LoadReport, PendingWrite, TableWriter,
+    WriteError, WritePart,
 };
 
 mod price_limit;

@@ -42,6 +42,16 @@ pub struct Profile {
 }
 
 impl ProfileFile {
+    fn load(path: &Path) -> Result<Self, FileError> {
+        let text = fs::read_to_string(path).map_err(FileError::attribute_to(path))?;
+        toml::from_str(&text).map_err(FileError::attribute_to(path))
+    }
+
+    /// Reads the genesis that the profile at `path` names, but not its key.
+    pub fn read_genesis(path: &Path) -> Result<Genesis, FileError> {
+        read_genesis_file(&path.with_file_name(Self::load(path)?.genesis))
+    }
+
     pub fn save(&self, path: &Path) -> Result<(), FileError> {
         let text = toml::to_string(self).map_err(FileError::attribute_to(path))?;
         fs::write(path, text).map_err(FileError::attribute_to(path))
@@ -50,8 +60,7 @@ impl ProfileFile {
 
 impl Profile {
     pub fn load(path: &Path) -> Result<Self, FileError> {
-        let text = fs::read_to_string(path).map_err(FileError::attribute_to(path))?;
-        let file: ProfileFile = toml::from_str(&text).map_err(FileError::attribute_to(path))?;
+        let file = ProfileFile::load(path)?;
         let key = read_key_file(&path.with_file_name(file.key))?;
         let namespace = file.namespace.map_or(Ok(key.identity()), |text| {
             let reason = |_| format!("namespace is \"{text}\", expected 64 hexadecimal digits");

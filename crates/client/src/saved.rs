@@ -37,10 +37,12 @@ pub struct SavedAnswer {
     pub now_microseconds: i64,
     /// The values of `$1`, `$2`, ... in PostgreSQL's text format.
     pub parameters: Vec<Option<String>>,
-    parameter_types: Vec<Option<SqlType>>,
+    /// A missing or `None` entry is inferred from the SQL.
+    pub parameter_types: Vec<Option<SqlType>>,
     /// The identity whose grants applied.
     pub requester: Identity,
-    namespace: Identity,
+    /// The identity whose tables and views unqualified names refer to.
+    pub namespace: Identity,
     certified: Option<CertifiedHeader>,
     tables: BTreeMap<TableName, (StateProof, Dictionaries)>,
     views: BTreeMap<TableName, StateProof>,
@@ -106,6 +108,12 @@ impl SavedAnswer {
     pub fn to_bytes(&self) -> Vec<u8> {
         let body = codec::encode(self);
         [FILE_SIGNATURE, &compute_checksum(&body).0, &body].concat()
+    }
+
+    /// Returns the name of each parameter's declared type, or `None` if the SQL determines it.
+    pub fn list_parameter_types(&self) -> Vec<Option<String>> {
+        let get_name = |index: usize| Some(self.parameter_types.get(index).copied()??.to_string());
+        (0..self.parameters.len()).map(get_name).collect()
     }
 
     /// Exposes each plan's encoded result and proofs. [`Self::verify`] rejects any change to them.

@@ -33,6 +33,7 @@ pub use state::{
     State,
     access::Access,
     accounts::{Account, Contribution, Escrow, Purchases, Revenue, Totals},
+    dictionary_quota::DictionaryQuota,
     lanes::{Lane, SESSION_RETENTION_MS, SegmentHolders, Session, Vote},
     reader::{Outcome, StateReader},
     snapshot::{Snapshot, SnapshotError},

@@ -5,8 +5,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tallyhouse_client::{ClientError, Load, LoadOptions, LoadReport, Session, WriteError};
-use tallyhouse_ledger::TableName;
+use tallyhouse_client::{
+    ClientError, DimensionValues, Load, LoadOptions, LoadReport, Session, WriteError,
+};
+use tallyhouse_ledger::{MAX_DICTIONARY_VALUES, TableName};
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::{RowBatch, TableSchema, Value};
 use tokio_util::sync::CancellationToken;
@@ -34,6 +36,7 @@ pub struct CheckedFile {
     rows_digest: Digest,
     batch_hashes: Vec<blake3::Hash>,
     pub row_count: u64,
+    pub dimension_values: DimensionValues,
 }
 
 /// Returns an injective encoding of `rows`, row by row.
@@ -70,15 +73,25 @@ impl CheckedFile {
         options: &ReadOptions,
         report_progress: impl Fn(f64),
     ) -> Result<Self, InputError> {
-        let mut batches = source.read_batches(schema, options, |rows| {
+        let task_schema = schema.clone();
+        let mut batches = source.read_batches(schema, options, move |rows| {
+            let values = DimensionValues::from_rows(&task_schema, &rows);
             let bytes = serialize_rows(&rows);
-            (blake3::hash(&bytes), bytes, ColumnTotals::from_rows(&rows))
+            (
+                blake3::hash(&bytes),
+                bytes,
+                ColumnTotals::from_rows(&rows),
+                values,
+            )
         });
         let mut hasher = blake3::Hasher::new_derive_key("tallyhouse/loaded-rows/v1");
         let (mut batch_hashes, mut row_count) = (Vec::new(), 0);
         let mut totals = ColumnTotals::default();
+        let mut dimension_values = DimensionValues::default();
         while let Some(batch) = batches.read_batch().await? {
-            let (hash, bytes, batch_totals) = batch.content;
+            let (hash, bytes, batch_totals, values) = batch.content;
+            dimension_values.merge_values(values);
+            check_value_counts(&dimension_values, schema)?;
             totals.append_totals(batch_totals);
             hasher.update(&bytes);
             batch_hashes.push(hash);
@@ -96,8 +109,21 @@ impl CheckedFile {
             rows_digest,
             batch_hashes,
             row_count,
+            dimension_values,
         })
     }
+}
+
+/// Ends the check of a file that fits no table, before its distinct values fill the memory.
+fn check_value_counts(values: &DimensionValues, schema: &TableSchema) -> Result<(), InputError> {
+    let mut counts = values.iter_counts();
+    let Some((index, _)) = counts.find(|(_, count)| *count > MAX_DICTIONARY_VALUES as usize) else {
+        return Ok(());
+    };
+    let cause = format!(
+        "the input has more than {MAX_DICTIONARY_VALUES} distinct values, the limit of a dimension"
+    );
+    Err(InputError::new(cause).in_column(&schema.columns()[usize::from(index)].name))
 }
 
 pub(crate) fn report_interrupt() -> ClientError {
@@ -117,9 +143,11 @@ impl Loader {
             timeout: self.timeout,
             ..LoadOptions::default()
         };
-        let start =
-            self.interrupt
-                .run_until_cancelled(Load::start(&self.session, &self.table, options));
+        let start = self.interrupt.run_until_cancelled(async {
+            let mut load = Load::start(&self.session, &self.table, options).await?;
+            load.check_dimensions(file.dimension_values.clone()).await?;
+            Ok::<_, ClientError>(load)
+        });
         let mut load = start.await.ok_or_else(report_interrupt)??;
         let send = self
             .interrupt

@@ -10,8 +10,8 @@ use pyo3::{
     types::{PyBytes, PyDict, PyType},
 };
 use tallyhouse_client::{
-    Client, ClientError, ErrorKind, Profile, QueryResponse, Response, SavedAnswer,
-    StatementOptions, parse_table_name, resolve_name,
+    Client, ClientError, ErrorKind, Profile, ProfileFile, QueryResponse, Response, SavedAnswer,
+    StatementOptions, parse_table_name, read_genesis_file, resolve_name,
     sql::{Datum, SqlType},
 };
 use tallyhouse_loader::{CheckedFile, Loader, ReadOptions, Source};
@@ -328,14 +328,24 @@ impl Connection {
 }
 
 /// Returns the fields of a response, with the file's SQL and parameters.
+/// `network_path` is a profile if `is_profile` is set, and otherwise a genesis file.
 #[pyfunction]
-fn verify_file(python: Python<'_>, profile: PathBuf, path: PathBuf) -> PyResult<Bound<'_, PyDict>> {
+fn verify_file(
+    python: Python<'_>,
+    network_path: PathBuf,
+    is_profile: bool,
+    path: PathBuf,
+) -> PyResult<Bound<'_, PyDict>> {
     let verify = async {
-        let (profile, answer) = (
-            Profile::load(&profile).map_err(ClientError::invalid)?,
+        let genesis = match is_profile {
+            true => ProfileFile::read_genesis(&network_path),
+            false => read_genesis_file(&network_path),
+        };
+        let (genesis, answer) = (
+            genesis.map_err(ClientError::invalid)?,
             SavedAnswer::load(&path)?,
         );
-        let response = answer.verify(&profile.genesis).await?;
+        let response = answer.verify(&genesis).await?;
         Ok::<_, ClientError>((answer, response))
     };
     let (answer, response) =
@@ -347,6 +357,13 @@ fn verify_file(python: Python<'_>, profile: PathBuf, path: PathBuf) -> PyResult<
             ..response
         },
     )?;
+    fields.set_item("parameter_types", answer.list_parameter_types())?;
+    fields.set_item(
+        "now",
+        Datum::TimestampTz(answer.now_microseconds).to_string(),
+    )?;
+    fields.set_item("requester", answer.requester.to_string())?;
+    fields.set_item("namespace", answer.namespace.to_string())?;
     fields.set_item("sql", answer.sql)?;
     fields.set_item("parameters", answer.parameters)?;
     Ok(fields)

@@ -10,8 +10,8 @@ use std::{
 use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tallyhouse_client::{
-    Client, ClientError, ErrorKind, LoadReport, StatementOptions, UNKNOWN_TABLE_SQLSTATE,
-    WriteError, parse_table_name, resolve_name,
+    Client, ClientError, DimensionValues, ErrorKind, LoadReport, StatementOptions,
+    UNKNOWN_TABLE_SQLSTATE, WriteError, parse_table_name, resolve_name,
 };
 use tallyhouse_loader::{CheckedFile, Loader, ReadOptions, Source};
 use tallyhouse_schema::TableSchema;
@@ -165,7 +165,19 @@ impl Arguments {
         for input in &inputs {
             checked_files.push(self.check_input(input, &schema, &options).await?);
         }
+        // Saving a file checks it too, but neither the later files nor a table yet to be created.
+        if self.dry_run || is_new_table || inputs.len() > 1 {
+            let new_schema = is_new_table.then_some(&schema);
+            let result = self
+                .check_dimensions(&client, &checked_files, new_schema)
+                .await;
+            result.map_err(WriteError::from)?;
+        }
         if self.dry_run {
+            for (input, file) in inputs.iter().zip(checked_files.iter().flatten()) {
+                let row_count = format_count(file.row_count, "row");
+                print_note(format!("{}: {row_count} checked, none saved", input.name));
+            }
             return Ok(());
         }
         if is_new_table {
@@ -236,14 +248,29 @@ impl Arguments {
             .map_err(|error| WriteError::from(ClientError::from(error)))
             .context(input.name.clone())?;
         drop(bar);
-        if self.dry_run {
-            print_note(format!(
-                "{}: {} checked, none saved",
-                input.name,
-                format_count(file.row_count, "row")
-            ));
-        }
         Ok(Some(file))
+    }
+
+    /// Checks that the dimension values of all `files` fit together.
+    async fn check_dimensions(
+        &self,
+        client: &Client,
+        files: &[Option<CheckedFile>],
+        new_schema: Option<&TableSchema>,
+    ) -> Result<(), ClientError> {
+        let mut values = DimensionValues::default();
+        for file in files.iter().flatten() {
+            values.merge_values(file.dimension_values.clone());
+        }
+        let name = resolve_name(&parse_table_name(&self.table)?, client.namespace());
+        match new_schema {
+            Some(schema) => values.check_new_table(client.session(), schema),
+            None => {
+                values
+                    .check_table(client.session(), &name, self.timeout)
+                    .await
+            }
+        }
     }
 
     async fn save_inputs(

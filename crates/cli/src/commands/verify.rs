@@ -5,22 +5,30 @@ use std::{
     path::PathBuf,
 };
 
+use anyhow::bail;
 use serde_json::json;
-use tallyhouse_client::{QueryResponse, SavedAnswer, sql::Datum};
+use tallyhouse_client::{ProfileFile, QueryResponse, SavedAnswer, read_genesis_file, sql::Datum};
 
-use super::client_arguments::ProfileArguments;
 use crate::output::{
     Format, OutputArguments, build_json_object, escape_controls, format_count, print_note,
 };
 
 #[derive(clap::Args)]
 pub struct Arguments {
-    #[command(flatten)]
-    profile: ProfileArguments,
+    /// The network's genesis file, which is public
+    #[arg(long, value_name = "FILE")]
+    genesis: Option<PathBuf>,
+    /// Without --genesis, a profile that names the genesis file. Its key is not read
+    #[arg(long, value_name = "FILE", env = "TALLYHOUSE_PROFILE")]
+    profile: Option<PathBuf>,
     #[command(flatten)]
     output: OutputArguments,
     /// A file that `tallyhouse sql --save-answer` wrote
     answer_file: PathBuf,
+}
+
+fn is_invisible(character: char) -> bool {
+    !"\n'\"\\".contains(character) && character.escape_debug().len() > 1
 }
 
 /// Returns everything that the file chose, so that the reader can check it is what they expect.
@@ -31,17 +39,24 @@ fn describe_answer(answer: &SavedAnswer, response: &QueryResponse) -> Vec<String
             .lines()
             .map(|line| format!("SQL:       {}", line.replace('\t', "    "))),
     );
-    for (number, parameter) in (1..).zip(&answer.parameters) {
+    // The lines above can be the same for statements with different rows.
+    if answer.sql.contains(is_invisible) || answer.sql.contains(" \n") {
+        lines.push(format!("Escaped:   {:?}", answer.sql));
+    }
+    let parameters = answer.parameters.iter().zip(answer.list_parameter_types());
+    for (number, (parameter, declared_type)) in (1..).zip(parameters) {
+        let cast = declared_type.map_or(String::new(), |name| format!("::{name}"));
         let value = parameter
             .as_ref()
             .map_or("NULL".to_owned(), |text| format!("{text:?}"));
-        lines.push(format!("Parameter: ${number} = {value}"));
+        lines.push(format!("Parameter: ${number} = {value}{cast}"));
     }
     lines.push(format!(
         "now():     {}",
         Datum::TimestampTz(answer.now_microseconds)
     ));
     lines.push(format!("Requester: {}", answer.requester));
+    lines.push(format!("Namespace: {}", answer.namespace));
     for commitment in &response.commitments {
         let (table, row_count) = (&commitment.table, format_count(commitment.row_count, "row"));
         lines.push(format!(
@@ -65,7 +80,11 @@ fn describe_answer(answer: &SavedAnswer, response: &QueryResponse) -> Vec<String
 
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
-        let genesis = self.profile.load_profile()?.genesis;
+        let genesis = match (&self.genesis, &self.profile) {
+            (Some(path), _) => read_genesis_file(path)?,
+            (None, Some(path)) => ProfileFile::read_genesis(path)?,
+            (None, None) => bail!("verify needs --genesis FILE or --profile FILE"),
+        };
         let answer = SavedAnswer::load(&self.answer_file)?;
         let response = answer.verify(&genesis).await?;
         let description = describe_answer(&answer, &response);
@@ -74,6 +93,8 @@ impl Arguments {
                 let mut object = build_json_object(&response);
                 object["sql"] = json!(answer.sql);
                 object["parameters"] = json!(answer.parameters);
+                object["parameter_types"] = json!(answer.list_parameter_types());
+                object["namespace"] = json!(answer.namespace.to_string());
                 object["now"] = json!(Datum::TimestampTz(answer.now_microseconds).to_string());
                 object["requester"] = json!(answer.requester.to_string());
                 self.output.print_json(&object)?;

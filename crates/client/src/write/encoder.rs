@@ -1,6 +1,6 @@
 //! Turning rows into packed batches, with the dictionary registrations that they need.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -10,12 +10,12 @@ use tallyhouse_ledger::{
 };
 use tallyhouse_primitives::codec;
 use tallyhouse_schema::{
-    BatchError, ColumnIndex, Encoding, Layout, Role, RowBatch, TableSchema, Value,
+    BatchError, Encoding, Layout, MAX_COLUMNS, Role, RowBatch, TableSchema, Value,
 };
 use tallyhouse_storage::{MAX_BATCH_BYTES, get_max_batch_rows, pack_rows};
 use tokio::time::Instant;
 
-use super::sender::SenderConfig;
+use super::{DimensionValues, sender::SenderConfig};
 use crate::{ClientError, HeaderChoice, Session, TableSnapshot, retry_until};
 
 /// Leaves room in a batch for the description of each vector.
@@ -62,12 +62,7 @@ impl TableEncoder {
         timeout: Duration,
     ) -> Result<Arc<Self>, ClientError> {
         let deadline = Instant::now() + timeout;
-        // A header that is newer than this call includes every earlier statement on the table.
-        let header = HeaderChoice::Latest {
-            is_release_point: false,
-            min_height: 1,
-            min_timestamp_ms: client.clock().now_ms(),
-        };
+        let header = choose_current_header(client);
         let snapshot = retry_until(deadline, || client.read_table(name, header)).await?;
         if !snapshot.access.can_insert {
             let (requester, table) = (client.identity(), name.name.clone());
@@ -93,6 +88,10 @@ impl TableEncoder {
         &self.table.definition.schema
     }
 
+    pub fn get_snapshot(&self) -> Arc<TableSnapshot> {
+        self.snapshot.lock().clone()
+    }
+
     pub fn build_sender_config(&self, lane: LaneId, session: SessionId) -> SenderConfig {
         SenderConfig {
             client: self.client.clone(),
@@ -111,12 +110,11 @@ impl TableEncoder {
         rows: RowBatch,
         first_row: u64,
     ) -> Result<PackedBatch, ClientError> {
-        let deadline = Instant::now() + self.timeout;
         let is_large = rows.row_count() >= MIN_BLOCKING_ROWS;
         let mut rows = rows;
         (self.fill_writer_column(&mut rows)).map_err(|x| convert_batch_error(x, first_row))?;
         loop {
-            let snapshot = self.snapshot.lock().clone();
+            let snapshot = self.get_snapshot();
             let encode = move || try_encode(rows, &snapshot);
             let result = match is_large {
                 true => tokio::task::spawn_blocking(encode)
@@ -130,7 +128,7 @@ impl TableEncoder {
                     return Err(convert_batch_error(error, first_row));
                 }
                 Err(EncodeError::Unregistered(returned_rows, values)) => {
-                    self.register_values(values, deadline).await?;
+                    self.register_values(values).await?;
                     rows = returned_rows;
                 }
             }
@@ -142,71 +140,132 @@ impl TableEncoder {
         let Some((index, column)) = self.schema().find_writer_column() else {
             return Ok(());
         };
-        let identity = self.client.identity();
-        let expected = Value::Text(identity.to_string());
+        let writer = self.client.identity().to_string();
         for (row, value) in rows.columns[usize::from(index)].iter_mut().enumerate() {
-            if *value == Value::Null {
-                *value = expected.clone();
-            } else if *value != expected {
-                return Err(BatchError::InvalidValue {
-                    row,
-                    column: column.name.clone(),
-                    reason: format!("the writer column must be omitted, NULL or {identity}"),
-                });
-            }
+            *value = resolve_writer(value, &writer).map_err(|reason| BatchError::InvalidValue {
+                row,
+                column: column.name.clone(),
+                reason,
+            })?;
         }
         Ok(())
     }
 
-    /// Registers as many of `values` as fit in one transaction, and reads the dictionaries again.
-    async fn register_values(
+    /// Fills the writer column of `batches`, which are valid, and returns their unregistered values.
+    pub fn find_new_values<'a>(
         &self,
-        values: UnregisteredValues,
-        deadline: Instant,
-    ) -> Result<(), ClientError> {
-        let _guard = self.registration_lock.lock().await;
-        let snapshot = self.snapshot.lock().clone();
-        let (mut operations, mut byte_count) = (Vec::new(), 0);
-        for (column, values) in values.into_iter().take(MAX_OPERATIONS) {
-            let dictionary = snapshot.dictionaries.get(&column);
-            let is_new =
-                |value: &Value| dictionary.is_none_or(|known| known.get_code(value).is_none());
-            let values = Vec::from_iter(values.into_iter().filter(is_new).take_while(|value| {
-                byte_count += codec::encode(value).len();
-                byte_count <= MAX_TRANSACTION_BYTES / 2
-            }));
-            if !values.is_empty() {
-                operations.push(Operation::RegisterValues {
-                    table: self.table.id,
-                    column,
-                    values,
-                });
-            }
+        batches: impl Iterator<Item = &'a mut RowBatch>,
+    ) -> Result<DimensionValues, ClientError> {
+        let (snapshot, mut values) = (self.get_snapshot(), DimensionValues::default());
+        for rows in batches {
+            self.fill_writer_column(rows)
+                .map_err(ClientError::invalid)?;
+            values.merge_values(find_unregistered_values(rows, &snapshot));
         }
-        if operations.is_empty() {
+        Ok(values)
+    }
+
+    /// Registers `values`, or none of them if they exceed a limit together.
+    pub async fn register_values(&self, mut values: DimensionValues) -> Result<(), ClientError> {
+        if values.0.is_empty() {
             return Ok(());
         }
-        let header = self
-            .client
-            .execute_transaction(operations, deadline)
-            .await?;
-        let (client, name) = (&self.client, &self.table.definition.name);
-        let read_table =
-            || client.read_table(name, client.choose_recent_header(false, header.height));
-        let snapshot = retry_until(deadline, read_table).await?;
+        let mut deadline = Instant::now() + self.timeout;
+        let _guard = self.registration_lock.lock().await;
+        values.remove_registered(&self.get_snapshot().dictionaries);
+        let transactions = self.build_registrations(&values);
+        // One transaction is atomic by itself.
+        if transactions.len() > 1 {
+            let snapshot = self
+                .refresh_snapshot(choose_current_header(&self.client), deadline)
+                .await?;
+            values
+                .check_snapshot(&self.client, &snapshot, deadline)
+                .await?;
+        }
+        for operations in transactions {
+            let height = self
+                .client
+                .execute_transaction(operations, deadline)
+                .await?
+                .height;
+            let header = self.client.choose_recent_header(false, height);
+            self.refresh_snapshot(header, deadline).await?;
+            deadline = Instant::now() + self.timeout;
+        }
+        Ok(())
+    }
+
+    /// Returns the operations of each transaction that it takes to register `values`.
+    fn build_registrations(&self, values: &DimensionValues) -> Vec<Vec<Operation>> {
+        const _: () = assert!(MAX_COLUMNS <= MAX_OPERATIONS);
+        let (mut transactions, mut byte_count) = (Vec::<BTreeMap<_, Vec<_>>>::new(), 0);
+        for (column, values) in &values.0 {
+            for value in values {
+                byte_count += codec::encode(value).len();
+                let index = byte_count / (MAX_TRANSACTION_BYTES / 2);
+                transactions.resize_with(index + 1, BTreeMap::new);
+                transactions[index]
+                    .entry(*column)
+                    .or_default()
+                    .push(value.clone());
+            }
+        }
+        let build_operation = |(column, values)| Operation::RegisterValues {
+            table: self.table.id,
+            column,
+            values,
+        };
+        let transactions = transactions.into_iter();
+        Vec::from_iter(
+            transactions.map(|columns| columns.into_iter().map(build_operation).collect()),
+        )
+    }
+
+    async fn refresh_snapshot(
+        &self,
+        header: HeaderChoice,
+        deadline: Instant,
+    ) -> Result<Arc<TableSnapshot>, ClientError> {
+        let read_table = || self.client.read_table(&self.table.definition.name, header);
+        let snapshot = Arc::new(retry_until(deadline, read_table).await?);
         if snapshot.table.id != self.table.id {
             return Err(Rejection::UnknownTable(self.table.id).into());
         }
-        *self.snapshot.lock() = Arc::new(snapshot);
-        Ok(())
+        *self.snapshot.lock() = snapshot.clone();
+        Ok(snapshot)
     }
 }
 
-type UnregisteredValues = Vec<(ColumnIndex, BTreeSet<Value>)>;
+/// A header that is newer than this call includes every earlier statement.
+fn choose_current_header(client: &Session) -> HeaderChoice {
+    HeaderChoice::Latest {
+        is_release_point: false,
+        min_height: 1,
+        min_timestamp_ms: client.clock().now_ms(),
+    }
+}
+
+/// Returns what the writer column stores for `value`, if `writer` writes it.
+pub(super) fn resolve_writer(value: &Value, writer: &str) -> Result<Value, String> {
+    let expected = Value::Text(writer.to_owned());
+    match *value == Value::Null || *value == expected {
+        true => Ok(expected),
+        false => Err(format!(
+            "the writer column must be omitted, NULL or {writer}"
+        )),
+    }
+}
+
+fn find_unregistered_values(rows: &RowBatch, snapshot: &TableSnapshot) -> DimensionValues {
+    let values =
+        rows.find_unregistered_values(&snapshot.table.definition.schema, &snapshot.dictionaries);
+    DimensionValues(values.into_iter().collect())
+}
 
 enum EncodeError {
     Invalid(BatchError),
-    Unregistered(RowBatch, UnregisteredValues),
+    Unregistered(RowBatch, DimensionValues),
 }
 
 fn try_encode(rows: RowBatch, snapshot: &TableSnapshot) -> Result<PackedBatch, EncodeError> {
@@ -220,7 +279,7 @@ fn try_encode(rows: RowBatch, snapshot: &TableSnapshot) -> Result<PackedBatch, E
         Err(_) => {
             // Values of an invalid batch must not become public dictionary entries.
             rows.validate(schema).map_err(EncodeError::Invalid)?;
-            let values = rows.find_unregistered_values(schema, &snapshot.dictionaries);
+            let values = find_unregistered_values(&rows, snapshot);
             Err(EncodeError::Unregistered(rows, values))
         }
     }

@@ -21,6 +21,7 @@ use tallyhouse_schema::RowBatch;
 use tokio::{sync::Semaphore, task::JoinHandle};
 
 use super::{
+    DimensionValues,
     encoder::{BatchCutter, PackedBatch, TableEncoder},
     outcome::{BatchOutcome, WriteError, insert_range},
     sender::{BatchSender, SenderConfig},
@@ -129,6 +130,12 @@ impl Load {
     /// The table as it was when the load started.
     pub fn table(&self) -> &Table {
         &self.encoder.table
+    }
+
+    /// Checks that `values`, those of the whole input, fit in the dictionaries. Call it first, so
+    /// that an input which does not fit registers none.
+    pub async fn check_dimensions(&mut self, values: DimensionValues) -> Result<(), ClientError> {
+        values.check_encoder(&self.encoder).await
     }
 
     /// Passing exactly this many rows to each [`Load::write_rows`] avoids a copy.

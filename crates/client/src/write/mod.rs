@@ -2,6 +2,7 @@
 //! resumable input. Both report rows as saved only after verifying a finalized header that
 //! includes them, and neither duplicates rows when it retries.
 
+mod dimensions;
 mod encoder;
 mod lane_choice;
 mod load;
@@ -11,6 +12,7 @@ mod sender;
 mod stream;
 mod window;
 
+pub use dimensions::DimensionValues;
 pub use load::{Load, LoadOptions, LoadReport};
 pub use outcome::{BatchReceipt, WriteError};
 pub(crate) use stream::WriterCache;

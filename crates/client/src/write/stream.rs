@@ -239,7 +239,16 @@ impl TableWriter {
         })))
     }
 
-    async fn submit_batches(&self, batches: Vec<LaneRows>) -> Result<PendingWrite, ClientError> {
+    async fn submit_batches(
+        &self,
+        mut batches: Vec<LaneRows>,
+    ) -> Result<PendingWrite, ClientError> {
+        if batches.len() > 1 {
+            let values = self
+                .encoder
+                .find_new_values(batches.iter_mut().map(|batch| &mut batch.rows))?;
+            self.encoder.register_values(values).await?;
+        }
         let mut packed = Vec::new();
         for LaneRows {
             lane,

@@ -24,15 +24,6 @@ fn count_bytes(value: &impl Serialize) -> u64 {
 }
 
 impl Executor {
-    fn compute_metadata_quota(&self, table: TableId) -> u64 {
-        let deposit = self
-            .state
-            .get_table_usage(table)
-            .unwrap_or_default()
-            .deposit;
-        deposit.saturating_mul(self.genesis.parameters().metadata_bytes_per_deposit_credit)
-    }
-
     /// Updates the size of a table's metadata, and checks it against the quota.
     fn resize_metadata(
         &mut self,
@@ -43,13 +34,7 @@ impl Executor {
         let mut usage = self.state.get_table_usage(table).unwrap_or_default();
         usage.metadata_bytes = usage.metadata_bytes - removed_bytes + added_bytes;
         self.state.put::<TableUsages>((), table, usage);
-        let subject =
-            "the bytes of the table's grants, views and dictionaries, which its deposit limits,";
-        check_limit(
-            subject,
-            usage.metadata_bytes,
-            self.compute_metadata_quota(table),
-        )
+        usage.check_metadata_bytes(self.genesis.parameters())
     }
 
     fn load_definition(&self, table: TableId) -> Result<Arc<TableDefinition>, Rejection> {
@@ -327,58 +312,21 @@ impl Executor {
             .filter(|column| column.has_dictionary());
         let column = column
             .ok_or_else(|| reject_input(format!("column index {index} has no dictionary")))?;
-        let name = &column.name;
         let dictionaries = &self.state.get_content(table)?.dictionaries;
         let mut dictionary = dictionaries.get(&index).cloned().unwrap_or_default();
         let old_length = dictionary.len();
-        let mut byte_count = 0;
-        for value in values {
-            column
-                .validate_value(value)
-                .map_err(|reason| reject_input(format!("column {name:?}: {reason}")))?;
-            if dictionary.get_code(value).is_none() {
-                dictionary.insert(value.clone());
-                byte_count += count_bytes(value);
-            }
-        }
-        let new_count = dictionary.len() - old_length;
-        if new_count == 0 {
+        let mut quota = self.state.get_dictionary_quota(table, writer)?;
+        quota.add_values(
+            self.genesis.parameters(),
+            (index, column),
+            &mut dictionary,
+            values,
+        )?;
+        if dictionary.len() == old_length {
             return Ok(());
         }
-        check_limit(
-            &format!("the distinct values of column {name:?}"),
-            dictionary.len(),
-            MAX_DICTIONARY_VALUES,
-        )?;
-        self.resize_metadata(table, 0, byte_count)?;
-        if writer != definition.name.namespace {
-            // Keys are free, so all writers that rely on a PUBLIC grant share one quota.
-            let own_grant = self
-                .state
-                .get::<Grants>(&table, &(Grantee::Key(writer), Privilege::Insert));
-            let grantee = own_grant.map_or(Grantee::Public, |_| Grantee::Key(writer));
-            let mut usage = self
-                .state
-                .get::<DictionaryUsages>(&table, &grantee)
-                .cloned()
-                .unwrap_or_default();
-            let percent = self.genesis.parameters().dictionary_quota_percent;
-            let compute_share = |quota: u64| u128::from(quota) * u128::from(percent) / 100;
-            let value_count = usage.value_counts.entry(index).or_default();
-            *value_count += new_count;
-            let subject = format!("the values of column {name:?} registered by {grantee}");
-            check_limit(
-                &subject,
-                *value_count,
-                compute_share(MAX_DICTIONARY_VALUES.into()),
-            )?;
-            usage.byte_count += byte_count;
-            let subject = format!("the bytes of dictionary values registered by {grantee}");
-            check_limit(
-                &subject,
-                usage.byte_count,
-                compute_share(self.compute_metadata_quota(table)),
-            )?;
+        self.state.put::<TableUsages>((), table, quota.table_usage);
+        if let Some((grantee, usage)) = quota.grantee_usage {
             self.state.put::<DictionaryUsages>(table, grantee, usage);
         }
         Arc::make_mut(&mut self.edit_content(table)?.dictionaries).insert(index, dictionary);

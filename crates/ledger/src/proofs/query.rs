@@ -61,6 +61,8 @@ pub enum StateQuery {
     Contribution { table: TableId, writer: Identity },
     /// `get_revenue`, `list_contributions` and `list_purchases`.
     Audit(TableId),
+    /// `get_dictionary_quota`. For the owner, [`Self::TableById`] is enough.
+    DictionaryQuota { table: TableId, writer: Identity },
 }
 
 /// A view of a state that records the prefix of every read.
@@ -124,6 +126,9 @@ impl StateQuery {
                     state.get_contribution(table, writer),
                     state.get_revenue(table),
                 );
+            }
+            Self::DictionaryQuota { table, writer } => {
+                _ = state.get_dictionary_quota(table, writer)
             }
             Self::Audit(table) => {
                 _ = (

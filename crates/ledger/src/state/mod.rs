@@ -2,6 +2,7 @@
 
 pub(crate) mod access;
 pub(crate) mod accounts;
+pub(crate) mod dictionary_quota;
 pub(crate) mod entry;
 pub(crate) mod lanes;
 pub(crate) mod manifest;

@@ -8,9 +8,9 @@ use tallyhouse_primitives::{ClusterId, Identity};
 
 use super::entry::*;
 use crate::{
-    Access, Account, Contribution, Escrow, EscrowId, Grant, Grantee, Lane, LaneId, Privilege,
-    Purchases, Rejection, Revenue, Session, SessionId, Table, TableHead, TableId, TableName,
-    TableUsage, Totals, TransactionId, View,
+    Access, Account, Contribution, DictionaryQuota, Escrow, EscrowId, Grant, Grantee, Lane, LaneId,
+    Privilege, Purchases, Rejection, Revenue, Session, SessionId, Table, TableHead, TableId,
+    TableName, TableUsage, Totals, TransactionId, View,
 };
 
 /// The result of an executed transaction.
@@ -90,6 +90,28 @@ pub trait StateReader: EntrySource {
 
     fn get_table_usage(&self, table: TableId) -> Option<TableUsage> {
         self.get::<TableUsages>(&(), &table).copied()
+    }
+
+    fn get_dictionary_quota(
+        &self,
+        table: TableId,
+        writer: Identity,
+    ) -> Result<DictionaryQuota, Rejection> {
+        let definition = self
+            .get_table(table)
+            .ok_or(Rejection::UnknownTable(table))?
+            .definition;
+        let grantee_usage = (writer != definition.name.namespace).then(|| {
+            // Keys are free, so all writers that rely on a PUBLIC grant share one quota.
+            let own_grant = self.get::<Grants>(&table, &(Grantee::Key(writer), Privilege::Insert));
+            let grantee = own_grant.map_or(Grantee::Public, |_| Grantee::Key(writer));
+            let usage = self.get::<DictionaryUsages>(&table, &grantee);
+            (grantee, usage.cloned().unwrap_or_default())
+        });
+        Ok(DictionaryQuota {
+            table_usage: self.get_table_usage(table).unwrap_or_default(),
+            grantee_usage,
+        })
     }
 
     /// Returns the name and head of every table of a namespace.

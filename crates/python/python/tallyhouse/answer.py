@@ -35,10 +35,17 @@ class Commitment:
 
 @dataclass(frozen=True)
 class Answer:
-    """The rows of a statement, and the signed state against which they were verified."""
+    """The rows of a statement, and the signed state against which they were verified.
+
+    Only `verify` sets `now`, `requester` and `namespace`, to the values that the file chose.
+    """
 
     sql: str
     parameters: tuple[str | None, ...]
+    parameter_types: tuple[str | None, ...]
+    now: str | None
+    requester: str | None
+    namespace: str | None
     commitments: tuple[Commitment, ...]
     has_suppressed_groups: bool
     has_withheld_values: bool
@@ -118,6 +125,10 @@ def build_answer(fields: dict[str, Any]) -> Answer:
     return Answer(
         sql=fields["sql"],
         parameters=tuple(fields["parameters"]),
+        parameter_types=tuple(fields["parameter_types"]),
+        now=fields.get("now"),
+        requester=fields.get("requester"),
+        namespace=fields.get("namespace"),
         commitments=commitments,
         has_suppressed_groups=fields["has_suppressed_groups"],
         has_withheld_values=fields["has_withheld_values"],

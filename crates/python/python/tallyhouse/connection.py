@@ -107,6 +107,7 @@ class Connection:
             raise InvalidRequestError("parameters must be a list or a tuple of values")
         encoded = [_encode_parameter(value) for value in parameters]
         fields = self._get_open_native().execute(sql, encoded, timeout)
+        fields["parameter_types"] = [type_name for _, type_name in encoded]
         return build_answer(fields | {"sql": sql, "parameters": [text for text, _ in encoded]})
 
     def append(
@@ -150,9 +151,13 @@ def connect(profile: PathArgument | None = None) -> Connection:
     return Connection(profile)
 
 
-def verify(path: PathArgument, profile: PathArgument | None = None) -> Answer:
-    """Check a saved answer offline, against the network of `profile`.
+def verify(
+    path: PathArgument, profile: PathArgument | None = None, *, genesis: PathArgument | None = None
+) -> Answer:
+    """Check a saved answer offline, against the `genesis` file or else that of `profile`.
 
-    The file chooses the query and the state: check the answer's `sql` and `commitments`.
+    The file chooses the query and the state: check the answer's `sql`, `parameters`,
+    `parameter_types`, `now`, `requester`, `namespace` and `commitments`.
     """
-    return build_answer(_native.verify_file(_resolve_profile(profile), path))
+    network_path = _resolve_profile(profile) if genesis is None else genesis
+    return build_answer(_native.verify_file(network_path, genesis is None, path))

@@ -1,0 +1,140 @@
+//! Checks that all the dimension values of a write fit, before any is registered. Dictionaries are
+//! append-only, so the values of a write that fails halfway would use up their capacity for good.
+
+use std::{
+    collections::{BTreeMap, BTreeSet, HashSet},
+    sync::Arc,
+    time::Duration,
+};
+
+use tallyhouse_ledger::{DictionaryQuota, Parameters, StateQuery, StateReader, TableName};
+use tallyhouse_schema::{ColumnIndex, Dictionaries, RowBatch, TableSchema, Value};
+use tokio::time::Instant;
+
+use super::encoder::{TableEncoder, resolve_writer};
+use crate::{ClientError, HeaderChoice, Session, TableSnapshot, retry_until};
+
+/// Distinct values of dimensions, by column.
+#[derive(Debug, Clone, Default)]
+pub struct DimensionValues(pub(super) BTreeMap<ColumnIndex, BTreeSet<Value>>);
+
+impl DimensionValues {
+    pub fn from_rows(schema: &TableSchema, rows: &RowBatch) -> Self {
+        let columns = schema.iter_columns().zip(&rows.columns);
+        let dimensions = columns.filter(|((_, column), _)| column.has_dictionary());
+        Self(BTreeMap::from_iter(dimensions.map(
+            |((index, _), values)| {
+                let distinct_values: HashSet<_> = values.iter().collect();
+                (index, distinct_values.into_iter().cloned().collect())
+            },
+        )))
+    }
+
+    pub fn merge_values(&mut self, other: Self) {
+        for (column, values) in other.0 {
+            self.0.entry(column).or_default().extend(values);
+        }
+    }
+
+    /// Returns each column's number of values other than NULL.
+    pub fn iter_counts(&self) -> impl Iterator<Item = (ColumnIndex, usize)> {
+        let count_values =
+            |values: &BTreeSet<_>| values.len() - usize::from(values.contains(&Value::Null));
+        (self.0.iter()).map(move |(column, values)| (*column, count_values(values)))
+    }
+
+    /// Checks that `session` may write these values to the table `name` now.
+    pub async fn check_table(
+        self,
+        session: &Arc<Session>,
+        name: &TableName,
+        timeout: Duration,
+    ) -> Result<(), ClientError> {
+        let encoder = TableEncoder::open(session, name, timeout).await?;
+        self.check_encoder(&encoder).await
+    }
+
+    /// Checks these values against the table of `encoder`, which was just opened.
+    pub(super) async fn check_encoder(mut self, encoder: &TableEncoder) -> Result<(), ClientError> {
+        let (session, timeout) = (&encoder.client, encoder.timeout);
+        if let Some((index, column)) = encoder.schema().find_writer_column()
+            && let Some(values) = self.0.get_mut(&index)
+        {
+            let writer = session.identity().to_string();
+            let resolved = values.iter().map(|value| resolve_writer(value, &writer));
+            *values = resolved.collect::<Result<_, _>>().map_err(|reason| {
+                ClientError::invalid(format!("column {:?}: {reason}", column.name))
+            })?;
+        }
+        let snapshot = encoder.get_snapshot();
+        self.remove_registered(&snapshot.dictionaries);
+        self.check_snapshot(session, &snapshot, Instant::now() + timeout)
+            .await
+    }
+
+    /// Checks that these values fit in a new table of `schema`.
+    pub fn check_new_table(
+        &self,
+        session: &Session,
+        schema: &TableSchema,
+    ) -> Result<(), ClientError> {
+        let parameters = session.genesis().parameters();
+        let quota = DictionaryQuota::for_new_table(parameters);
+        self.check_quota(quota, parameters, schema, &Dictionaries::new())
+    }
+
+    pub(super) fn remove_registered(&mut self, dictionaries: &Dictionaries) {
+        self.0.retain(|column, values| {
+            let dictionary = dictionaries.get(column).cloned().unwrap_or_default();
+            values.retain(|value| dictionary.get_code(value).is_none());
+            !values.is_empty()
+        });
+    }
+
+    /// Checks these values against the quotas at the height of `snapshot`, which is recent.
+    pub(super) async fn check_snapshot(
+        &self,
+        session: &Session,
+        snapshot: &TableSnapshot,
+        deadline: Instant,
+    ) -> Result<(), ClientError> {
+        if self.0.is_empty() {
+            return Ok(());
+        }
+        let (table, writer) = (snapshot.table.id, session.identity());
+        let definition = &snapshot.table.definition;
+        let query = match writer == definition.name.namespace {
+            true => StateQuery::TableById(table),
+            false => StateQuery::DictionaryQuota { table, writer },
+        };
+        let header = HeaderChoice::AtHeight(snapshot.header().height);
+        let read_quota = || {
+            session.read_state(header, vec![query.clone()], move |state| {
+                state.get_dictionary_quota(table, writer)
+            })
+        };
+        let quota = retry_until(deadline, read_quota).await?.value?;
+        let parameters = session.genesis().parameters();
+        self.check_quota(
+            quota,
+            parameters,
+            &definition.schema,
+            &snapshot.dictionaries,
+        )
+    }
+
+    fn check_quota(
+        &self,
+        mut quota: DictionaryQuota,
+        parameters: &Parameters,
+        schema: &TableSchema,
+        dictionaries: &Dictionaries,
+    ) -> Result<(), ClientError> {
+        for (index, column) in schema.iter_columns() {
+            let mut dictionary = dictionaries.get(&index).cloned().unwrap_or_default();
+            let values = self.0.get(&index).into_iter().flatten();
+            quota.add_values(parameters, (index, column), &mut dictionary, values)?;
+        }
+        Ok(())
+    }
+}
