@@ -10,7 +10,14 @@ from pathlib import Path
 
 import pytest
 
-from format_corpus import extract_archive, extract_result
+from format_corpus import (
+    QUERIES,
+    extract_archive,
+    extract_result,
+    format_moves,
+    read_accounts,
+    run_query,
+)
 from format_fixture import (
     PORTS,
     PRICE,
@@ -21,7 +28,7 @@ from format_fixture import (
     format_rows,
     get_dwell,
 )
-from network import Network, User, run_network
+from network import Network, User, run_network, wait_until
 
 FORMAT_VERSIONS = (1,)
 
@@ -97,3 +104,30 @@ def test_stored_network_keeps_its_rows_grants_and_views(directory: Path) -> None
         answer = buyer.query_json(SUM_BY_PORT)
         assert (answer["rows"], answer["price"]) == (compute_sums(ROW_COUNT + 300), PRICE)
         buyer.run_sql(SELECT_ROWS, expected_code=3)
+
+
+@pytest.mark.parametrize("version", FORMAT_VERSIONS)
+def test_used_network_keeps_its_accounts_and_answers(version: int, tmp_path: Path) -> None:
+    extract_archive(f"format-{version}-network", tmp_path)
+    extract_archive("format-1", tmp_path, "./network/prover.key")
+    expected = json.loads((tmp_path / "expected.json").read_text())
+    count_rows = "SELECT count(*) FROM moves"
+    [[row_count]] = expected["results"]["count"]["rows"]
+    with run_stored_network(tmp_path) as network:
+        owner = network.owner
+        assert read_accounts(network) == expected["accounts"]
+        assert owner.query_rows("SELECT * FROM recent") == [["2024-01-01"]]
+        names = ("count", "index_date", "view", "join", "second_timestamp", "default_breakdown")
+        for name in (*names, "wide_thresholds"):
+            assert run_query(network, QUERIES[name]) == expected["results"][name], name
+
+        # The stored sessions recognize the first two files. The new rows extend every kind of lane.
+        for row_ids in (range(9_500, 10_600), range(10_600, 10_900), range(20_000, 21_300)):
+            (tmp_path / "moves.csv").write_text(format_moves(row_ids, 12_300))
+            owner.run_command("load", "moves", tmp_path / "moves.csv")
+        new_rows = format_moves(range(21_300, 22_300), 12_300)
+        network.writer.run_command("load", "moves", "-", stdin=new_rows)
+    # This start replays blocks of both formats.
+    with run_stored_network(tmp_path):
+        assert owner.query_rows(count_rows) == [[row_count + 2_300]]
+        assert owner.query_rows(f"{count_rows} WHERE booked_on >= '2024-04-01'") == [[2_300]]
