@@ -7,8 +7,8 @@ use crate::{
     SqlType,
     error::{Result, bail},
     logical::{
-        AggregateCall, AggregateKind, ColumnSet, Comparison, Function, Operator, Scalar, Window,
-        WindowFunction,
+        AggregateCall, AggregateKind, ColumnSet, Comparison, Function, NullHandling, Operator,
+        Scalar, Window, WindowFunction,
     },
 };
 
@@ -39,6 +39,7 @@ enum Formula {
 struct Clauses {
     filter: Scalar,
     is_distinct: bool,
+    null_handling: NullHandling,
     window: Option<Window>,
 }
 
@@ -112,6 +113,7 @@ impl<'a> Binder<'a> {
         let clauses = Clauses {
             filter,
             is_distinct: call.is_distinct,
+            null_handling: NullHandling::Skip,
             window,
         };
         match (
@@ -226,6 +228,7 @@ impl<'a> Binder<'a> {
     ) -> Result<Scalar> {
         use Function::{Divide, Multiply, Subtract};
         let is_present = |value: &Scalar| value.clone().test(Operator::IsNull).negate();
+        clauses.null_handling = NullHandling::SkipPairs;
         clauses.filter = Scalar::all([clauses.filter, is_present(&first), is_present(&second)]);
         let count = self
             .add_primitive(AggregateKind::Count, Scalar::from_boolean(true), &clauses)?
@@ -318,6 +321,7 @@ impl<'a> Binder<'a> {
         let call = AggregateCall {
             filter: clauses.filter.clone(),
             is_distinct: clauses.is_distinct,
+            null_handling: clauses.null_handling,
             ..AggregateCall::new(kind, argument)
         };
         let sql_type = call.get_type();

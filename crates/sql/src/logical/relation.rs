@@ -88,8 +88,19 @@ pub struct AggregateCall {
     pub argument: Scalar,
     pub filter: Scalar,
     pub is_distinct: bool,
+    pub null_handling: NullHandling,
     /// The number of rows that an input row represents.
     pub weight: Scalar,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum NullHandling {
+    Skip,
+    /// The filter also tests that both arguments of a covariance are not NULL.
+    SkipPairs,
+    /// NULL is one more distinct value, as in `GROUP BY`. Only plans evaluate such a call.
+    #[allow(dead_code)]
+    CountAsValue,
 }
 
 /// The primitive aggregates. The others are expressions over these.
@@ -180,6 +191,7 @@ impl AggregateCall {
             argument,
             filter: Scalar::from_boolean(true),
             is_distinct: false,
+            null_handling: NullHandling::Skip,
             weight: Scalar::from_integer(1),
         }
     }

@@ -77,6 +77,9 @@ pub enum Function {
     Modulo,
     Abs,
     Sign,
+    /// `greatest` or `least` of two operands. Only plans evaluate it.
+    #[allow(dead_code)]
+    StrictExtreme(Ordering),
     /// The optional second operand is the number of fractional digits.
     Round(RoundingMode),
     /// Rounds to `numeric(precision, scale)`, and fails on overflow.
@@ -159,7 +162,7 @@ impl Function {
         match self {
             Not | Compare(_) => "a comparison",
             Cast => "a cast",
-            Add | Subtract | Multiply | Abs | Sign => "arithmetic",
+            Add | Subtract | Multiply | Abs | Sign | StrictExtreme(_) => "arithmetic",
             Divide | Modulo => "a division",
             Round(_) | FitNumeric { .. } => "rounding",
             SquareRoot
