@@ -1,12 +1,15 @@
 //! The nodes that serve a table's queries.
 //!
-//! Every query reads the newest rows. So besides the candidates of the first stream lane, a large
-//! table has *read replicas*, which copy that lane set's open segments and sign nothing. Both kinds
-//! coordinate queries, and so see partial results before suppression, and bill buyers.
+//! Most queries read the newest rows. So besides the candidates of the first stream lane, a large
+//! table has *read replicas*. Both kinds are *coordinators*: they keep a copy of the newest segments,
+//! for which they sign nothing, see partial results before suppression, and bill buyers.
 
 use tallyhouse_primitives::{Level, NodeId};
 
 use crate::{Genesis, LaneId, Rejection, SegmentId, State, TableId};
+
+/// The number of newest segments that coordinators copy.
+const REPLICATED_SEGMENT_COUNT: usize = 32;
 
 impl Genesis {
     /// Returns the read replicas of a table of `row_count` rows whose first stream lane has
@@ -39,18 +42,41 @@ impl State {
             .list_read_replicas(table, row_count, &candidates))
     }
 
-    /// Returns whether `node` may copy `segment` as a read replica.
-    pub fn is_read_replica(&self, segment: SegmentId, node: NodeId) -> bool {
-        let geometry = self.genesis().geometry();
-        segment.lane.get_stream_set() == Some(0)
-            && (self.get_lane(segment.table, segment.lane))
-                .is_ok_and(|lane| lane.get_open_segment(geometry) == segment)
-            && (self.list_read_replicas(segment.table)).is_ok_and(|nodes| nodes.contains(&node))
+    /// Returns the nodes that may coordinate queries on `table`.
+    pub fn list_coordinators(&self, table: TableId) -> Result<Vec<NodeId>, Rejection> {
+        let candidates = self.get_lane(table, LaneId::Stream(0))?.candidates;
+        Ok([candidates, self.list_read_replicas(table)?].concat())
     }
 
-    /// Returns whether `node` may coordinate queries on `table`.
     pub fn is_coordinator(&self, table: TableId, node: NodeId) -> Result<bool, Rejection> {
-        let candidates = self.get_lane(table, LaneId::Stream(0))?.candidates;
-        Ok(candidates.contains(&node) || self.list_read_replicas(table)?.contains(&node))
+        Ok(self.list_coordinators(table)?.contains(&node))
+    }
+
+    /// Returns the segments that every coordinator of `table` copies: the open ones of the first
+    /// stream set, which may have no rows yet, and then those with the latest days, newest first.
+    pub fn list_replicated_segments(&self, table: TableId) -> Result<Vec<SegmentId>, Rejection> {
+        let geometry = self.genesis().geometry();
+        let lanes = (0..LaneId::STREAM_SET_SIZE)
+            .map(LaneId::Stream)
+            .chain([LaneId::Late]);
+        let lanes = lanes.filter_map(|lane| self.get_lane(table, lane).ok());
+        let mut segments = Vec::from_iter(lanes.map(|lane| lane.get_open_segment(geometry)));
+        let max_count = segments.len() + REPLICATED_SEGMENT_COUNT;
+        let mut leaves = self.get_content(table)?.manifest.list_items_reversed();
+        while segments.len() < max_count
+            && let Some(leaf) = leaves.next()
+        {
+            let segment = leaf.unit.id.get_segment(geometry, table);
+            if !segments.contains(&segment) {
+                segments.push(segment);
+            }
+        }
+        Ok(segments)
+    }
+
+    /// Returns whether `node` may copy `segment` because it coordinates the table's queries.
+    pub fn is_read_replica(&self, segment: SegmentId, node: NodeId) -> bool {
+        self.is_coordinator(segment.table, node) == Ok(true)
+            && (self.list_replicated_segments(segment.table)).is_ok_and(|x| x.contains(&segment))
     }
 }

@@ -529,7 +529,7 @@ fn permanent_sessions_last_until_the_drop_and_leave_room_for_others() {
 fn a_table_gains_a_read_replica_with_each_segment_up_to_a_limit() {
     let mut fixture = Fixture::from_config(testing::build_genesis_config(14, 2));
     let (table, genesis) = (fixture.table, fixture.chain.state.genesis().clone());
-    for index in 0..10 {
+    for index in 0..35 {
         let state = &fixture.chain.state;
         let replicas = state.list_read_replicas(table).unwrap();
         assert_eq!(replicas.len() as u64, index.min(8));
@@ -539,9 +539,12 @@ fn a_table_gains_a_read_replica_with_each_segment_up_to_a_limit() {
             assert_eq!(is_coordinator, coordinators.contains(&node));
             let can_copy =
                 |lane, index| state.is_read_replica(SegmentId { table, lane, index }, node);
-            assert_eq!(can_copy(STREAM, index), replicas.contains(&node));
-            assert!(!can_copy(LaneId::Bulk(0), 0));
-            assert!((0..index).all(|full| !can_copy(STREAM, full)));
+            for other in 0..=index {
+                assert_eq!(
+                    can_copy(STREAM, other),
+                    is_coordinator && index - other <= 32
+                );
+            }
         }
         coordinators.sort();
         assert!(
