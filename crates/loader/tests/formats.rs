@@ -524,3 +524,44 @@ fn quotes_distinguish_an_empty_text_from_null() {
     let error = read_name(all_quoted, TEXT, None).unwrap_err();
     assert!(error.cause.contains("--quoted-empty"), "{error}");
 }
+
+#[test]
+fn text_inputs_have_bounded_records_and_batches() {
+    let cases = [
+        (
+            format!("{CLEAN}3{}", ",".repeat(20_000)),
+            "more than 16384 fields",
+        ),
+        (
+            format!("{{{}}}", ["\"\":0"; 20_000].join(",")),
+            "more than 16384 keys",
+        ),
+        (
+            format!("{CLEAN}3,\"{}", "x\n".repeat(11 << 20)),
+            "longer than 20971520 bytes",
+        ),
+    ];
+    for (content, expected) in cases {
+        let error = read_shipments(content).unwrap_err();
+        assert!(error.cause.contains(expected), "{error}");
+    }
+    let names = Vec::from_iter((0..256).map(|index| format!("c{index}")));
+    let schema = build_schema(&Vec::from_iter(
+        names.iter().map(|name| (name.as_str(), TEXT)),
+    ));
+    let options = ReadOptions {
+        allows_missing_columns: true,
+        ..ReadOptions::default()
+    };
+    let quoted_lines = format!("c0\n\"{}\"\n{}", "x\n".repeat(3_000), "x\n".repeat(19_999));
+    for content in ["{}\n".repeat(20_000), quoted_lines] {
+        let file = write_file(content);
+        let batches = read_file(file.path(), &schema, &options).unwrap();
+        let row_counts = Vec::from_iter(batches.map(|batch| batch.unwrap().row_count()));
+        assert_eq!(row_counts.iter().sum::<usize>(), 20_000);
+        assert!(
+            row_counts.iter().all(|count| *count <= 4_096),
+            "{row_counts:?}"
+        );
+    }
+}

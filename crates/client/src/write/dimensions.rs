@@ -2,7 +2,7 @@
 //! append-only, so the values of a write that fails halfway would use up their capacity for good.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet},
     sync::Arc,
     time::Duration,
 };
@@ -19,12 +19,13 @@ use crate::{ClientError, HeaderChoice, Session, TableSnapshot, retry_until};
 pub struct DimensionValues(pub(super) BTreeMap<ColumnIndex, BTreeSet<Value>>);
 
 impl DimensionValues {
+    #[inline]
     pub fn from_rows(schema: &TableSchema, rows: &RowBatch) -> Self {
         let columns = schema.iter_columns().zip(&rows.columns);
         let dimensions = columns.filter(|((_, column), _)| column.has_dictionary());
         Self(BTreeMap::from_iter(dimensions.map(
             |((index, _), values)| {
-                let distinct_values: HashSet<_> = values.iter().collect();
+                let distinct_values: foldhash::HashSet<_> = values.iter().collect();
                 (index, distinct_values.into_iter().cloned().collect())
             },
         )))
