@@ -127,6 +127,7 @@ impl Client {
             Statement::Explain(query) => self.explain_query(&query, &bindings, deadline).await?,
             Statement::ShowTables => self.show_tables(deadline).await?,
             Statement::Describe(table) => self.describe_table(&table, deadline).await?,
+            Statement::ShowViews(table) => self.show_views(&table, deadline).await?,
             Statement::ShowGrants(table) => self.show_grants(table.as_ref(), deadline).await?,
             Statement::Insert(insert) => {
                 return self.insert_rows(&insert, &bindings, deadline).await;
@@ -165,11 +166,11 @@ impl Client {
             Statement::CreateIndex {
                 index,
                 table,
-                column,
+                keys,
                 if_not_exists,
             } => {
                 return self
-                    .create_index(&index, &table, &column, if_not_exists, deadline)
+                    .create_index(&index, &table, &keys, if_not_exists, deadline)
                     .await;
             }
             Statement::DropView {
@@ -222,6 +223,7 @@ impl Client {
             Statement::Explain(_) => (Vec::new(), Listing::Plan.list_columns()),
             Statement::ShowTables => (Vec::new(), Listing::Tables.list_columns()),
             Statement::Describe(_) => (Vec::new(), Listing::Columns.list_columns()),
+            Statement::ShowViews(_) => (Vec::new(), Listing::Views.list_columns()),
             Statement::ShowGrants(_) => (Vec::new(), Listing::Grants.list_columns()),
             _ => Default::default(),
         };

@@ -7,7 +7,7 @@ use tallyhouse_ledger::{
 };
 use tallyhouse_plan::{ViewDefinition, ViewKind};
 use tallyhouse_schema::TableSchema;
-use tallyhouse_sql::{Bindings, GrantStatement, Insert, Query, SqlState, TableName};
+use tallyhouse_sql::{Bindings, GrantStatement, IndexKey, Insert, Query, TableName};
 use tallyhouse_views::ViewLayout;
 use tokio::time::Instant;
 
@@ -226,7 +226,7 @@ impl Client {
         &self,
         index: &TableName,
         table: &TableName,
-        column: &str,
+        keys: &[IndexKey],
         if_not_exists: bool,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
@@ -235,12 +235,10 @@ impl Client {
             self.find_table(table, deadline).await?,
         );
         let (schema, table_name) = (&table.definition.schema, &table.definition.name.name);
-        let column_index = schema.find_column(column).ok_or_else(|| {
-            let message = format!("column {column:?} does not exist in table {table_name:?}");
-            SqlState::UndefinedColumn.with_message(message)
-        })?;
-        let sql = format!("CREATE INDEX {name:?} ON {table_name:?} ({column:?})");
-        let definition = ViewDefinition::for_index(sql, column_index);
+        let key_list = Vec::from_iter(keys.iter().map(IndexKey::to_string)).join(", ");
+        let sql = format!("CREATE INDEX {name:?} ON {table_name:?} ({key_list})");
+        let keys = keys.iter().map(|key| key.to_expression(schema));
+        let definition = ViewDefinition::for_index(sql, keys.collect::<Result<_, _>>()?);
         self.submit_view(&table, name, definition, if_not_exists, deadline)
             .await?;
         Ok(Response::from_tag("CREATE INDEX"))

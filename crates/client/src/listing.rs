@@ -22,6 +22,7 @@ pub(crate) enum Listing {
     Tables,
     Columns,
     Grants,
+    Views,
     Plan,
     Account,
     Audit,
@@ -48,6 +49,14 @@ impl Listing {
                 ("unlimited_dimensions", Text),
                 ("breakdowns", Text),
                 ("options", Text),
+            ],
+            Self::Views => &[
+                ("name", Text),
+                ("kind", Text),
+                ("sort_keys", Text),
+                ("attested_units", BigInt),
+                ("total_units", BigInt),
+                ("row_count", BigInt),
             ],
             Self::Account => &[
                 ("balance", BigInt),

@@ -6,15 +6,16 @@ use tallyhouse_ledger::{
     ManifestQuery, ManifestUnit, ProvenState, StateQuery, StateReader, TableId, TableName, View,
 };
 use tallyhouse_rpc::messages::state::{HeaderChoice, ReadManifest};
-use tallyhouse_schema::DayRange;
+use tallyhouse_schema::{DayRange, MICROSECONDS_PER_DAY, TableSchema};
 use tallyhouse_sql::{Query, Statement, parse_statement};
 use tallyhouse_verifier::CompiledQuery;
-use tallyhouse_views::{ViewLayout, is_attestable};
+use tallyhouse_views::{SortKey, ViewLayout, is_attestable};
 use tokio::time::Instant;
 
 use crate::{
-    Client, ClientError, TableSnapshot,
+    Client, ClientError, QueryResponse, TableSnapshot,
     definition::get_kind_name,
+    listing::{Listing, to_integer, to_text},
     retry_until,
     session::{CALL_TIMEOUT, READ_HEDGE_DELAY},
 };
@@ -49,6 +50,18 @@ fn list_page_counts<'a>(
         .filter(|x| x.view == view.id)
         .map(|x| x.page_count))
     .collect()
+}
+
+fn format_keys(schema: &TableSchema, keys: &[SortKey]) -> String {
+    let format_key = |key: &SortKey| {
+        let name = &schema.columns()[usize::from(key.column)].name;
+        match key.divisor as i64 {
+            1 => name.clone(),
+            MICROSECONDS_PER_DAY => format!("{name}::date"),
+            _ => format!("date_trunc('hour', {name})"),
+        }
+    };
+    Vec::from_iter(keys.iter().map(format_key)).join(", ")
 }
 
 impl Client {
@@ -90,10 +103,49 @@ impl Client {
         let (views, units) = retry_until(deadline, || self.read_views(table, None, header)).await?;
         let to_progress = |view: &Arc<View>| ViewProgress {
             name: view.name.clone(),
-            unit_count: units.iter().filter(|unit| is_attestable(unit.info)).count(),
+            unit_count: units
+                .iter()
+                .filter(|unit| is_attestable(unit.id.level))
+                .count(),
             attested_unit_count: list_page_counts(view, &units).len(),
         };
         Ok(views.iter().map(to_progress).collect())
+    }
+
+    pub(crate) async fn show_views(
+        &self,
+        table: &tallyhouse_sql::TableName,
+        deadline: Instant,
+    ) -> Result<QueryResponse, ClientError> {
+        let (table, header) = (
+            self.find_table(table, deadline).await?,
+            self.choose_current_header(),
+        );
+        let (mut views, units) =
+            retry_until(deadline, || self.read_views(table.id, None, header)).await?;
+        views.sort_by_key(|view| view.id);
+        let (geometry, schema) = (
+            self.session().genesis().geometry(),
+            &table.definition.schema,
+        );
+        let unit_count = units.iter().filter(|x| is_attestable(x.id.level)).count();
+        let describe_view = |view: &Arc<View>| {
+            let layout = ViewLayout::new(geometry, schema, &view.definition);
+            let page_counts = list_page_counts(view, &units);
+            let page_count: u64 = page_counts.iter().copied().map(u64::from).sum();
+            vec![
+                to_text(&view.name),
+                to_text(get_kind_name(view.definition.kind)),
+                to_text(format_keys(
+                    schema,
+                    layout.as_ref().map_or(&[], |x| x.get_keys()),
+                )),
+                to_integer(page_counts.len() as u64),
+                to_integer(unit_count as u64),
+                to_integer(page_count << geometry.page_bits),
+            ]
+        };
+        Ok(Listing::Views.build_response(views.iter().map(describe_view)))
     }
 
     /// Describes the units that `query` reads, and the views that workers can read instead.
@@ -111,11 +163,17 @@ impl Client {
         let row_count: u64 = units.iter().map(|x| u64::from(x.info.row_count)).sum();
         let describe_view = |view: &Arc<View>| {
             let layout = ViewLayout::new(geometry, schema, &view.definition).ok()?;
-            let (bound, days) = query.bind_useful_view(&layout)?;
-            let mut page_counts = list_page_counts(
-                view,
-                units.iter().filter(|x| days.contains_range(x.info.days)),
-            );
+            let mut keys = layout.get_keys().to_vec();
+            keys.retain(|key| query.filter().restricts_column(key.column));
+            let decided_columns = (query.check_layout(&layout))
+                .filter(|_| layout.get_rollup().is_some() || !keys.is_empty())?;
+            let is_served = |unit: &&ManifestUnit| {
+                let facts = (query.filter()).describe_unit(&query.list_column_days(unit.info.days));
+                decided_columns
+                    .iter()
+                    .all(|x| facts.outcomes.contains_key(x))
+            };
+            let mut page_counts = list_page_counts(view, units.iter().filter(is_served));
             page_counts.retain(|count| *count > 0);
             let mut line = format!(
                 "  Can use {} {} for {} units: {} rows",
@@ -124,12 +182,10 @@ impl Client {
                 page_counts.len(),
                 page_counts.into_iter().map(u64::from).sum::<u64>() << geometry.page_bits,
             );
-            if let Some(codes) = bound.filter().get_codes() {
-                let column = schema.get_column(layout.sort_column?)?;
+            if !keys.is_empty() {
                 line += &format!(
-                    ", of which only the pages of {} values of {}",
-                    codes.len(),
-                    column.name
+                    ", of which only the pages that can pass by {}",
+                    format_keys(schema, &keys)
                 );
             }
             Some(line)

@@ -5,23 +5,22 @@
 //! state for another, so restarts and faulty holders only delay the certificate.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap, hash_map::Entry},
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{
-    Certificate, Record, State, StateReader, TableId, Unit, UnitId, ViewBackfill, ViewId,
+    Certificate, Record, State, StateReader, TableId, UnitId, ViewBackfill, ViewId,
 };
-use tallyhouse_primitives::{Digest, Level, NodeId, Signature};
+use tallyhouse_primitives::{Digest, NodeId, Signature};
 use tallyhouse_rpc::{Rpc, RpcError};
+use tokio::sync::Notify;
 
-use crate::{
-    Materializer,
-    service::{LocalView, LocalViews},
-};
+use crate::{Demand, Materializer};
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -35,6 +34,19 @@ const MAX_VIEWS_PER_ROUND: usize = 128;
 
 /// Some views of one unit, in order of id.
 type ViewKey = (TableId, UnitId, Vec<ViewId>);
+
+/// The views of one unit that queries read, or else its other views. Validators check `f + 2`
+/// signatures for each record, and each one invalidates cached pieces, so a batch takes one record.
+type Batch = (TableId, UnitId, bool);
+
+/// The batches that this node has derived, and that the state may lack.
+#[derive(Default)]
+pub(crate) struct UnattestedBatches {
+    derivation_times: Mutex<HashMap<Batch, Instant>>,
+    /// When to attempt each batch next.
+    schedule: Mutex<BTreeSet<(Instant, Batch)>>,
+    insertion: Notify,
+}
 
 /// Returns for each key the node's signature on a [`ViewBackfill`] of exactly those views, if the
 /// node has derived them.
@@ -50,10 +62,36 @@ impl Rpc for SignViews {
 
 /// A certificate whose signatures are being collected.
 struct Draft {
+    batch: Batch,
     key: ViewKey,
     signers: Vec<NodeId>,
-    retry_delay: Duration,
     certificate: Certificate<ViewBackfill>,
+}
+
+impl UnattestedBatches {
+    pub fn insert_batch(&self, batch: Batch) {
+        if let Entry::Vacant(entry) = self.derivation_times.lock().entry(batch) {
+            (self.schedule.lock()).insert((*entry.insert(Instant::now()), batch));
+            self.insertion.notify_one();
+        }
+    }
+
+    /// Returns a batch that is due, and the time since its derivation. The caller then postpones or
+    /// removes it.
+    fn take_due_batch(&self, now: Instant) -> Option<(Batch, Duration)> {
+        let (derivation_times, mut schedule) = (self.derivation_times.lock(), self.schedule.lock());
+        schedule.first().filter(|(time, _)| *time <= now)?;
+        let (_, batch) = schedule.pop_first()?;
+        Some((batch, derivation_times[&batch].elapsed()))
+    }
+
+    fn postpone_batch(&self, batch: Batch, delay: Duration) {
+        self.schedule.lock().insert((Instant::now() + delay, batch));
+    }
+
+    fn remove_batch(&self, batch: Batch) {
+        self.derivation_times.lock().remove(&batch);
+    }
 }
 
 impl Materializer {
@@ -68,77 +106,101 @@ impl Materializer {
                 keys.len()
             )));
         }
-        let state = &self.context.chain.get_latest().state;
-        let sign_views = |key: &ViewKey| {
-            let (message, _) = self.build_backfill(state, key)?;
+        let sign_views = move |key: ViewKey| {
+            let state = &self.context.chain.get_latest().state;
+            let message = self.build_backfill(state, &key)?;
             Some((self.context.key).sign_detached(state.genesis().network_id(), &message))
         };
-        Ok(keys.iter().map(sign_views).collect())
+        let job = tokio::task::spawn_blocking(|| keys.into_iter().map(sign_views).collect());
+        job.await.map_err(RpcError::internal)
     }
 
-    /// Returns what this node derived for `key`, and when it finished.
-    fn build_backfill(&self, state: &State, key: &ViewKey) -> Option<(ViewBackfill, Instant)> {
+    /// Returns what this node derived for `key`. Blocks on the disk.
+    fn build_backfill(&self, state: &State, key: &ViewKey) -> Option<ViewBackfill> {
         let (table, unit) = (state.get_table(key.0)?, state.get_unit(key.0, key.1)?);
         let mut views = self.list_views(state, &table);
         views.retain(|view| key.2.contains(&view.id));
-        let outcomes = views.iter().map(|view| self.find_attestation(unit, view));
-        let (views, times): (_, Vec<_>) = outcomes.collect::<Option<_>>()?;
-        let message = ViewBackfill {
+        let attestations = (views.iter())
+            .map(|x| Some(x.build_attestation(&self.files.open_view(unit.content, x)?.tree)));
+        Some(ViewBackfill {
             table: table.id,
             unit: unit.id,
-            views,
-        };
-        Some((message, times.into_iter().max()?))
+            views: attestations.collect::<Option<_>>()?,
+        })
     }
 
-    pub(crate) async fn attest_views(self: Arc<Self>, mut views: LocalViews) {
-        let mut retry_times = HashMap::<ViewKey, Instant>::new();
+    pub(crate) async fn attest_views(self: Arc<Self>) {
         loop {
-            let lacks_attestation =
-                |views: &Arc<[LocalView]>| !views.iter().all(LocalView::is_attested);
-            let Ok(candidates) = views.wait_for(lacks_attestation).await.map(|x| x.clone()) else {
+            if self.unattested.schedule.lock().is_empty() {
+                self.unattested.insertion.notified().await;
+            }
+            let service = self.clone();
+            let Ok(due) = tokio::task::spawn_blocking(move || service.begin_drafts()).await else {
                 return;
             };
-            retry_times.retain(|_, time| *time > Instant::now());
-            let block = self.context.chain.get_latest();
-            let drafts = list_batches(&block.state, &candidates)
-                .filter(|key| !retry_times.contains_key(key))
-                .filter_map(|key| self.begin_draft(&block.state, key))
-                .take(MAX_VIEWS_PER_ROUND);
-            let drafts = Vec::from_iter(drafts);
-            for draft in &drafts {
-                retry_times.insert(draft.key.clone(), Instant::now() + draft.retry_delay);
-            }
-            for key in self.submit_certificates(drafts).await {
-                retry_times.insert(key, Instant::now() + RESUBMIT_DELAY);
+            let ages = Vec::from_iter(due.iter().map(|(draft, age)| (draft.batch, *age)));
+            let drafts = due.into_iter().map(|(draft, _)| draft).collect();
+            let submitted = self.submit_certificates(drafts).await;
+            for (batch, age) in ages {
+                let delay = match submitted.contains(&batch) {
+                    true => RESUBMIT_DELAY,
+                    false => MAX_RETRY_DELAY.min(age / 2),
+                };
+                self.unattested.postpone_batch(batch, delay);
             }
             tokio::time::sleep(ROUND_INTERVAL).await;
         }
     }
 
-    /// Returns a draft if it is this node's turn to collect the signatures for `key`.
-    fn begin_draft(&self, state: &State, key: ViewKey) -> Option<Draft> {
-        let (message, derived_at) = self.build_backfill(state, &key)?;
-        let segment = (message.unit).get_segment(state.genesis().geometry(), message.table);
+    /// Returns the batches whose signatures it is this node's turn to collect, with their ages.
+    fn begin_drafts(&self) -> Vec<(Draft, Duration)> {
+        let (state, now) = (&self.context.chain.get_latest().state, Instant::now());
+        let mut drafts = Vec::new();
+        while drafts.len() < MAX_VIEWS_PER_ROUND
+            && let Some((batch, age)) = self.unattested.take_due_batch(now)
+        {
+            match self.begin_draft(state, batch) {
+                Some((draft, turn)) if turn <= age => drafts.push((draft, age)),
+                Some((_, turn)) => self.unattested.postpone_batch(batch, turn - age),
+                // The tracker inserts it again if it is still needed.
+                None => self.unattested.remove_batch(batch),
+            }
+        }
+        drafts
+    }
+
+    /// Returns a draft for the views of `batch` that `state` lacks, and the delay of this node's turn.
+    fn begin_draft(&self, state: &State, batch: Batch) -> Option<(Draft, Duration)> {
+        let (table, unit) = (state.get_table(batch.0)?, state.get_unit(batch.0, batch.1)?);
+        let mut views = self.list_views(state, &table);
+        views.retain(|view| {
+            (view.get_demand() == Demand::Read) == batch.2
+                && unit.views.iter().all(|x| x.view != view.id)
+        });
+        views.first()?;
+        let key = (table.id, unit.id, views.iter().map(|x| x.id).collect());
+        let segment = (unit.id).get_segment(state.genesis().geometry(), table.id);
         let mut signers = state.list_assigned_nodes(segment);
         // The other replicas may lack the rows, so they must not delay the holders' turns.
         signers[..state.get_holders(segment)?.nodes.len()].sort_by_cached_key(|node| {
             Digest::hash_value("tallyhouse/view-collector/v1", &(segment, node))
         });
         let rank = signers.iter().position(|node| *node == self.context.node)?;
-        (derived_at.elapsed() >= RANK_DELAY * rank as u32).then(|| Draft {
+        let certificate = Certificate {
+            message: self.build_backfill(state, &key)?,
+            signatures: Vec::new(),
+        };
+        let draft = Draft {
+            batch,
             key,
             signers,
-            retry_delay: MAX_RETRY_DELAY.min(derived_at.elapsed() / 2),
-            certificate: Certificate {
-                message,
-                signatures: Vec::new(),
-            },
-        })
+            certificate,
+        };
+        Some((draft, RANK_DELAY * rank as u32))
     }
 
-    /// Asks every signer once, and returns the keys of the certificates that it submitted.
-    async fn submit_certificates(self: &Arc<Self>, mut drafts: Vec<Draft>) -> Vec<ViewKey> {
+    /// Asks every signer once, and returns the batches of the certificates that it submitted.
+    async fn submit_certificates(self: &Arc<Self>, mut drafts: Vec<Draft>) -> Vec<Batch> {
         let mut requests = BTreeMap::<NodeId, (Vec<usize>, Vec<ViewKey>)>::new();
         for (index, draft) in drafts.iter().enumerate() {
             for signer in &draft.signers {
@@ -164,7 +226,7 @@ impl Materializer {
         {
             for (index, signature) in indexes.into_iter().zip(signatures) {
                 let Draft {
-                    key, certificate, ..
+                    batch, certificate, ..
                 } = &mut drafts[index];
                 let Certificate {
                     message,
@@ -190,44 +252,10 @@ impl Materializer {
                     );
                     // A submission that fails is repeated like one that is lost.
                     tokio::spawn(async move { chain.submit_record(record).await });
-                    submitted.push(key.clone());
+                    submitted.push(*batch);
                 }
             }
         }
         submitted
     }
-}
-
-fn lacks_view(unit: &Unit, view: ViewId) -> bool {
-    unit.views
-        .iter()
-        .all(|attestation| attestation.view != view)
-}
-
-impl LocalView {
-    pub fn is_attested(&self) -> bool {
-        !lacks_view(&self.unit, self.view.id)
-    }
-}
-
-/// Returns the records that `state` lacks. Validators check `f + 2` signatures for each, so a block
-/// takes one for its materialized views and one for its indexes. A segment takes seconds to derive,
-/// so each of its views is attested as soon as it is ready.
-fn list_batches(state: &State, views: &[LocalView]) -> impl Iterator<Item = ViewKey> {
-    let mut batches = BTreeMap::<_, Vec<ViewId>>::new();
-    for local in views.iter().filter(|local| !local.is_attested()) {
-        let (unit, view) = (local.unit.id, local.view.id);
-        if state
-            .get_unit(local.table, unit)
-            .is_some_and(|x| lacks_view(x, view))
-        {
-            let is_index = local.view.layout.get_rollup().is_none();
-            let own_batch = (unit.level == Level::Segment).then_some(view);
-            batches
-                .entry((local.table, unit, is_index, own_batch))
-                .or_default()
-                .push(view);
-        }
-    }
-    (batches.into_iter()).map(|((table, unit, ..), views)| (table, unit, views))
 }

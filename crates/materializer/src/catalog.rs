@@ -3,12 +3,24 @@
 use std::sync::Arc;
 
 use moka::sync::Cache;
-use tallyhouse_ledger::{State, StateReader, Table, TableId, ViewId};
+use parking_lot::Mutex;
+use tallyhouse_ledger::{State, StateReader, Table, TableId, Unit, ViewAttestation, ViewId};
 use tallyhouse_primitives::Digest;
-use tallyhouse_schema::Layout;
-use tallyhouse_views::ViewLayout;
+use tallyhouse_schema::{Layout, TableSchema, VectorIndex};
+use tallyhouse_views::{PartTree, ViewLayout};
 
-const MAX_CACHED_VIEWS: u64 = 4_096;
+const MAX_CACHED_VIEWS: u64 = 16_384;
+
+/// The most that queries have asked of a view since the node started.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Demand {
+    #[default]
+    None,
+    /// It could have answered a query.
+    Usable,
+    /// It was the best source for a query.
+    Read,
+}
 
 /// A view with what follows from its definition.
 #[derive(Debug)]
@@ -16,16 +28,58 @@ pub struct PreparedView {
     pub id: ViewId,
     pub layout: ViewLayout,
     pub layout_digest: Digest,
-    pub table_layout: Layout,
+    pub(crate) table_layout: Layout,
+    /// The vectors of each part, in the order of its commitments.
+    pub(crate) vectors: Vec<VectorIndex>,
+    /// Whether the first key is a date or timestamp, of which queries select long ranges.
+    pub(crate) is_sorted_by_time: bool,
+    demand: Mutex<Demand>,
+    sample: Mutex<Option<Arc<Unit>>>,
 }
 
 impl PreparedView {
-    pub fn new(id: ViewId, layout: ViewLayout, table_layout: Layout) -> Self {
+    pub fn new(id: ViewId, layout: ViewLayout, schema: &TableSchema) -> Self {
+        let table_layout = Layout::new(schema);
+        let first_column = (layout.get_keys().first()).and_then(|x| schema.get_column(x.column));
         Self {
             id,
             layout_digest: layout.compute_digest(),
+            vectors: layout.list_vectors(&table_layout),
+            is_sorted_by_time: first_column.is_some_and(|x| x.data_type.ticks_per_day().is_some()),
             layout,
             table_layout,
+            demand: Mutex::default(),
+            sample: Mutex::default(),
+        }
+    }
+
+    pub fn build_attestation(&self, tree: &PartTree) -> ViewAttestation {
+        ViewAttestation {
+            view: self.id,
+            root: tree.compute_root(self.layout_digest),
+            page_count: tree.count_pages() as u32,
+        }
+    }
+
+    /// Views in demand are derived first.
+    pub fn record_demand(&self, demand: Demand) {
+        let mut own = self.demand.lock();
+        *own = demand.max(*own);
+    }
+
+    pub(crate) fn get_demand(&self) -> Demand {
+        *self.demand.lock()
+    }
+
+    /// Returns one of the largest units of which this node has recently had the view.
+    pub fn get_sample(&self) -> Option<Arc<Unit>> {
+        self.sample.lock().clone()
+    }
+
+    pub(crate) fn offer_sample(&self, unit: &Arc<Unit>) {
+        let mut sample = self.sample.lock();
+        if (sample.as_ref()).is_none_or(|other| other.id.level <= unit.id.level) {
+            *sample = Some(unit.clone());
         }
     }
 }
@@ -45,12 +99,7 @@ impl Catalog {
             self.0.get_with((table.id, view.id), || {
                 let layout = ViewLayout::new(geometry, schema, &view.definition)
                     .inspect_err(|error| tracing::warn!(view.name, %error, "ignoring a view"));
-                let table_layout = Layout::new(schema);
-                Some(Arc::new(PreparedView::new(
-                    view.id,
-                    layout.ok()?,
-                    table_layout,
-                )))
+                Some(Arc::new(PreparedView::new(view.id, layout.ok()?, schema)))
             })
         }));
         views.sort_by_key(|view| view.id);

@@ -1,6 +1,6 @@
-//! The exchange of an index's commitments among the holders of a segment.
+//! The exchange of an index's commitments among the nodes that store a unit.
 //!
-//! One holder computes them, and the others check them against their own rows. A holder that is
+//! One of them computes them, and the others check them against their own rows. A node that is
 //! down, slow or wrong costs time only: the next one in rank computes them.
 
 use std::{
@@ -10,33 +10,48 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_ledger::{StateReader, TableId, UnitId, ViewId};
+use tallyhouse_ledger::{State, StateReader, TableId, UnitId, ViewId};
 use tallyhouse_primitives::{Digest, Level, NodeId};
 use tallyhouse_rpc::{Rpc, RpcError};
 
-use crate::{Materializer, ViewCommitments, service::LocalView};
+use crate::{Demand, Materializer, ViewCommitments, store::compute_file_id, worker::ViewTask};
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(2);
-/// How long a holder that failed a call or a check is not asked.
-const FAILURE_BACKOFF: Duration = Duration::from_secs(15);
-/// After each such interval in which nothing arrives, one more holder is passed over.
-const RANK_DELAY: Duration = Duration::from_secs(2);
-/// The longest wait that progress on other indexes excuses.
-const MAX_EXCUSED_WAIT: Duration = Duration::from_secs(120);
-pub(crate) const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
-const MAX_POLL_INTERVAL: Duration = Duration::from_secs(2);
+const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a node that failed a call or a check, or timed out, is not asked.
+const FAILURE_BACKOFF: Duration = Duration::from_secs(30);
+/// How long a node waits for another one that delivers no index at all, if queries wait and if not.
+const URGENT_TIMEOUT: Duration = Duration::from_secs(1);
+const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(10);
+/// A node that delivers other indexes meanwhile gets this many timeouts.
+const MAX_TIMEOUT_FACTOR: u32 = 12;
+/// The fixed cost of a check is about that of computing the commitments to this many rows.
+const MIN_CHECKED_BLOCK_ROWS: u32 = 1 << 14;
 
-/// Returns the node's commitments to a view of a unit, or `None` if it has not derived them yet.
-/// Only holders and replicas of the unit's segment may call it.
+/// Asks for the node's commitments to a view of a unit. Only nodes that may store the unit call it.
 #[derive(Serialize, Deserialize)]
-pub struct GetViewCommitments(TableId, UnitId, ViewId);
+pub struct GetViewCommitments {
+    table: TableId,
+    unit: UnitId,
+    view: ViewId,
+    /// Whether the caller's queries read the view.
+    is_read: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum CommitmentsReply {
+    Ready(ViewCommitments),
+    /// The node expects to derive the view.
+    Pending,
+    /// The node lacks the unit's rows.
+    Unavailable,
+}
 
 impl Rpc for GetViewCommitments {
     const METHOD: &'static str = "/tallyhouse.v1.Views/GetCommitments";
-    const MAX_RESPONSE_BYTES: usize = 16 << 20;
+    const MAX_RESPONSE_BYTES: usize = 32 << 20;
     const MAX_CONCURRENT_REQUESTS: usize = 64;
     const REQUIRES_NODE_KEY: bool = true;
-    type Response = Option<ViewCommitments>;
+    type Response = CommitmentsReply;
 }
 
 /// What a node does next about a view that it lacks.
@@ -46,35 +61,49 @@ pub(crate) enum Step {
     Wait,
 }
 
-/// One task's waits for other holders.
+/// One worker's record of the other nodes.
 pub(crate) struct Exchange {
-    /// By file id, when the wait began and when to ask again.
-    waits: HashMap<Digest, (Instant, Instant)>,
+    timeout: Duration,
     failure_times: HashMap<NodeId, Instant>,
-    /// When this node last got an index without passing over a holder that was still working.
-    progress_time: Instant,
+    delivery_times: HashMap<NodeId, Instant>,
 }
 
 impl Materializer {
     pub(crate) async fn serve_commitments(
         self: Arc<Self>,
         peer: Option<NodeId>,
-        GetViewCommitments(table, unit, view): GetViewCommitments,
-    ) -> Result<Option<ViewCommitments>, RpcError> {
-        let state = self.context.chain.get_fresh()?.state.clone();
-        let Some((table, unit)) = state.get_table(table).zip(state.get_unit(table, unit)) else {
-            return Ok(None);
+        request: GetViewCommitments,
+    ) -> Result<CommitmentsReply, RpcError> {
+        let (state, table) = (self.context.chain.get_fresh()?.state.clone(), request.table);
+        // The caller may have a later state.
+        let Some((table, unit)) = (state.get_table(table)).zip(state.get_unit(table, request.unit))
+        else {
+            return Ok(CommitmentsReply::Pending);
         };
         let segment = (unit.id).get_segment(state.genesis().geometry(), table.id);
-        if !peer.is_some_and(|peer| state.list_assigned_nodes(segment).contains(&peer)) {
+        let may_store = |peer| {
+            state.list_assigned_nodes(segment).contains(&peer)
+                || state.is_read_replica(segment, peer)
+        };
+        if !peer.is_some_and(may_store) {
             return Err(RpcError::denied(format!(
                 "the caller is not assigned to segment {segment}"
             )));
         }
-        let (unit, views) = (unit.clone(), self.list_views(&state, &table));
-        let read_commitments = move || {
-            let view = views.iter().find(|other| other.id == view)?;
-            Some(self.read_view(&unit, view)?.list_commitments())
+        if !self.units.has_unit(unit.content) {
+            return Ok(CommitmentsReply::Unavailable);
+        }
+        let views = self.list_views(&state, &table);
+        let Some(view) = views.iter().find(|view| view.id == request.view) else {
+            return Ok(CommitmentsReply::Pending);
+        };
+        if request.is_read {
+            view.record_demand(Demand::Read);
+        }
+        let file_id = compute_file_id(unit.content, view);
+        let read_commitments = move || match self.files.read_view(file_id) {
+            Some(data) => CommitmentsReply::Ready(data.list_commitments()),
+            None => CommitmentsReply::Pending,
         };
         let result = tokio::task::spawn_blocking(read_commitments).await;
         result.map_err(RpcError::internal)
@@ -82,84 +111,94 @@ impl Materializer {
 }
 
 impl Exchange {
-    pub fn new() -> Self {
+    pub fn new(is_urgent: bool) -> Self {
         Self {
-            waits: HashMap::new(),
+            timeout: match is_urgent {
+                true => URGENT_TIMEOUT,
+                false => BACKGROUND_TIMEOUT,
+            },
             failure_times: HashMap::new(),
-            progress_time: Instant::now(),
+            delivery_times: HashMap::new(),
         }
     }
 
-    pub fn is_waiting(&self, local: &LocalView) -> bool {
-        (self.waits.get(&local.file_id)).is_some_and(|(_, poll_time)| *poll_time > Instant::now())
+    pub fn record_failure(&mut self, source: NodeId) {
+        self.failure_times.insert(source, Instant::now());
     }
 
-    /// Forgets the waits that ended without a result, such as for a dropped view.
-    pub fn prune_waits(&mut self) {
-        (self.waits).retain(|_, (_, poll_time)| poll_time.elapsed() < MAX_EXCUSED_WAIT);
-    }
-
-    pub fn record_failure(&mut self, holder: NodeId) {
-        self.failure_times.insert(holder, Instant::now());
-    }
-
-    pub async fn choose_step(&mut self, service: &Materializer, local: &LocalView) -> Step {
-        // Other views cost little more to compute than to check, and queries wait for them.
-        if local.unit.id.level != Level::Segment || local.view.layout.get_rollup().is_some() {
+    pub async fn choose_step(
+        &mut self,
+        service: &Materializer,
+        state: &State,
+        task: &mut ViewTask,
+    ) -> Step {
+        let is_small =
+            task.unit.id.level != Level::Segment && task.unit.row_count < MIN_CHECKED_BLOCK_ROWS;
+        // Most of the cost of a materialized view is in its groups, which a check needs too.
+        if is_small || task.view.layout.get_rollup().is_some() {
             return Step::Compute;
         }
-        let wait = self.waits.remove(&local.file_id);
-        let start = wait.map_or_else(Instant::now, |(start, _)| start);
-        let unexcused = (start.max(self.progress_time).elapsed())
-            .max(start.elapsed().saturating_sub(MAX_EXCUSED_WAIT));
-        let max_pending_count = unexcused.as_millis() / RANK_DELAY.as_millis();
-        let request = GetViewCommitments(local.table, local.unit.id, local.view.id);
-        let mut pending_count = 0;
-        for holder in list_sources(service, local) {
-            if (self.failure_times.get(&holder)).is_some_and(|x| x.elapsed() < FAILURE_BACKOFF) {
+        let request = GetViewCommitments {
+            table: task.table,
+            unit: task.unit.id,
+            view: task.view.id,
+            is_read: task.view.get_demand() == Demand::Read,
+        };
+        let mut sources = list_sources(state, task);
+        let own_rank = sources.iter().position(|x| *x == service.context.node);
+        // The nodes of a later rank have the commitments only if they stopped waiting for this one.
+        let is_attested = task.unit.views.iter().any(|x| x.view == task.view.id);
+        match own_rank {
+            Some(rank) if is_attested => _ = sources.remove(rank),
+            Some(rank) => sources.truncate(rank),
+            None => {}
+        }
+        for source in sources {
+            if (self.failure_times.get(&source)).is_some_and(|x| x.elapsed() < FAILURE_BACKOFF) {
                 continue;
             }
-            let call = service.context.pool.call(holder, &request, CALL_TIMEOUT);
-            match call.await {
-                Ok(Some(commitments)) => {
-                    self.progress_time = Instant::now();
-                    return Step::Check(holder, commitments);
+            match (service.context.pool.call(source, &request, CALL_TIMEOUT)).await {
+                Ok(CommitmentsReply::Ready(commitments)) => {
+                    self.delivery_times.insert(source, Instant::now());
+                    return Step::Check(source, commitments);
                 }
-                Ok(None) if local.is_attested() || pending_count < max_pending_count => {
-                    pending_count += 1;
+                Ok(CommitmentsReply::Pending) if !is_attested => {
+                    task.awaited.take_if(|(awaited, _)| *awaited != source);
+                    let (_, start) = *task.awaited.get_or_insert((source, Instant::now()));
+                    if !self.has_timed_out(source, start) {
+                        return Step::Wait;
+                    }
+                    self.record_failure(source);
                 }
-                Ok(None) => {
-                    let delay = (start.elapsed() / 4).clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL);
-                    (self.waits).insert(local.file_id, (start, Instant::now() + delay));
-                    return Step::Wait;
-                }
+                Ok(_) => {}
                 Err(error) => {
-                    tracing::debug!(%holder, %error, "cannot get the commitments of a view");
-                    self.record_failure(holder);
+                    tracing::debug!(%source, %error, "cannot get the commitments of a view");
+                    self.record_failure(source);
                 }
             }
-        }
-        if pending_count == 0 {
-            self.progress_time = Instant::now();
         }
         Step::Compute
     }
+
+    fn has_timed_out(&self, source: NodeId, start: Instant) -> bool {
+        let delivery_time = self.delivery_times.get(&source).copied();
+        start.max(delivery_time.unwrap_or(start)).elapsed() > self.timeout
+            || start.elapsed() > MAX_TIMEOUT_FACTOR * self.timeout
+    }
 }
 
-/// Returns the holders that rank before this node, or all others if the view is attested.
-fn list_sources(service: &Materializer, local: &LocalView) -> Vec<NodeId> {
-    let state = &service.context.chain.get_latest().state;
-    let segment = (local.unit.id).get_segment(state.genesis().geometry(), local.table);
-    let holders = state.get_holders(segment);
-    let mut nodes = holders.map_or_else(Vec::new, |holders| holders.nodes.clone());
-    // Consecutive views start at consecutive holders, which spreads one segment's work evenly.
-    let offset = Digest::hash_value("tallyhouse/view-source/v1", &segment).0[0];
-    let rotation = (usize::from(offset) + local.view.id.0 as usize) % nodes.len().max(1);
+/// Returns the nodes that may compute the view, in order of rank.
+fn list_sources(state: &State, task: &ViewTask) -> Vec<NodeId> {
+    let unit = task.unit.id;
+    let segment = unit.get_segment(state.genesis().geometry(), task.table);
+    // All candidates get a stream's rows, and the holders of its open segment change with each chunk.
+    let mut nodes = match unit.level != Level::Segment && unit.lane.get_stream_set().is_some() {
+        true => state.list_replica_set(segment).unwrap_or_default(),
+        false => state.get_reported_holders(segment).nodes,
+    };
+    // Consecutive views start at consecutive nodes, which spreads one unit's work evenly.
+    let offset = Digest::hash_value("tallyhouse/view-source/v2", &unit).0[0];
+    let rotation = (usize::from(offset) + task.view.id.0 as usize) % nodes.len().max(1);
     nodes.rotate_left(rotation);
-    match nodes.iter().position(|node| *node == service.context.node) {
-        Some(rank) if local.is_attested() => drop(nodes.remove(rank)),
-        Some(rank) => nodes.truncate(rank),
-        None => {}
-    }
     nodes
 }

@@ -1,9 +1,10 @@
 //! The maintenance of indexes and materialized views on the nodes that hold a table's rows.
 //!
-//! Every holder of a full unit derives the same [`ViewData`] from it (`derive`, `rows`), keeps it
-//! in a file (`store`), and signs its root. One of them submits the certificate (`attestation`).
-//! One holder of a segment computes an index's commitments, and the others check them
-//! (`exchange`, `commitments`). All of it can be recomputed, so no write or answer waits for it.
+//! A node finds the units that lack views (`tracker`), and works through them (`queue`, `worker`).
+//! Every holder of a full unit derives the same [`ViewData`] from it (`derive`, `rows`, `sorting`),
+//! keeps it in a file (`store`), and signs its root. One of them submits the certificate
+//! (`attestation`). One computes an index's commitments, and the others check them (`exchange`,
+//! `commitments`). All of it can be recomputed, so no write or answer waits for it.
 
 mod attestation;
 mod catalog;
@@ -11,14 +12,21 @@ mod commitments;
 mod data;
 mod derive;
 mod exchange;
+mod queue;
 mod rows;
+mod selection;
 mod service;
+mod sorting;
 mod store;
+mod tracker;
+mod worker;
 
 pub use attestation::SignViews;
-pub use catalog::PreparedView;
+pub use catalog::{Demand, PreparedView};
 pub use commitments::ViewCommitments;
-pub use data::ViewData;
-pub use derive::BlockView;
+pub use data::{LoadedPart, ViewData};
+pub use derive::{BlockView, Derivation};
 pub use exchange::GetViewCommitments;
+pub use selection::{UsableView, list_usable_views};
 pub use service::{Materializer, start_service};
+pub use store::{ViewFile, ViewStore};

@@ -1,38 +1,52 @@
 //! The files of derived views.
 //!
-//! A file is the digest of its name and content, then the encoded [`ViewData`]. One that is
-//! missing or damaged is derived again.
+//! A file is one section for each part, a section with the [`ViewFile`], and that section's length.
+//! A section is a checksum and an encoded value, so a query reads and checks only the parts that it
+//! selects. A file that is missing or damaged is derived again, so none is synced.
 
 use std::{
-    collections::{HashMap, HashSet},
-    io,
+    collections::{BTreeMap, HashMap},
+    fs::{self, File},
+    io::{self, Write},
+    ops::Range,
+    os::unix::fs::FileExt,
+    path::PathBuf,
     sync::Arc,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use moka::sync::Cache;
 use parking_lot::Mutex;
-use tallyhouse_primitives::{Digest, codec};
-use tallyhouse_storage::Disk;
+use prometheus_client::metrics::gauge::Gauge;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tallyhouse_primitives::{Digest, Geometry, codec};
+use tallyhouse_runtime::{Consumer, MemoryPool};
+use tallyhouse_views::{PartId, PartTree};
 
-use crate::{PreparedView, ViewData};
+use crate::{LoadedPart, PreparedView, ViewData, data::StoredPart};
 
-const TEMPORARY_NAME: &str = "view.tmp";
-/// Queries at recent headers may still name a unit or view that the latest state lacks.
-const RETENTION: Duration = Duration::from_secs(30);
+/// The memory of a [`ViewFile`]: digests, a separator and a section for each part.
+const CACHED_BYTES_PER_PART: usize = 256;
+const CACHED_BYTES_PER_FILE: usize = 1_024;
 
-pub(crate) struct ViewStore {
-    disk: Box<dyn Disk>,
+pub struct ViewStore {
+    directory: PathBuf,
     files: Mutex<HashMap<Digest, FileEntry>>,
-    /// Held while the temporary file is in use.
-    write_lock: Mutex<()>,
-    /// Decoded files with their sizes.
-    cache: Cache<Digest, (Arc<ViewData>, u32)>,
+    cache: Cache<Digest, Arc<ViewFile>>,
+    pub(crate) stored_bytes: Gauge,
 }
 
 struct FileEntry {
     byte_count: u64,
     last_needed: Instant,
+}
+
+/// One view of one unit, without its parts.
+#[derive(Serialize, Deserialize)]
+pub struct ViewFile {
+    id: Digest,
+    pub tree: PartTree,
+    sections: BTreeMap<PartId, Range<u64>>,
 }
 
 /// Names the file of one view of one unit. Views with equal layouts share it.
@@ -43,129 +57,202 @@ pub(crate) fn compute_file_id(unit_content: Digest, view: &PreparedView) -> Dige
     )
 }
 
-fn compute_checksum(id: Digest, content: &[u8]) -> Digest {
-    let content_digest = Digest::hash_bytes("tallyhouse/view-file/v1", content);
-    Digest::hash_value("tallyhouse/view-file-checksum/v1", &(id, content_digest))
+fn compute_checksum(id: Digest, offset: u64, content: &[u8]) -> Digest {
+    let content_digest = Digest::hash_bytes("tallyhouse/view-file/v2", content);
+    Digest::hash_value("tallyhouse/view-checksum/v2", &(id, offset, content_digest))
+}
+
+fn append_section(bytes: &mut Vec<u8>, id: Digest, value: &impl Serialize) -> Range<u64> {
+    let (start, content) = (bytes.len() as u64, codec::encode(value));
+    bytes.extend(compute_checksum(id, start, &content).0);
+    bytes.extend(content);
+    start..bytes.len() as u64
+}
+
+fn read_section<T: DeserializeOwned>(file: &File, id: Digest, range: &Range<u64>) -> Option<T> {
+    let mut bytes = vec![0; (range.end - range.start) as usize];
+    file.read_exact_at(&mut bytes, range.start).ok()?;
+    let (checksum, content) = bytes.split_first_chunk()?;
+    let is_intact = compute_checksum(id, range.start, content) == Digest(*checksum);
+    is_intact.then(|| codec::decode(content).ok())?
+}
+
+impl ViewFile {
+    fn read_part(&self, file: &File, part: PartId) -> Option<StoredPart> {
+        read_section(file, self.id, self.sections.get(&part)?)
+    }
 }
 
 impl ViewStore {
-    pub fn open(disk: Box<dyn Disk>, cache_bytes: u64) -> io::Result<Self> {
-        let mut files = HashMap::new();
-        for name in disk.list_files()? {
-            if let Ok(id) = hex::FromHex::from_hex(&name) {
-                let byte_count = disk.read_file(&name).map_or(0, |bytes| bytes.len());
-                files.insert(Digest(id), FileEntry::new(byte_count));
+    pub(crate) fn open(directory: PathBuf, memory: &MemoryPool) -> io::Result<Self> {
+        fs::create_dir_all(&directory)?;
+        let count_bytes = |_: &Digest, file: &Arc<ViewFile>| {
+            CACHED_BYTES_PER_FILE + CACHED_BYTES_PER_PART * file.sections.len()
+        };
+        let store = Self {
+            directory,
+            files: Mutex::default(),
+            cache: memory.build_cache(Consumer::ViewCache, count_bytes),
+            stored_bytes: Gauge::default(),
+        };
+        for entry in fs::read_dir(&store.directory)? {
+            let entry = entry?;
+            match hex::FromHex::from_hex(entry.file_name().as_encoded_bytes()) {
+                Ok(id) => store.insert_entry(Digest(id), entry.metadata().map_or(0, |x| x.len())),
+                // The remains of an interrupted write.
+                Err(_) => _ = fs::remove_file(entry.path()),
             }
         }
-        let cache = Cache::builder().max_capacity(cache_bytes);
-        Ok(Self {
-            disk,
-            files: Mutex::new(files),
-            write_lock: Mutex::default(),
-            cache: cache.weigher(|_, (_, byte_count)| *byte_count).build(),
-        })
+        Ok(store)
     }
 
-    pub fn has_file(&self, id: Digest) -> bool {
+    pub(crate) fn has_file(&self, id: Digest) -> bool {
         self.files.lock().contains_key(&id)
     }
 
-    pub fn count_bytes(&self) -> u64 {
-        self.files.lock().values().map(|file| file.byte_count).sum()
+    /// Records that the file is needed now, and returns whether it exists.
+    pub(crate) fn mark_needed(&self, id: Digest) -> bool {
+        let mut files = self.files.lock();
+        (files.get_mut(&id).map(|x| x.last_needed = Instant::now())).is_some()
     }
 
-    /// Returns `None` if the file is missing or damaged. Blocks on the disk.
-    pub fn read_view(&self, id: Digest) -> Option<Arc<ViewData>> {
-        if let Some((data, _)) = self.cache.get(&id) {
-            return Some(data);
-        }
-        if !self.has_file(id) {
-            return None;
-        }
-        let decode_file = || {
-            let bytes = self.disk.read_file(&id.to_string()).ok()?;
-            let (checksum, content) = bytes.split_first_chunk()?;
-            let is_intact = compute_checksum(id, content) == Digest(*checksum);
-            let data = is_intact.then(|| codec::decode(content).ok())??;
-            Some((Arc::new(data), bytes.len().try_into().unwrap_or(u32::MAX)))
-        };
-        let Some(entry): Option<(Arc<ViewData>, _)> = decode_file() else {
-            tracing::warn!(%id, "discarding a damaged view file");
-            self.remove_file(id);
-            return None;
-        };
-        self.cache.insert(id, entry.clone());
-        Some(entry.0)
+    /// This and the other reads return `None` if the file is missing or damaged. They block on the
+    /// disk.
+    pub fn open_view(&self, unit_content: Digest, view: &PreparedView) -> Option<Arc<ViewFile>> {
+        self.open_file(compute_file_id(unit_content, view))
     }
 
-    pub fn write_view(&self, id: Digest, data: &ViewData) -> io::Result<()> {
-        let content = codec::encode(data);
-        let bytes = [&compute_checksum(id, &content).0[..], &content].concat();
-        let _guard = self.write_lock.lock();
-        // An earlier write may have been interrupted. If this fails, so does the creation.
-        let _ = self.disk.remove_file(TEMPORARY_NAME);
-        self.disk.create_file(TEMPORARY_NAME, &bytes)?;
-        self.disk.rename_file(TEMPORARY_NAME, &id.to_string())?;
-        self.files.lock().insert(id, FileEntry::new(bytes.len()));
+    fn open_file(&self, id: Digest) -> Option<Arc<ViewFile>> {
+        self.cache.get(&id).or_else(|| {
+            let view: Arc<ViewFile> = self.read_file(id, |file| {
+                let mut length = [0; 4];
+                let end = (file.metadata().ok()?.len()).checked_sub(length.len() as u64)?;
+                file.read_exact_at(&mut length, end).ok()?;
+                let start = end.checked_sub(u32::from_le_bytes(length).into())?;
+                read_section(file, id, &(start..end))
+            })?;
+            self.cache.insert(id, view.clone());
+            Some(view)
+        })
+    }
+
+    pub fn read_parts(
+        &self,
+        geometry: Geometry,
+        view: &ViewFile,
+        parts: &[PartId],
+    ) -> Option<Vec<LoadedPart>> {
+        self.read_file(view.id, |file| {
+            let load =
+                |id: &PartId| LoadedPart::assemble(geometry, *id, |x| view.read_part(file, x));
+            parts.iter().map(load).collect()
+        })
+    }
+
+    pub(crate) fn read_view(&self, id: Digest) -> Option<ViewData> {
+        let view = self.open_file(id)?;
+        let parts = self.read_file(id, |file| {
+            let read_part = |part: &PartId| Some((*part, view.read_part(file, *part)?));
+            view.sections.keys().map(read_part).collect()
+        })?;
+        let tree = view.tree.clone();
+        Some(ViewData { tree, parts })
+    }
+
+    pub(crate) fn write_view(
+        &self,
+        id: Digest,
+        ViewData { tree, parts }: ViewData,
+    ) -> io::Result<()> {
+        let mut bytes = Vec::new();
+        let sections = (parts.iter()).map(|(part, x)| (*part, append_section(&mut bytes, id, x)));
+        let sections = sections.collect();
+        let range = append_section(&mut bytes, id, &ViewFile { id, tree, sections });
+        bytes.extend(((range.end - range.start) as u32).to_le_bytes());
+        let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
+        file.write_all(&bytes)?;
+        file.persist(self.directory.join(id.to_string()))?;
+        self.insert_entry(id, bytes.len() as u64);
         Ok(())
     }
 
-    /// Deletes the files that have not been among `needed` for a while.
-    pub fn retain_files(&self, needed: &HashSet<Digest>) {
-        let (now, mut expired) = (Instant::now(), Vec::new());
-        for (id, file) in self.files.lock().iter_mut() {
-            if needed.contains(id) {
-                file.last_needed = now;
-            } else if now - file.last_needed > RETENTION {
-                expired.push(*id);
+    /// Deletes the files that were last needed before `time`.
+    pub(crate) fn remove_unneeded(&self, time: Instant) {
+        let files = self.files.lock();
+        let unneeded = files.iter().filter(|(_, file)| file.last_needed < time);
+        let ids = Vec::from_iter(unneeded.map(|(id, _)| *id));
+        drop(files);
+        ids.into_iter().for_each(|id| self.remove_file(id));
+    }
+
+    /// Discards the file if it has vanished, or if `read` returns `None`.
+    fn read_file<T>(&self, id: Digest, read: impl FnOnce(&File) -> Option<T>) -> Option<T> {
+        let path = (self.has_file(id)).then(|| self.directory.join(id.to_string()))?;
+        let value = match File::open(path) {
+            Ok(file) => read(&file),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            Err(error) => {
+                tracing::warn!(%id, %error, "cannot open a view file");
+                return None;
             }
+        };
+        if value.is_none() {
+            tracing::warn!(%id, "discarding a damaged view file");
+            self.remove_file(id);
         }
-        expired.into_iter().for_each(|id| self.remove_file(id));
+        value
+    }
+
+    fn insert_entry(&self, id: Digest, byte_count: u64) {
+        let entry = FileEntry {
+            byte_count,
+            last_needed: Instant::now(),
+        };
+        let replaced = self.files.lock().insert(id, entry);
+        let replaced_bytes = replaced.map_or(0, |file| file.byte_count);
+        (self.stored_bytes).inc_by(byte_count as i64 - replaced_bytes as i64);
     }
 
     fn remove_file(&self, id: Digest) {
         // A file that remains is listed again at the next start.
-        let _ = self.disk.remove_file(&id.to_string());
-        self.files.lock().remove(&id);
+        let _ = fs::remove_file(self.directory.join(id.to_string()));
+        let entry = self.files.lock().remove(&id);
+        (self.stored_bytes).dec_by(entry.map_or(0, |file| file.byte_count as i64));
         self.cache.invalidate(&id);
-    }
-}
-
-impl FileEntry {
-    fn new(byte_count: usize) -> Self {
-        Self {
-            byte_count: byte_count as u64,
-            last_needed: Instant::now(),
-        }
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use tallyhouse_storage::LocalDisk;
-
     use super::*;
 
     #[test]
     fn files_survive_a_restart_and_damaged_ones_are_discarded() {
-        let directory = tempfile::tempdir().unwrap();
-        let open = || {
-            ViewStore::open(
-                Box::new(LocalDisk::open(directory.path()).unwrap()),
-                1 << 20,
-            )
-            .unwrap()
+        let (directory, memory) = (tempfile::tempdir().unwrap(), MemoryPool::new(1 << 30));
+        let open = || ViewStore::open(directory.path().into(), &memory).unwrap();
+        let pages = [0, 1].map(PartId::from_page);
+        let data = ViewData {
+            tree: PartTree::default(),
+            parts: pages.map(|id| (id, StoredPart::default())).into(),
         };
-        let data = ViewData::default();
         let [intact, misplaced] = [1, 2].map(|byte| Digest([byte; 32]));
         let get_path = |name: &dyn ToString| directory.path().join(name.to_string());
-        std::fs::write(get_path(&TEMPORARY_NAME), b"interrupted").unwrap();
-        open().write_view(intact, &data).unwrap();
-        std::fs::copy(get_path(&intact), get_path(&misplaced)).unwrap();
+        fs::write(get_path(&".tmp"), b"interrupted").unwrap();
+        open().write_view(intact, data).unwrap();
+        fs::copy(get_path(&intact), get_path(&misplaced)).unwrap();
 
         let store = open();
-        assert!(store.read_view(intact).is_some());
+        assert!(store.read_view(intact).is_some() && !get_path(&".tmp").exists());
         assert!(store.has_file(misplaced) && store.read_view(misplaced).is_none());
         assert!(!store.has_file(misplaced) && !get_path(&misplaced).exists());
+
+        let mut bytes = fs::read(get_path(&intact)).unwrap();
+        assert_eq!(store.stored_bytes.get(), bytes.len() as i64);
+        bytes[0] ^= 1;
+        fs::write(get_path(&intact), bytes).unwrap();
+        let view = store.open_file(intact).unwrap();
+        let can_read = |page| (store.read_parts(Geometry::DEFAULT, &view, &[page])).is_some();
+        assert!(can_read(pages[1]) && !can_read(pages[0]));
+        assert!(!store.has_file(intact) && store.stored_bytes.get() == 0);
     }
 }

@@ -75,7 +75,7 @@ pub struct ContributorMinimum {
 pub enum ViewKind {
     /// The groups of the plan.
     Materialized,
-    /// The table's own rows, sorted by the dimension that is the plan's first group key.
+    /// The table's own rows, sorted by the plan's group keys.
     Index,
 }
 
@@ -105,11 +105,11 @@ pub enum PlanError {
 }
 
 impl ViewDefinition {
-    /// Returns the definition of an index on the dimension `column`.
-    pub fn for_index(sql: String, column: ColumnIndex) -> Self {
+    /// Returns the definition of an index. Each key is a column, divided by a constant or not.
+    pub fn for_index(sql: String, keys: Vec<Expr>) -> Self {
         let plan = QueryPlan {
             filter: Expr::TRUE,
-            group_keys: vec![Expr::Value(column)],
+            group_keys: keys,
             aggregates: Vec::new(),
             suppression: None,
         };

@@ -95,6 +95,9 @@ pub fn admit_query(
 ) -> Result<Arc<AdmittedQuery>, RpcError> {
     let (genesis, latest, message) = (chain.genesis(), chain.get_latest(), &request.message);
     let compiled = CompiledQuery::new(genesis, &table, &message.plan).map_err(RpcError::invalid)?;
+    let dictionaries = block.state.get_dictionaries(table.id);
+    let compiled =
+        compiled.with_dictionaries(dictionaries.ok_or(Rejection::UnknownTable(table.id))?);
     let terms = check_policy(&latest.state, &table, &request)?;
     if terms.is_some() && !block.header().is_release_point() {
         let reason = format!(
@@ -104,7 +107,7 @@ pub fn admit_query(
         return Err(RpcError::denied(reason));
     }
     Ok(Arc::new(AdmittedQuery {
-        views: UsableViews::new(materializer, &block.state, &compiled),
+        views: UsableViews::for_requester(materializer, &block.state, &compiled, request.signer),
         request,
         block,
         compiled,

@@ -52,7 +52,12 @@ impl QueryService {
                 scan_costs: Default::default(),
                 cpu_time: Default::default(),
                 admitted_at: query.admitted_at,
-                views: UsableViews::new(&self.materializer, &block.state, &compiled),
+                views: UsableViews::for_requester(
+                    &self.materializer,
+                    &block.state,
+                    &compiled,
+                    query.request.signer,
+                ),
                 request: query.request.clone(),
                 block,
                 compiled,

@@ -1,19 +1,22 @@
 //! The choice, for each unit of a piece, between its own rows and the parts of a view.
 //!
-//! The bounds of parts are known only to a unit's holders, so the worker chooses. The coordinator
+//! Only the nodes that store a unit know its separators, so the worker chooses. The coordinator
 //! knows which views it may choose from, and names the piece by them in caches.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyhouse_circuit::{InputData, PieceStatement, prove_piece};
-use tallyhouse_ledger::{State, Unit, ViewAttestation, ViewId};
-use tallyhouse_materializer::{Materializer, PreparedView, ViewData};
+use tallyhouse_ledger::{State, StateReader, Unit, ViewAttestation, ViewId};
+use tallyhouse_materializer::{
+    Demand, LoadedPart, Materializer, UsableView, ViewFile, ViewStore, list_usable_views,
+};
+use tallyhouse_plan::{ColumnDays, RowFacts};
 use tallyhouse_primitives::{Digest, Geometry, Identity, Level};
 use tallyhouse_rpc::RpcError;
-use tallyhouse_schema::DayRange;
+use tallyhouse_schema::VectorIndex;
 use tallyhouse_storage::StorageError;
-use tallyhouse_verifier::{BoundView, CompiledQuery, Source};
-use tallyhouse_views::{Cover, PartFilter};
+use tallyhouse_verifier::{AnswerError, BoundView, CompiledQuery, Source};
+use tallyhouse_views::{Cover, PartId};
 
 use crate::{
     messages::ProvedPiece,
@@ -22,19 +25,15 @@ use crate::{
     worker::PieceTask,
 };
 
-/// The least share of a view's pages that a coordinator expects a filter on its dimension to select.
-const MIN_SELECTIVITY: f64 = 0.125;
-/// Filters favor frequent values, so each code that passes counts as this many average ones.
-const ASSUMED_SKEW: f64 = 3.0;
+/// The share of its pages that a filter is assumed to select of a view that the node has for no unit.
+const DEFAULT_SELECTIVITY: f64 = 1.0 / 16.0;
 
-/// The views of a table that can answer a query.
-#[derive(Default)]
+/// The views of a table that one requester's query may read.
 pub struct UsableViews {
-    /// Each with the days within which a unit must lie.
-    prepared: Vec<(Arc<PreparedView>, DayRange)>,
+    query: CompiledQuery,
+    files: Arc<ViewStore>,
+    views: Vec<UsableView>,
     pub bound: BTreeMap<ViewId, BoundView>,
-    /// The share of each view's pages that the query is expected to read.
-    selectivities: BTreeMap<ViewId, f64>,
 }
 
 /// A worker's choice for one piece.
@@ -46,131 +45,202 @@ pub struct PieceSources {
 }
 
 struct ChosenView {
-    view: Arc<PreparedView>,
-    data: Arc<ViewData>,
-    part_indexes: Vec<usize>,
+    usable: UsableView,
+    days: ColumnDays,
+    file: Arc<ViewFile>,
+    /// In row order.
+    parts: Vec<LoadedPart>,
+}
+
+/// Each part also counts as half a page, for its commitments in the answer.
+fn compute_read_cost(geometry: Geometry, parts: &[PartId]) -> usize {
+    count_part_rows(geometry, parts) + parts.len() * geometry.row_capacity(Level::Page) / 2
+}
+
+fn count_part_rows(geometry: Geometry, parts: &[PartId]) -> usize {
+    parts.iter().map(|x| geometry.row_capacity(x.level)).sum()
 }
 
 impl UsableViews {
-    /// Returns the views that can answer `query` for `_requester` in `state`.
-    #[allow(dead_code, reason = "admission is about to call it")]
     pub fn for_requester(
         materializer: &Materializer,
         state: &State,
         query: &CompiledQuery,
-        _requester: Identity,
+        requester: Identity,
     ) -> Self {
-        Self::new(materializer, state, query)
+        let access = state.get_access(query.table().id, requester);
+        let views = materializer.list_views(state, query.table());
+        let views = list_usable_views(views, query, access.as_ref());
+        let mut bound = BTreeMap::new();
+        for UsableView { view, .. } in &views {
+            view.record_demand(match bound.is_empty() {
+                true => Demand::Read,
+                false => Demand::Usable,
+            });
+            bound.insert(view.id, query.bind_view(view.layout.clone()));
+        }
+        Self {
+            query: query.clone(),
+            files: materializer.files.clone(),
+            views,
+            bound,
+        }
     }
 
-    pub fn new(materializer: &Materializer, state: &State, query: &CompiledQuery) -> Self {
-        let mut usable = Self::default();
-        for view in materializer.list_views(state, query.table()) {
-            if let Some((bound, days)) = query.bind_useful_view(&view.layout) {
-                let codes = view.layout.sort_column.zip(bound.filter().get_codes());
-                let selectivity = codes.map_or(1.0, |(column, codes)| {
-                    let code_count = query.table().head.get_dictionary(column).length.max(2);
-                    let share = ASSUMED_SKEW * codes.len() as f64 / f64::from(code_count);
-                    share.clamp(MIN_SELECTIVITY, 1.0)
-                });
-                usable.selectivities.insert(view.id, selectivity);
-                usable.bound.insert(view.id, bound);
-                usable.prepared.push((view, days));
-            }
-        }
-        usable
+    fn describe_unit(&self, unit: &Unit) -> RowFacts {
+        (self.query.filter()).describe_unit(&self.query.list_column_days(unit.days))
     }
 
     fn list_candidates<'a>(
         &'a self,
         unit: &'a Unit,
-    ) -> impl Iterator<Item = (&'a Arc<PreparedView>, &'a PartFilter, &'a ViewAttestation)> {
-        let views = (self.prepared.iter()).filter(|(_, days)| days.contains_range(unit.days));
-        views.filter_map(|(view, _)| {
-            let attestation = unit.views.iter().find(|other| other.view == view.id)?;
-            (attestation.page_count > 0).then(|| (view, self.bound[&view.id].filter(), attestation))
+        facts: &'a RowFacts,
+    ) -> impl Iterator<Item = (&'a UsableView, &'a ViewAttestation)> {
+        let views = self.views.iter().filter(|view| view.serves_unit(facts));
+        views.filter_map(|usable| {
+            let attestation = unit.views.iter().find(|x| x.view == usable.view.id)?;
+            (attestation.page_count > 0).then_some((usable, attestation))
         })
     }
 
-    /// Returns whether each cover is of a view that a worker may choose for its unit. Any other
-    /// could be valid for this query, and invalid for the next one with the same cache key.
+    /// Returns whether each cover is one that a worker may choose for its unit. Any other could show
+    /// separators that the grant does not cover, or be invalid for the next query with its cache key.
     pub fn are_candidates(&self, piece: &PieceUnits, covers: &[Option<Cover>]) -> bool {
-        piece.units.iter().zip(covers).all(|(unit, cover)| {
-            let mut candidates = self.list_candidates(&unit.unit);
-            (cover.as_ref()).is_none_or(|cover| candidates.any(|(view, ..)| view.id == cover.view))
-        })
+        let is_candidate = |unit: &Unit, cover: &Cover| {
+            (self.list_candidates(unit, &self.describe_unit(unit)))
+                .any(|(x, _)| x.view.id == cover.view && cover.count_keys() <= x.key_count)
+        };
+        (piece.units.iter().zip(covers))
+            .all(|(unit, cover)| cover.as_ref().is_none_or(|x| is_candidate(&unit.unit, x)))
     }
 
     /// Returns a digest of everything that the validity of a proved piece depends on, given the
     /// digest of its statement without views.
     pub fn compute_cache_key(&self, piece: &PieceUnits, statement_digest: Digest) -> Digest {
-        let (mut candidates, mut codes) = (Vec::new(), BTreeMap::new());
-        for (index, unit) in piece.units.iter().enumerate() {
-            for (view, filter, attestation) in self.list_candidates(&unit.unit) {
-                candidates.push((index, attestation, filter.restrict_days(unit.unit.days)));
-                codes.insert(view.id, filter.get_codes());
-            }
+        let facts = Vec::from_iter(piece.units.iter().map(|x| self.describe_unit(&x.unit)));
+        let mut candidates = Vec::new();
+        for (index, (unit, facts)) in piece.units.iter().zip(&facts).enumerate() {
+            let views = self.list_candidates(&unit.unit, facts);
+            candidates.extend(views.map(|(view, root)| (index, root, view.key_count)));
         }
+        // Parts of any of the units can share a scan, which then spans the days between them.
+        let expressions = (!candidates.is_empty()).then(|| {
+            let union = RowFacts::unite(&facts);
+            let terms = self.query.circuit().compute_terms_digest(&union);
+            (terms, self.query.filter().compute_digest(&union.days))
+        });
         let unit_ids = Vec::from_iter(piece.units.iter().map(|unit| unit.unit.content));
-        let content = (statement_digest, unit_ids, candidates, codes);
-        Digest::hash_value("tallyhouse/piece-cache-key/v1", &content)
+        let content = (statement_digest, unit_ids, candidates, expressions);
+        Digest::hash_value("tallyhouse/piece-cache-key/v2", &content)
     }
 
-    /// Estimates, from the state alone, the rows that a worker will prove for `units`.
+    /// Estimates the rows that a worker will prove for `units`. It depends on the views that this
+    /// node has, and may block on the disk.
     pub fn estimate_row_count(&self, geometry: Geometry, units: &[PieceUnit]) -> f64 {
+        let page_rows = geometry.row_capacity(Level::Page) as f64;
         let estimate_rows = |unit: &Unit| {
-            let row_counts = self.list_candidates(unit).map(|(view, _, attestation)| {
-                let share = self.selectivities[&view.id];
-                let page_count = (f64::from(attestation.page_count) * share).ceil();
-                page_count * geometry.row_capacity(Level::Page) as f64
-            });
-            row_counts.fold(f64::from(unit.row_count), f64::min)
+            let facts = self.describe_unit(unit);
+            if !self.query.filter().selects_unit(&facts.days) {
+                return 0.0;
+            }
+            let mut least_count = f64::from(unit.row_count) / page_rows;
+            for (usable, attestation) in self.list_candidates(unit, &facts) {
+                let page_count = f64::from(attestation.page_count);
+                let share = self.estimate_share(usable, unit, &facts, least_count / page_count);
+                least_count = least_count.min((share * page_count).ceil());
+            }
+            least_count * page_rows
         };
         units.iter().map(|x| estimate_rows(&x.unit)).sum()
     }
-}
 
-impl ChosenView {
-    fn prove_cover(&self, views: &UsableViews, is_read: impl Fn(usize, u16) -> bool) -> Cover {
-        let filter = views.bound[&self.view.id].filter();
-        self.data.tree.prove_cover(self.view.id, filter, is_read)
+    /// Returns the share of a view's pages that the filter selects in `unit`, or else in a sample.
+    /// Above `max_share` it may return 1.
+    fn estimate_share(
+        &self,
+        usable: &UsableView,
+        unit: &Unit,
+        facts: &RowFacts,
+        max_share: f64,
+    ) -> f64 {
+        let (view, geometry) = (&usable.view, self.query.circuit().geometry());
+        let mut filter = (self.query.filter()).for_view(view.layout.get_keys(), &facts.days);
+        let mut file = self.files.open_view(unit.content, view);
+        if let (None, Some(sample)) = (&file, view.get_sample()) {
+            filter = filter.for_sample(&self.query.list_column_days(sample.days));
+            file = self.files.open_view(sample.content, view);
+        }
+        let Some(file) = file.filter(|file| file.tree.count_pages() > 0) else {
+            let first_key = usable.get_keys().first();
+            return match first_key.is_some_and(|x| self.query.filter().restricts_column(x.column)) {
+                true => DEFAULT_SELECTIVITY,
+                false => 1.0,
+            };
+        };
+        let page_count = file.tree.count_pages() as f64;
+        let max_page_count = (max_share * page_count) as usize;
+        let parts = (file.tree).select_parts(&filter, usable.key_count, max_page_count);
+        parts.map_or(1.0, |parts| {
+            (count_part_rows(geometry, &parts) >> geometry.page_bits) as f64 / page_count
+        })
+    }
+
+    /// Returns the view that costs the least to read, if that saves a quarter of the unit's rows.
+    fn choose_view(&self, unit: &Unit) -> Option<ChosenView> {
+        let (geometry, facts) = (self.query.circuit().geometry(), self.describe_unit(unit));
+        let (mut best, mut cost_limit) = (None, unit.row_count as usize / 4 * 3 + 1);
+        for (usable, attestation) in self.list_candidates(unit, &facts) {
+            let view = &usable.view;
+            let filter = (self.query.filter()).for_view(view.layout.get_keys(), &facts.days);
+            let max_page_count = cost_limit >> geometry.page_bits;
+            if self.query.filter().selects_unit(&facts.days)
+                && let Some(file) = self.files.open_view(unit.content, view)
+                && view.build_attestation(&file.tree) == *attestation
+                && let Some(parts) =
+                    file.tree
+                        .select_parts(&filter, usable.key_count, max_page_count)
+                && compute_read_cost(geometry, &parts) < cost_limit
+            {
+                cost_limit = compute_read_cost(geometry, &parts);
+                best = Some((usable.clone(), file, parts));
+            }
+        }
+        let (usable, file, parts) = best?;
+        usable.view.record_demand(Demand::Read);
+        Some(ChosenView {
+            usable,
+            days: facts.days,
+            parts: self.files.read_parts(geometry, &file, &parts)?,
+            file,
+        })
+    }
+
+    /// `is_read` receives an index into the parts of `chosen`, and selects the vectors to open.
+    fn prove_cover(
+        &self,
+        chosen: &ChosenView,
+        is_read: impl Fn(usize, VectorIndex) -> bool,
+    ) -> Cover {
+        let (view, key_count) = (&chosen.usable.view, chosen.usable.key_count);
+        let filter = (self.query.filter()).for_view(view.layout.get_keys(), &chosen.days);
+        let mut parts = chosen.parts.iter().enumerate().peekable();
+        let proof = chosen.file.tree.prove_parts(&filter, key_count, |id| {
+            let (index, part) = parts.next_if(|(_, part)| part.id == id)?;
+            Some(part.open_vectors(view, |vector| is_read(index, vector)))
+        });
+        Cover::new(view.id, proof)
     }
 }
 
 impl QueryService {
-    /// Returns the view with the fewest rows to read, if they are fewer than the unit's. Each part
-    /// also counts as half a page, for its commitments in the answer.
-    fn choose_view(&self, views: &UsableViews, unit: &Unit) -> Option<ChosenView> {
-        let geometry = self.prover_key.geometry();
-        let choices = views.list_candidates(unit).filter_map(|(view, filter, _)| {
-            let data = self.materializer.read_view(unit, view)?;
-            let (mut cost, mut part_indexes) = (0, Vec::new());
-            for (index, part) in data.tree.select_parts(filter) {
-                cost += geometry.row_capacity(part.level) + geometry.row_capacity(Level::Page) / 2;
-                part_indexes.push(index);
-            }
-            let view = view.clone();
-            Some((
-                cost,
-                ChosenView {
-                    view,
-                    data,
-                    part_indexes,
-                },
-            ))
-        });
-        let (cost, choice) = choices.min_by_key(|(cost, _)| *cost)?;
-        (cost < unit.row_count as usize).then_some(choice)
-    }
-
     /// Chooses the cheapest source of each unit. Blocks on the disk.
     pub(crate) fn choose_sources(&self, task: &PieceTask) -> Result<PieceSources, RpcError> {
         let usable = &task.query.views;
+        let first_sum = usable.query.table().head.vector_count;
+        let is_read = |_, x| x >= first_sum || usable.query.manifest_query().vectors.contains(&x);
         let build_sources = |views: Vec<Option<ChosenView>>| {
-            let prove_cover =
-                |view: &Option<ChosenView>| Some(view.as_ref()?.prove_cover(usable, |_, _| true));
-            let covers = Vec::from_iter(views.iter().map(prove_cover));
-            let (statement, sources) = task.build_covered_statement(&covers)?;
+            let covers = (views.iter()).map(|x| Some(usable.prove_cover(x.as_ref()?, is_read)));
+            let (statement, sources) = task.build_covered_statement(&Vec::from_iter(covers))?;
             Ok(PieceSources {
                 statement,
                 sources,
@@ -178,17 +248,12 @@ impl QueryService {
             })
         };
         let units = task.piece.units.iter();
-        build_sources(
-            units
-                .clone()
-                .map(|x| self.choose_view(usable, &x.unit))
-                .collect(),
-        )
-        .or_else(|error: tallyhouse_verifier::AnswerError| {
-            tracing::warn!(%error, "proving a piece without its views");
-            build_sources(units.map(|_| None).collect())
-        })
-        .map_err(RpcError::invalid)
+        build_sources(units.clone().map(|x| usable.choose_view(&x.unit)).collect())
+            .or_else(|error: AnswerError| {
+                tracing::warn!(%error, "proving a piece without its views");
+                build_sources(units.map(|_| None).collect())
+            })
+            .map_err(RpcError::invalid)
     }
 
     /// Reads the inputs of a piece and proves it, on the current Rayon pool.
@@ -197,55 +262,60 @@ impl QueryService {
         task: &PieceTask,
         chosen: &PieceSources,
     ) -> Result<ProvedPiece, RpcError> {
-        // For each unit, the `(part index, vector)` of its inputs, in the statement's order.
-        let mut reads = vec![Vec::new(); chosen.views.len()];
-        let mut positions = Vec::new();
-        for input in chosen.statement.list_inputs() {
-            let Source { unit, part } = chosen.sources[input.unit];
-            let part_index = chosen.views[unit]
-                .as_ref()
-                .map_or(0, |x| x.part_indexes[part]);
-            positions.push((unit, reads[unit].len()));
-            reads[unit].push((part_index, input.vector));
-        }
-        let read_unit = |index: usize| {
-            let unit = self.store.open_unit(task.piece.units[index].unit.content)?;
-            let Some(ChosenView { view, data, .. }) = &chosen.views[index] else {
-                let read_input = |(_, vector): &(_, _)| {
-                    Ok((unit.read_vector(*vector)?, unit.read_hint(*vector)?))
-                };
-                return reads[index].iter().map(read_input).collect();
-            };
-            let inputs =
-                data.read_inputs(self.prover_key.geometry(), &unit, view, &reads[index])?;
-            Ok(Vec::from_iter(
-                inputs
-                    .into_iter()
-                    .map(|(values, hint)| (values.into(), hint)),
-            ))
-        };
-        let stored = (0..reads.len())
-            .map(read_unit)
-            .collect::<Result<Vec<_>, StorageError>>();
-        let stored = stored.map_err(RpcError::unavailable)?;
-        let inputs = Vec::from_iter(positions.into_iter().map(|(unit, index)| {
-            let (vector, hint) = &stored[unit][index];
-            InputData {
-                runs: vector.iter_runs().collect(),
-                hint: hint.clone(),
-            }
-        }));
-        let (proof, secret) =
-            prove_piece(&self.prover_key, &chosen.statement, &inputs).map_err(RpcError::invalid)?;
-        let prove_cover = |(view, reads): (&Option<ChosenView>, &Vec<_>)| {
-            let is_read = |part, vector| reads.contains(&(part, vector));
-            Some(view.as_ref()?.prove_cover(&task.query.views, is_read))
-        };
-        let covers = chosen.views.iter().zip(&reads).map(prove_cover).collect();
+        let ((proof, secret), covers) = self.with_inputs(task, chosen, |inputs| {
+            prove_piece(&self.prover_key, &chosen.statement, inputs).map_err(RpcError::invalid)
+        })?;
         Ok(ProvedPiece {
             covers,
             proof,
             secret,
         })
+    }
+
+    /// Calls `prove` with the inputs of the chosen statement. Also returns the cover of each unit.
+    pub(crate) fn with_inputs<T>(
+        &self,
+        task: &PieceTask,
+        chosen: &PieceSources,
+        prove: impl FnOnce(&[InputData]) -> Result<T, RpcError>,
+    ) -> Result<(T, Vec<Option<Cover>>), RpcError> {
+        // The vectors that the statement reads of each unit and part, and each input's position.
+        let (mut reads, mut positions) = (BTreeMap::<_, Vec<VectorIndex>>::new(), Vec::new());
+        for input in chosen.statement.list_inputs() {
+            let Source { unit, part } = chosen.sources[input.unit];
+            let vectors = reads.entry((unit, part)).or_default();
+            positions.push(((unit, part), vectors.len()));
+            vectors.push(input.vector);
+        }
+        let mut stored = BTreeMap::new();
+        let read_unit = |(index, view): (usize, &Option<ChosenView>)| {
+            let unit = self.store.open_unit(task.piece.units[index].unit.content)?;
+            for (&(_, part), vectors) in reads.range((index, 0)..(index + 1, 0)) {
+                let inputs: &mut Vec<_> = stored.entry((index, part)).or_default();
+                let Some(ChosenView { usable, parts, .. }) = view else {
+                    for vector in vectors {
+                        inputs.push((unit.read_vector(*vector)?, unit.read_hint(*vector)?));
+                    }
+                    continue;
+                };
+                let read = parts[part].read_inputs(&self.prover_key, &unit, &usable.view, vectors);
+                inputs.extend(read?.into_iter().map(|(x, hint)| (x.into(), hint)));
+            }
+            Ok::<_, StorageError>(())
+        };
+        (chosen.views.iter().enumerate().try_for_each(read_unit)).map_err(RpcError::unavailable)?;
+        let inputs = Vec::from_iter(positions.iter().map(|(source, index)| {
+            let (vector, hint) = &stored[source][*index];
+            InputData {
+                runs: vector.iter_runs().collect(),
+                hint: hint.clone(),
+            }
+        }));
+        let prove_cover = |(unit, view): (usize, &Option<ChosenView>)| {
+            let is_read = |part, x| reads.get(&(unit, part)).is_some_and(|all| all.contains(&x));
+            Some(task.query.views.prove_cover(view.as_ref()?, is_read))
+        };
+        let covers = chosen.views.iter().enumerate().map(prove_cover).collect();
+        Ok((prove(&inputs)?, covers))
     }
 }

@@ -24,7 +24,7 @@ pub use local::PartialOperation;
 pub use lower::MAX_FULL_READ_ROWS;
 pub use output::{Description, Explanation, OutputColumn, QueryOutput};
 pub use statement::{
-    GrantStatement, Insert, MAX_STATEMENT_BYTES, Query, Statement, describe_options,
+    GrantStatement, IndexKey, Insert, MAX_STATEMENT_BYTES, Query, Statement, describe_options,
     parse_statement, split_statements,
 };
 pub use value::{Datum, SqlType, TimeInterval};

@@ -1,19 +1,21 @@
 //! The public statement of a query, which clients and nodes derive with the same code.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc};
 
 use tallyhouse_circuit::{CircuitError, QueryCircuit};
 use tallyhouse_ledger::{Genesis, ManifestQuery, Table};
 use tallyhouse_plan::{Expr, QueryPlan, QueryResult};
 use tallyhouse_primitives::{Digest, I256};
 use tallyhouse_schema::{Dictionaries, Encoding, Layout, VectorIndex, decode_short_text};
+use tallyhouse_views::RowFilter;
 
 /// A validated plan, bound to one version of a table.
+#[derive(Clone)]
 pub struct CompiledQuery {
     table: Table,
-    dictionaries: Dictionaries,
+    filter: Arc<RowFilter>,
     pub(crate) max_view_count: usize,
-    circuit: QueryCircuit,
+    circuit: Arc<QueryCircuit>,
     manifest_query: ManifestQuery,
     head_digest: Digest,
     context: Digest,
@@ -42,7 +44,7 @@ impl CompiledQuery {
         let keys = plan.group_keys.iter().enumerate();
         Ok(Self {
             table: table.clone(),
-            dictionaries: Dictionaries::new(),
+            filter: RowFilter::new(table, &Dictionaries::new(), &plan.filter).into(),
             max_view_count: genesis.parameters().max_views_per_table as usize,
             manifest_query: ManifestQuery {
                 table: table.id,
@@ -65,7 +67,7 @@ impl CompiledQuery {
                 .filter(|(_, key)| is_text(key))
                 .map(|(index, _)| index)
                 .collect(),
-            circuit,
+            circuit: circuit.into(),
         })
     }
 
@@ -73,13 +75,13 @@ impl CompiledQuery {
     /// view by a date or numeric dimension, so a cover that omits such parts is rejected.
     pub fn with_dictionaries(self, dictionaries: &Dictionaries) -> Self {
         Self {
-            dictionaries: dictionaries.clone(),
+            filter: RowFilter::new(&self.table, dictionaries, &self.circuit.plan().filter).into(),
             ..self
         }
     }
 
-    pub fn dictionaries(&self) -> &Dictionaries {
-        &self.dictionaries
+    pub fn filter(&self) -> &RowFilter {
+        &self.filter
     }
 
     pub fn table(&self) -> &Table {

@@ -2,20 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallyhouse_circuit::PieceStatement;
+use tallyhouse_circuit::{PieceStatement, Rollup};
 use tallyhouse_ledger::{ManifestUnit, ViewId};
+use tallyhouse_plan::{ColumnDays, RowFacts, RowSet};
 use tallyhouse_primitives::Digest;
-use tallyhouse_schema::{DayRange, UnitInfo, VectorIndex};
-use tallyhouse_views::{Cover, PartFilter, ViewLayout};
+use tallyhouse_schema::{ColumnIndex, DayRange, UnitInfo, VectorIndex};
+use tallyhouse_views::{Cover, CoverError, OpenedVectors, SortOrder, ViewLayout, format1};
 
 use crate::{AnswerError, CompiledQuery};
 
-/// A view's layout, which is not trusted, with the parts of it that one query must read.
+/// A view's layout, which is not trusted, as one query reads it.
 #[derive(Debug, Clone)]
 pub struct BoundView {
     layout: ViewLayout,
     layout_digest: Digest,
-    filter: PartFilter,
+    /// Set for a layout of format 1.
+    format1_filter: Option<format1::PartFilter>,
 }
 
 /// Where one of a statement's units comes from.
@@ -27,45 +29,57 @@ pub struct Source {
     pub part: usize,
 }
 
+/// A source, with its rollup and its commitments if it is a part of a view.
+type Origin<'a> = (Source, Option<(Option<&'a Rollup>, &'a OpenedVectors)>);
+
 impl BoundView {
     pub fn layout(&self) -> &ViewLayout {
         &self.layout
-    }
-
-    pub fn filter(&self) -> &PartFilter {
-        &self.filter
     }
 }
 
 impl CompiledQuery {
     pub fn bind_view(&self, layout: ViewLayout) -> BoundView {
+        let sort_column = match layout.order {
+            SortOrder::Format1Unsorted => Some(None),
+            SortOrder::Format1Codes(column) => Some(Some(column)),
+            SortOrder::Keys(_) => None,
+        };
+        let plan = self.circuit().plan();
         BoundView {
             layout_digest: layout.compute_digest(),
-            filter: PartFilter::new(self.table(), self.circuit().plan(), layout.sort_column),
+            format1_filter: sort_column.map(|x| format1::PartFilter::new(self.table(), plan, x)),
             layout,
         }
     }
 
-    /// Binds a trusted `layout`, if reading it can save work. Also returns the days within which a
-    /// unit must lie: a view that is too coarse for a filter on time still serves the units that
-    /// pass it entirely.
-    pub fn bind_useful_view(&self, layout: &ViewLayout) -> Option<(BoundView, DayRange)> {
-        let all_days = self.table().head.days;
-        let days = self.manifest_query().days.unwrap_or(all_days);
-        let shrink_days = |margin: i32| DayRange {
-            first: all_days.first.max(days.first.saturating_add(margin)),
-            last: all_days.last.min(days.last.saturating_sub(margin)),
+    /// Returns the days of each column in rows whose time column is within `days`.
+    pub fn list_column_days(&self, days: DayRange) -> ColumnDays {
+        let time_column = self.table().definition.schema.find_time_column();
+        ColumnDays::from_iter(time_column.map(|(index, _)| (index, days)))
+    }
+
+    /// Returns `None` unless a trusted `layout` can answer the query. Otherwise returns the columns
+    /// whose conditions a unit's days must decide: a view that is too coarse for a range of times
+    /// still serves the units that lie wholly inside it.
+    pub fn check_layout(&self, layout: &ViewLayout) -> Option<Vec<ColumnIndex>> {
+        let mut facts = RowFacts {
+            days: self.list_column_days(self.table().head.days),
+            outcomes: BTreeMap::new(),
         };
-        let mut ranges = vec![all_days];
-        ranges.extend(
-            [shrink_days(0), shrink_days(1)]
-                .into_iter()
-                .filter(|x| !x.is_empty()),
-        );
-        ranges.dedup();
-        let days = (ranges.into_iter()).find(|days| layout.can_answer(self.circuit(), *days))?;
-        let view = self.bind_view(layout.clone());
-        (layout.get_rollup().is_some() || view.filter.get_codes().is_some()).then_some((view, days))
+        if !layout.can_answer(self.circuit(), &facts) {
+            facts.outcomes = self.filter().assume_days_pass();
+            if facts.outcomes.is_empty() || !layout.can_answer(self.circuit(), &facts) {
+                return None;
+            }
+            for (column, outcome) in facts.outcomes.clone() {
+                facts.outcomes.remove(&column);
+                if facts.outcomes.is_empty() || !layout.can_answer(self.circuit(), &facts) {
+                    facts.outcomes.insert(column, outcome);
+                }
+            }
+        }
+        Some(facts.outcomes.into_keys().collect())
     }
 
     /// Returns the statement of the piece over `units`, which come from this query's manifest with
@@ -87,43 +101,75 @@ impl CompiledQuery {
                 actual: covers.len(),
             });
         }
-        let (mut infos, mut sources, mut origins) = (Vec::new(), Vec::new(), Vec::new());
+        let is_format1 = covers
+            .iter()
+            .flatten()
+            .all(|x| x.count_keys() == usize::MAX);
+        let (circuit, geometry) = (self.circuit(), self.circuit().geometry());
+        // Format 1 describes each origin in `infos`, and later formats in `row_sets`.
+        let (mut infos, mut row_sets, mut origins) = (Vec::new(), Vec::new(), Vec::<Origin>::new());
         for (index, (unit, cover)) in units.iter().zip(covers).enumerate() {
+            let (days, first_origin) = (self.list_column_days(unit.info.days), origins.len());
+            let mut add_origin = |view| {
+                let (unit, part) = (index, origins.len() - first_origin);
+                origins.push((Source { unit, part }, view));
+            };
             let Some(cover) = cover else {
-                infos.push(unit.info);
-                sources.push(Source {
-                    unit: index,
-                    part: 0,
-                });
-                origins.push((unit, None));
+                if is_format1 {
+                    infos.push(unit.info);
+                    add_origin(None);
+                } else if self.filter().selects_unit(&days) {
+                    row_sets.push(RowSet {
+                        level: unit.info.level,
+                        row_count: unit.info.row_count as usize,
+                        facts: self.filter().describe_unit(&days),
+                    });
+                    add_origin(None);
+                }
                 continue;
             };
             let view = (views.get(&cover.view)).ok_or(AnswerError::UnknownView(cover.view.0))?;
-            let parts = cover.verify(&unit.views, view.layout_digest, &view.filter)?;
-            for (part_index, part) in parts.into_iter().enumerate() {
-                infos.push(UnitInfo {
+            let rollup = view.layout.get_rollup();
+            if is_format1 {
+                let filter = view.format1_filter.as_ref().ok_or(CoverError::Malformed)?;
+                for part in cover.verify_format1(&unit.views, view.layout_digest, filter)? {
+                    infos.push(UnitInfo {
+                        level: part.level,
+                        row_count: geometry.row_capacity(part.level) as u32,
+                        days: part.bounds.days,
+                    });
+                    add_origin(Some((rollup, &part.vectors)));
+                }
+                continue;
+            }
+            let filter = self.filter().for_view(view.layout.get_keys(), &days);
+            for part in cover.verify(&unit.views, view.layout_digest, &filter)? {
+                row_sets.push(RowSet {
                     level: part.level,
-                    row_count: self.circuit().geometry().row_capacity(part.level) as u32,
-                    days: part.bounds.days,
+                    row_count: geometry.row_capacity(part.level),
+                    facts: filter.describe_part(&part.range),
                 });
-                sources.push(Source {
-                    unit: index,
-                    part: part_index,
-                });
-                origins.push((unit, Some((view, part))));
+                add_origin(Some((rollup, part.vectors)));
             }
         }
         let vectors = Vec::from_iter(vectors.iter().copied());
-        let statement = self.circuit().build_rollup_statement(
-            &infos,
-            |index| origins.get(index)?.1?.0.layout.get_rollup(),
-            |index, vector| match origins.get(index)? {
-                (_, Some((_, part))) => part.find_commitment(vector),
-                (unit, None) => {
-                    (unit.commitments.get(vectors.binary_search(&vector).ok()?)).copied()
-                }
-            },
-        )?;
-        Ok((statement, sources))
+        let get_rollup = |index: usize| origins.get(index)?.1?.0;
+        let get_commitment = |index: usize, vector| match origins.get(index)? {
+            (_, Some((_, opened))) => opened.find_commitment(vector),
+            (source, None) => {
+                let commitments = &units.get(source.unit)?.commitments;
+                commitments
+                    .get(vectors.binary_search(&vector).ok()?)
+                    .copied()
+            }
+        };
+        let statement = match is_format1 {
+            true => circuit.build_rollup_statement(&infos, get_rollup, get_commitment),
+            false => circuit.build_bounded_statement(&row_sets, get_rollup, get_commitment),
+        };
+        Ok((
+            statement?,
+            origins.iter().map(|(source, _)| *source).collect(),
+        ))
     }
 }

@@ -3,18 +3,30 @@
 use serde::{Deserialize, Serialize};
 use tallyhouse_circuit::{CircuitError, QueryCircuit, Rollup};
 use tallyhouse_ledger::MAX_DICTIONARY_VALUES;
-use tallyhouse_plan::{Expr, ViewDefinition, ViewKind};
+use tallyhouse_plan::{Expr, RowFacts, ViewDefinition, ViewKind};
 use tallyhouse_primitives::{Digest, Geometry, Level, codec};
 use tallyhouse_schema::{
-    ColumnIndex, DayRange, Encoding, Layout, Role, TableSchema, UnitInfo, VectorIndex,
+    Column, ColumnIndex, Encoding, Layout, MICROSECONDS_PER_DAY, Role, TableSchema, VectorIndex,
 };
+
+use crate::{SortKey, sort_key::MAX_SORT_KEYS};
+
+/// A text that is not a dimension can cost as much to commit to as twenty digits.
+const MAX_INDEXED_TEXTS: usize = 2;
 
 /// The attested root commits to the layout, so an answer carries it in place of the definition.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ViewLayout {
-    /// The dimension whose codes bound each part.
-    pub sort_column: Option<ColumnIndex>,
+    pub order: SortOrder,
     pub rows: ViewRows,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum SortOrder {
+    Format1Unsorted,
+    /// By the codes of one dimension.
+    Format1Codes(ColumnIndex),
+    Keys(Vec<SortKey>),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -26,8 +38,14 @@ pub enum ViewRows {
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum LayoutError {
-    #[error("an index needs a column that the table declares as a dimension")]
-    NotDimension,
+    #[error("an index has 1 to {MAX_SORT_KEYS} columns, not {0}")]
+    KeyCount(usize),
+    #[error(
+        "column {0:?} cannot be indexed this way: expected a dimension, a date, or the day or hour of a timestamp that is not a dimension or identifier"
+    )]
+    InvalidKey(String),
+    #[error("column {0:?} occurs twice in the index")]
+    RepeatedKey(String),
     #[error(transparent)]
     Circuit(#[from] CircuitError),
     #[error(transparent)]
@@ -35,8 +53,8 @@ pub enum LayoutError {
 }
 
 /// Returns whether views are derived from a unit. A view of a page would save nothing.
-pub fn is_attestable(unit: UnitInfo) -> bool {
-    unit.level > Level::Page
+pub fn is_attestable(level: Level) -> bool {
+    level > Level::Page
 }
 
 impl ViewLayout {
@@ -45,29 +63,31 @@ impl ViewLayout {
         schema: &TableSchema,
         definition: &ViewDefinition,
     ) -> Result<Self, LayoutError> {
-        let is_dimension = |column: &ColumnIndex| {
-            (schema.get_column(*column)).is_some_and(|column| column.role == Role::Dimension)
+        let (keys, rows) = if definition.kind == ViewKind::Materialized {
+            let get_max_code = |_| MAX_DICTIONARY_VALUES;
+            let circuit =
+                QueryCircuit::new(geometry, &definition.plan, schema, get_max_code, None)?;
+            let rollup = circuit.derive_rollup();
+            (list_rollup_keys(schema, &rollup), ViewRows::Grouped(rollup))
+        } else {
+            let keys = list_index_keys(schema, &definition.plan.group_keys)?;
+            let vectors = list_index_vectors(schema, &keys);
+            (keys, ViewRows::Permuted(vectors))
         };
-        let sort_column = match definition.plan.group_keys.first() {
-            Some(Expr::Value(column)) => Some(*column).filter(is_dimension),
-            _ => None,
-        };
-        let rows = match definition.kind {
-            ViewKind::Index if sort_column.is_none() => return Err(LayoutError::NotDimension),
-            ViewKind::Index => ViewRows::Permuted(list_index_vectors(schema)),
-            ViewKind::Materialized => {
-                let get_max_code = |_| MAX_DICTIONARY_VALUES;
-                let circuit =
-                    QueryCircuit::new(geometry, &definition.plan, schema, get_max_code, None)?;
-                ViewRows::Grouped(circuit.derive_rollup())
-            }
-        };
+        let order = SortOrder::Keys(keys);
         // Answers carry the layout, and its summands are one level deeper than the plan's.
-        Ok(codec::decode(&codec::encode(&Self { sort_column, rows }))?)
+        Ok(codec::decode(&codec::encode(&Self { order, rows }))?)
     }
 
     pub fn compute_digest(&self) -> Digest {
         Digest::hash_value("tallyhouse/view-layout/v1", self)
+    }
+
+    pub fn get_keys(&self) -> &[SortKey] {
+        match &self.order {
+            SortOrder::Keys(keys) => keys,
+            _ => &[],
+        }
     }
 
     pub fn get_rollup(&self) -> Option<&Rollup> {
@@ -88,30 +108,94 @@ impl ViewLayout {
         }
     }
 
-    /// Returns the vector that holds the codes of the sort column.
-    pub fn find_sort_vector(&self, table: &Layout) -> Option<VectorIndex> {
-        let column = table.get_column(self.sort_column?)?;
-        column.list_vectors().first().copied()
-    }
-
-    /// Returns whether the view holds all that `circuit` reads from rows within `days`.
-    pub fn can_answer(&self, circuit: &QueryCircuit, days: DayRange) -> bool {
+    /// Returns whether the view holds all that `circuit` reads from rows with these `facts`.
+    pub fn can_answer(&self, circuit: &QueryCircuit, facts: &RowFacts) -> bool {
         match &self.rows {
             ViewRows::Permuted(vectors) => {
                 (circuit.list_vectors().iter()).all(|vector| vectors.contains(vector))
             }
-            ViewRows::Grouped(rollup) => circuit.can_read_rollup(rollup, days),
+            ViewRows::Grouped(rollup) => circuit.can_read_rollup(rollup, facts),
         }
     }
 }
 
-/// Identifiers and free text are left out, since each costs as much to commit to as ten digits.
-fn list_index_vectors(schema: &TableSchema) -> Vec<VectorIndex> {
+/// Returns the keys that `column` can be sorted by, the coarsest first.
+fn list_possible_keys((index, column): (ColumnIndex, &Column)) -> Vec<SortKey> {
+    const DAY: u64 = MICROSECONDS_PER_DAY as u64;
+    let divisors: &[u64] = match (column.role, column.data_type.ticks_per_day()) {
+        (Role::Identifier, _) => &[],
+        (Role::Dimension, _) | (_, Some(1)) => &[1],
+        (_, Some(_)) => &[DAY, DAY / 24],
+        (_, None) => &[],
+    };
+    let to_key = |&divisor| SortKey {
+        column: index,
+        divisor,
+    };
+    divisors.iter().map(to_key).collect()
+}
+
+/// A timestamp by itself stands for its day. The day of the time column is the last key, unless
+/// that column is already one.
+fn list_index_keys(schema: &TableSchema, keys: &[Expr]) -> Result<Vec<SortKey>, LayoutError> {
+    if !(1..=MAX_SORT_KEYS).contains(&keys.len()) {
+        return Err(LayoutError::KeyCount(keys.len()));
+    }
+    let mut sort_keys = Vec::<SortKey>::new();
+    for key in keys {
+        let index = key.list_columns().pop_first().unwrap_or_default();
+        let column =
+            (schema.get_column(index)).ok_or(LayoutError::InvalidKey(index.to_string()))?;
+        if sort_keys.iter().any(|other| other.column == index) {
+            return Err(LayoutError::RepeatedKey(column.name.clone()));
+        }
+        let divisor = key.match_divided_column(index);
+        let mut candidates = list_possible_keys((index, column)).into_iter();
+        let key = candidates.find(|x| divisor == Some(1) || divisor == Some(x.divisor.into()));
+        sort_keys.push(key.ok_or_else(|| LayoutError::InvalidKey(column.name.clone()))?);
+    }
+    let time_column = (schema.find_time_column())
+        .filter(|(index, _)| sort_keys.iter().all(|key| key.column != *index));
+    sort_keys.extend(time_column.into_iter().flat_map(list_possible_keys).take(1));
+    sort_keys.truncate(MAX_SORT_KEYS);
+    Ok(sort_keys)
+}
+
+/// Returns, in the order of the key vectors, the finest key of each column that they determine.
+fn list_rollup_keys(schema: &TableSchema, rollup: &Rollup) -> Vec<SortKey> {
+    let find_position = |vector: &VectorIndex| rollup.key_vectors.iter().position(|x| x == vector);
+    let mut keys = Vec::new();
+    for (column, layout) in schema.iter_columns().zip(Layout::new(schema).columns()) {
+        keys.extend(
+            list_possible_keys(column)
+                .into_iter()
+                .rev()
+                .find_map(|key| {
+                    // `None` is the minimum if a vector is missing.
+                    let position = key.list_vectors(layout).iter().map(find_position).min()??;
+                    Some((position, key))
+                }),
+        );
+    }
+    keys.sort_unstable();
+    Vec::from_iter(keys.into_iter().map(|(_, key)| key).take(MAX_SORT_KEYS))
+}
+
+/// Vectors that queries tend to read together are adjacent, so that covers need fewer digests.
+fn list_index_vectors(schema: &TableSchema, keys: &[SortKey]) -> Vec<VectorIndex> {
     let layout = Layout::new(schema);
-    (schema.columns().iter().zip(layout.columns()))
-        .filter(|(column, vectors)| {
-            column.role != Role::Identifier && !matches!(vectors.encoding, Encoding::Text(_))
-        })
-        .flat_map(|(_, vectors)| vectors.list_vectors())
-        .collect()
+    let columns = || schema.iter_columns().zip(layout.columns());
+    let coarsest_keys =
+        (schema.iter_columns()).filter_map(|x| list_possible_keys(x).first().copied());
+    let key_vectors = (keys.iter().copied().chain(coarsest_keys))
+        .filter_map(|key| Some(key.list_vectors(layout.get_column(key.column)?)));
+    let (mut texts, mut numbers): (Vec<_>, Vec<_>) =
+        columns().partition(|(_, vectors)| matches!(vectors.encoding, Encoding::Text(_)));
+    numbers.sort_by_key(|((_, column), _)| column.role != Role::Measure);
+    texts.sort_by_key(|((_, column), _)| column.role != Role::Identifier);
+    texts.truncate(MAX_INDEXED_TEXTS);
+    let other_vectors = numbers.iter().chain(&texts).map(|(_, x)| x.list_vectors());
+    let mut seen = std::collections::BTreeSet::new();
+    let vectors = key_vectors.chain(other_vectors).flatten();
+    vectors.filter(|vector| seen.insert(*vector)).collect()
 }

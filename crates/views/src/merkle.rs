@@ -23,21 +23,12 @@ pub(crate) enum Node<S, L> {
     Branch,
 }
 
-/// Returns the root over `leaves`, or `None` if there are none.
-pub(crate) fn compute_root<S: Summary>(leaves: &[S]) -> Option<S> {
-    PrunedTree::build(leaves, |_| true, |_| None).compute_root(S::clone)
-}
-
 impl<S: Summary, L> PrunedTree<S, L> {
     /// Keeps the leaves for which `open_leaf` returns a value. A subtree without such a leaf is
-    /// replaced by its summary if `can_prune` accepts that.
-    pub fn build(
-        leaves: &[S],
-        can_prune: impl Fn(&S) -> bool,
-        mut open_leaf: impl FnMut(usize) -> Option<L>,
-    ) -> Self {
+    /// replaced by its summary.
+    pub fn build(leaves: &[S], mut open_leaf: impl FnMut(usize) -> Option<L>) -> Self {
         let mut tree = Self(Vec::new());
-        tree.append_subtree(leaves, 0, &can_prune, &mut open_leaf);
+        tree.append_subtree(leaves, 0, &mut open_leaf);
         tree
     }
 
@@ -45,7 +36,6 @@ impl<S: Summary, L> PrunedTree<S, L> {
         &mut self,
         leaves: &[S],
         first_index: usize,
-        can_prune: &impl Fn(&S) -> bool,
         open_leaf: &mut impl FnMut(usize) -> Option<L>,
     ) {
         if leaves.len() <= 1 {
@@ -55,13 +45,13 @@ impl<S: Summary, L> PrunedTree<S, L> {
         }
         let (left, right) = leaves.split_at(leaves.len().next_power_of_two() / 2);
         let start = self.0.len();
-        self.append_subtree(left, first_index, can_prune, open_leaf);
-        self.append_subtree(right, first_index + left.len(), can_prune, open_leaf);
+        self.append_subtree(left, first_index, open_leaf);
+        self.append_subtree(right, first_index + left.len(), open_leaf);
         let summary = match self.0.get(start..) {
             Some([Node::Pruned(left), Node::Pruned(right)]) => Some(left.join(right)),
             _ => None,
         };
-        match summary.filter(can_prune) {
+        match summary {
             Some(summary) => {
                 self.0.truncate(start);
                 self.0.push(Node::Pruned(summary));

@@ -1,7 +1,7 @@
 //! The rewrite of a scan onto pre-aggregated rows.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_plan::{Expr, Interval};
+use tallyhouse_plan::{Expr, Interval, RowFacts};
 use tallyhouse_primitives::{I256, Level};
 use tallyhouse_schema::{DayRange, VectorIndex};
 
@@ -29,10 +29,11 @@ pub struct Rollup {
 impl QueryCircuit {
     /// Returns the coarsest rollup from which this query can be answered for any days.
     pub fn derive_rollup(&self) -> Rollup {
-        let lowering = self.lower_for_days(DayRange {
+        let facts = self.describe_days(DayRange {
             first: i32::MIN,
             last: i32::MAX,
         });
+        let lowering = self.lower_for_days(&facts.days);
         let mut key_vectors = Vec::new();
         for key in &self.keys {
             let term = lowering.lower_expression(key);
@@ -54,11 +55,10 @@ impl QueryCircuit {
         }
     }
 
-    /// Returns whether `rollup` answers this query for rows whose times are within `days`.
-    pub fn can_read_rollup(&self, rollup: &Rollup, days: DayRange) -> bool {
-        let lowering = self.lower_for_days(days);
-        (self.lower_terms(&lowering))
-            .is_none_or(|terms| self.rewrite_terms(&terms, rollup, &lowering).is_some())
+    /// Returns whether `rollup` answers this query for rows with these `facts`.
+    pub fn can_read_rollup(&self, rollup: &Rollup, facts: &RowFacts) -> bool {
+        let lowering = self.lower_for_days(&facts.days);
+        (self.lower_folded_terms(facts, Some(rollup), &lowering)).is_ok()
     }
 
     /// Returns terms over the rows of `rollup` that give the same groups as `terms` over the table.
@@ -69,7 +69,7 @@ impl QueryCircuit {
         &self,
         terms: &RowTerms,
         rollup: &Rollup,
-        lowering: &Lowering,
+        filtered: &Lowering,
     ) -> Option<RowTerms> {
         let is_key =
             |term: &Term| (term.variables().iter()).all(|x| rollup.key_vectors.contains(&x.vector));
@@ -80,7 +80,6 @@ impl QueryCircuit {
         }
         let (key_filters, row_filters): (Vec<_>, Vec<_>) =
             filter_factors.into_iter().partition(is_key);
-        let filtered = lowering.assume_filter(&self.plan.filter);
         let row_counts = Interval::new(
             I256::ZERO,
             self.geometry.row_capacity(Level::Segment) as u64,

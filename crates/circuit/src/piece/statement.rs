@@ -1,12 +1,14 @@
 //! The specialization of a query to a set of units.
 
+mod time_column;
+
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use tallyhouse_commit::Commitment;
-use tallyhouse_plan::Expr;
-use tallyhouse_primitives::{Digest, Geometry, I256};
+use tallyhouse_plan::{ColumnDays, Expr, RowFacts, RowSet};
+use tallyhouse_primitives::{Digest, Geometry, I256, Level};
 use tallyhouse_proof::UnitShape;
-use tallyhouse_schema::{DayRange, UnitInfo, VectorIndex};
+use tallyhouse_schema::{ColumnIndex, VectorIndex};
 
 use super::{
     outputs::build_outputs,
@@ -14,8 +16,18 @@ use super::{
     scan::{RowTerms, Scan},
 };
 use crate::{
-    CircuitError, Cost, QueryCircuit, cost::estimate_cost, query::Partials, term::Lowering,
+    CircuitError, Cost, QueryCircuit, cost::estimate_cost, interval::IntervalExt, query::Partials,
+    term::Lowering,
 };
+
+/// Rows that need fewer conditions get their own scan if they fill this many blocks. Below that, the
+/// scan's look-up tables cost more than the conditions.
+const MIN_SCAN_BLOCKS: usize = 2;
+
+/// Indexes of units that one scan reads, and the rollup that they all have.
+type UnitClass<'a> = (Option<&'a Rollup>, Vec<usize>);
+/// The terms of a scan, or `None` if no row can pass the filter.
+type ScanTerms = Result<Option<RowTerms>, CircuitError>;
 
 /// One vector of one unit.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -41,45 +53,77 @@ pub struct PieceStatement {
 }
 
 impl QueryCircuit {
-    /// Returns the statement of the piece over `units`. `get_commitment` receives an index into
-    /// `units` and one of [`Self::list_vectors`].
+    /// Returns the statement of the piece over `units`. Those for which `get_rollup` returns a
+    /// rollup hold pre-aggregated rows. Both closures receive an index into `units`.
     ///
     /// # Soundness
     ///
-    /// The units and commitments must come from the signed state of the table whose schema,
-    /// dictionaries and days were passed to [`Self::new`].
-    pub fn build_statement(
+    /// The units and commitments must come from the signed state of the table whose schema and
+    /// dictionaries were passed to [`Self::new`]. A unit's facts must hold for this query's filter
+    /// and all table rows that it stands for. Its rows must have the meaning that its rollup
+    /// states, whose summands must be valid for the table.
+    pub fn build_bounded_statement<'a>(
         &self,
-        units: &[UnitInfo],
-        get_commitment: impl Fn(usize, VectorIndex) -> Option<Commitment>,
-    ) -> Result<PieceStatement, CircuitError> {
-        self.build_rollup_statement(units, |_| None, get_commitment)
-    }
-
-    /// As [`Self::build_statement`], where the units for which `get_rollup` returns a rollup hold
-    /// pre-aggregated rows.
-    ///
-    /// # Soundness
-    ///
-    /// Such a unit's rows must have the meaning that its rollup states, and its days must bound
-    /// the rows that they stand for. The rollup's summands must be valid for the table.
-    pub fn build_rollup_statement<'a>(
-        &self,
-        units: &[UnitInfo],
+        units: &[RowSet],
         get_rollup: impl Fn(usize) -> Option<&'a Rollup>,
         get_commitment: impl Fn(usize, VectorIndex) -> Option<Commitment>,
     ) -> Result<PieceStatement, CircuitError> {
-        let (mut scans, mut inputs) = (Vec::new(), Vec::new());
-        let classes = self.classify_units(units).into_iter();
-        for (rollup, mut class) in classes.flat_map(|class| group_by_rollup(class, &get_rollup)) {
-            class.sort_by_key(|unit| Reverse(units[*unit].level));
-            let infos = Vec::from_iter(class.iter().map(|x| units[*x]));
-            if let Some(scan) = self.build_scan(&infos, rollup)? {
-                for &vector in &scan.vectors {
-                    inputs.extend(class.iter().map(|&unit| InputId { unit, vector }));
-                }
-                scans.push(scan);
+        let min_row_count = MIN_SCAN_BLOCKS * self.geometry.row_capacity(Level::Block);
+        let indexes = Vec::from_iter((0..units.len()).filter(|x| units[*x].row_count > 0));
+        let mut classes = Vec::new();
+        for (rollup, indexes) in group_by_rollup(indexes, get_rollup) {
+            let mut groups = BTreeMap::<_, Vec<usize>>::new();
+            let common = RowFacts::unite(indexes.iter().map(|x| &units[*x].facts)).outcomes;
+            for index in indexes {
+                let outcomes = &units[index].facts.outcomes;
+                groups.entry(outcomes).or_default().push(index);
             }
+            let mut remainder = groups.remove(&common).unwrap_or_default();
+            for group in groups.into_values() {
+                match group.iter().map(|x| units[*x].row_count).sum::<usize>() >= min_row_count {
+                    true => classes.push((rollup, group)),
+                    false => remainder.extend(group),
+                }
+            }
+            remainder.sort_unstable();
+            classes.extend((!remainder.is_empty()).then_some((rollup, remainder)));
+        }
+        let lower_terms = |facts: &RowFacts, rollup: Option<&Rollup>, lowering: &Lowering| {
+            self.lower_folded_terms(facts, rollup, lowering)
+        };
+        self.assemble_statement(units, classes, lower_terms, get_commitment)
+    }
+
+    /// Returns a digest of the query's expressions as they apply to rows with these `facts`.
+    pub fn compute_terms_digest(&self, facts: &RowFacts) -> Digest {
+        let terms = self.lower_folded_terms(facts, None, &self.lower_for_days(&facts.days));
+        Digest::hash_value("tallyhouse/circuit/terms/v2", &terms.ok())
+    }
+
+    fn assemble_statement<'a>(
+        &self,
+        units: &[RowSet],
+        classes: impl IntoIterator<Item = UnitClass<'a>>,
+        lower_terms: impl Fn(&RowFacts, Option<&Rollup>, &Lowering) -> ScanTerms,
+        get_commitment: impl Fn(usize, VectorIndex) -> Option<Commitment>,
+    ) -> Result<PieceStatement, CircuitError> {
+        let (mut scans, mut inputs) = (Vec::new(), Vec::new());
+        for (rollup, mut class) in classes {
+            class.sort_by_key(|unit| Reverse(units[*unit].level));
+            let facts = RowFacts::unite(class.iter().map(|unit| &units[*unit].facts));
+            let lowering = self.lower_for_days(&facts.days);
+            let Some(terms) = lower_terms(&facts, rollup, &lowering)? else {
+                continue;
+            };
+            let to_shape = |unit: &usize| UnitShape {
+                level: units[*unit].level,
+                row_count: units[*unit].row_count,
+            };
+            let scan = Scan::new(terms, class.iter().map(to_shape).collect(), &lowering);
+            for &vector in &scan.vectors {
+                inputs.extend(class.iter().map(|&unit| InputId { unit, vector }));
+            }
+            scans.push(scan);
         }
         let find_commitment = |&InputId { unit, vector }| {
             get_commitment(unit, vector).ok_or(CircuitError::MissingCommitment { unit, vector })
@@ -98,99 +142,91 @@ impl QueryCircuit {
             has_fixed_classes: self.has_fixed_classes,
             digest: Digest::hash_value("tallyhouse/circuit/piece/v1", &content),
             scans,
-            row_counts: (inputs.iter().map(|x| units[x.unit].row_count as usize)).collect(),
+            row_counts: (inputs.iter().map(|x| units[x.unit].row_count)).collect(),
             inputs,
             commitments,
         })
     }
 
-    /// Drops the units whose days fail the filter, and separates those whose days decide its
-    /// conditions on time from those that must evaluate them.
-    fn classify_units(&self, units: &[UnitInfo]) -> Vec<Vec<usize>> {
-        let time_column = self.schema.find_time_column().map(|(index, _)| index);
-        let mut conjuncts = self.plan.filter.clone().into_conjuncts();
-        conjuncts.retain(|conjunct| {
-            let mut reads_time = false;
-            conjunct.visit_nodes(&mut |node| {
-                reads_time |= matches!(node, Expr::Value(x) if Some(*x) == time_column);
-            });
-            reads_time
-        });
-        let condition = Expr::all(conjuncts);
-        let validity = self
-            .layout
-            .find_day_vectors()
-            .and_then(|(_, vector)| vector);
-        // `None` if no row passes, or else whether the rows must evaluate the condition.
-        let classify_days = |days| {
-            let term = self.lower_for_days(days).lower_expression(&condition);
-            let is_undecided = term.variables().iter().any(|x| Some(x.vector) != validity);
-            (term.get_constant() != Some(I256::ZERO)).then_some(is_undecided)
-        };
-        let mut indexes = Vec::from_iter((0..units.len()).filter(|x| units[*x].row_count > 0));
-        let get_days = |index: &usize| units[*index].days;
-        indexes.sort_by_key(|x| (get_days(x).is_empty(), get_days(x).first, get_days(x).last));
-        // Lowering is slow, and what holds for a range of days holds for all units within it.
-        let mut pending = Vec::from_iter(
-            indexes.chunk_by(|left, right| get_days(left).is_empty() == get_days(right).is_empty()),
-        );
-        let mut classes = BTreeMap::<bool, Vec<usize>>::new();
-        while let Some(group) = pending.pop() {
-            let days = group
-                .iter()
-                .map(get_days)
-                .fold(DayRange::EMPTY, DayRange::union);
-            match classify_days(days) {
-                Some(true) if group.len() > 1 && group.iter().any(|x| get_days(x) != days) => {
-                    pending.extend(group.chunks(group.len().div_ceil(2)));
-                }
-                Some(is_undecided) => classes.entry(is_undecided).or_default().extend(group),
-                None => {}
+    /// Leaves out the conditions that `facts` decide, and reads no dimension of which only one code
+    /// passes.
+    pub(super) fn lower_folded_terms(
+        &self,
+        facts: &RowFacts,
+        rollup: Option<&Rollup>,
+        lowering: &Lowering,
+    ) -> ScanTerms {
+        let (mut facts, codes) = (facts.clone(), self.list_required_codes());
+        // A condition on a key's codes bounds the number of groups.
+        for column in self.keys.iter().flat_map(Expr::list_columns) {
+            if self.has_dictionary(column) && !codes.contains_key(&column) {
+                facts.outcomes.remove(&column);
             }
         }
-        classes.values_mut().for_each(|class| class.sort_unstable());
-        classes.into_values().collect()
+        let filter = facts.simplify_filter(&self.plan.filter);
+        let filtered = lowering
+            .assume_filter(&self.plan.filter)
+            .assume_codes(codes);
+        // A stored sum may have a decided condition as a factor.
+        (self.lower_terms(&filter, rollup, lowering, &filtered))
+            .or_else(|_| self.lower_plain_terms(rollup, lowering))
     }
 
-    /// Returns `None` if no row can pass the filter.
-    fn build_scan(
+    fn lower_plain_terms(&self, rollup: Option<&Rollup>, lowering: &Lowering) -> ScanTerms {
+        let filter = &self.plan.filter;
+        self.lower_terms(filter, rollup, lowering, &lowering.assume_filter(filter))
+    }
+
+    /// `filtered` needs to be exact only on the rows that pass `filter`.
+    fn lower_terms(
         &self,
-        units: &[UnitInfo],
+        filter: &Expr,
         rollup: Option<&Rollup>,
-    ) -> Result<Option<Scan>, CircuitError> {
-        let day_ranges = units.iter().map(|x| x.days).filter(|x| !x.is_empty());
-        let lowering = self.lower_for_days(day_ranges.fold(DayRange::EMPTY, DayRange::union));
-        let Some(mut terms) = self.lower_terms(&lowering) else {
-            return Ok(None);
-        };
-        if let Some(rollup) = rollup {
-            terms = (self.rewrite_terms(&terms, rollup, &lowering))
-                .ok_or(CircuitError::InsufficientRollup)?;
-        }
-        let to_shape = |unit: &UnitInfo| UnitShape {
-            level: unit.level,
-            row_count: unit.row_count as usize,
-        };
-        let shapes = units.iter().map(to_shape).collect();
-        Ok(Some(Scan::new(terms, shapes, &lowering)))
-    }
-
-    /// Returns `None` if no row can pass the filter.
-    pub(super) fn lower_terms(&self, lowering: &Lowering) -> Option<RowTerms> {
-        let filter = lowering.lower_expression(&self.plan.filter);
+        lowering: &Lowering,
+        filtered: &Lowering,
+    ) -> ScanTerms {
+        let filter = lowering.lower_expression(filter);
         if filter.get_constant() == Some(I256::ZERO) {
-            return None;
+            return Ok(None);
         }
-        let filtered = lowering.assume_filter(&self.plan.filter);
         let lower_all = |list: &[Expr]| list.iter().map(|x| filtered.lower_expression(x)).collect();
-        Some(RowTerms {
+        let terms = RowTerms {
             filter,
             keys: lower_all(&self.keys),
             sums: lower_all(&self.sums),
-        })
+        };
+        let Some(rollup) = rollup else {
+            return Ok(Some(terms));
+        };
+        let rewritten = self.rewrite_terms(&terms, rollup, filtered);
+        rewritten.map(Some).ok_or(CircuitError::InsufficientRollup)
     }
 
-    pub(super) fn lower_for_days(&self, days: DayRange) -> Lowering<'_> {
+    /// Returns the dimensions of which only one code passes the filter, with that code.
+    fn list_required_codes(&self) -> BTreeMap<ColumnIndex, I256> {
+        let find_code = |conjunct: Expr| {
+            let Expr::Step(input, function) = conjunct else {
+                return None;
+            };
+            let Expr::Value(column) = *input else {
+                return None;
+            };
+            let (domain, codes) = (
+                self.bounds.bound_expression(&input),
+                function.find_support()?,
+            );
+            (self.has_dictionary(column) && codes.is_point() && domain.ok()?.contains(codes.min))
+                .then_some((column, codes.min))
+        };
+        let conjuncts = self.plan.filter.clone().into_conjuncts();
+        conjuncts.into_iter().filter_map(find_code).collect()
+    }
+
+    fn has_dictionary(&self, column: ColumnIndex) -> bool {
+        (self.schema.get_column(column)).is_some_and(|column| column.has_dictionary())
+    }
+
+    pub(super) fn lower_for_days(&self, days: &ColumnDays) -> Lowering<'_> {
         Lowering::new(&self.schema, &self.layout, &self.bounds, days)
     }
 }
@@ -199,7 +235,7 @@ impl QueryCircuit {
 fn group_by_rollup<'a>(
     units: Vec<usize>,
     get_rollup: impl Fn(usize) -> Option<&'a Rollup>,
-) -> Vec<(Option<&'a Rollup>, Vec<usize>)> {
+) -> Vec<UnitClass<'a>> {
     let mut groups: Vec<(_, Vec<_>)> = Vec::new();
     for unit in units {
         let rollup = get_rollup(unit);

@@ -1,10 +1,12 @@
 //! The translation of a plan's expressions to terms over the vectors of a set of units.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
-use tallyhouse_plan::{Expr, Interval, StepFunction, TableBounds};
+use tallyhouse_plan::{ColumnDays, Expr, Interval, StepFunction, TableBounds};
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{
-    ColumnIndex, ColumnLayout, DayRange, Digit, Encoding, Layout, TableSchema, VectorIndex,
+    ColumnIndex, ColumnLayout, Digit, Encoding, Layout, TableSchema, VectorIndex,
 };
 
 use super::Term;
@@ -30,12 +32,12 @@ pub(crate) struct DigitColumn {
     pub digits: Vec<VectorIndex>,
     pub validity: Option<VectorIndex>,
     /// The value, and then its digits without the lowest one and without the lowest two, as long
-    /// as they span several vectors. Each comes with the number of digits that it drops. The time,
-    /// which is never near zero, has none.
+    /// as they span several vectors. Each comes with the number of digits that it drops. A time
+    /// with known days, which is never near zero, has none.
     pub parts: Vec<(Term, usize)>,
 }
 
-/// What is known about the validity of the time column.
+/// What is known about the validity of a date or timestamp.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 enum TimeValidity {
     Valid,
@@ -43,14 +45,15 @@ enum TimeValidity {
     Unknown,
 }
 
-/// Lowers validated expressions for rows whose non-NULL times lie in a range of days.
-#[derive(Debug, Clone, Copy)]
+/// Lowers validated expressions for rows whose non-NULL times lie in ranges of days.
+#[derive(Debug, Clone)]
 pub(crate) struct Lowering<'a> {
     layout: &'a Layout,
     bounds: &'a TableBounds,
-    /// The time column and the bounds of its non-NULL values.
-    time: Option<(ColumnIndex, Interval)>,
-    time_validity: TimeValidity,
+    /// The columns whose days are known, with the bounds of their non-NULL values.
+    times: BTreeMap<ColumnIndex, (Interval, TimeValidity)>,
+    /// The dimensions that are assumed to have one code.
+    codes: BTreeMap<ColumnIndex, I256>,
 }
 
 impl<'a> Lowering<'a> {
@@ -58,58 +61,65 @@ impl<'a> Lowering<'a> {
         schema: &TableSchema,
         layout: &'a Layout,
         bounds: &'a TableBounds,
-        days: DayRange,
+        days: &ColumnDays,
     ) -> Self {
         let mut lowering = Self {
             layout,
             bounds,
-            time: None,
-            time_validity: TimeValidity::Valid,
+            times: BTreeMap::new(),
+            codes: BTreeMap::new(),
         };
-        let Some((index, column)) = schema.find_time_column() else {
-            return lowering;
-        };
-        let mut times = lowering.bound_leaf(&Expr::Value(index));
-        if !days.is_empty() {
-            let ticks = i128::from(column.data_type.ticks_per_day().unwrap_or(1));
-            let (first, last) = (i128::from(days.first), i128::from(days.last));
-            times = Interval::new(first * ticks, (last + 1) * ticks - 1).clamp_to(times);
+        for (index, column) in schema.iter_columns().filter(|(_, x)| !x.has_dictionary()) {
+            let Some((days, ticks)) = days.get(&index).zip(column.data_type.ticks_per_day()) else {
+                continue;
+            };
+            let mut times = lowering.bound_leaf(&Expr::Value(index));
+            if !days.is_empty() {
+                let (first, last) = (i128::from(days.first), i128::from(days.last));
+                let ticks = i128::from(ticks);
+                times = Interval::new(first * ticks, (last + 1) * ticks - 1).clamp_to(times);
+            }
+            let validity = match (column.is_nullable, days.is_empty()) {
+                (false, _) => TimeValidity::Valid,
+                (true, true) => TimeValidity::Null,
+                (true, false) => TimeValidity::Unknown,
+            };
+            lowering.times.insert(index, (times, validity));
         }
-        lowering.time = Some((index, times));
-        lowering.time_validity = match (column.is_nullable, days.is_empty()) {
-            (false, _) => TimeValidity::Valid,
-            (true, true) => TimeValidity::Null,
-            (true, false) => TimeValidity::Unknown,
-        };
         lowering
     }
 
     /// Returns a lowering that is exact only on the rows that pass `filter`.
-    pub fn assume_filter(self, filter: &Expr) -> Self {
-        let requires_time = |(column, _)| {
-            let conjuncts = filter.clone().into_conjuncts();
-            conjuncts.contains(&Expr::IsValid(column))
-        };
-        match self.time_validity {
-            TimeValidity::Unknown if self.time.is_some_and(requires_time) => {
-                self.assume_time(TimeValidity::Valid)
+    pub fn assume_filter(&self, filter: &Expr) -> Self {
+        let (mut lowering, conjuncts) = (self.clone(), filter.clone().into_conjuncts());
+        for (column, (_, validity)) in &mut lowering.times {
+            if *validity == TimeValidity::Unknown && conjuncts.contains(&Expr::IsValid(*column)) {
+                *validity = TimeValidity::Valid;
             }
-            _ => self,
         }
+        lowering
+    }
+
+    /// Returns a lowering that is exact only on the rows that have these dictionary `codes`.
+    pub fn assume_codes(self, codes: BTreeMap<ColumnIndex, I256>) -> Self {
+        Self { codes, ..self }
     }
 
     pub fn lower_expression(&self, expression: &Expr) -> Term {
-        if let (TimeValidity::Unknown, Some((column, _))) = (self.time_validity, self.time)
-            && reads_only_column(expression, column)
-        {
-            return self.select_by_time_validity(expression, column);
+        for (column, (_, validity)) in &self.times {
+            if *validity == TimeValidity::Unknown
+                && reads_only_column(expression, *column)
+                && !expression.list_columns().is_empty()
+            {
+                return self.select_by_time_validity(expression, *column);
+            }
         }
         let lower = |operand: &Expr| self.lower_expression(operand);
         match expression {
             Expr::Constant(value) => Term::from_constant(*value),
             Expr::Value(column) => self.lower_value(*column),
-            Expr::IsValid(column) if self.get_time_bounds(*column).is_some() => {
-                Term::from_constant(self.time_validity == TimeValidity::Valid)
+            Expr::IsValid(column) if let Some((_, validity)) = self.times.get(column) => {
+                Term::from_constant(*validity == TimeValidity::Valid)
             }
             Expr::IsValid(column) => self.lower_validity(*column),
             Expr::Add(left, right) => lower(left).add(lower(right)),
@@ -180,17 +190,18 @@ impl<'a> Lowering<'a> {
             .collect()
     }
 
-    fn assume_time(self, time_validity: TimeValidity) -> Self {
-        Self {
-            time_validity,
-            ..self
-        }
+    fn assume_time(&self, column: ColumnIndex, validity: TimeValidity) -> Self {
+        let mut lowering = self.clone();
+        (lowering.times.entry(column)).and_modify(|time| time.1 = validity);
+        lowering
     }
 
     /// A NULL time is 0, far outside the day bounds, so the two cases are lowered separately.
     fn select_by_time_validity(&self, expression: &Expr, column: ColumnIndex) -> Term {
-        let [if_valid, if_null] = [TimeValidity::Valid, TimeValidity::Null]
-            .map(|validity| self.assume_time(validity).lower_expression(expression));
+        let [if_valid, if_null] = [TimeValidity::Valid, TimeValidity::Null].map(|validity| {
+            self.assume_time(column, validity)
+                .lower_expression(expression)
+        });
         let bounds = if_valid.bounds().union(if_null.bounds());
         let difference = if_valid.subtract(if_null.clone());
         let change = Term::from_product([self.lower_validity(column), difference]);
@@ -198,8 +209,10 @@ impl<'a> Lowering<'a> {
     }
 
     fn lower_value(&self, column: ColumnIndex) -> Term {
-        let is_null =
-            self.time_validity == TimeValidity::Null && self.get_time_bounds(column).is_some();
+        if let Some(code) = self.codes.get(&column) {
+            return Term::from_constant(*code);
+        }
+        let is_null = matches!(self.times.get(&column), Some((_, TimeValidity::Null)));
         let Some(layout) = self.layout.get_column(column).filter(|_| !is_null) else {
             return Term::from_constant(0);
         };
@@ -211,8 +224,13 @@ impl<'a> Lowering<'a> {
             Encoding::Digits(digits) => digits,
         };
         let lower_digit = |(index, digit): (usize, &Digit)| {
+            let quotients = bounds.divide(Interval::from_point(digit.weight));
+            let radix = Interval::from_point(digit.max + 1);
+            let upper_digits = quotients.divide(radix);
             let digit_bounds = if index + 1 == digits.len() {
-                bounds.divide(Interval::from_point(digit.weight))
+                quotients
+            } else if self.times.contains_key(&column) && upper_digits.is_point() {
+                quotients.subtract(upper_digits.multiply(radix))
             } else {
                 Interval::new(digit.min, digit.max)
             };
@@ -232,8 +250,7 @@ impl<'a> Lowering<'a> {
     }
 
     fn get_time_bounds(&self, column: ColumnIndex) -> Option<Interval> {
-        let (time_column, times) = self.time?;
-        (time_column == column).then_some(times)
+        Some(self.times.get(&column)?.0)
     }
 
     fn bound_value(&self, column: ColumnIndex) -> Interval {

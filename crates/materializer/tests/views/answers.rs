@@ -28,6 +28,10 @@ fn generate_plan(rng: &mut StdRng) -> QueryPlan {
         test_minimum(TIME, start + 12_345),
         !test_minimum(TIME, start + 5 * MICROSECONDS_PER_DAY),
         test_minimum(DWELL, 40),
+        test_minimum(LEFT, start + 4 * MICROSECONDS_PER_DAY),
+        !test_minimum(LEFT, start + 6 * MICROSECONDS_PER_DAY + 12_345),
+        !Expr::IsValid(LEFT),
+        test_due_days(rng.random_range(0..12)..rng.random_range(12..30)),
     ];
     let regions = StepFunction::from_points(
         0,
@@ -40,6 +44,9 @@ fn generate_plan(rng: &mut StdRng) -> QueryPlan {
         get_day(),
         get_day().floor_divide(Expr::Constant(7)),
         Expr::Value(HOLD),
+        Expr::Value(DUE),
+        truncate_time(LEFT, 24),
+        truncate_time(LEFT, 7 * 24),
     ];
     let median = AggregateFunction::PercentileContinuous(Fraction {
         numerator: 1,
@@ -61,9 +68,10 @@ fn generate_plan(rng: &mut StdRng) -> QueryPlan {
         Aggregate::from_column(AggregateFunction::CountDistinct, FIRM),
         Aggregate::from_column(AggregateFunction::Max, DWELL),
         Aggregate::from_column(median, DWELL),
+        Aggregate::from_column(AggregateFunction::Min, LEFT),
     ];
     let [filter_count, key_count, aggregate_count] =
-        [0..3, 0..3, 1..3].map(|range| rng.random_range(range));
+        [0..4, 0..3, 1..3].map(|range| rng.random_range(range));
     let mut plan = build_plan(
         Expr::all(filters.sample(rng, filter_count).cloned()),
         keys.sample(rng, key_count).cloned().collect(),
@@ -113,34 +121,37 @@ fn random_plans_match_the_reference() {
 fn a_view_is_useful_exactly_if_it_has_the_keys_and_sums() {
     let fixture = Fixture::new(true);
     let list_useful = |filter, keys: &[Expr], aggregate: &Aggregate| {
-        let query =
-            fixture.compile_query(&build_plan(filter, keys.to_vec(), vec![aggregate.clone()]));
-        let is_useful = |view: &usize| {
-            query
-                .bind_useful_view(&fixture.views[*view].0.layout)
-                .is_some()
-        };
-        Vec::from_iter((0..fixture.views.len()).filter(is_useful))
+        let plan = build_plan(filter, keys.to_vec(), vec![aggregate.clone()]);
+        let mut ids = Vec::from_iter(fixture.list_usable_views(&plan).iter().map(|x| x.view.id.0));
+        ids.sort_unstable();
+        ids
     };
     let [sum, max] =
         [AggregateFunction::Sum, AggregateFunction::Max].map(|x| Aggregate::from_column(x, DWELL));
     let at_port = || test_codes(PORT, [3]);
-    assert_eq!(list_useful(Expr::TRUE, &[], &sum), [2, 3, 4]);
+    assert_eq!(list_useful(Expr::TRUE, &[], &sum), [2, 3, 4, 8]);
     assert_eq!(list_useful(at_port(), &[get_day()], &sum), [0, 2]);
     assert_eq!(list_useful(Expr::Value(HOLD), &[], &sum), [1, 3]);
     assert_eq!(list_useful(Expr::TRUE, &[Expr::Value(FIRM)], &max), [4]);
     assert_eq!(list_useful(test_minimum(DWELL, 40), &[], &sum), [4, 5]);
     assert_eq!(
         list_useful(test_minimum(DWELL, 40), &[], &Aggregate::COUNT_ROWS),
-        [2, 3, 4, 5]
+        [2, 3, 4, 5, 8]
     );
     assert_eq!(
         list_useful(test_minimum(DWELL, 41), &[], &Aggregate::COUNT_ROWS),
         [4]
     );
     let unaligned = test_minimum(TIME, FIRST_DAY * MICROSECONDS_PER_DAY + 1);
-    assert_eq!(list_useful(unaligned, &[Expr::Value(PORT)], &sum), [2, 3]);
-    assert!(list_useful(at_port(), &[Expr::Value(ID)], &sum).is_empty());
+    assert_eq!(
+        list_useful(unaligned, &[Expr::Value(PORT)], &sum),
+        [0, 1, 2, 3, 6, 7, 8]
+    );
+    assert_eq!(list_useful(at_port(), &[Expr::Value(ID)], &sum), [0]);
+    assert_eq!(
+        list_useful(test_due_days(3..5), &[Expr::Value(ID)], &max),
+        [6]
+    );
 }
 
 #[test]
@@ -156,7 +167,7 @@ fn a_view_that_is_larger_than_its_unit_is_not_stored() {
             vec![Expr::Value(ID)],
             (0..sum_count).map(count_above).collect(),
         );
-        fixture.derive_view(plan).tree.parts().len()
+        fixture.derive_view(plan).tree.count_pages()
     };
-    assert_eq!((count_parts(2), count_parts(20)), (4, 0));
+    assert_eq!((count_parts(2), count_parts(30)), (16, 0));
 }

@@ -1,25 +1,18 @@
 //! Another holder's commitments and the views of blocks give the bytes that the rows do.
 
-use tallyhouse_commit::RowRun;
 use tallyhouse_field::{Field, Scalar};
 use tallyhouse_materializer::ViewCommitments;
 use tallyhouse_primitives::{IntSlice, Level, codec};
 use tallyhouse_storage::StorageError;
+use tallyhouse_views::PartId;
 
 use crate::fixture::{Fixture, KEY};
 
-/// Adds 1 to the first row of the first block part, in both commitments that contain it.
-fn change_first_row(mut claims: ViewCommitments, block_index: usize) -> ViewCommitments {
-    let (level, values) = (Level::Page, IntSlice::U8(&[1]));
-    claims.pages[0] += KEY.commit_runs(&[RowRun {
-        level,
-        offset: 0,
-        values,
-    }])[0];
-    let (difference, _) = KEY.commit_unit(Level::Block, values, Scalar::ZERO);
-    let block = &mut claims.parts[block_index];
-    *block = (difference.decompress().unwrap() * Scalar::ONE + block.decompress().unwrap()).into();
-    claims
+/// Adds 1 to the first row of the part at `index`.
+fn change_first_row(claims: &mut ViewCommitments, index: usize, level: Level) {
+    let (difference, _) = KEY.commit_unit(level, IntSlice::U8(&[1]), Scalar::ZERO);
+    let part = &mut claims.0[index];
+    *part = (difference.decompress().unwrap() * Scalar::ONE + part.decompress().unwrap()).into();
 }
 
 #[test]
@@ -34,27 +27,29 @@ fn shortcuts_give_the_same_view_and_wrong_commitments_are_refused() {
 
         assert!(codec::encode(&fixture.merge_view(view)) == codec::encode(expected));
 
-        let mut changes: Vec<fn(&mut ViewCommitments)> = vec![
-            |claims| claims.parts.rotate_left(1),
-            |claims| claims.parts[0].0[47] ^= 1,
-            // The negated point.
-            |claims| claims.parts.last_mut().unwrap().0[0] ^= 0x20,
-            |claims| claims.parts.truncate(1),
-            |claims| claims.pages.push(Default::default()),
-        ];
-        if !claims.pages.is_empty() {
-            changes.push(|claims| claims.pages.reverse());
-            let mut levels = expected.tree.parts().iter().map(|part| part.level);
-            let block_index = levels.position(|level| level == Level::Block).unwrap();
-            let result = fixture.check_view(view, change_first_row(claims.clone(), block_index));
-            assert!(matches!(result, Err(StorageError::WrongCommitments)));
-            block_view_count += 1;
-        }
-        for change in changes.iter().filter(|_| !claims.parts.is_empty()) {
+        let assert_refused = |change: &dyn Fn(&mut ViewCommitments)| {
             let mut changed = claims.clone();
             change(&mut changed);
             let result = fixture.check_view(view, changed);
             assert!(matches!(result, Err(StorageError::WrongCommitments)));
+        };
+        assert_refused(&|claims| claims.0.rotate_left(1));
+        assert_refused(&|claims| claims.0[0].0[47] ^= 1);
+        // The negated point.
+        assert_refused(&|claims| claims.0.last_mut().unwrap().0[0] ^= 0x20);
+        assert_refused(&|claims| claims.0.truncate(1));
+        assert_refused(&|claims| claims.0.push(claims.0[0]));
+        let page_count = expected.tree.count_pages();
+        let is_block = |page: &usize| {
+            (expected.read_part(KEY.geometry(), PartId::from_block(*page))).is_some()
+        };
+        if let Some(first_page) = (0..page_count).find(is_block) {
+            assert_refused(&|claims| change_first_row(claims, page_count, Level::Block));
+            assert_refused(&|claims| {
+                change_first_row(claims, first_page, Level::Page);
+                change_first_row(claims, page_count, Level::Block);
+            });
+            block_view_count += 1;
         }
     }
     assert!(block_view_count > 0);

@@ -1,16 +1,23 @@
 //! A table with attested views, and a coordinator that reads the views that a test names.
 
-use std::{collections::BTreeMap, sync::LazyLock};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, LazyLock},
+};
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tallyhouse_circuit::{InputData, InputId, prove_final, prove_piece, verify_piece};
+use tallyhouse_circuit::{
+    InputData, InputId, PieceStatement, prove_final, prove_piece, verify_piece,
+};
 use tallyhouse_commit::{BatchVerifier, ProverKey};
 use tallyhouse_ledger::{
-    BatchInfo, LaneId, Operation, Record, SessionId, StateReader, Table, Unit, ViewBackfill,
-    ViewId,
+    Access, BatchInfo, LaneId, Operation, Record, SessionId, StateReader, Table, Unit,
+    ViewBackfill, ViewId,
     testing::{TestChain, build_genesis_config, derive_user_key},
 };
-use tallyhouse_materializer::{PreparedView, ViewCommitments, ViewData};
+use tallyhouse_materializer::{
+    Derivation, PreparedView, UsableView, ViewCommitments, ViewData, list_usable_views,
+};
 use tallyhouse_plan::{
     Aggregate, AggregateFunction, Expr, QueryPlan, QueryResult, StepFunction, ViewDefinition,
     ViewKind,
@@ -20,11 +27,11 @@ use tallyhouse_schema::{
     Column, ColumnIndex, DataType, EncodedRows, Layout, MICROSECONDS_PER_DAY, Role, RowBatch,
     TableSchema, Value,
 };
-use tallyhouse_storage::{Append, StorageError, Store, UnitVector, build_units};
+use tallyhouse_storage::{Append, StorageError, Store, UnitReader, UnitVector, build_units};
 use tallyhouse_verifier::{
     ANSWER_FORMAT_VERSION, Answer, AnswerError, CompiledQuery, NoCache, Piece, verify_answer,
 };
-use tallyhouse_views::{ViewLayout, is_attestable};
+use tallyhouse_views::{Cover, ViewLayout, is_attestable};
 
 pub const PORT: ColumnIndex = 0;
 pub const FIRM: ColumnIndex = 1;
@@ -32,7 +39,12 @@ pub const HOLD: ColumnIndex = 2;
 pub const TIME: ColumnIndex = 3;
 pub const DWELL: ColumnIndex = 4;
 pub const ID: ColumnIndex = 5;
-pub const FIRST_DAY: i64 = 19_000;
+/// A timestamp that is not the time column, and a date dimension whose codes are not in order.
+pub const LEFT: ColumnIndex = 6;
+pub const DUE: ColumnIndex = 7;
+pub const DUE_DAY_COUNT: i64 = 31;
+/// The upper digit of a day that is not the time column's changes ten days later.
+pub const FIRST_DAY: i64 = 20_470;
 pub const PORT_COUNT: i64 = 40;
 
 /// Pages of 256 rows, blocks of 1,024 and segments of 4,096.
@@ -47,16 +59,41 @@ pub static KEY: LazyLock<ProverKey> = LazyLock::new(|| ProverKey::generate(GEOME
 pub struct Fixture {
     pub chain: TestChain,
     pub table: Table,
+    /// The requester's, which is the owner's at first.
+    pub access: Access,
     rows: EncodedRows,
     store: Store,
     units: Vec<Unit>,
     /// Each view, with its data for each unit.
-    pub views: Vec<(PreparedView, Vec<Option<ViewData>>)>,
+    pub views: Vec<(Arc<PreparedView>, Vec<Option<ViewData>>)>,
     _directory: tempfile::TempDir,
 }
 
 pub fn get_day() -> Expr {
-    Expr::Value(TIME).floor_divide(Expr::Constant(MICROSECONDS_PER_DAY.into()))
+    truncate_time(TIME, 24)
+}
+
+pub fn truncate_time(column: ColumnIndex, hour_count: i64) -> Expr {
+    let divisor = MICROSECONDS_PER_DAY / 24 * hour_count;
+    Expr::Value(column).floor_divide(Expr::Constant(divisor.into()))
+}
+
+/// Returns the day that has `code` in the dictionary of [`DUE`].
+pub fn decode_due_day(code: i64) -> i64 {
+    FIRST_DAY + code * 12 % DUE_DAY_COUNT
+}
+
+pub fn test_due_days(days: std::ops::Range<i64>) -> Expr {
+    let codes =
+        (1..=DUE_DAY_COUNT).filter(|code| days.contains(&(decode_due_day(*code) - FIRST_DAY)));
+    test_codes(DUE, codes)
+}
+
+pub fn define_index(columns: &[ColumnIndex]) -> ViewDefinition {
+    ViewDefinition::for_index(
+        String::new(),
+        columns.iter().copied().map(Expr::Value).collect(),
+    )
 }
 
 pub fn test_codes(column: ColumnIndex, codes: impl IntoIterator<Item = i64>) -> Expr {
@@ -104,12 +141,19 @@ fn list_definitions() -> Vec<ViewDefinition> {
         count_long_dwells(),
     ];
     vec![
-        ViewDefinition::for_index(String::new(), PORT),
-        ViewDefinition::for_index(String::new(), HOLD),
+        define_index(&[PORT]),
+        define_index(&[HOLD]),
         define(Expr::TRUE, &[port.clone(), firm.clone(), get_day()], &sums),
         define(Expr::TRUE, &[firm.clone(), hold, port], &sums),
         define(Expr::TRUE, &[get_day(), dwell, firm.clone()], &[]),
         define(test_minimum(DWELL, 40), &[firm, get_day()], &sums),
+        define_index(&[FIRM, DUE, PORT]),
+        ViewDefinition::for_index(String::new(), vec![truncate_time(LEFT, 1)]),
+        define(
+            Expr::TRUE,
+            &[Expr::Value(DUE), truncate_time(LEFT, 24), Expr::Value(PORT)],
+            &sums,
+        ),
     ]
 }
 
@@ -121,6 +165,8 @@ fn build_schema(is_nullable: bool) -> TableSchema {
         ("time", DataType::Timestamp, Role::Time),
         ("dwell", DataType::Integer, Role::Measure),
         ("id", DataType::BigInt, Role::Identifier),
+        ("left", DataType::Timestamp, Role::Plain),
+        ("due", DataType::Date, Role::Dimension),
     ];
     let to_column = |(name, data_type, role)| Column {
         is_nullable,
@@ -139,13 +185,20 @@ fn generate_rows(rng: &mut StdRng, is_nullable: bool) -> RowBatch {
             PORT => rng.random_range(0..PORT_COUNT),
             FIRM => rng.random_range(0..4),
             HOLD => rng.random_ratio(1, 10).into(),
+            // The only row of its day.
+            TIME if row == 2_500 => (FIRST_DAY - 1) * MICROSECONDS_PER_DAY,
+            LEFT => {
+                (FIRST_DAY + row / 700) * MICROSECONDS_PER_DAY
+                    + rng.random_range(0..4 * MICROSECONDS_PER_DAY)
+            }
+            DUE => FIRST_DAY + row / 700 + rng.random_range(0..15),
             TIME => FIRST_DAY * MICROSECONDS_PER_DAY + row * (MICROSECONDS_PER_DAY / 700),
             DWELL => rng.random_range(-20..100),
             _ => row,
         };
         Value::Integer(value.into())
     };
-    let columns = (0..=ID).map(|column| {
+    let columns = (0..=DUE).map(|column| {
         (0..ROW_COUNT)
             .map(|row| generate_value(column, row))
             .collect()
@@ -165,9 +218,12 @@ impl Fixture {
             chain.create_table(&owner, "calls", schema.clone()),
             Layout::new(&schema),
         );
-        for column in [PORT, FIRM] {
-            let values =
-                (0..[PORT_COUNT, 4][usize::from(column)]).map(|x| Value::Integer(x.into()));
+        for (column, values) in [
+            (PORT, Vec::from_iter(0..PORT_COUNT)),
+            (FIRM, Vec::from_iter(0..4)),
+            (DUE, Vec::from_iter((1..=DUE_DAY_COUNT).map(decode_due_day))),
+        ] {
+            let values = values.into_iter().map(|x| Value::Integer(x.into()));
             let operation = Operation::RegisterValues {
                 table,
                 column,
@@ -214,7 +270,7 @@ impl Fixture {
         let mut views = Vec::new();
         for (id, definition) in (0..).zip(list_definitions()) {
             let view_layout = ViewLayout::new(GEOMETRY, &schema, &definition).unwrap();
-            let view = PreparedView::new(ViewId(id), view_layout, layout.clone());
+            let view = PreparedView::new(ViewId(id), view_layout, &schema);
             let operation = Operation::CreateView {
                 table,
                 name: format!("view_{id}"),
@@ -222,9 +278,14 @@ impl Fixture {
             };
             chain.execute_operation(&owner, operation).unwrap();
             let mut attest_unit = |unit: &Unit| {
-                let reader = store.open_unit(unit.content).unwrap();
-                let data = ViewData::derive(&KEY, &reader, &view, None).unwrap();
-                let views = vec![data.build_attestation(GEOMETRY, &view)];
+                let derivation = Derivation {
+                    key: &KEY,
+                    unit: &store.open_unit(unit.content).unwrap(),
+                    view: &view,
+                    dictionaries: chain.state.get_dictionaries(table).unwrap(),
+                };
+                let data = derivation.derive_view(None).unwrap();
+                let views = vec![view.build_attestation(&data.tree)];
                 let message = ViewBackfill {
                     table,
                     unit: unit.id,
@@ -237,9 +298,9 @@ impl Fixture {
                 codec::decode(&codec::encode(&data)).unwrap()
             };
             let data = (built.units.iter())
-                .map(|unit| is_attestable(unit.info()).then(|| attest_unit(unit)));
+                .map(|unit| is_attestable(unit.id.level).then(|| attest_unit(unit)));
             let data = data.collect();
-            views.push((view, data));
+            views.push((Arc::new(view), data));
         }
         let units = chain.state.list_units(table, None).unwrap();
         Self {
@@ -248,6 +309,7 @@ impl Fixture {
                 .map(|stored| Unit::clone(stored.unit))
                 .collect(),
             table: chain.state.get_table(table).unwrap(),
+            access: chain.state.get_access(table, owner.identity()).unwrap(),
             chain,
             rows,
             store,
@@ -256,18 +318,26 @@ impl Fixture {
         }
     }
 
+    fn prepare_derivation<'a>(
+        &'a self,
+        unit: &'a UnitReader<'a>,
+        view: &'a PreparedView,
+    ) -> Derivation<'a> {
+        Derivation {
+            key: &KEY,
+            unit,
+            view,
+            dictionaries: self.chain.state.get_dictionaries(self.table.id).unwrap(),
+        }
+    }
+
     /// Derives a view, without attesting it, from the first segment.
     pub fn derive_view(&self, plan: QueryPlan) -> ViewData {
         let schema = &self.table.definition.schema;
         let layout = ViewLayout::new(GEOMETRY, schema, &define_view(plan)).unwrap();
-        let view = PreparedView::new(ViewId(0), layout, Layout::new(schema));
-        ViewData::derive(
-            &KEY,
-            &self.store.open_unit(self.units[0].content).unwrap(),
-            &view,
-            None,
-        )
-        .unwrap()
+        let view = PreparedView::new(ViewId(0), layout, schema);
+        let unit = self.store.open_unit(self.units[0].content).unwrap();
+        (self.prepare_derivation(&unit, &view).derive_view(None)).unwrap()
     }
 
     /// Derives `view` from the first segment, with another holder's `claims`.
@@ -277,7 +347,7 @@ impl Fixture {
         claims: ViewCommitments,
     ) -> Result<ViewData, StorageError> {
         let unit = self.store.open_unit(self.units[0].content).unwrap();
-        ViewData::derive(&KEY, &unit, view, Some(claims))
+        (self.prepare_derivation(&unit, view)).derive_view(Some(claims))
     }
 
     /// Derives `view` from the first segment, with its data for all blocks but the last.
@@ -285,18 +355,38 @@ impl Fixture {
         let content = self.units[0].content;
         let open_block = |digest: &Digest| {
             let block = self.store.open_unit(*digest).unwrap();
-            let data = ViewData::derive(&KEY, &block, view, None).unwrap();
-            (block, Some(data.into()))
+            let data = self.prepare_derivation(&block, view).derive_view(None);
+            (block, Some(data.unwrap()))
         };
         let children = self.store.get_summary(content).unwrap().children;
         let mut blocks = Vec::from_iter(children.iter().map(open_block));
         blocks.last_mut().unwrap().1 = None;
         let segment = self.store.open_unit(content).unwrap();
-        ViewData::merge_blocks(&KEY, &segment, view, &blocks).unwrap()
+        (self
+            .prepare_derivation(&segment, view)
+            .merge_blocks(&blocks))
+        .unwrap()
+    }
+
+    /// Returns the value of `column` in each row of the first segment.
+    pub fn read_first_segment(&self, column: ColumnIndex) -> Vec<Option<I256>> {
+        let layout = Layout::new(&self.table.definition.schema);
+        let (layout, rows) = (
+            layout.get_column(column).unwrap(),
+            0..self.units[0].row_count,
+        );
+        Vec::from_iter(rows.map(|row| layout.read_row(|x| self.rows.get_vector(x), row as usize)))
+    }
+
+    pub fn list_usable_views(&self, plan: &QueryPlan) -> Vec<UsableView> {
+        let views = self.views.iter().map(|(view, _)| view.clone()).collect();
+        list_usable_views(views, &self.compile_query(plan), Some(&self.access))
     }
 
     pub fn compile_query(&self, plan: &QueryPlan) -> CompiledQuery {
-        CompiledQuery::new(&self.chain.genesis, &self.table, plan).unwrap()
+        CompiledQuery::new(&self.chain.genesis, &self.table, plan)
+            .unwrap()
+            .with_dictionaries(self.chain.state.get_dictionaries(self.table.id).unwrap())
     }
 
     pub fn execute_reference(&self, plan: &QueryPlan) -> QueryResult {
@@ -308,16 +398,21 @@ impl Fixture {
     pub fn prove_answer(
         &self,
         plan: &QueryPlan,
-        mut choose_view: impl FnMut(&[usize]) -> Option<usize>,
+        choose_view: impl FnMut(&[usize]) -> Option<usize>,
     ) -> Answer {
+        self.prove_statement(plan, choose_view).0
+    }
+
+    /// As [`Self::prove_answer`], with the statement of the piece.
+    pub fn prove_statement(
+        &self,
+        plan: &QueryPlan,
+        mut choose_view: impl FnMut(&[usize]) -> Option<usize>,
+    ) -> (Answer, PieceStatement) {
         let query = self.compile_query(plan);
         let vectors = &query.manifest_query().vectors;
         let manifest_query = query.build_manifest_query(vectors.clone(), true);
-        let useful = Vec::from_iter(
-            self.views
-                .iter()
-                .map(|(view, _)| query.bind_useful_view(&view.layout)),
-        );
+        let usable = self.list_usable_views(plan);
         let (mut units, mut choices, mut covers, mut views) =
             (Vec::new(), Vec::new(), Vec::new(), BTreeMap::new());
         for (index, unit) in self.units.iter().enumerate() {
@@ -327,23 +422,44 @@ impl Fixture {
             {
                 continue;
             }
-            let is_useful = |view: &usize| {
-                let has_days = (useful[*view].as_ref())
-                    .is_some_and(|(_, days)| days.contains_range(unit.days));
-                has_days && is_attestable(unit.info())
-            };
-            let choice =
-                choose_view(&Vec::from_iter((0..useful.len()).filter(is_useful))).map(|view| {
-                    let ((view, data), (bound, _)) =
-                        (&self.views[view], useful[view].as_ref().unwrap());
-                    views.insert(view.id, bound.clone());
-                    (view, data[index].as_ref().unwrap(), bound.filter())
-                });
-            covers.push(
-                choice.map(|(view, data, filter)| {
-                    data.tree.prove_cover(view.id, filter, |_, _| true)
-                }),
-            );
+            let facts = (query.filter()).describe_unit(&query.list_column_days(unit.days));
+            let candidates =
+                (usable.iter()).filter(|x| x.serves_unit(&facts) && is_attestable(unit.id.level));
+            let mut candidates = Vec::from_iter(candidates.map(|x| x.view.id.0 as usize));
+            candidates.sort_unstable();
+            let (choice, cover) = choose_view(&candidates)
+                .map(|view| {
+                    let (view, data) = &self.views[view];
+                    let data = data[index].as_ref().unwrap();
+                    let key_count = usable
+                        .iter()
+                        .find(|x| x.view.id == view.id)
+                        .unwrap()
+                        .key_count;
+                    views.insert(view.id, query.bind_view(view.layout.clone()));
+                    let filter = query.filter().for_view(view.layout.get_keys(), &facts.days);
+                    let ids = data
+                        .tree
+                        .select_parts(&filter, key_count, usize::MAX)
+                        .unwrap();
+                    let parts =
+                        Vec::from_iter(ids.iter().map(|id| data.read_part(GEOMETRY, *id).unwrap()));
+                    let open_part = |id| {
+                        Some(
+                            parts
+                                .iter()
+                                .find(|x| x.id == id)?
+                                .open_vectors(view, |_| true),
+                        )
+                    };
+                    let cover = Cover::new(
+                        view.id,
+                        data.tree.prove_parts(&filter, key_count, open_part),
+                    );
+                    ((view, parts), cover)
+                })
+                .unzip();
+            covers.push(cover);
             units.push(manifest_query.project_unit(unit));
             choices.push((self.store.open_unit(unit.content).unwrap(), choice));
         }
@@ -355,13 +471,8 @@ impl Fixture {
                 reader.read_vector(vector).unwrap(),
                 reader.read_hint(vector).unwrap(),
             ),
-            (reader, Some((view, data, filter))) => {
-                let (part, _) = data
-                    .tree
-                    .select_parts(filter)
-                    .nth(sources[unit].part)
-                    .unwrap();
-                let inputs = data.read_inputs(GEOMETRY, reader, view, &[(part, vector)]);
+            (reader, Some((view, parts))) => {
+                let inputs = parts[sources[unit].part].read_inputs(&KEY, reader, view, &[vector]);
                 let (values, hint) = inputs.unwrap().remove(0);
                 (UnitVector::from(values), hint)
             }
@@ -387,7 +498,7 @@ impl Fixture {
         };
         let manifest_query = query.build_manifest_query(vectors.clone(), !views.is_empty());
         let manifest = (self.chain.state).prove_sparse_manifest(&manifest_query, find_view);
-        Answer {
+        let answer = Answer {
             format_version: ANSWER_FORMAT_VERSION,
             manifest: manifest.unwrap(),
             vectors: vectors.clone(),
@@ -403,7 +514,8 @@ impl Fixture {
             result,
             long_texts: Vec::new(),
             final_proof,
-        }
+        };
+        (answer, statement)
     }
 
     pub fn verify_answer(

@@ -4,7 +4,7 @@ use tallyhouse_circuit::CircuitError;
 use tallyhouse_ledger::ViewId;
 use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan, StepFunction};
 use tallyhouse_verifier::{Answer, AnswerError};
-use tallyhouse_views::{CoverError, ViewRows};
+use tallyhouse_views::{CoverError, SortKey, SortOrder, ViewRows};
 
 use crate::fixture::*;
 
@@ -42,7 +42,7 @@ fn forged_answers_are_rejected() {
         );
         let error = forge(&prove_with(&narrower_plan, view), &|_| ());
         assert!(
-            matches!(error, AnswerError::Cover(CoverError::Incomplete(_))),
+            matches!(error, AnswerError::Cover(CoverError::Incomplete)),
             "{error}"
         );
         // The parts of another unit.
@@ -51,9 +51,12 @@ fn forged_answers_are_rejected() {
             .swap(0, 1))));
         // A layout under which fewer parts would be needed.
         let sort_by_firm = |x: &mut Answer| {
-            x.views
-                .values_mut()
-                .for_each(|x| x.sort_column = Some(FIRM))
+            x.views.values_mut().for_each(|x| {
+                x.order = SortOrder::Keys(vec![SortKey {
+                    column: FIRM,
+                    divisor: 1,
+                }])
+            })
         };
         assert!(is_wrong_root(forge(answer, &sort_by_firm)));
         let error = forge(answer, &|x| x.pieces[0].covers[0] = None);
@@ -123,9 +126,15 @@ fn a_forged_sort_column_cannot_make_the_verifier_divide_by_zero() {
             filter: quotient.apply_step(StepFunction::at_least(52.into())),
             ..aggregate_dwell(AggregateFunction::Sum, &[3])
         };
-        for layout in answer.views.values_mut() {
-            layout.sort_column = Some(column);
+        let keys = [0, u64::MAX]
+            .map(|divisor| SortKey { column, divisor })
+            .repeat(9);
+        for order in [SortOrder::Format1Codes(column), SortOrder::Keys(keys)] {
+            answer
+                .views
+                .values_mut()
+                .for_each(|x| x.order = order.clone());
+            assert!(fixture.verify_answer(&plan, &answer).is_err());
         }
-        assert!(fixture.verify_answer(&plan, &answer).is_err());
     }
 }

@@ -4,4 +4,5 @@ mod answers;
 mod exchange;
 mod fixture;
 mod forgeries;
+mod separators;
 mod verification;

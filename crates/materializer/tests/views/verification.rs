@@ -8,7 +8,7 @@ use std::{
 use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_commit::CompressedPoint;
 use tallyhouse_ledger::{Table, TableId, ViewId, testing::TestChain};
-use tallyhouse_plan::{Aggregate, Cell, Expr, QueryPlan, ViewDefinition};
+use tallyhouse_plan::{Aggregate, Cell, Expr, QueryPlan};
 use tallyhouse_primitives::{Digest, codec};
 use tallyhouse_verifier::{Answer, AnswerError, CompiledQuery, PieceCache, verify_answer};
 use tallyhouse_views::{LayoutError, ViewLayout};
@@ -99,9 +99,9 @@ fn the_number_of_views_in_an_answer_is_limited() {
     assert!(matches!(error, AnswerError::TooManyViews { .. }), "{error}");
 
     let (geometry, schema) = (KEY.geometry(), &fixture.table.definition.schema);
-    let on_measure = ViewDefinition::for_index(String::new(), DWELL);
+    let on_measure = define_index(&[DWELL]);
     let layout = ViewLayout::new(geometry, schema, &on_measure);
-    assert_eq!(layout, Err(LayoutError::NotDimension));
+    assert_eq!(layout, Err(LayoutError::InvalidKey("dwell".into())));
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 mod create_table;
 mod grant;
+mod index;
 mod insert;
 mod options;
 mod parser;
@@ -12,6 +13,7 @@ use tallyhouse_plan::ViewKind;
 use tallyhouse_schema::TableSchema;
 
 pub use grant::{GrantStatement, describe_options};
+pub use index::IndexKey;
 pub use insert::Insert;
 pub use parser::{MAX_STATEMENT_BYTES, parse_statement, split_statements};
 pub(crate) use parser::{normalize_identifier, parse_table_name};
@@ -44,11 +46,11 @@ pub enum Statement {
         query: Query,
         if_not_exists: bool,
     },
-    /// `CREATE INDEX [IF NOT EXISTS] [name] ON table (column)`.
+    /// `CREATE INDEX [IF NOT EXISTS] [name] ON table (key, ...)`.
     CreateIndex {
         index: TableName,
         table: TableName,
-        column: String,
+        keys: Vec<IndexKey>,
         if_not_exists: bool,
     },
     /// `DROP MATERIALIZED VIEW` or `DROP INDEX`. An index is a kind of view.
@@ -61,6 +63,8 @@ pub enum Statement {
     Describe(TableName),
     /// `SHOW GRANTS [ON table]`.
     ShowGrants(Option<TableName>),
+    /// `SHOW VIEWS ON table`, which lists its indexes too.
+    ShowViews(TableName),
 }
 
 /// A parsed `SELECT`, `VALUES` or set operation. It can be executed any number of times.

@@ -189,7 +189,7 @@ fn parse_any_statement(parser: &mut Parser) -> Result<Statement> {
     } else if parser.parse_keywords(&[DROP, MATERIALIZED, VIEW]) {
         parse_drop_view(parser, ViewKind::Materialized)?
     } else if parser.parse_keywords(&[CREATE, INDEX]) {
-        parse_create_index(parser)?
+        super::index::parse_create_index(parser)?
     } else if parser.parse_keywords(&[DROP, INDEX]) {
         parse_drop_view(parser, ViewKind::Index)?
     } else if parser.parse_keywords(&[INSERT, INTO]) {
@@ -212,6 +212,8 @@ fn parse_any_statement(parser: &mut Parser) -> Result<Statement> {
                 .then(|| parse_name(parser))
                 .transpose()?,
         )
+    } else if parser.parse_keywords(&[SHOW, VIEWS, ON]) {
+        Statement::ShowViews(parse_name(parser)?)
     } else if parser.parse_keyword(DESCRIBE) {
         Statement::Describe(parse_name(parser)?)
     } else {
@@ -238,32 +240,6 @@ fn parse_drop_view(parser: &mut Parser, kind: ViewKind) -> Result<Statement> {
         kind,
         view: parse_name(parser)?,
         if_exists,
-    })
-}
-
-fn parse_create_index(parser: &mut Parser) -> Result<Statement> {
-    let if_not_exists = parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]);
-    let has_name = !parser.peek_keyword(Keyword::ON);
-    let index = has_name.then(|| parse_name(parser)).transpose()?;
-    parser.expect_keyword(Keyword::ON)?;
-    let table = parse_name(parser)?;
-    parser.expect_token(&Token::LParen)?;
-    let column = normalize_identifier(&parser.parse_identifier()?);
-    if !parser.consume_token(&Token::RParen) {
-        bail!(
-            Unsupported,
-            "an index has exactly one column, without options"
-        );
-    }
-    let index = index.unwrap_or_else(|| TableName {
-        namespace: table.namespace,
-        name: format!("{}_{column}_idx", table.name),
-    });
-    Ok(Statement::CreateIndex {
-        index,
-        table,
-        column,
-        if_not_exists,
     })
 }
 

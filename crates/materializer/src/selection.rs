@@ -1,0 +1,98 @@
+//! The views that one requester's query may read, and the separators that it may see.
+
+use std::{cmp::Reverse, sync::Arc};
+
+use tallyhouse_ledger::Access;
+use tallyhouse_plan::{Aggregate, DimensionUse, Expr, QueryPlan, RowFacts};
+use tallyhouse_schema::ColumnIndex;
+use tallyhouse_verifier::CompiledQuery;
+use tallyhouse_views::SortKey;
+
+use crate::PreparedView;
+
+/// A view that can answer a query, and may save work.
+#[derive(Clone)]
+pub struct UsableView {
+    pub view: Arc<PreparedView>,
+    /// The number of leading sort keys whose separators the requester may see.
+    pub key_count: usize,
+    /// The columns whose conditions the days of a unit must decide.
+    decided_columns: Vec<ColumnIndex>,
+}
+
+impl UsableView {
+    pub fn serves_unit(&self, facts: &RowFacts) -> bool {
+        (self.decided_columns.iter()).all(|column| facts.outcomes.contains_key(column))
+    }
+
+    pub fn get_keys(&self) -> &[SortKey] {
+        &self.view.layout.get_keys()[..self.key_count]
+    }
+
+    pub fn is_index(&self) -> bool {
+        self.view.layout.get_rollup().is_none()
+    }
+}
+
+/// Returns the usable ones of `views`, those that are likely to read the fewest rows first. `access`
+/// is the requester's, and the caller has checked that its current grant allows `query`.
+pub fn list_usable_views(
+    views: Vec<Arc<PreparedView>>,
+    query: &CompiledQuery,
+    access: Option<&Access>,
+) -> Vec<UsableView> {
+    let is_restricted = |key: &&SortKey| query.filter().restricts_column(key.column);
+    let check_view = |view: Arc<PreparedView>| {
+        let (keys, is_index) = (view.layout.get_keys(), view.layout.get_rollup().is_none());
+        let min_key_count = match is_index {
+            true => keys.iter().position(|key| is_restricted(&key))? + 1,
+            false => 0,
+        };
+        let is_visible = |count: &usize| {
+            *count == 0 || access.is_some_and(|access| covers_keys(access, query, &keys[..*count]))
+        };
+        Some(UsableView {
+            key_count: (min_key_count..=keys.len()).rfind(is_visible)?,
+            decided_columns: query.check_layout(&view.layout)?,
+            view,
+        })
+    };
+    let mut usable = Vec::from_iter(views.into_iter().filter_map(check_view));
+    let indexes = usable.iter().filter(|view| view.is_index());
+    let first_keys = Vec::from_iter(indexes.map(|view| view.get_keys()[0]));
+    // An index that the filter restricts only by one later key reads more than one that begins with it.
+    usable.retain(
+        |view| match *Vec::from_iter(view.get_keys().iter().filter(is_restricted)) {
+            [key] if view.is_index() => *key == view.get_keys()[0] || !first_keys.contains(key),
+            _ => true,
+        },
+    );
+    usable.sort_by_key(|view| {
+        let prefix_length = view.get_keys().iter().take_while(is_restricted).count();
+        (view.is_index(), Reverse(prefix_length))
+    });
+    usable
+}
+
+/// Separators tell roughly how many rows each range of keys has, so a requester may see them only if
+/// its grant lets it count rows by those keys.
+fn covers_keys(access: &Access, query: &CompiledQuery, keys: &[SortKey]) -> bool {
+    let plan = query.circuit().plan();
+    let counts = QueryPlan {
+        filter: Expr::TRUE,
+        group_keys: keys.iter().map(|key| key.to_expression()).collect(),
+        aggregates: vec![Aggregate::COUNT_ROWS],
+        suppression: plan.suppression,
+    };
+    let find_missing_use = |plan| access.find_missing_use(query.table(), plan).ok();
+    // The claim that `query` itself needs may be later than `access`.
+    let is_claimed = |missing: Option<DimensionUse>| {
+        missing.is_none_or(|missing| {
+            find_missing_use(plan).flatten().is_some_and(|own| {
+                own == missing || own.column == missing.column && own.breakdown_row_count.is_none()
+            })
+        })
+    };
+    access.can_select
+        || access.aggregate.is_some() && find_missing_use(&counts).is_some_and(is_claimed)
+}

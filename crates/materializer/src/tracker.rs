@@ -1,0 +1,241 @@
+//! The task that finds the views that this node lacks, and the files that it no longer needs.
+//!
+//! A pass visits the segments that changed, and a bounded number of others in rotation. Only a
+//! change to a table's views, or to the demand for them, makes it visit all of the table's segments.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+    sync::Arc,
+    time::{Duration, Instant},
+};
+
+use parking_lot::Mutex;
+use tallyhouse_ledger::{LaneId, SegmentId, State, StateReader, Table, TableId, Unit};
+use tallyhouse_primitives::Level;
+use tallyhouse_views::is_attestable;
+use tokio::sync::Notify;
+
+use crate::{Demand, Materializer, PreparedView, queue::UnitJob, store::compute_file_id};
+
+const MIN_PASS_INTERVAL: Duration = Duration::from_millis(20);
+/// The rotation visits this many segments in each interval.
+const ROTATION_SEGMENT_COUNT: usize = 512;
+const ROTATION_INTERVAL: Duration = Duration::from_secs(1);
+/// The blocks of bulk lanes wait until no bulk lane of the table has grown for this long, since a
+/// load soon replaces them by segments.
+const BULK_SETTLE_DELAY: Duration = Duration::from_secs(5);
+/// Queries at recent headers may still name a unit or view that the latest state lacks.
+const FILE_RETENTION: Duration = Duration::from_secs(30);
+
+/// The segments of which this node has got rows or views since the last pass.
+#[derive(Default)]
+pub(crate) struct Changes {
+    segments: Mutex<BTreeSet<SegmentId>>,
+    report: Notify,
+}
+
+pub(crate) struct Tracker {
+    service: Arc<Materializer>,
+    tables: BTreeMap<TableId, TrackedTable>,
+    /// The segments that the rotation has yet to visit, and when it began.
+    rotation: Box<dyn Iterator<Item = SegmentId> + Send>,
+    rotation_start: Instant,
+    next_rotation_time: Instant,
+}
+
+/// A table as the last pass saw it.
+#[derive(Default)]
+struct TrackedTable {
+    views: Vec<(Arc<PreparedView>, Demand)>,
+    row_count: Option<u64>,
+    lane_row_counts: BTreeMap<LaneId, u64>,
+    /// The last segments of the bulk lanes that grew recently, and when they are due.
+    unsettled: Option<(BTreeSet<SegmentId>, Instant)>,
+}
+
+impl Changes {
+    pub fn report_segment(&self, segment: SegmentId) {
+        self.segments.lock().insert(segment);
+        self.report.notify_one();
+    }
+}
+
+/// Returns the segments that have any of a lane's `rows`.
+fn list_segments(
+    state: &State,
+    table: TableId,
+    lane: LaneId,
+    rows: Range<u64>,
+) -> impl DoubleEndedIterator<Item = SegmentId> + Clone + use<> {
+    let capacity = state.genesis().geometry().row_capacity(Level::Segment) as u64;
+    let indexes = rows.start / capacity..rows.end.div_ceil(capacity);
+    indexes.map(move |index| SegmentId { table, lane, index })
+}
+
+impl Tracker {
+    pub fn new(service: Arc<Materializer>) -> Self {
+        Self {
+            service,
+            tables: BTreeMap::new(),
+            rotation: Box::new(std::iter::empty()),
+            rotation_start: Instant::now(),
+            next_rotation_time: Instant::now(),
+        }
+    }
+
+    pub async fn follow_state(mut self) {
+        let service = self.service.clone();
+        let mut blocks = service.context.chain.subscribe();
+        loop {
+            tokio::select! {
+                result = blocks.changed() => if result.is_err() { return },
+                () = service.changes.report.notified() => {}
+            }
+            let block = blocks.borrow_and_update().clone();
+            let pass = tokio::task::spawn_blocking(move || {
+                self.run_pass(&block.state);
+                self
+            });
+            let Ok(tracker) = pass.await else { return };
+            self = tracker;
+            tokio::time::sleep(MIN_PASS_INTERVAL).await;
+        }
+    }
+
+    fn run_pass(&mut self, state: &State) {
+        let mut segments = std::mem::take(&mut *self.service.changes.segments.lock());
+        let is_rotation_due = self.next_rotation_time <= Instant::now();
+        let mut earlier_tables = std::mem::take(&mut self.tables);
+        for id in state.list_table_ids() {
+            let mut tracked = earlier_tables.remove(&id).unwrap_or_default();
+            let row_count = state.get_table_head(id).map(|head| head.row_count);
+            if (is_rotation_due || tracked.row_count != row_count)
+                && let Some(table) = state.get_table(id)
+            {
+                let views = self.service.list_views(state, &table);
+                tracked.add_changed_segments(state, &table, views, &mut segments);
+            }
+            self.tables.insert(id, tracked);
+        }
+        let rotation_count = ROTATION_SEGMENT_COUNT * usize::from(is_rotation_due);
+        let rotated = Vec::from_iter(self.rotation.by_ref().take(rotation_count));
+        for segment in segments.iter().chain(&rotated) {
+            self.visit_segment(state, *segment);
+        }
+        if is_rotation_due {
+            self.next_rotation_time = Instant::now() + ROTATION_INTERVAL;
+        }
+        // A node that is catching up has an old state, which lacks units whose files it needs.
+        if rotated.len() < rotation_count && self.service.context.chain.get_fresh().is_ok() {
+            self.restart_rotation(state);
+        }
+    }
+
+    /// The finished rotation has marked every needed file since it began.
+    fn restart_rotation(&mut self, state: &State) {
+        if let Some(time) = self.rotation_start.checked_sub(FILE_RETENTION) {
+            self.service.files.remove_unneeded(time);
+        }
+        let lanes = self.tables.iter().flat_map(|(table, tracked)| {
+            let lanes = tracked.lane_row_counts.iter();
+            lanes.map(|(lane, row_count)| list_segments(state, *table, *lane, 0..*row_count))
+        });
+        self.rotation = Box::new(Vec::from_iter(lanes).into_iter().flatten());
+        self.rotation_start = Instant::now();
+    }
+
+    fn visit_segment(&self, state: &State, segment: SegmentId) {
+        let (service, node) = (&self.service, self.service.context.node);
+        let Some(table) = self.tables.get(&segment.table) else {
+            return;
+        };
+        let is_settled = (table.unsettled.as_ref()).is_none_or(|(x, _)| !x.contains(&segment));
+        let mut units = state.list_segment_units(segment);
+        units.retain(|unit| {
+            (is_settled || unit.id.level == Level::Segment)
+                && is_attestable(unit.id.level)
+                && service.units.get_summary(unit.content).is_some()
+        });
+        if units.is_empty() {
+            return;
+        }
+        // A read replica signs nothing, and a node that may delete the rows only keeps its files.
+        let min_demand = match state.list_assigned_nodes(segment).contains(&node) {
+            true => Some(Demand::None),
+            false => (state.is_read_replica(segment, node)).then_some(Demand::Usable),
+        };
+        for unit in &units {
+            service.visit_unit(segment.table, unit, &table.views, min_demand);
+        }
+    }
+}
+
+impl TrackedTable {
+    /// Adds the segments that may need other views than at the last call.
+    fn add_changed_segments(
+        &mut self,
+        state: &State,
+        table: &Table,
+        views: Vec<Arc<PreparedView>>,
+        segments: &mut BTreeSet<SegmentId>,
+    ) {
+        let views = Vec::from_iter(views.into_iter().map(|x| (x.clone(), x.get_demand())));
+        let describe = |(view, demand): &(Arc<PreparedView>, Demand)| (view.id, *demand);
+        let has_same_views = (views.iter().map(describe)).eq(self.views.iter().map(describe));
+        self.views = views;
+        let row_count = self.row_count.replace(table.head.row_count);
+        let lanes =
+            (!has_same_views || row_count != self.row_count).then(|| state.list_lanes(table.id));
+        for lane in lanes.into_iter().flatten() {
+            let earlier_count = (self.lane_row_counts.insert(lane.id, lane.row_count)).unwrap_or(0);
+            let first_row = if has_same_views { earlier_count } else { 0 };
+            let mut changed = list_segments(state, table.id, lane.id, first_row..lane.row_count);
+            if first_row < lane.row_count {
+                segments.extend(changed.clone());
+            }
+            if matches!(lane.id, LaneId::Bulk(_)) && earlier_count < lane.row_count {
+                let mut last_segments = self.unsettled.take().map(|x| x.0).unwrap_or_default();
+                last_segments.extend(changed.next_back());
+                self.unsettled = Some((last_segments, Instant::now() + BULK_SETTLE_DELAY));
+            }
+        }
+        let settled = self.unsettled.take_if(|(_, time)| *time <= Instant::now());
+        segments.extend(settled.into_iter().flat_map(|(segments, _)| segments));
+    }
+}
+
+impl Materializer {
+    /// Keeps the files of `unit`, and queues the missing ones of at least `min_demand`.
+    fn visit_unit(
+        &self,
+        table: TableId,
+        unit: &Arc<Unit>,
+        views: &[(Arc<PreparedView>, Demand)],
+        min_demand: Option<Demand>,
+    ) {
+        // Each is indexed by whether queries read the view.
+        let (mut missing_counts, mut lacks_attestation) = ([0; 2], [false; 2]);
+        for (view, demand) in views {
+            let index = usize::from(*demand == Demand::Read);
+            if self.files.mark_needed(compute_file_id(unit.content, view)) {
+                view.offer_sample(unit);
+                lacks_attestation[index] |= unit.views.iter().all(|x| x.view != view.id);
+            } else if min_demand.is_some_and(|min_demand| *demand >= min_demand) {
+                missing_counts[index] += 1;
+            }
+        }
+        let Some(min_demand) = min_demand else { return };
+        for (index, demand) in [min_demand, Demand::Read].into_iter().enumerate() {
+            let job = UnitJob::new(table, unit, demand);
+            if missing_counts[index] > 0 {
+                (self.get_queue(job.is_urgent())).insert_job(job, missing_counts[index]);
+            } else if lacks_attestation[index] && min_demand == Demand::None {
+                (self.unattested).insert_batch((table, unit.id, demand == Demand::Read));
+            }
+        }
+        if missing_counts == [0; 2] && min_demand == Demand::None {
+            self.units.mark_views_derived(unit.content);
+        }
+    }
+}

@@ -1,0 +1,120 @@
+//! `CREATE INDEX [IF NOT EXISTS] [name] ON table (key, ...)`.
+
+use std::fmt;
+
+use sqlparser::{ast::Ident, keywords::Keyword, parser::Parser, tokenizer::Token};
+use tallyhouse_plan::Expr;
+use tallyhouse_schema::{MICROSECONDS_PER_DAY, TableSchema};
+
+use super::{Statement, normalize_identifier, parser::parse_name};
+use crate::{
+    SqlState, TableName,
+    error::{Result, bail},
+};
+
+const MAX_NAME_BYTES: usize = 63;
+const TIME_UNITS: [(&str, i64); 2] = [
+    ("day", MICROSECONDS_PER_DAY),
+    ("hour", MICROSECONDS_PER_DAY / 24),
+];
+const EXPECTED_KEY: &str = "a key of an index must be a column, column::date, date_trunc('day', column) or date_trunc('hour', column), without options";
+
+/// A column, or its day or hour.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct IndexKey {
+    column: String,
+    /// The name of the unit, and its microseconds.
+    unit: Option<(&'static str, i64)>,
+}
+
+impl IndexKey {
+    pub fn to_expression(&self, schema: &TableSchema) -> Result<Expr> {
+        let Some(index) = schema.find_column(&self.column) else {
+            bail!(UndefinedColumn, "column {:?} does not exist", self.column);
+        };
+        let ticks_per_day = schema.columns()[usize::from(index)]
+            .data_type
+            .ticks_per_day();
+        Ok(match (self.unit, ticks_per_day) {
+            (None, _) | (_, Some(1)) => Expr::Value(index),
+            (Some((_, ticks)), Some(_)) => {
+                Expr::Value(index).floor_divide(Expr::Constant(ticks.into()))
+            }
+            (Some((unit, _)), None) => bail!(
+                Unsupported,
+                "column {:?} has no {unit}, because it is not a date or timestamp",
+                self.column
+            ),
+        })
+    }
+}
+
+impl fmt::Display for IndexKey {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let column = Ident::with_quote('"', &self.column);
+        match self.unit {
+            Some((unit, _)) => write!(formatter, "date_trunc('{unit}', {column})"),
+            None => column.fmt(formatter),
+        }
+    }
+}
+
+pub(super) fn parse_create_index(parser: &mut Parser) -> Result<Statement> {
+    let if_not_exists = parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]);
+    let has_name = !parser.peek_keyword(Keyword::ON);
+    let index = has_name.then(|| parse_name(parser)).transpose()?;
+    parser.expect_keyword(Keyword::ON)?;
+    let table = parse_name(parser)?;
+    parser.expect_token(&Token::LParen)?;
+    let mut keys = vec![parse_key(parser)?];
+    while parser.consume_token(&Token::Comma) {
+        keys.push(parse_key(parser)?);
+    }
+    expect_key_token(parser, &Token::RParen)?;
+    let index = index.unwrap_or_else(|| {
+        let words = [&table.name]
+            .into_iter()
+            .chain(keys.iter().map(|key| &key.column));
+        let stem = Vec::from_iter(words.map(String::as_str)).join("_");
+        TableName {
+            namespace: table.namespace,
+            name: format!(
+                "{}_idx",
+                &stem[..stem.floor_char_boundary(MAX_NAME_BYTES - 4)]
+            ),
+        }
+    });
+    Ok(Statement::CreateIndex {
+        index,
+        table,
+        keys,
+        if_not_exists,
+    })
+}
+
+fn parse_key(parser: &mut Parser) -> Result<IndexKey> {
+    let is_parenthesized = parser.consume_token(&Token::LParen);
+    let (mut column, mut unit) = (normalize_identifier(&parser.parse_identifier()?), None);
+    if column == "date_trunc" && parser.consume_token(&Token::LParen) {
+        let name = parser.parse_literal_string()?.to_ascii_lowercase();
+        let known = TIME_UNITS.into_iter().find(|(other, _)| *other == name);
+        unit = Some(known.ok_or_else(|| SqlState::Unsupported.with_message(EXPECTED_KEY))?);
+        expect_key_token(parser, &Token::Comma)?;
+        column = normalize_identifier(&parser.parse_identifier()?);
+        expect_key_token(parser, &Token::RParen)?;
+    } else if parser.consume_token(&Token::DoubleColon) {
+        parser.expect_keyword(Keyword::DATE)?;
+        unit = Some(TIME_UNITS[0]);
+    }
+    if is_parenthesized {
+        expect_key_token(parser, &Token::RParen)?;
+    }
+    Ok(IndexKey { column, unit })
+}
+
+fn expect_key_token(parser: &mut Parser, token: &Token) -> Result<()> {
+    match parser.consume_token(token) {
+        true => Ok(()),
+        false => Err(SqlState::Unsupported.with_message(EXPECTED_KEY)),
+    }
+}
