@@ -33,6 +33,10 @@ pub enum CircuitError {
     MalformedResult(&'static str),
     #[error("the piece's secret is invalid: {0}")]
     InvalidSecret(&'static str),
+    #[error(
+        "the source plan lacks the filter, the suppression rule, a key or an aggregate of the plan"
+    )]
+    ForeignSourcePlan,
     #[error("piece {index} belongs to a query with other keys or aggregates")]
     ForeignPiece { index: usize },
 }

@@ -68,6 +68,14 @@ impl<'a> TableSources<'a> {
         self.sources.extend(other.sources);
     }
 
+    /// Keeps the keys with the given indexes, so that the groups become coarser.
+    pub fn select_keys(&mut self, indexes: &[usize]) {
+        self.shape.key_bounds = indexes.iter().map(|x| self.shape.key_bounds[*x]).collect();
+        for SourceRows { rows, .. } in &mut self.sources {
+            rows.keys = indexes.iter().map(|index| rows.keys[*index]).collect();
+        }
+    }
+
     pub fn list_rows(&self) -> Vec<Rows<'a>> {
         self.sources.iter().map(|x| x.rows.clone()).collect()
     }

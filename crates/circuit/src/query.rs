@@ -30,6 +30,8 @@ pub struct QueryCircuit {
     pub(crate) contributors: Option<usize>,
     /// Whether the prover names no classes, which would tell a buyer about withheld rows.
     pub(crate) has_fixed_classes: bool,
+    /// Set if the partial results are those of a finer plan: the index there of each group key.
+    pub(crate) key_indexes: Option<Vec<usize>>,
 }
 
 /// The tables that every piece of a query outputs: one of sums and extremes, then the histograms.
@@ -148,7 +150,26 @@ impl QueryCircuit {
             sums,
             aggregates,
             contributors,
+            key_indexes: None,
             has_fixed_classes: is_allowed_by_default(plan, schema),
+        })
+    }
+
+    /// Returns a circuit with the pieces and merges of this one, whose final step proves `coarser`.
+    /// The levels of a `ROLLUP` share their pieces in this way.
+    pub fn coarsen_result(self, coarser: &QueryPlan) -> Result<Self, CircuitError> {
+        let source = &self.plan;
+        if self.key_indexes.is_some() || !source.refines_plan(coarser) {
+            return Err(CircuitError::ForeignSourcePlan);
+        }
+        let keys = (coarser.group_keys.iter()).map(|key| find_index(&source.group_keys, key));
+        let aggregates = (coarser.aggregates.iter()).map(|x| find_index(&source.aggregates, x));
+        Ok(Self {
+            key_indexes: Some(keys.collect()),
+            aggregates: aggregates.map(|index| self.aggregates[index]).collect(),
+            plan_digest: Digest::hash_value("tallyhouse/circuit/plans/v2", &(source, coarser)),
+            plan: coarser.clone(),
+            ..self
         })
     }
 
@@ -163,6 +184,12 @@ impl QueryCircuit {
     /// Returns whether the shape of every proof must depend on public data only.
     pub fn has_fixed_classes(&self) -> bool {
         self.has_fixed_classes
+    }
+
+    /// Returns whether a prover may divide the final step into key ranges. Their cuts depend on the
+    /// hidden groups, and need tables that are sorted by the result's keys.
+    pub fn allows_key_ranges(&self) -> bool {
+        !self.has_fixed_classes && self.key_indexes.is_none() && !self.plan.group_keys.is_empty()
     }
 
     /// Returns, in increasing order, every vector that a piece of this query may read.
@@ -186,6 +213,16 @@ impl Partials {
     /// Returns the indexes of the group keys.
     pub fn list_group_keys(&self) -> Vec<usize> {
         (0..self.group_key_count).collect()
+    }
+
+    /// Returns the indexes of the keys and of the sums of the totals, and then of each histogram.
+    pub fn list_table_columns(&self) -> Vec<(Vec<usize>, Vec<usize>)> {
+        let histograms = self.histograms.iter().map(|sample| {
+            let keys = [&self.list_group_keys()[..], &[sample.argument]].concat();
+            (keys, vec![sample.count])
+        });
+        let totals = (self.list_group_keys(), (0..self.sum_count).collect());
+        std::iter::once(totals).chain(histograms).collect()
     }
 }
 

@@ -3,6 +3,8 @@
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::I256;
 
+use crate::QueryPlan;
+
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueryResult {
     /// The shown groups, in strictly increasing order of their keys.
@@ -26,4 +28,13 @@ pub enum Cell {
     /// The value fails [`crate::Suppression::shows_value`].
     Withheld,
     Value(#[serde(with = "tallyhouse_primitives::codec::wide_integer")] I256),
+}
+
+impl QueryPlan {
+    /// Returns whether the result of `coarser` follows from this plan's partial results.
+    pub fn refines_plan(&self, coarser: &Self) -> bool {
+        (&self.filter, self.suppression) == (&coarser.filter, coarser.suppression)
+            && (coarser.group_keys.iter()).all(|key| self.group_keys.contains(key))
+            && (coarser.aggregates.iter()).all(|aggregate| self.aggregates.contains(aggregate))
+    }
 }

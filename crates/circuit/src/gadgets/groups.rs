@@ -91,6 +91,12 @@ impl GroupShape {
         Packing::new(self.key_bounds.iter().copied())
     }
 
+    /// Returns `max_group_count`, or the size of the packed key's domain if that is less.
+    pub fn count_possible_groups(&self) -> usize {
+        let domain_size = 1usize.checked_shl(self.pack_keys().count_bits());
+        self.max_group_count.min(domain_size.unwrap_or(usize::MAX))
+    }
+
     /// Returns the length of each committed column in `layout`.
     pub fn count_rows(&self, layout: GroupLayout) -> usize {
         match layout {

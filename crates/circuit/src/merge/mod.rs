@@ -16,7 +16,7 @@ pub use splitting::{KeyRanges, exceeds_row_count};
 pub use statement::{MergeSecret, MergeStatement};
 use tallyhouse_commit::{BatchVerifier, Commitment, ProverKey};
 use tallyhouse_plan::{QueryResult, Suppression};
-use tallyhouse_primitives::IntVector;
+use tallyhouse_primitives::{IntVector, Level};
 
 use self::{inputs::PageReader, reveal::build_final};
 use crate::{
@@ -24,6 +24,7 @@ use crate::{
     VerifiedPiece,
     builder::{Builder, CircuitProof, Role},
     cost::estimate_cost,
+    gadgets::GroupShape,
     partial::{OutputTable, commit_outputs},
 };
 
@@ -174,6 +175,23 @@ impl FinalStatement<'_> {
         estimate_cost(query.geometry, |builder| {
             build_final(builder, statement, Some(&QueryResult::default())).map(drop)
         })
+    }
+
+    /// Returns a bound on the rows of the result. [`Self::estimate_cost`] must have succeeded.
+    pub fn count_max_rows(self) -> usize {
+        let (geometry, mut shapes) = (self.query.geometry, Vec::new());
+        shapes.extend(
+            self.scan
+                .and_then(|x| x.list_output_shapes().into_iter().next()),
+        );
+        for slice in self.merged.list_slices(geometry) {
+            let row_count = slice.pages.len() * geometry.row_capacity(Level::Page);
+            shapes.extend((slice.partial == 0).then(|| GroupShape {
+                max_group_count: slice.table.shape.max_group_count.min(row_count),
+                ..slice.table.shape.clone()
+            }));
+        }
+        GroupShape::merge(shapes.iter()).count_possible_groups()
     }
 
     fn bind_context(self) -> Vec<u8> {

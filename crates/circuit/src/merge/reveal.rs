@@ -52,6 +52,14 @@ pub(crate) fn build_final<'a>(
             None => inputs.push(tables),
         }
     }
+    let mut partials = query.partials.clone();
+    if let Some(indexes) = &query.key_indexes {
+        for input in &mut inputs {
+            let arguments = partials.group_key_count..input.shape.key_bounds.len();
+            input.select_keys(&Vec::from_iter(indexes.iter().copied().chain(arguments)));
+        }
+        partials.group_key_count = indexes.len();
+    }
     let Some((totals, histograms)) = inputs.split_first() else {
         return match claim.is_none_or(|result| *result == QueryResult::default()) {
             true => Ok(QueryResult::default()),
@@ -82,9 +90,9 @@ pub(crate) fn build_final<'a>(
             (groups, Some(is_listed))
         }
     };
-    let mut aggregator = Aggregator::new(&query.partials, &groups, totals, histograms);
+    let mut aggregator = Aggregator::new(&partials, &groups, totals, histograms);
     if merged.range.is_some() {
-        aggregator.match_histogram_totals(&query.partials);
+        aggregator.match_histogram_totals(&partials);
     }
     let (table, sums) = (groups.rows.table, &groups.rows.sums);
     let is_shown = match (is_listed, plan.suppression) {

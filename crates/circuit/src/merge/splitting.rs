@@ -155,7 +155,7 @@ pub(crate) fn choose_cuts(
 
 /// Returns whether the result of `query` certainly has more than `max_row_count` rows. `secrets`
 /// must have passed [`check_secret`](crate::check_secret). It knows of no excess under a minimum of
-/// contributors, and is exact otherwise.
+/// contributors or for a coarsened result, and is exact otherwise.
 pub fn exceeds_row_count(
     query: &QueryCircuit,
     pieces: &[Arc<VerifiedPiece>],
@@ -167,7 +167,10 @@ pub fn exceeds_row_count(
         tables.extend(secret.list_tables(piece)?.into_iter().next());
     }
     let input_row_count: usize = tables.iter().map(|x| x.get_counts().len()).sum();
-    if input_row_count <= max_row_count || query.contributors.is_some() {
+    if input_row_count <= max_row_count
+        || query.contributors.is_some()
+        || query.key_indexes.is_some()
+    {
         return Ok(false);
     }
     let min_size = (query.plan.suppression).map_or(1, |rule| rule.min_group_size.max(1));

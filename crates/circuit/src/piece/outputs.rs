@@ -1,12 +1,16 @@
 //! The circuit of a piece: scans, an optional compaction, and the output tables.
 
+use tallyhouse_commit::CompressedPoint;
+use tallyhouse_primitives::Level;
+
 use super::{
     PieceStatement,
     coarsening::{CoarseCells, can_coarsen, coarsen_rows},
     scan::ScanRows,
 };
 use crate::{
-    builder::Builder,
+    VerifiedPiece,
+    builder::{Builder, Role},
     gadgets::{GroupShape, Grouping, Rows},
     partial::{OutputTable, SourceRows, TableSources, commit_outputs},
     query::Partials,
@@ -53,20 +57,24 @@ pub(crate) fn read_scans<'a>(
     }
     let (sources, coarse_cells) = reduce_rows(builder, &scan_rows, &shape, partials);
 
-    let select_table = |keys: &[usize], sums: &[usize]| {
-        let scan_shapes = Vec::from_iter(scans.iter().map(|x| x.select_shape(keys, sums)));
+    let select_table = |((keys, sums), shape): ((Vec<usize>, Vec<usize>), GroupShape)| {
         let select_source = |source: &Rows<'a>| SourceRows {
-            rows: source.select_columns(keys, sums),
+            rows: source.select_columns(&keys, &sums),
             extremes: Vec::new(),
         };
         TableSources {
-            shape: GroupShape::merge(scan_shapes.iter()),
+            shape,
             extreme_bounds: Vec::new(),
             sources: sources.iter().map(select_source).collect(),
         }
     };
-    let group_keys = partials.list_group_keys();
-    let mut totals = select_table(&group_keys, &Vec::from_iter(0..partials.sum_count));
+    let columns = partials.list_table_columns().into_iter();
+    let mut tables = Vec::from_iter(
+        columns
+            .zip(statement.list_output_shapes())
+            .map(select_table),
+    );
+    let totals = &mut tables[0];
     for (index, (_, sample)) in partials.extremes.iter().enumerate() {
         (totals.extreme_bounds).push(shape.key_bounds[sample.argument]);
         for (selected, source) in totals.sources.iter_mut().zip(&sources) {
@@ -76,11 +84,55 @@ pub(crate) fn read_scans<'a>(
             });
         }
     }
-    let histograms = partials.histograms.iter().map(|sample| {
-        let keys = [&group_keys[..], &[sample.argument]].concat();
-        select_table(&keys, &[sample.count])
-    });
-    std::iter::once(totals).chain(histograms).collect()
+    tables
+}
+
+impl PieceStatement {
+    /// Returns the shape of each output table.
+    pub(crate) fn list_output_shapes(&self) -> Vec<GroupShape> {
+        let merge_scans = |(keys, sums): (Vec<usize>, Vec<usize>)| {
+            let shapes = Vec::from_iter(self.scans.iter().map(|x| x.select_shape(&keys, &sums)));
+            (!shapes.is_empty()).then(|| GroupShape::merge(shapes.iter()))
+        };
+        let columns = self.partials.list_table_columns().into_iter();
+        columns.filter_map(merge_scans).collect()
+    }
+
+    /// Returns placeholders for the outputs, by which the cost of later steps is estimated before
+    /// any proof. They have a typical number of groups, or under fixed classes the public bound for
+    /// `row_count` rows.
+    pub fn estimate_outputs(&self, row_count: usize) -> VerifiedPiece {
+        let role = Role::Estimator {
+            is_worst_case: false,
+        };
+        let builder = Builder::new(self.geometry, role);
+        builder.set_fixed_classes(self.has_fixed_classes);
+        let to_table = |mut shape: GroupShape| {
+            shape.max_group_count = shape.max_group_count.min(row_count);
+            let layout = Grouping::new(&builder, &[], &shape).choose_layout();
+            shape.max_group_count = shape.max_group_count.min(shape.count_rows(layout));
+            OutputTable {
+                shape,
+                layout,
+                extreme_bounds: Vec::new(),
+                has_fixed_layout: self.has_fixed_classes,
+            }
+        };
+        let mut tables = Vec::from_iter(self.list_output_shapes().into_iter().map(to_table));
+        if let (Some(totals), Some(scan)) = (tables.first_mut(), self.scans.first()) {
+            let (shape, extremes) = (scan.compute_shape(), self.partials.extremes.iter());
+            totals.extreme_bounds = extremes.map(|x| shape.key_bounds[x.1.argument]).collect();
+        }
+        let commitments = tables.iter().flat_map(|table| {
+            let page_count = (table.count_rows()).div_ceil(self.geometry.row_capacity(Level::Page));
+            vec![vec![CompressedPoint([0; 48]); page_count]; table.count_columns()]
+        });
+        VerifiedPiece {
+            partials: self.partials.clone(),
+            commitments: commitments.collect(),
+            tables,
+        }
+    }
 }
 
 /// Returns the rows from which the outputs are derived, and the cells if they are coarse.

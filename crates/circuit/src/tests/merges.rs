@@ -36,6 +36,30 @@ fn every_tree_over_random_plans_gives_the_reference_result() {
 }
 
 #[test]
+fn the_pieces_of_a_finer_plan_give_the_reference_result() {
+    (0..count_seeds()).into_par_iter().for_each(|seed| {
+        let mut generator = Generator::new(4_000_000 + seed);
+        let source = generator.generate_plan();
+        let (table, mut plan) = (&generator.table, source.clone());
+        plan.group_keys.reverse();
+        plan.group_keys.truncate(seed as usize % 3);
+        plan.aggregates.reverse();
+        plan.aggregates.truncate(1 + seed as usize % 4);
+        let query = table.compile_query(&source).unwrap();
+        let mut pieces = table.check_pieces(&query, 1, None).unwrap();
+        pieces.pop();
+        let units = pieces.len()..table.units.len();
+        let coarsened = query.clone().coarsen_result(&plan).unwrap();
+        let result = table.check_fused_final(&coarsened, &pieces, units, Cheat::default());
+        let is_expected = result == Ok(table.execute_reference(&plan));
+        assert!(is_expected, "seed {seed}: {:?}\n{source:?}", result.err());
+        plan.filter = !plan.filter;
+        let error = query.coarsen_result(&plan).unwrap_err();
+        assert_eq!(error, CircuitError::ForeignSourcePlan);
+    });
+}
+
+#[test]
 fn a_merge_cannot_drop_or_double_a_child() {
     // The children have the counts 4, 2, 1 and 2, 2.
     for (key, offset) in [(PORT_ID, 0), (PORT, 1)] {
