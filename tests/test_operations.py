@@ -14,7 +14,15 @@ from pathlib import Path
 
 import pytest
 
-from network import EXECUTABLE, REPOSITORY, TIMEOUT_SECONDS, Network, run_network, wait_until
+from network import (
+    EXECUTABLE,
+    REPOSITORY,
+    TIMEOUT_SECONDS,
+    Network,
+    run_command,
+    run_network,
+    wait_until,
+)
 
 UNIT_PATH = REPOSITORY / "packaging/tallyhouse@.service"
 INSTALLED_EXECUTABLE = "/usr/local/bin/tallyhouse"
@@ -88,6 +96,32 @@ def test_unit_command_replaces_a_node_and_stops_gracefully(
     assert process.returncode == 0
     events = [json.loads(line) for line in log_path.read_text().splitlines()]
     assert any("caught up" in event["fields"]["message"] for event in events)
+
+
+def test_documented_node_configuration_is_complete(tmp_path: Path) -> None:
+    manual = (REPOSITORY / "docs/operations.md").read_text()
+    [sample] = [x for x in re.findall(r"```toml\n(.*?)```", manual, re.S) if "prover_key" in x]
+    (tmp_path / "node.toml").write_text(sample)
+    result = run_command("node", "--config", tmp_path / "node.toml", expected_code=2)
+    # The configuration is accepted, and the key is the first file that the node reads.
+    assert f"cannot read {tmp_path / 'node0.key'}" in result.stderr
+
+
+def test_rows_identify_the_node_of_a_directory_without_an_owner_file(tmp_path: Path) -> None:
+    with run_network(tmp_path / "network", "--small-geometry") as network:
+        network.owner.run_sql("CREATE TABLE a (id INT)")
+        # 32 segments are four runs, which reach every node.
+        rows = "".join(f"{index}\n" for index in range(32 * 1024))
+        (tmp_path / "rows.csv").write_text(f"id\n{rows}")
+        network.owner.run_command("load", "a", tmp_path / "rows.csv")
+        assert network.owner.query_rows("SELECT count(*) FROM a") == [[32 * 1024]]
+    nodes = network.directory / "nodes"
+    for path in nodes.glob("*/data/owner.v1"):
+        path.unlink()
+    arguments = ["--config", nodes / "0.1/node.toml", "--data-dir", nodes / "0.0/data"]
+    assert "belongs to node" in run_command("node", *arguments, expected_code=2).stderr
+    with run_network(network.directory):
+        assert network.owner.query_rows("SELECT count(*) FROM a") == [[32 * 1024]]
 
 
 def test_status_names_a_node_that_withholds_its_data(network: Network) -> None:

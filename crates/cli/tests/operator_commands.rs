@@ -1,9 +1,10 @@
 //! The commands with which operators set up and run a network.
 
 use std::{
+    collections::BTreeMap,
     fs,
     net::TcpListener,
-    path::Path,
+    path::{Path, PathBuf},
     process::{Command, Output},
     time::Duration,
 };
@@ -131,6 +132,51 @@ fn localnet_restarts_only_the_nodes_that_are_down() {
         2,
         "is inside data_dir",
     );
+}
+
+/// Returns the content of every file below `path`.
+fn read_files(path: PathBuf) -> BTreeMap<PathBuf, Vec<u8>> {
+    match fs::read_dir(&path) {
+        Ok(entries) => entries
+            .flat_map(|entry| read_files(entry.unwrap().path()))
+            .collect(),
+        Err(_) => [(path.clone(), fs::read(path).unwrap())].into(),
+    }
+}
+
+#[test]
+fn node_refuses_the_data_directory_of_another_network_or_node() {
+    let shell = Shell(TempDir::new().unwrap());
+    let up = "localnet up --dir net --small-geometry --nodes-per-cluster 1 --threads-per-node 1";
+    shell.expect_success(up);
+    shell.expect_success("localnet down --dir net");
+    let genesis = read_genesis_file(&shell.0.path().join("net/genesis.json")).unwrap();
+    let mut config = genesis.config().clone();
+    config.parameters.max_clock_skew_ms += 1;
+    fs::write(
+        shell.0.path().join("other.json"),
+        serde_json::to_vec(&config).unwrap(),
+    )
+    .unwrap();
+
+    let data_directory = shell.0.path().join("net/nodes/0.0/data");
+    let expect_refusal = |arguments: &str, message: &str| {
+        let expected = read_files(data_directory.clone());
+        let command = format!("node --config net/nodes/0.0/node.toml {arguments}");
+        shell.expect_failure(&command, 2, message);
+        assert!(read_files(data_directory.clone()) == expected);
+    };
+    expect_refusal("--genesis other.json", "belongs to another network");
+    expect_refusal("--key net/nodes/1.0/node.key", "belongs to node 0.0");
+    fs::write(data_directory.join("owner.v1"), "damaged").unwrap();
+    expect_refusal("--genesis other.json", "belongs to another network");
+    // Format 1 has no such file.
+    fs::remove_file(data_directory.join("owner.v1")).unwrap();
+    expect_refusal("--genesis other.json", "belongs to another network");
+
+    shell.expect_success(up);
+    shell.expect_success("localnet down --dir net");
+    expect_refusal("--key net/nodes/1.0/node.key", "belongs to node 0.0");
 }
 
 #[test]

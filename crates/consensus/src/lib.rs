@@ -29,6 +29,7 @@ use tallyhouse_rpc::{
 use tokio::task::JoinSet;
 
 use crate::{follower::Fetcher, replica::Replica, store::Store, submitter::Submitter};
+pub use store::{check_stored_network, read_stored_state};
 pub use validator::elect_leader;
 
 /// A voting validator reports that the chain has stopped when its tip is older than this.

@@ -150,16 +150,8 @@ impl Replica {
 
     /// Verifies and publishes a result of [`encode_snapshot`].
     pub fn import_snapshot(&self, bytes: &[u8]) -> anyhow::Result<()> {
-        let max_heap_bytes = SNAPSHOT_EXPANSION_FACTOR * bytes.len();
-        let ((certified, records, snapshot), _): ((CertifiedHeader, Vec<Record>, Snapshot), _) =
-            codec::decode_with_limit(bytes, max_heap_bytes.max(MIN_SNAPSHOT_HEAP_BYTES))?;
-        let header = certified.verify(&self.genesis)?;
-        ensure!(
-            header == snapshot.header()
-                && header.records_digest == Block::compute_records_digest(&records),
-            "the snapshot does not belong to its certified header at height {}",
-            header.height
-        );
+        let (certified, records, snapshot) = decode_snapshot(bytes)?;
+        certified.verify(&self.genesis)?;
         let state = State::from_snapshot(self.genesis.clone(), snapshot);
         let state = Arc::new(state.context("invalid snapshot")?);
         self.publish_block(Finalized {
@@ -173,6 +165,24 @@ impl Replica {
 
 pub(crate) fn encode_snapshot(block: &Finalized) -> Vec<u8> {
     codec::encode(&(&block.certified, &block.records, block.state.to_snapshot()))
+}
+
+/// Decodes a result of [`encode_snapshot`], and checks that its parts belong to one header. The
+/// certificate and the state root are not verified.
+pub(crate) fn decode_snapshot(
+    bytes: &[u8],
+) -> anyhow::Result<(CertifiedHeader, Vec<Record>, Snapshot)> {
+    let max_heap_bytes = SNAPSHOT_EXPANSION_FACTOR * bytes.len();
+    let ((certified, records, snapshot), _): ((CertifiedHeader, Vec<Record>, Snapshot), _) =
+        codec::decode_with_limit(bytes, max_heap_bytes.max(MIN_SNAPSHOT_HEAP_BYTES))?;
+    let header = &certified.header;
+    ensure!(
+        header == snapshot.header()
+            && header.records_digest == Block::compute_records_digest(&records),
+        "the snapshot does not belong to its certified header at height {}",
+        header.height
+    );
+    Ok((certified, records, snapshot))
 }
 
 pub(crate) fn copy_block(block: &Finalized) -> Block {

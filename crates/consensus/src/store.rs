@@ -4,7 +4,7 @@
 //! log is never appended to after a restart or a failed write, so a torn frame can only end it.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, Write},
     path::{Path, PathBuf},
@@ -12,14 +12,15 @@ use std::{
     time::Duration,
 };
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tallyhouse_ledger::{Block, CertifiedHeader};
+use tallyhouse_ledger::{Block, CertificateError, CertifiedHeader, Genesis, Record, State};
 use tallyhouse_primitives::{Digest, codec};
-use tallyhouse_rpc::{Finalized, sync_parent_directory};
+use tallyhouse_rpc::{Clock, Finalized, RecordSink, RpcError, sync_parent_directory};
 
 use crate::{
-    replica::{Replica, copy_block, encode_snapshot},
+    replica::{Replica, copy_block, decode_snapshot, encode_snapshot},
     run_blocking,
 };
 
@@ -72,11 +73,9 @@ impl Store {
             snapshot_height: replica.get_header().height,
             ..Logs::default()
         };
-        for file in fs::read_dir(directory)? {
-            if let Some(number) = parse_log_number(&file?.path()) {
-                logs.max_heights.insert(number, 0);
-                logs.next_number = logs.next_number.max(number + 1);
-            }
+        for number in list_log_numbers(directory)? {
+            logs.max_heights.insert(number, 0);
+            logs.next_number = number + 1;
         }
         let mut candidates = Vec::new();
         for (number, max_height) in &mut logs.max_heights {
@@ -185,6 +184,44 @@ impl Entry {
     }
 }
 
+/// Checks, without writing, that the network of `genesis` signed the chain in `directory`. A
+/// directory without an intact certificate passes.
+pub fn check_stored_network(
+    directory: &Path,
+    genesis: &Genesis,
+) -> io::Result<Result<(), CertificateError>> {
+    // Logs come first, because only their checksums distinguish a foreign signature from damage.
+    for number in list_log_numbers(directory)? {
+        let bytes = fs::read(build_log_path(directory, number))?;
+        let mut remaining = bytes.as_slice();
+        while let Some(entry) = read_frame(&mut remaining) {
+            if let Entry::Finalized(_, certified) = entry {
+                return Ok(certified.verify(genesis).map(drop));
+            }
+        }
+    }
+    let snapshot_path = directory.join(SNAPSHOT_FILE);
+    if snapshot_path.try_exists()?
+        && let Ok((certified, ..)) = decode_snapshot(&fs::read(snapshot_path)?)
+    {
+        return Ok(certified.verify(genesis).map(drop));
+    }
+    Ok(Ok(()))
+}
+
+/// Returns the latest intact state in the existing `directory`, without writing.
+pub fn read_stored_state(directory: &Path, genesis: Arc<Genesis>) -> io::Result<Arc<State>> {
+    struct NullSink;
+    impl RecordSink for NullSink {
+        fn submit_record(&self, _: Record) -> BoxFuture<'_, Result<(), RpcError>> {
+            Box::pin(async { Ok(()) })
+        }
+    }
+    let replica = Replica::new(genesis, Clock::default(), Arc::new(NullSink));
+    Store::open(directory, &replica)?;
+    Ok(replica.get_tip())
+}
+
 /// Writes each block above `stored_height` as it is finalized. No fsync is needed: a quorum has
 /// persisted it as a candidate.
 pub(crate) async fn store_blocks(store: Arc<Store>, replica: Arc<Replica>, mut stored_height: u64) {
@@ -222,6 +259,11 @@ fn replay_block(replica: &Replica, block: Block, certified: CertifiedHeader) {
 
 fn build_log_path(directory: &Path, number: u64) -> PathBuf {
     directory.join(format!("{number:010}.{LOG_EXTENSION}"))
+}
+
+fn list_log_numbers(directory: &Path) -> io::Result<BTreeSet<u64>> {
+    let numbers = fs::read_dir(directory)?.map(|file| Ok(parse_log_number(&file?.path())));
+    numbers.filter_map(Result::transpose).collect()
 }
 
 fn parse_log_number(path: &Path) -> Option<u64> {

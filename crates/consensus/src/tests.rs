@@ -18,7 +18,7 @@ use tallyhouse_rpc::{
 use crate::{
     follower::Fetcher,
     replica::{Replica, encode_snapshot},
-    store::Store,
+    store::{Store, check_stored_network},
     submitter::Submitter,
     sync_server::register_sync_handlers,
 };
@@ -184,6 +184,34 @@ fn snapshot_prunes_logs_and_keeps_candidates() {
 }
 
 #[test]
+fn a_log_or_a_snapshot_identifies_its_network() {
+    let (mut chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
+    let networks = [
+        chain.genesis.clone(),
+        TestChain::new(5, 1).genesis,
+        TestChain::new(4, 2).genesis,
+    ];
+    let check_networks = || {
+        let networks = networks.each_ref();
+        networks.map(|genesis| {
+            check_stored_network(directory.path(), genesis)
+                .unwrap()
+                .is_ok()
+        })
+    };
+    let replica = create_replica(&chain);
+    let (store, _) = Store::open(directory.path(), &replica).unwrap();
+    assert_eq!(check_networks(), [true; 3]);
+    extend_replica(&mut chain, &replica, 2);
+    let blocks = replica.get_chain().unwrap().list_after(0);
+    store.write_blocks(0, &blocks).unwrap();
+    assert_eq!(check_networks(), [true, false, false]);
+    store.write_snapshot(&blocks[1]).unwrap();
+    assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 1);
+    assert_eq!(check_networks(), [true, false, false]);
+}
+
+#[test]
 fn damaged_files_load_a_prefix_of_the_chain() {
     let (mut chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
     let replica = create_replica(&chain);
@@ -213,6 +241,8 @@ fn damaged_files_load_a_prefix_of_the_chain() {
             false => damaged[index] ^= rng.random_range(1..=u8::MAX),
         }
         fs::write(path, damaged).unwrap();
+        let result = check_stored_network(directory.path(), &chain.genesis);
+        assert_eq!(result.unwrap(), Ok(()), "seed {seed}");
         let (reopened, _) = reopen_store(&chain, directory.path());
         if let Some(index) = reopened.get_header().height.checked_sub(1) {
             let expected = blocks[index as usize].state.to_snapshot();

@@ -1,6 +1,7 @@
 //! The node process: configuration and service start-up.
 
 mod config;
+mod data_directory;
 #[cfg(feature = "byzantine")]
 mod faults;
 mod metrics;

@@ -1,13 +1,8 @@
 //! Starts a node and runs it until a signal or a fatal error.
 
-use std::{
-    fs::{self, File},
-    net::SocketAddr,
-    sync::Arc,
-    time::Duration,
-};
+use std::{net::SocketAddr, sync::Arc, time::Duration};
 
-use anyhow::{Context, ensure};
+use anyhow::Context;
 use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use rustix::process::{Resource, getrlimit, setrlimit};
@@ -18,7 +13,7 @@ use tallyhouse_primitives::{NodeId, SigningKey};
 use tallyhouse_rpc::{
     Clock, MisbehaviorSwitch, Pool, Router, ServiceContext,
     credentials::{decode_verifier_key, read_genesis_file, read_key_file},
-    serve_router, sync_parent_directory,
+    serve_router,
 };
 use tallyhouse_runtime::{build_io_runtime, configure_thread_pool, register_metrics};
 use tokio::{
@@ -27,7 +22,13 @@ use tokio::{
     task::JoinSet,
 };
 
-use crate::{NodeConfig, derive_validator_key, metrics::serve_metrics, services::start_services};
+use crate::{
+    NodeConfig,
+    data_directory::{CHAIN_DIRECTORY, bind_data_directory, lock_data_directory},
+    derive_validator_key,
+    metrics::serve_metrics,
+    services::start_services,
+};
 
 /// Added to the nice value of the proving threads, so that they cannot starve consensus and I/O.
 const COMPUTE_NICENESS: i32 = 10;
@@ -55,24 +56,6 @@ pub fn run_node(config: NodeConfig, options: TestOptions) -> anyhow::Result<()> 
     let result = runtime.block_on(supervise_tasks(config, options));
     runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
     result
-}
-
-fn lock_data_directory(config: &NodeConfig) -> anyhow::Result<File> {
-    let directory = config.data_dir.display();
-    fs::create_dir_all(&config.data_dir)
-        .and_then(|()| sync_parent_directory(&config.data_dir))
-        .with_context(|| format!("cannot create {directory}"))?;
-    let key_path = config.key.canonicalize();
-    let key_path = key_path.with_context(|| format!("cannot read {}", config.key.display()))?;
-    ensure!(
-        !key_path.starts_with(config.data_dir.canonicalize()?),
-        "key {} is inside data_dir {directory}, which is replaceable and the key is not",
-        config.key.display()
-    );
-    let lock = File::open(&config.data_dir)?;
-    lock.try_lock()
-        .with_context(|| format!("another node uses data_dir {directory}"))?;
-    Ok(lock)
 }
 
 async fn supervise_tasks(config: NodeConfig, options: TestOptions) -> anyhow::Result<()> {
@@ -137,6 +120,7 @@ async fn start_tasks(
     let node = node.with_context(|| format!("the genesis file has no node {}", key.identity()))?;
     let prover_key = ProverKey::load(&config.prover_key, &decode_verifier_key(&genesis)?);
     let prover_key = prover_key.with_context(|| config.prover_key.display().to_string())?;
+    bind_data_directory(&config.data_dir, &genesis, node)?;
     let listener = bind_listener(config.listen).await?;
     tracing::info!(%node, listen = %config.listen, network = %genesis.network_id(), "starting");
 
@@ -146,7 +130,7 @@ async fn start_tasks(
         node,
         key: key.clone(),
         validator: build_validator_config(&config, &genesis, node, &key)?,
-        directory: config.data_dir.join("chain"),
+        directory: config.data_dir.join(CHAIN_DIRECTORY),
         pool: pool.clone(),
         clock,
         misbehavior: misbehavior.clone(),
