@@ -97,7 +97,7 @@ def test_stored_network_keeps_its_rows_grants_and_views(directory: Path) -> None
         # The stored session recognizes the file, so that this adds no row.
         owner.run_command("load", "shipments", directory / "rows.csv")
         assert owner.run_sql(SELECT_ROWS, "--format", "csv").stdout == format_rows(range(ROW_COUNT))
-        assert "daily" in owner.run_sql(f"EXPLAIN {SUM_BY_PORT}").stdout
+        wait_until(lambda: "daily" in owner.run_sql(f"EXPLAIN {SUM_BY_PORT}").stdout)
 
         new_rows = format_rows(range(ROW_COUNT, ROW_COUNT + 300))
         writer.run_command("load", "shipments", "-", stdin=new_rows)

@@ -136,6 +136,8 @@ mod tests {
     fn build_head(version: u64, row_count: u64) -> [TableHead; 1] {
         [TableHead {
             table: TableId(3),
+            format_version: None,
+            column_days: Default::default(),
             version,
             previous: Digest::default(),
             row_count,

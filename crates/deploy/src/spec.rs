@@ -17,6 +17,8 @@ use tallyhouse_node::derive_validator_key;
 use tallyhouse_primitives::{Identity, SigningKey, codec};
 use tallyhouse_rpc::{Clock, credentials::write_key_file};
 
+const KEY_FILE_VERSION: u16 = 1;
+
 /// The content of a `.pub` file.
 #[derive(Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -66,7 +68,7 @@ pub fn generate_key_files(path: &Path) -> anyhow::Result<Identity> {
     write_key_file(path, &key)?;
     let validator = derive_validator_key(&key).compute_public_key();
     let public = PublicKeyFile {
-        version: FORMAT_VERSION,
+        version: KEY_FILE_VERSION,
         identity: key.identity().0,
         validator_key: validator.key,
         proof_of_possession: validator.proof_of_possession,
@@ -100,8 +102,8 @@ impl ClusterSpec {
             let public: PublicKeyFile = read_toml(&directory.join(&node.public_key))?;
             let version = public.version;
             ensure!(
-                version == FORMAT_VERSION,
-                "key version is {version}, expected {FORMAT_VERSION}"
+                version == KEY_FILE_VERSION,
+                "key version is {version}, expected {KEY_FILE_VERSION}"
             );
             validator_key.get_or_insert(ValidatorPublicKey {
                 key: public.validator_key,

@@ -10,7 +10,7 @@ use crate::{FORMAT_VERSION, ValidatorPublicKey};
 /// The content of a genesis file. [`Genesis::new`] validates it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GenesisConfig {
-    /// Must be [`FORMAT_VERSION`].
+    /// The format of the state at height 0. At most [`FORMAT_VERSION`].
     pub version: u16,
     /// The timestamp of the header at height 0, in milliseconds since the Unix epoch.
     pub timestamp_ms: u64,
@@ -145,6 +145,7 @@ pub enum GenesisError {
 pub struct Genesis {
     config: GenesisConfig,
     network_id: Digest,
+    supported_version: u16,
     pub(crate) validator_keys: Vec<blst::min_sig::PublicKey>,
 }
 
@@ -165,8 +166,7 @@ impl GenesisConfig {
                 max,
             }),
         };
-        let version = FORMAT_VERSION.into();
-        check("version", self.version.into(), version, version)?;
+        check("version", self.version.into(), 1, FORMAT_VERSION.into())?;
         let cluster_count = self.clusters.len() as u64;
         check("cluster count", cluster_count, 4, 1_024)?;
         for cluster in &self.clusters {
@@ -264,9 +264,21 @@ impl Genesis {
         }
         Ok(Self {
             network_id: Digest::hash_value("tallyhouse/genesis/v1", &config),
+            supported_version: FORMAT_VERSION,
             config,
             validator_keys,
         })
+    }
+
+    /// Imitates a release whose [`FORMAT_VERSION`] is `version`, for tests of upgrades.
+    pub fn with_supported_version(mut self, version: u16) -> Self {
+        self.supported_version = version;
+        self
+    }
+
+    /// The newest format that this process reads and executes.
+    pub fn supported_version(&self) -> u16 {
+        self.supported_version
     }
 
     pub fn config(&self) -> &GenesisConfig {

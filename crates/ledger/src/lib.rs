@@ -36,6 +36,7 @@ pub use state::{
     dictionary_quota::DictionaryQuota,
     lanes::{Lane, SESSION_RETENTION_MS, SegmentHolders, Session, Vote},
     reader::{Outcome, StateReader},
+    runs::Reservation,
     snapshot::{Snapshot, SnapshotError},
     tables::{
         DictionaryHead, MAX_DICTIONARY_VALUES, Table, TableDefinition, TableHead, TableUsage, View,
@@ -43,5 +44,6 @@ pub use state::{
 };
 pub use tallyhouse_curve::CompressedPoint;
 
-/// The version of the genesis file, headers and snapshots.
-pub const FORMAT_VERSION: u16 = 1;
+/// The newest format that this release reads and executes. A network starts in the format of its
+/// genesis file, and each header names the format of its block.
+pub const FORMAT_VERSION: u16 = 2;

@@ -62,14 +62,25 @@ impl Genesis {
 
     /// Returns the position in the node sequence of the first candidate of a lane.
     fn locate_candidates(&self, table: TableId, lane: LaneId) -> u64 {
-        let offset = match lane {
-            LaneId::Bulk(index) => {
-                let group = usize::from(index) / self.parameters().run_length as usize;
-                self.candidate_count() + group * self.append_quorum()
+        match lane {
+            LaneId::Bulk(index) => self.locate_run(table, index.into()),
+            _ => {
+                let set = usize::from(lane.get_stream_set().unwrap_or_default());
+                (hash_to_integer(&table) + set * self.candidate_count()) as u64
             }
-            _ => usize::from(lane.get_stream_set().unwrap_or_default()) * self.candidate_count(),
-        };
-        (hash_to_integer(&table) + offset) as u64
+        }
+    }
+
+    /// Returns the position in the node sequence of the first replica of a numbered segment.
+    fn locate_run(&self, table: TableId, segment_number: u64) -> u64 {
+        let run = segment_number / u64::from(self.parameters().run_length);
+        (hash_to_integer(&table) + self.candidate_count()) as u64
+            + run * self.append_quorum() as u64
+    }
+
+    /// As [`Self::list_repair_order`], for a numbered segment.
+    pub(crate) fn list_run_order(&self, table: TableId, segment_number: u64) -> Vec<NodeId> {
+        self.list_nodes_from(self.locate_run(table, segment_number))
     }
 
     /// Returns one node of every cluster, from `first_position` of the node sequence.
@@ -88,8 +99,8 @@ impl Genesis {
             .collect()
     }
 
-    /// Returns one node of every cluster, in the order in which they become holders of `segment`.
-    /// The first `2f + 2` are the replica set of its run.
+    /// Returns one node of every cluster, in the order in which they become holders of `segment`
+    /// if it has no number. The first `2f + 2` are the replica set of its run.
     pub fn list_repair_order(&self, segment: SegmentId) -> Vec<NodeId> {
         let SegmentId { table, lane, index } = segment;
         let run = index / u64::from(self.parameters().run_length) % (1 << 32);

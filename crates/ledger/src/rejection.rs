@@ -98,12 +98,25 @@ pub enum Rejection {
 
     #[error("{0}")]
     PolicyViolation(String),
+    #[error("the record needs format version {required}, but the network runs version {current}")]
+    UnsupportedFormat { required: u16, current: u16 },
 }
 
 impl Rejection {
     /// Returns whether the same record can succeed after other pending records.
     pub fn is_retryable(&self) -> bool {
         matches!(self, Self::ParentNotSaved { .. })
+    }
+
+    /// Returns the part of the rejection that the state root covers. It omits the wording.
+    pub(crate) fn remove_text(mut self) -> Self {
+        if let Self::LimitExceeded { name: text, .. }
+        | Self::InvalidInput(text)
+        | Self::PolicyViolation(text) = &mut self
+        {
+            text.clear();
+        }
+        self
     }
 
     /// Returns whether the cause is a missing grant or a lack of credits.

@@ -199,6 +199,7 @@ impl TestChain {
             Unit {
                 id,
                 row_count: row_count as u32,
+                column_days: Default::default(),
                 days: get_days(id.first_row..id.first_row + row_count),
                 content: Digest(derive_seed("content", (id, row_count))),
                 commitments: (0..vector_count).map(build_point).collect(),

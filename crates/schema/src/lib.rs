@@ -1,6 +1,7 @@
 //! Table schemas, values and their encoding as integer vectors.
 
 mod batch;
+mod day_bounds;
 mod dictionary;
 mod layout;
 mod table;
@@ -9,6 +10,7 @@ mod unit;
 mod value;
 
 pub use batch::{BatchError, EncodedRows, MAX_BATCH_ROWS, RowBatch};
+pub use day_bounds::{ColumnDays, DayBounder};
 pub use dictionary::{Dictionaries, Dictionary, MAX_DICTIONARY_TEXT_BYTES};
 pub use layout::{ColumnLayout, Digit, Encoding, Layout, VectorIndex};
 pub use table::{Column, ColumnIndex, MAX_COLUMNS, Role, SchemaError, TableSchema, validate_name};

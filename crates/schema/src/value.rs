@@ -70,6 +70,12 @@ impl DataType {
         }
     }
 
+    /// Returns the day of a date or timestamp whose integer value is `ticks`.
+    pub fn convert_to_day(self, ticks: i128) -> Option<i32> {
+        let day = i64::try_from(ticks).ok()?.div_euclid(self.ticks_per_day()?);
+        day.try_into().ok()
+    }
+
     pub fn is_numeric(self) -> bool {
         matches!(
             self,

@@ -10,7 +10,9 @@ use rayon::prelude::*;
 use tallyhouse_commit::{ProverKey, RowRun, UnblindedCommitment, derive_blinder};
 use tallyhouse_ledger::{LaneId, TableId, Unit, UnitId, list_changed_units};
 use tallyhouse_primitives::{Digest, I256, Identity, IntSlice, IntVector, Level, codec};
-use tallyhouse_schema::{DayRange, EncodedRows, Layout, UnitInfo, VectorIndex, encode_text};
+use tallyhouse_schema::{
+    ColumnDays, DayBounder, DayRange, EncodedRows, Layout, UnitInfo, VectorIndex, encode_text,
+};
 
 use crate::{
     Object, Origin, StorageError, Store, WriterRun,
@@ -36,6 +38,7 @@ pub struct Append<'a> {
     /// The units of the open segment before the chunk, in row order. The store must hold them.
     pub open_units: &'a [Arc<Unit>],
     pub layout: &'a Layout,
+    pub bounder: DayBounder<'a>,
     /// The secret from which all blinders of the chunk derive. It must be uniform and fresh.
     pub seed: [u8; 32],
     /// Each batch with its writer. The rows must have been checked against `layout`.
@@ -105,12 +108,12 @@ struct BatchSlice<'a> {
     rows: Range<usize>,
 }
 
-/// An object with the unblinded commitment to each of its vectors.
-type CommittedObject = (Object, Vec<UnblindedCommitment>);
+/// An object with the unblinded commitment to each of its vectors, and the bounds of its rows.
+type CommittedObject = (Object, Vec<UnblindedCommitment>, ColumnDays);
 
 impl<'a> Builder<'a> {
     fn build_unit(&mut self, id: UnitId, row_count: u32) -> Result<Unit, StorageError> {
-        let (object, unblinded) = match id.level {
+        let (object, unblinded, column_days) = match id.level {
             Level::Segment => self.build_segment(id)?,
             _ => self.build_rows(id, row_count)?,
         };
@@ -125,6 +128,7 @@ impl<'a> Builder<'a> {
         let unit = Unit {
             id,
             row_count,
+            column_days,
             days,
             content: object.digest(),
             commitments: self.key.blind_commitments(&pairs),
@@ -157,10 +161,13 @@ impl<'a> Builder<'a> {
     }
 
     /// Returns the stored units of `level` that the unit `id` starts with.
+    fn list_prefix_units(&self, id: UnitId, level: Level) -> impl Iterator<Item = &Arc<Unit>> {
+        (self.append.open_units.iter())
+            .filter(move |unit| unit.id.first_row >= id.first_row && unit.id.level == level)
+    }
+
     fn load_prefix(&self, id: UnitId, level: Level) -> Result<Vec<Arc<Object>>, StorageError> {
-        let units = self.append.open_units.iter();
-        units
-            .filter(|unit| unit.id.first_row >= id.first_row && unit.id.level == level)
+        self.list_prefix_units(id, level)
             .map(|unit| self.store.get_object(unit.content))
             .collect()
     }
@@ -188,6 +195,8 @@ impl<'a> Builder<'a> {
         let geometry = self.key.geometry();
         let block_rows = geometry.row_capacity(Level::Block);
         let stored_blocks = self.load_prefix(id, Level::Block)?;
+        let stored_units = self.list_prefix_units(id, Level::Block);
+        let mut block_days = Vec::from_iter(stored_units.map(|unit| unit.column_days.clone()));
         let mut new_blocks = Vec::new();
         for index in stored_blocks.len()..geometry.fanout() {
             let block = UnitId {
@@ -195,7 +204,9 @@ impl<'a> Builder<'a> {
                 level: Level::Block,
                 ..id
             };
-            new_blocks.push(self.build_rows(block, block_rows as u32)?.0);
+            let (object, _, column_days) = self.build_rows(block, block_rows as u32)?;
+            new_blocks.push(object);
+            block_days.push(column_days);
         }
         let blocks = Vec::from_iter(stored_blocks.iter().map(Arc::as_ref).chain(&new_blocks));
         let mut days = DayRange::EMPTY;
@@ -218,7 +229,14 @@ impl<'a> Builder<'a> {
         let mut metadata = self.build_metadata(id, row_count, Kind::Segment { info });
         metadata.children = blocks.iter().map(|block| block.digest()).collect();
         self.objects.extend(new_blocks);
-        Ok((Object::build(metadata, &[]), unblinded))
+        let column_days = block_days
+            .into_iter()
+            .reduce(|left, right| left.union(&right));
+        Ok((
+            Object::build(metadata, &[]),
+            unblinded,
+            column_days.unwrap_or_default(),
+        ))
     }
 
     /// Builds a page or a block from its stored pages and the new rows that follow them.
@@ -235,6 +253,8 @@ impl<'a> Builder<'a> {
             .map(|vector| join_vector(&pages, &slices, vector))
             .collect::<Result<_, _>>()?;
         let vectors = Vec::from_iter(vectors.iter().map(IntVector::as_slice));
+        let is_full = row_count as usize == self.key.geometry().row_capacity(id.level);
+        let column_days = self.append.bounder.compute_bounds(&vectors, is_full);
         match self.claimed_points.get(self.block_points.len()..) {
             Some(claims @ [_, ..]) if id.level == Level::Block => {
                 hints = check_block(self.key, id, &vectors, claims)?;
@@ -290,7 +310,7 @@ impl<'a> Builder<'a> {
         };
         let mut metadata = self.build_metadata(id, row_count, Kind::Rows { info, packings });
         metadata.children = children;
-        Ok((Object::build(metadata, &sections), unblinded))
+        Ok((Object::build(metadata, &sections), unblinded, column_days))
     }
 
     fn collect_long_texts(

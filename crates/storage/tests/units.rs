@@ -12,8 +12,8 @@ use tallyhouse_fuzz::fuzz_decoder;
 use tallyhouse_ledger::{LaneId, TableId, Unit};
 use tallyhouse_primitives::{Geometry, I256, Identity, IntVector, Level, codec};
 use tallyhouse_schema::{
-    Column, DataType, Dictionaries, Dictionary, EncodedRows, Layout, Role, RowBatch, TableSchema,
-    Value,
+    Column, DataType, DayBounder, Dictionaries, Dictionary, EncodedRows, Layout, Role, RowBatch,
+    TableSchema, Value,
 };
 use tallyhouse_storage::{
     Append, BuiltUnits, Disk, MemoryDisk, Object, StorageError, Store, build_units,
@@ -90,6 +90,11 @@ fn build_with_hints(
         first_row: units.iter().map(|unit| u64::from(unit.row_count)).sum(),
         open_units: &units[open_start..],
         layout: &Layout::new(&build_schema()),
+        bounder: DayBounder {
+            schema: &build_schema(),
+            dictionaries: &Default::default(),
+            anchor_day: 0,
+        },
         seed: [7; 32],
         batches,
         block_hints,

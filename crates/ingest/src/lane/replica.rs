@@ -6,7 +6,7 @@ use bytes::Bytes;
 use tallyhouse_ledger::{ChunkHeader, Lane, Rejection, State, StateReader, Unit};
 use tallyhouse_primitives::{Digest, Level, NodeId, Signature};
 use tallyhouse_rpc::{Misbehavior, RpcError, messages::ingest::ProposeChunk};
-use tallyhouse_schema::Layout;
+use tallyhouse_schema::{DayBounder, Layout, MICROSECONDS_PER_DAY};
 use tallyhouse_storage::{Append, BuiltUnits, build_units};
 use tokio::sync::oneshot;
 
@@ -303,6 +303,11 @@ fn build_chunk(
         first_row,
         open_units,
         layout: &Layout::new(&definition.schema),
+        bounder: DayBounder {
+            schema: &definition.schema,
+            dictionaries: (state.get_dictionaries(table)).ok_or(Rejection::UnknownTable(table))?,
+            anchor_day: (definition.created_at_ms as i64 / (MICROSECONDS_PER_DAY / 1_000)) as i32,
+        },
         seed,
         batches: &batches,
         block_hints: &proposal.block_hints,

@@ -12,6 +12,7 @@ pub const MAX_BLOCK_RECORDS: usize = 1_024;
 /// What validators sign. Its digest is the payload of a Simplex proposal.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Header {
+    /// The format version by whose rules the block executes.
     pub version: u16,
     pub height: u64,
     /// The digest of the previous header; at height 0, the network id.
@@ -61,6 +62,10 @@ pub enum BlockError {
         expected: Box<Header>,
         actual: Box<Header>,
     },
+    #[error(
+        "the network runs format version {version} from height {height}; install a newer release"
+    )]
+    UnsupportedVersion { version: u16, height: u64 },
 }
 
 impl Header {

@@ -37,7 +37,9 @@ pub struct CertifiedHeader {
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum CertificateError {
-    #[error("the header has format version {0}, expected {FORMAT_VERSION}")]
+    #[error(
+        "the network runs format version {0}, expected at most {FORMAT_VERSION}; install a newer release"
+    )]
     UnsupportedVersion(u16),
     #[error("the finalization has {actual} signers, expected at least {expected}")]
     BelowQuorum { expected: usize, actual: usize },
@@ -134,7 +136,7 @@ impl CertifiedHeader {
     ///
     /// The caller checks the header's age, and that it is not older than one seen before.
     pub fn verify(&self, genesis: &Genesis) -> Result<&Header, CertificateError> {
-        if self.header.version != FORMAT_VERSION {
+        if self.header.version > genesis.supported_version() {
             return Err(CertificateError::UnsupportedVersion(self.header.version));
         }
         if self.descendants.len() > MAX_DESCENDANT_HEADERS {

@@ -8,7 +8,7 @@ use super::Executor;
 use crate::{
     BatchInfo, Certificate, ChunkHeader, Lane, Rejection, Revenue, SESSION_RETENTION_MS, Session,
     StateReader, TableId, Unit, ViewBackfill, ViewId,
-    state::entry::{Contributions, Holders, Lanes, Revenues, Sessions},
+    state::entry::{Contributions, Holders, Lanes, Revenues, RunAllocators, Sessions},
 };
 
 impl Executor {
@@ -47,6 +47,7 @@ impl Executor {
         let signers = certificate.list_signers();
         let mut lane = self.state.get_lane(table, chunk.lane)?;
         self.check_expiry_height(chunk.expires_at_height)?;
+        self.check_chunk_format(chunk)?;
         self.check_candidates(&lane, chunk.epoch, &signers)?;
         if chunk.first_row > lane.row_count {
             return Err(Rejection::ParentNotSaved {
@@ -77,15 +78,23 @@ impl Executor {
                 .map(|unit| unit.id.get_segment(geometry, table)),
         );
         segments.dedup();
+        lane.row_count += chunk.count_rows();
         for segment in segments {
+            let is_sealed = segment != lane.get_open_segment(geometry);
+            let mut number = None;
+            if self.version >= 2 && is_sealed && segment.lane.get_stream_set().is_some() {
+                self.state.update::<RunAllocators>((), table, |allocator| {
+                    number = allocator.number_stream_segment(&self.genesis);
+                });
+            }
             self.state
                 .update::<Holders>(table, (segment.lane, segment.index), |holders| {
+                    holders.number = number;
                     holders.nodes.clone_from(&signers);
                     holders.lost.retain(|node| !signers.contains(node));
                 });
         }
         lane.head = chunk.compute_digest();
-        lane.row_count += chunk.count_rows();
         self.state.put::<Lanes>(table, chunk.lane, lane);
         Ok(())
     }

@@ -97,8 +97,11 @@ impl Executor {
         };
         let content = TableContent::new(schema);
         let definition_digest = Digest::hash_value("tallyhouse/table-definition/v1", &definition);
-        self.state
-            .put::<TableHeads>((), table, content.build_head(table, 0, definition_digest));
+        self.state.put::<TableHeads>(
+            (),
+            table,
+            content.build_head(table, self.version, 0, definition_digest),
+        );
         self.state.tables.insert(table, content);
         self.state.put::<TableNames>(owner, name.clone(), table);
         self.state
@@ -155,6 +158,9 @@ impl Executor {
         state.remove_group::<DictionaryUsages>(&table);
         state.remove_group::<Lanes>(&table);
         state.remove_group::<Holders>(&table);
+        state.remove::<RunAllocators>(&(), &table);
+        state.remove_group::<Reservations>(&table);
+        state.remove_group::<ReservationCounts>(&table);
         Ok(())
     }
 

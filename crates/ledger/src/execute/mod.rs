@@ -4,15 +4,19 @@ mod append;
 mod catalog;
 mod payments;
 mod repair;
+mod reservation;
 mod transaction;
+mod upgrade;
 
 use std::sync::Arc;
 
+use tallyhouse_primitives::codec;
+
 use crate::{
-    Block, BlockContext, BlockError, FORMAT_VERSION, Genesis, Header, MAX_BLOCK_BYTES,
-    MAX_BLOCK_RECORDS, Record, Rejection, State, StateReader, TableId,
+    Block, BlockContext, BlockError, Genesis, Header, MAX_BLOCK_BYTES, MAX_BLOCK_RECORDS, Record,
+    Rejection, Reservation, State, StateReader, TableId,
     state::{
-        entry::{Contributions, Entry, NetworkTotals, TableHeads},
+        entry::{Contributions, Entry, NetworkTotals, ReservationCounts, TableHeads},
         tables::TableContent,
     },
 };
@@ -36,6 +40,8 @@ struct Executor {
     genesis: Arc<Genesis>,
     /// Keeps the parent's header, and the table heads of the parent, until `finish_block`.
     state: State,
+    /// The block's format. Blocks of earlier formats are replayed from disk, by their own rules.
+    version: u16,
     height: u64,
     timestamp_ms: u64,
     changed_tables: imbl::OrdSet<TableId>,
@@ -54,7 +60,8 @@ impl State {
         context: BlockContext,
         records: impl IntoIterator<Item = &'a Record>,
     ) -> Result<Proposal, BlockError> {
-        let mut executor = Executor::start_block(self, context.timestamp_ms)?;
+        let mut executor =
+            Executor::start_block(self, self.choose_next_version(), context.timestamp_ms)?;
         let mut offered = Vec::from_iter(records.into_iter().enumerate());
         offered.sort_by_key(|(_, record)| match record {
             Record::Append(certificate) => certificate.message.first_row,
@@ -98,7 +105,11 @@ impl State {
     /// No signature is verified. Either the block is final, or the caller runs
     /// [`Block::check_records`] and checks `view` and `timestamp_ms` against consensus and its clock.
     pub fn apply_block(&self, block: &Block) -> Result<State, BlockError> {
-        let mut executor = Executor::start_block(self, block.header.timestamp_ms)?;
+        let version = match (self.header.version, block.header.version) {
+            (1, 1) => 1,
+            _ => self.choose_next_version(),
+        };
+        let mut executor = Executor::start_block(self, version, block.header.timestamp_ms)?;
         for record in &block.records {
             _ = executor.apply_record(record);
         }
@@ -115,29 +126,38 @@ impl State {
     /// Returns whether `record` would apply as the first of the next block. Mempools use this to
     /// refuse and evict records; see [`Rejection::is_retryable`].
     pub fn simulate_record(&self, record: &Record) -> Result<(), Rejection> {
-        Executor::new(self, self.header.timestamp_ms.saturating_add(1)).apply_record(record)
+        let timestamp_ms = self.header.timestamp_ms.saturating_add(1);
+        Executor::new(self, self.choose_next_version(), timestamp_ms).apply_record(record)
     }
 }
 
 impl Executor {
-    fn new(parent: &State, timestamp_ms: u64) -> Self {
+    fn new(parent: &State, version: u16, timestamp_ms: u64) -> Self {
         Self {
             genesis: parent.genesis.clone(),
             state: parent.clone(),
+            version,
             height: parent.header.height + 1,
             timestamp_ms,
             changed_tables: imbl::OrdSet::new(),
         }
     }
 
-    fn start_block(parent: &State, timestamp_ms: u64) -> Result<Self, BlockError> {
+    fn start_block(parent: &State, version: u16, timestamp_ms: u64) -> Result<Self, BlockError> {
         if timestamp_ms <= parent.header.timestamp_ms {
             return Err(BlockError::TimestampNotIncreasing {
                 parent: parent.header.timestamp_ms,
                 actual: timestamp_ms,
             });
         }
-        let mut executor = Self::new(parent, timestamp_ms);
+        let mut executor = Self::new(parent, version, timestamp_ms);
+        if version > parent.genesis.supported_version() {
+            let height = executor.height;
+            return Err(BlockError::UnsupportedVersion { version, height });
+        }
+        if version > parent.header.version {
+            executor.migrate_state();
+        }
         executor.delete_expired_entries();
         Ok(executor)
     }
@@ -155,6 +175,9 @@ impl Executor {
                 Some(&Entry::Sessions(table, (writer, _), _)) => {
                     state
                         .update::<Contributions>(table, writer, |writer| writer.session_count -= 1);
+                }
+                Some(&Entry::Reservations(table, _, Reservation { grantee, .. })) => {
+                    state.update::<ReservationCounts>(table, grantee, |count| *count -= 1);
                 }
                 Some(Entry::Outcomes(..)) => {
                     state.update::<NetworkTotals>((), (), |totals| totals.outcome_count -= 1)
@@ -175,6 +198,10 @@ impl Executor {
     }
 
     fn apply_record(&mut self, record: &Record) -> Result<(), Rejection> {
+        let (required, current) = (codec::find_format_version(record), self.version);
+        if required > current {
+            return Err(Rejection::UnsupportedFormat { required, current });
+        }
         self.run_atomically(|executor| match record {
             Record::Transaction(signed) => executor.apply_transaction(signed),
             Record::Append(certificate) => executor.apply_chunk(certificate),
@@ -185,6 +212,9 @@ impl Executor {
             Record::LossReport(signed) => executor.apply_loss_report(signed.node, &signed.message),
             Record::ViewBackfill(certificate) => executor.apply_view_backfill(certificate),
             Record::Settlement(signed) => executor.settle_voucher(signed.signer, &signed.message),
+            Record::VersionReport(signed) => {
+                executor.apply_version_report(signed.node, signed.message)
+            }
         })
     }
 
@@ -213,7 +243,12 @@ impl Executor {
             if let (Ok(content), Some(head)) =
                 (state.get_content(table), state.get_table_head(table))
             {
-                let head = content.build_head(table, head.version + 1, head.compute_digest());
+                let head = content.build_head(
+                    table,
+                    self.version,
+                    head.version + 1,
+                    head.compute_digest(),
+                );
                 state.put::<TableHeads>((), table, head);
             }
         }
@@ -221,9 +256,10 @@ impl Executor {
         let interval_ms = self.genesis.parameters().release_interval_ms;
         // The genesis header has no finalization, so the first block is a release point too.
         let is_release_point = parent.height == 0
+            || self.version != parent.version
             || self.timestamp_ms / interval_ms > parent.timestamp_ms / interval_ms;
         state.header = Header {
-            version: FORMAT_VERSION,
+            version: self.version,
             height: self.height,
             parent: parent.compute_digest(),
             view,

@@ -46,6 +46,7 @@ impl Executor {
             Outcome {
                 height: self.height,
                 expires_at_ms,
+                has_unsigned_text: self.version >= 2 && result.is_err(),
                 result,
             },
         );
@@ -122,6 +123,7 @@ impl Executor {
                 Ok(())
             }
             Operation::WithdrawEscrows { table } => self.withdraw_escrows(signer, table),
+            Operation::ReserveRows(request) => self.reserve_rows(signer, request),
             Operation::ClaimRevenue { table } => self.claim_revenue(signer, table),
             Operation::ClaimDimension { table, requested } => {
                 self.claim_dimension(signer, table, requested)

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use crate::CompressedPoint;
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{Digest, NodeId};
-use tallyhouse_schema::{DayRange, UnitInfo, VectorIndex};
+use tallyhouse_schema::{ColumnDays, DayRange, UnitInfo, VectorIndex};
 
 use super::manifest_columns::{Cell, ColumnProof, Shape, ShapeNode};
 use crate::{
@@ -36,6 +36,8 @@ pub struct ManifestQuery {
 pub struct ManifestUnit {
     pub id: UnitId,
     pub info: UnitInfo,
+    /// As [`Unit::column_days`].
+    pub column_days: ColumnDays,
     /// One for each of the query's vectors, in ascending order of vector index. A sparse proof may
     /// leave it empty.
     pub commitments: Vec<CompressedPoint>,
@@ -84,7 +86,9 @@ fn visit_subtree<'a>(
     visit: &mut impl FnMut(Visit<'a>, &'a ManifestSummary),
 ) {
     match &node.content {
-        _ if !is_selected(days, node.summarize().days) => visit(Visit::Pruned, node.summarize()),
+        _ if !is_selected(days, node.summarize().bounds.days) => {
+            visit(Visit::Pruned, node.summarize())
+        }
         Content::Leaf(leaf) => visit(Visit::Unit(&leaf.unit), node.summarize()),
         Content::Branch { children, .. } => {
             children
@@ -112,6 +116,7 @@ impl ManifestQuery {
         ManifestUnit {
             id: unit.id,
             info: unit.info(),
+            column_days: unit.column_days.clone(),
             commitments: commitments.copied().collect(),
             views: if self.includes_views {
                 unit.views.clone()
@@ -186,8 +191,8 @@ impl State {
         let mut visits = Vec::new();
         visit_subtree(root, query.days, &mut |visit, summary| {
             proof.nodes.push(match visit {
-                Visit::Unit(unit) => ShapeNode::Unit(unit.id, unit.info()),
-                Visit::Pruned => ShapeNode::Pruned(summary.days, summary.description),
+                Visit::Unit(unit) => ShapeNode::Unit(unit.as_ref().into()),
+                Visit::Pruned => ShapeNode::Pruned(summary.bounds.clone(), summary.description),
                 Visit::Branch => ShapeNode::Branch,
             });
             visits.push((visit, summary));
@@ -271,16 +276,17 @@ impl ManifestProof {
         }
         let mut units = Vec::new();
         for node in &self.nodes {
-            match *node {
-                ShapeNode::Unit(_, info) if !is_selected(query.days, info.days) => {
+            match node {
+                ShapeNode::Unit(unit) if !is_selected(query.days, unit.info.days) => {
                     return Err(WRONG_SHAPE);
                 }
-                ShapeNode::Pruned(days, _) if is_selected(query.days, days) => {
+                ShapeNode::Pruned(bounds, _) if is_selected(query.days, bounds.days) => {
                     return Err(ProofError::Incomplete);
                 }
-                ShapeNode::Unit(id, info) => units.push(ManifestUnit {
-                    id,
-                    info,
+                ShapeNode::Unit(unit) => units.push(ManifestUnit {
+                    id: unit.id,
+                    info: unit.info,
+                    column_days: unit.column_days.clone(),
                     commitments: Vec::new(),
                     views: Vec::new(),
                 }),

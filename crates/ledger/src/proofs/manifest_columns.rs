@@ -2,11 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::Digest;
-use tallyhouse_schema::{DayRange, UnitInfo};
 
 use crate::{
-    CompressedPoint, UnitId, ViewAttestation,
-    state::manifest::{ManifestSummary, hash_column_pair, hash_commitment, hash_views},
+    CompressedPoint, ViewAttestation,
+    state::manifest::{
+        DayBounds, ManifestSummary, UnitDescription, hash_column_pair, hash_commitment, hash_views,
+    },
 };
 
 /// A unit's path has 120 bits. The limit bounds the recursion over an untrusted tree.
@@ -15,9 +16,9 @@ const MAX_TREE_HEIGHT: usize = 120;
 /// A node of the tree of units.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum ShapeNode {
-    Unit(UnitId, UnitInfo),
+    Unit(UnitDescription),
     /// The day bounds and the description of a subtree outside the day range.
-    Pruned(DayRange, Digest),
+    Pruned(DayBounds, Digest),
     /// The parent of the two preceding subtrees.
     Branch,
 }
@@ -58,15 +59,15 @@ impl Shape {
         let mut stack: Vec<(usize, usize, ManifestSummary)> = Vec::new();
         let (mut links, mut unit_indexes) = (Vec::new(), 0..);
         for (index, node) in nodes.iter().enumerate() {
-            let (link, height, summary) = match *node {
-                ShapeNode::Unit(id, info) => {
+            let (link, height, summary) = match node {
+                ShapeNode::Unit(unit) => {
                     let link = Link::Unit(unit_indexes.next()?);
-                    (link, 0, ManifestSummary::from_unit(id, info))
+                    (link, 0, ManifestSummary::from_unit(unit))
                 }
-                ShapeNode::Pruned(days, description) => {
+                ShapeNode::Pruned(bounds, description) => {
                     let summary = ManifestSummary {
-                        days,
-                        description,
+                        bounds: bounds.clone(),
+                        description: *description,
                         columns: Vec::new(),
                     };
                     (Link::Pruned, 0, summary)

@@ -63,6 +63,14 @@ pub enum StateQuery {
     Audit(TableId),
     /// `get_dictionary_quota`. For the owner, [`Self::TableById`] is enough.
     DictionaryQuota { table: TableId, writer: Identity },
+    /// `get_reservation`.
+    Reservation {
+        table: TableId,
+        writer: Identity,
+        id: SessionId,
+    },
+    /// `get_upgrade_height`.
+    Upgrade(u16),
 }
 
 /// A view of a state that records the prefix of every read.
@@ -119,6 +127,8 @@ impl StateQuery {
                     state.get_table_head(table),
                 );
             }
+            Self::Reservation { table, writer, id } => _ = state.get_reservation(table, writer, id),
+            Self::Upgrade(version) => _ = state.get_upgrade_height(version),
             Self::Escrow(id) => _ = state.get_escrow(id),
             Self::Escrows { table, buyer } => _ = state.list_escrows(table, buyer),
             Self::Contribution { table, writer } => {

@@ -2,8 +2,8 @@
 
 use crate::CompressedPoint;
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::{Digest, Geometry, Identity, Level, Signable};
-use tallyhouse_schema::{DayRange, UnitInfo};
+use tallyhouse_primitives::{Digest, Geometry, Identity, Level, Signable, codec::Extension};
+use tallyhouse_schema::{ColumnDays, DayRange, UnitInfo};
 
 use crate::{
     LaneId, Rejection, SessionId, TableId, UnitId, ViewId, list_changed_units,
@@ -60,6 +60,10 @@ pub struct BatchInfo {
 pub struct Unit {
     pub id: UnitId,
     pub row_count: u32,
+    /// Coarse bounds of the non-NULL values of the other dates and timestamps. A unit with rows
+    /// from format 1 may have none.
+    #[serde(with = "Extension::<2>")]
+    pub column_days: ColumnDays,
     /// The bounds of the non-NULL values of the time column, or [`DayRange::EMPTY`].
     pub days: DayRange,
     /// A salted digest of the object that holders store for the unit. Opaque to the ledger.
@@ -176,10 +180,12 @@ impl ChunkHeader {
                     unit.id
                 ));
             }
-            if unit.days.is_empty() && unit.days != DayRange::EMPTY {
+            if unit.days.is_empty() && unit.days != DayRange::EMPTY
+                || !unit.column_days.is_canonical()
+            {
                 return reject(format!(
-                    "unit {:?} has reversed day bounds {:?}",
-                    unit.id, unit.days
+                    "unit {:?} has reversed day bounds: {:?}, {:?}",
+                    unit.id, unit.days, unit.column_days
                 ));
             }
             unit.check_views(geometry, &unit.views)?;

@@ -4,6 +4,7 @@ mod append;
 mod node_signed;
 mod repair;
 mod transaction;
+mod version;
 mod voucher;
 
 use serde::{Deserialize, Serialize};
@@ -17,9 +18,10 @@ pub use node_signed::{Certificate, NodeSigned};
 pub use repair::{Complaint, HolderAttestation, LossReport, MAX_VOTE_LIFETIME_BLOCKS};
 pub use transaction::{
     AggregateTerms, Grant, Grantee, MAX_OPERATIONS, MAX_TRANSACTION_BYTES,
-    MAX_TRANSACTION_LIFETIME_MS, OUTCOME_RETENTION_MS, Operation, Privilege, Transaction,
-    TransactionId,
+    MAX_TRANSACTION_LIFETIME_MS, OUTCOME_RETENTION_MS, Operation, Privilege, ReservationRequest,
+    Transaction, TransactionId,
 };
+pub use version::VersionReport;
 pub use voucher::{EscrowId, Voucher};
 
 use crate::{Genesis, LaneId, MAX_BLOCK_BYTES, Rejection, TableId, rejection::check_limit};
@@ -36,6 +38,10 @@ pub enum Record {
     ViewBackfill(Certificate<ViewBackfill>),
     /// Pays a voucher out of its escrow. Anyone may submit it.
     Settlement(Signed<Voucher>),
+    VersionReport(
+        #[serde(serialize_with = "codec::Extension::<2>::serialize_variant")]
+        NodeSigned<VersionReport>,
+    ),
 }
 
 /// The party that a record is charged to in a mempool's fairness accounting.
@@ -74,7 +80,8 @@ impl Record {
             }
             Self::Complaint(NodeSigned { node, .. })
             | Self::HolderAttestation(NodeSigned { node, .. })
-            | Self::LossReport(NodeSigned { node, .. }) => RecordSource::Node(*node),
+            | Self::LossReport(NodeSigned { node, .. })
+            | Self::VersionReport(NodeSigned { node, .. }) => RecordSource::Node(*node),
         }
     }
 
@@ -99,6 +106,7 @@ impl Record {
             Self::Complaint(signed) => signed.verify(genesis),
             Self::HolderAttestation(signed) => signed.verify(genesis),
             Self::LossReport(signed) => signed.verify(genesis),
+            Self::VersionReport(signed) => signed.verify(genesis),
         }
     }
 }

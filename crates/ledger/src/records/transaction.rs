@@ -4,10 +4,10 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::{AggregatePolicy, DimensionUse, ViewDefinition};
-use tallyhouse_primitives::{ClusterId, Digest, Identity, Signable, Signed};
-use tallyhouse_schema::{TableSchema, Value};
+use tallyhouse_primitives::{ClusterId, Digest, Identity, Signable, Signed, codec::Extension};
+use tallyhouse_schema::{DayRange, TableSchema, Value};
 
-use crate::TableId;
+use crate::{SessionId, TableId};
 
 pub const MAX_TRANSACTION_BYTES: usize = 512 << 10;
 pub const MAX_OPERATIONS: usize = 256;
@@ -112,6 +112,20 @@ pub enum Operation {
         table: TableId,
         requested: DimensionUse,
     },
+    /// Assigns bulk lanes to rows of a load, unless the signer has a reservation with the same id.
+    /// Needs INSERT.
+    ReserveRows(#[serde(serialize_with = "Extension::<2>::serialize_variant")] ReservationRequest),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReservationRequest {
+    pub table: TableId,
+    /// Chosen by the writer. The reservation lasts as long as a session with this id would.
+    pub id: SessionId,
+    /// At most one segment. Fewer rows share their segments with other loads.
+    pub row_count: u32,
+    /// The days of most of the rows, or an empty range. Segments with close days share holders.
+    pub days: DayRange,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -8,13 +8,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::DimensionAllowance;
-use tallyhouse_primitives::{ClusterId, Digest, Identity};
+use tallyhouse_primitives::{ClusterId, Digest, Identity, NodeId};
 
-use super::{tables::DictionaryUsage, trie::Item};
+use super::{runs::RunAllocator, tables::DictionaryUsage, trie::Item};
 use crate::{
     Account, Contribution, Escrow, Grant, Grantee, Lane, LaneId, Outcome, Privilege, Purchases,
-    Revenue, SegmentHolders, Session, SessionId, TableDefinition, TableHead, TableId, TableUsage,
-    Totals, TransactionId, View,
+    Rejection, Reservation, Revenue, SegmentHolders, Session, SessionId, TableDefinition,
+    TableHead, TableId, TableUsage, Totals, TransactionId, VersionReport, View,
 };
 
 pub(crate) type Path = [u8; 64];
@@ -108,6 +108,21 @@ define_collections! {
     BuyerPurchases: TableId, Identity => Purchases;
     /// Absent until a holder of the AGGREGATE grant has claimed a dimension.
     Allowances: TableId, Grantee => DimensionAllowance;
+    /// Each node's latest report.
+    NodeVersions: (), NodeId => VersionReport;
+    /// The past and the scheduled upgrades, by format version.
+    Upgrades: (), u16 => Upgrade;
+    RunAllocators: (), TableId => RunAllocator;
+    /// Keyed by writer and id.
+    Reservations: TableId, (Identity, SessionId) => Reservation;
+    ReservationCounts: TableId, Grantee => u64;
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Upgrade {
+    pub first_height: u64,
+    /// The height at which the format starts even if some nodes do not support it.
+    pub deadline_height: Option<u64>,
 }
 
 /// An entry with its path.
@@ -118,14 +133,22 @@ pub(crate) struct Leaf {
 
 impl Entry {
     pub(crate) fn compute_digest(&self) -> Digest {
-        Digest::hash_value("tallyhouse/state-entry/v1", self)
+        let hash = |entry: &Self| Digest::hash_value("tallyhouse/state-entry/v1", entry);
+        match self {
+            Self::Outcomes((), id, outcome) if outcome.has_unsigned_text => {
+                let mut outcome = outcome.clone();
+                outcome.result = outcome.result.map_err(Rejection::remove_text);
+                hash(&Self::Outcomes((), *id, outcome))
+            }
+            _ => hash(self),
+        }
     }
 
     /// Returns the chain time at which the state deletes this entry, if it ever does by itself.
     pub(crate) fn get_deletion_time_ms(&self) -> Option<u64> {
         let (expires_at_ms, retention_ms) = match self {
             Self::Outcomes(_, _, outcome) => (outcome.expires_at_ms, crate::OUTCOME_RETENTION_MS),
-            Self::Sessions(_, (_, session), _) => {
+            Self::Sessions(_, (_, session), _) | Self::Reservations(_, (_, session), _) => {
                 (session.expires_at_ms, crate::SESSION_RETENTION_MS)
             }
             _ => return None,

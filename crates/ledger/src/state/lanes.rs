@@ -1,7 +1,7 @@
 //! The state of lanes, sessions and segment holders.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::{ClusterId, Digest, Geometry, Level, NodeId};
+use tallyhouse_primitives::{ClusterId, Digest, Geometry, Level, NodeId, codec::Extension};
 
 use crate::{BatchInfo, Genesis, LaneId, Rejection, SegmentId, TableId};
 
@@ -50,6 +50,10 @@ pub struct Session {
 
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SegmentHolders {
+    /// The number that a streamed segment got when it was sealed, which selects its replica set.
+    /// Any other segment is placed by its lane.
+    #[serde(with = "Extension::<2>")]
+    pub number: Option<u64>,
     /// The nodes, in distinct clusters, that signed for all saved rows of the segment. Sorted.
     pub nodes: Vec<NodeId>,
     /// The nodes that `f + 1` clusters reported. A node leaves this list by attesting again.
@@ -152,7 +156,10 @@ impl SegmentHolders {
         if lane.get_open_segment(genesis.geometry()) == segment {
             return lane.candidates.clone();
         }
-        let mut order = genesis.list_repair_order(segment);
+        let mut order = match self.number {
+            Some(number) => genesis.list_run_order(segment.table, number),
+            None => genesis.list_repair_order(segment),
+        };
         // Nodes that are not lost come first, then lost nodes by the age of their report.
         order.sort_by_key(|node| self.lost.iter().position(|lost| lost == node));
         order.truncate(genesis.candidate_count());

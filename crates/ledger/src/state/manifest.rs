@@ -8,8 +8,11 @@ use std::sync::Arc;
 
 use crate::CompressedPoint;
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::{Digest, codec};
-use tallyhouse_schema::{DayRange, UnitInfo};
+use tallyhouse_primitives::{
+    Digest,
+    codec::{self, Extension},
+};
+use tallyhouse_schema::{ColumnDays, DayRange, UnitInfo};
 
 use super::trie::Item;
 use crate::{LaneId, Unit, UnitId, ViewAttestation, ViewId};
@@ -27,10 +30,37 @@ pub(crate) struct ManifestLeaf {
     pub unit: Arc<Unit>,
 }
 
+/// The day bounds of a subtree.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct DayBounds {
+    #[serde(with = "Extension::<2>")]
+    pub column_days: ColumnDays,
+    pub days: DayRange,
+}
+
+/// What a manifest shows of every unit that it selects.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct UnitDescription {
+    pub id: UnitId,
+    #[serde(with = "Extension::<2>")]
+    pub column_days: ColumnDays,
+    pub info: UnitInfo,
+}
+
+impl From<&Unit> for UnitDescription {
+    fn from(unit: &Unit) -> Self {
+        Self {
+            id: unit.id,
+            column_days: unit.column_days.clone(),
+            info: unit.info(),
+        }
+    }
+}
+
 /// The digests of a subtree.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct ManifestSummary {
-    pub days: DayRange,
+    pub bounds: DayBounds,
     /// Commits to the subtree's shape, its units' descriptions and its inner nodes' day bounds.
     pub description: Digest,
     pub columns: Vec<Digest>,
@@ -50,8 +80,15 @@ impl ManifestLeaf {
             LaneId::Late => (1, 0),
             LaneId::Bulk(index) => (2, index),
         };
+        // Without a time column, the first other date orders the units.
+        let other_days = unit
+            .column_days
+            .iter()
+            .next()
+            .filter(|_| unit.days.is_empty());
+        let days = other_days.map_or(unit.days, |(_, days)| days);
         let mut path = [0; 15];
-        path[..4].copy_from_slice(&unit.days.last.abs_diff(i32::MIN).to_be_bytes());
+        path[..4].copy_from_slice(&days.last.abs_diff(i32::MIN).to_be_bytes());
         path[4] = lane_kind;
         path[5..7].copy_from_slice(&u16::to_be_bytes(lane_index));
         path[7..].copy_from_slice(&unit.id.first_row.to_be_bytes());
@@ -83,18 +120,29 @@ pub(crate) fn hash_column_pair(left: &Digest, right: &Digest) -> Digest {
 
 impl ManifestSummary {
     /// Returns the summary of a unit, without columns.
-    pub fn from_unit(id: UnitId, info: UnitInfo) -> Self {
+    pub fn from_unit(unit: &UnitDescription) -> Self {
         Self {
-            days: info.days,
-            description: Digest::hash_value("tallyhouse/manifest-unit/v1", &(id, info)),
+            bounds: DayBounds {
+                column_days: unit.column_days.clone(),
+                days: unit.info.days,
+            },
+            description: Digest::hash_value("tallyhouse/manifest-unit/v1", unit),
             columns: Vec::new(),
         }
     }
 
     pub fn join(left: &Self, right: &Self) -> Self {
-        let children = (left.days, left.description, right.days, right.description);
+        let children = (
+            &left.bounds,
+            left.description,
+            &right.bounds,
+            right.description,
+        );
         Self {
-            days: left.days.union(right.days),
+            bounds: DayBounds {
+                column_days: left.bounds.column_days.union(&right.bounds.column_days),
+                days: left.bounds.days.union(right.bounds.days),
+            },
             description: Digest::hash_value("tallyhouse/manifest-branch/v1", &children),
             columns: left
                 .columns
@@ -123,7 +171,7 @@ impl Item for ManifestLeaf {
         let views = (0..VIEW_COLUMN_COUNT).map(|x| hash_views(&list_column_views(unit, x)));
         ManifestSummary {
             columns: commitments.chain(views).chain([unit.content]).collect(),
-            ..ManifestSummary::from_unit(unit.id, unit.info())
+            ..ManifestSummary::from_unit(&unit.as_ref().into())
         }
     }
 

@@ -7,6 +7,7 @@ pub(crate) mod entry;
 pub(crate) mod lanes;
 pub(crate) mod manifest;
 pub(crate) mod reader;
+pub(crate) mod runs;
 pub(crate) mod snapshot;
 pub(crate) mod tables;
 pub(crate) mod trie;
@@ -23,8 +24,8 @@ use self::{
     trie::Trie,
 };
 use crate::{
-    BatchInfo, Block, FORMAT_VERSION, Genesis, Header, Lane, LaneId, MAX_SESSION_LIFETIME_MS,
-    Privilege, Rejection, SegmentHolders, SegmentId, SessionId, StateReader, TableId, Unit, UnitId,
+    BatchInfo, Block, Genesis, Header, Lane, LaneId, MAX_SESSION_LIFETIME_MS, Privilege, Rejection,
+    SegmentHolders, SegmentId, SessionId, StateReader, TableId, Unit, UnitId,
     rejection::check_limit,
 };
 
@@ -43,7 +44,7 @@ impl State {
     /// Returns the state at height 0. Its header has no finalization.
     pub fn from_genesis(genesis: Arc<Genesis>) -> Self {
         let header = Header {
-            version: FORMAT_VERSION,
+            version: genesis.config().version,
             height: 0,
             parent: *genesis.network_id(),
             view: 0,
@@ -120,7 +121,13 @@ impl State {
     }
 
     pub(crate) fn remove_group<C: Collection>(&mut self, group: &C::Group) {
-        self.entries.remove(&C::compute_prefix(group));
+        let prefix = C::compute_prefix(group);
+        for leaf in self.entries.list_items(&prefix) {
+            if let Some(time_ms) = leaf.entry.get_deletion_time_ms() {
+                self.deletions.remove(&(time_ms, leaf.path));
+            }
+        }
+        self.entries.remove(&prefix);
     }
 
     pub(crate) fn get_content(&self, table: TableId) -> Result<&TableContent, Rejection> {
@@ -275,6 +282,22 @@ impl State {
         table.0 < self.get_totals().created_table_count && !self.tables.contains_key(&table)
     }
 
+    /// Checks the expiry of `id`, and returns how many such sessions one writer may have.
+    pub(crate) fn get_session_limit(&self, id: SessionId) -> Result<u64, Rejection> {
+        let limit = u64::from(self.genesis.parameters().max_sessions_per_writer);
+        // A tenth of the quota is kept for sessions that expire, so a writer is never locked out.
+        if id.expires_at_ms == SessionId::NEVER_EXPIRES {
+            return Ok(limit * 9 / 10);
+        }
+        check_expiry(
+            "the session's lifetime in ms",
+            id.expires_at_ms,
+            self.header.timestamp_ms,
+            MAX_SESSION_LIFETIME_MS,
+        )?;
+        Ok(limit)
+    }
+
     /// Checks the writer's grant, the session's expiry and the quotas for a new batch. Replicas call
     /// this before they sign; the ledger does not repeat it, so that a revocation cannot invalidate
     /// a certified chunk. The caller checks the sequence with [`Session::advance`](crate::Session),
@@ -282,17 +305,7 @@ impl State {
     pub fn check_batch(&self, table: TableId, batch: &BatchInfo) -> Result<(), Rejection> {
         self.check_privilege(table, batch.writer, Privilege::Insert)?;
         let parameters = self.genesis.parameters();
-        let mut max_session_count = u64::from(parameters.max_sessions_per_writer);
-        match batch.session.expires_at_ms {
-            // A tenth of the quota is reserved for sessions that expire, so a writer is never locked out.
-            SessionId::NEVER_EXPIRES => max_session_count = max_session_count * 9 / 10,
-            expires_at_ms => check_expiry(
-                "the session's lifetime in ms",
-                expires_at_ms,
-                self.header.timestamp_ms,
-                MAX_SESSION_LIFETIME_MS,
-            )?,
-        }
+        let max_session_count = self.get_session_limit(batch.session)?;
         if self
             .get_session(table, batch.writer, batch.session)
             .is_none()

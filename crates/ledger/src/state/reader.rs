@@ -4,13 +4,13 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::DimensionAllowance;
-use tallyhouse_primitives::{ClusterId, Identity};
+use tallyhouse_primitives::{ClusterId, Identity, codec::Extension};
 
 use super::entry::*;
 use crate::{
     Access, Account, Contribution, DictionaryQuota, Escrow, EscrowId, Grant, Grantee, Lane, LaneId,
-    Privilege, Purchases, Rejection, Revenue, Session, SessionId, Table, TableHead, TableId,
-    TableName, TableUsage, Totals, TransactionId, View,
+    Privilege, Purchases, Rejection, Reservation, Revenue, Session, SessionId, Table, TableHead,
+    TableId, TableName, TableUsage, Totals, TransactionId, View,
 };
 
 /// The result of an executed transaction.
@@ -19,6 +19,10 @@ pub struct Outcome {
     /// The height of the block that executed it.
     pub height: u64,
     pub expires_at_ms: u64,
+    /// Whether the state root omits the free text of the rejection, so that releases may word it
+    /// differently. The node that sends the outcome can then alter that text, and nothing else.
+    #[serde(with = "Extension::<2>")]
+    pub has_unsigned_text: bool,
     /// The first failure, in which case no operation took effect.
     pub result: Result<(), Rejection>,
 }
@@ -222,6 +226,21 @@ pub trait StateReader: EntrySource {
     /// batch with a sequence below `next_sequence`.
     fn get_session(&self, table: TableId, writer: Identity, session: SessionId) -> Option<Session> {
         self.get::<Sessions>(&table, &(writer, session)).copied()
+    }
+
+    fn get_reservation(
+        &self,
+        table: TableId,
+        writer: Identity,
+        id: SessionId,
+    ) -> Option<Reservation> {
+        self.get::<Reservations>(&table, &(writer, id)).cloned()
+    }
+
+    /// Returns the height at which format `version` started or is scheduled to start, unless the
+    /// network began in it.
+    fn get_upgrade_height(&self, version: u16) -> Option<u64> {
+        Some(self.get::<Upgrades>(&(), &version)?.first_height)
     }
 
     /// Returns an escrow, which is all zero if it was never funded or settled.

@@ -29,7 +29,7 @@ struct TableSnapshot {
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum SnapshotError {
-    #[error("the snapshot has format version {0}, expected {FORMAT_VERSION}")]
+    #[error("the snapshot has format version {0}, expected at most {FORMAT_VERSION}")]
     UnsupportedVersion(u16),
     #[error("the snapshot has state root {actual}, expected its header's {expected}")]
     WrongRoot { expected: Digest, actual: Digest },
@@ -73,7 +73,7 @@ impl State {
             entries,
             tables,
         } = snapshot;
-        if header.version != FORMAT_VERSION {
+        if header.version > genesis.supported_version() {
             return Err(SnapshotError::UnsupportedVersion(header.version));
         }
         let mut state = Self::new_empty(genesis, header);
@@ -116,7 +116,9 @@ impl State {
                     (left.id.lane, left.id.first_row) < (right.id.lane, right.id.first_row)
                 });
             units.into_iter().for_each(|unit| content.insert_unit(unit));
-            if !is_well_formed || content.build_head(id, head.version, head.previous) != head {
+            let actual =
+                content.build_head(id, head.get_format_version(), head.version, head.previous);
+            if !is_well_formed || actual != head {
                 return Err(SnapshotError::WrongTableContent(id));
             }
             state.tables.insert(id, content);

@@ -4,9 +4,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::ViewDefinition;
-use tallyhouse_primitives::{Digest, Level};
+use tallyhouse_primitives::{Digest, Level, codec::Extension};
 use tallyhouse_schema::{
-    ColumnIndex, DayRange, Dictionaries, Dictionary, Layout, TableSchema, Value,
+    ColumnDays, ColumnIndex, DayRange, Dictionaries, Dictionary, Layout, TableSchema, Value,
 };
 
 use super::{manifest::ManifestLeaf, trie::Trie};
@@ -27,12 +27,18 @@ pub struct TableDefinition {
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableHead {
     pub table: TableId,
+    /// Absent in format 1. Read it with [`Self::get_format_version`].
+    #[serde(with = "Extension::<2>")]
+    pub format_version: Option<u16>,
     /// 0 at creation, and one more after each block that changes units or dictionaries.
     pub version: u64,
     /// The digest of the previous version; at version 0, the digest of the definition.
     pub previous: Digest,
     pub row_count: u64,
-    /// The union of all units' day bounds.
+    /// The union of all units' [`Unit::column_days`].
+    #[serde(with = "Extension::<2>")]
+    pub column_days: ColumnDays,
+    /// The union of all units' [`Unit::days`].
     pub days: DayRange,
     /// The non-empty dictionaries.
     pub dictionaries: BTreeMap<ColumnIndex, DictionaryHead>,
@@ -102,6 +108,11 @@ impl DictionaryHead {
 impl TableHead {
     pub fn compute_digest(&self) -> Digest {
         Digest::hash_value("tallyhouse/table-head/v1", self)
+    }
+
+    /// Returns the format by whose rules queries on this version are planned and proved.
+    pub fn get_format_version(&self) -> u16 {
+        self.format_version.unwrap_or(1)
     }
 
     pub fn get_dictionary(&self, column: ColumnIndex) -> DictionaryHead {
@@ -184,15 +195,25 @@ impl TableContent {
         self.manifest.insert(ManifestLeaf::new(unit));
     }
 
-    pub fn build_head(&self, table: TableId, version: u64, previous: Digest) -> TableHead {
+    pub fn build_head(
+        &self,
+        table: TableId,
+        format_version: u16,
+        version: u64,
+        previous: Digest,
+    ) -> TableHead {
         let summary = self.manifest.root().map(|root| root.summarize());
         let dictionaries = self.dictionaries.iter();
         TableHead {
             table,
+            format_version: (format_version > 1).then_some(format_version),
             version,
             previous,
             row_count: self.row_count,
-            days: summary.map_or(DayRange::EMPTY, |summary| summary.days),
+            column_days: summary
+                .map(|x| x.bounds.column_days.clone())
+                .unwrap_or_default(),
+            days: summary.map_or(DayRange::EMPTY, |summary| summary.bounds.days),
             dictionaries: dictionaries
                 .map(|(column, values)| (*column, DictionaryHead::new(values)))
                 .collect(),

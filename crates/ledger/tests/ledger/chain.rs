@@ -19,7 +19,7 @@ fn genesis_rejects_invalid_keys_and_parameters() {
         check_changed(|config| config.timestamp_ms += 1).unwrap()
     );
     assert_error!(
-        check_changed(|config| config.version = 2),
+        check_changed(|config| config.version += 1),
         GenesisError::OutOfRange {
             name: "version",
             ..

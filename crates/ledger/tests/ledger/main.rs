@@ -9,4 +9,6 @@ mod payments;
 mod proofs;
 mod random_history;
 mod rejections;
+mod runs;
 mod transactions;
+mod upgrades;

@@ -289,9 +289,9 @@ fn a_snapshot_holds_exactly_the_units_of_its_tables() {
         let bytes = [&[version], &prefix[1..], &codec::encode(&tables)].concat();
         State::from_snapshot(genesis.clone(), codec::decode(&bytes).unwrap())
     };
-    assert!(load_changed(1, |_| ()).is_ok());
-    assert_refused(load_changed(2, |_| ()), "format version");
-    assert_refused(load_changed(1, Vec::clear), "content of 0 tables");
-    let surplus = load_changed(1, |x| x[0].1.extend_from_within(..1));
+    assert!(load_changed(2, |_| ()).is_ok());
+    assert_refused(load_changed(3, |_| ()), "format version");
+    assert_refused(load_changed(2, Vec::clear), "content of 0 tables");
+    let surplus = load_changed(2, |x| x[0].1.extend_from_within(..1));
     assert_refused(surplus, "do not match");
 }

@@ -24,8 +24,8 @@ use tallyhouse_plan::{
 };
 use tallyhouse_primitives::{Digest, Geometry, I256, codec};
 use tallyhouse_schema::{
-    Column, ColumnIndex, DataType, EncodedRows, Layout, MICROSECONDS_PER_DAY, Role, RowBatch,
-    TableSchema, Value,
+    Column, ColumnIndex, DataType, DayBounder, EncodedRows, Layout, MICROSECONDS_PER_DAY, Role,
+    RowBatch, TableSchema, Value,
 };
 use tallyhouse_storage::{Append, StorageError, Store, UnitReader, UnitVector, build_units};
 use tallyhouse_verifier::{
@@ -246,6 +246,11 @@ impl Fixture {
             first_row: 0,
             open_units: &[],
             layout: &layout,
+            bounder: DayBounder {
+                schema: &schema,
+                dictionaries: chain.state.get_dictionaries(table).unwrap(),
+                anchor_day: 0,
+            },
             seed: [7; 32],
             batches: &[(owner.identity(), rows.clone())],
             block_hints: &[],

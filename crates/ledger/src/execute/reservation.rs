@@ -1,0 +1,59 @@
+//! Reservations of bulk lanes.
+
+use tallyhouse_primitives::{Identity, Level};
+use tallyhouse_schema::DayRange;
+
+use super::Executor;
+use crate::{
+    Grantee, Privilege, Rejection, Reservation, ReservationRequest, StateReader,
+    rejection::check_limit,
+    state::entry::{ReservationCounts, Reservations, RunAllocators},
+};
+
+impl Executor {
+    pub(super) fn reserve_rows(
+        &mut self,
+        writer: Identity,
+        request: ReservationRequest,
+    ) -> Result<(), Rejection> {
+        let ReservationRequest {
+            table,
+            id,
+            row_count,
+            days,
+        } = request;
+        let (genesis, state) = (&self.genesis, &mut self.state);
+        state.check_privilege(table, writer, Privilege::Insert)?;
+        if state.get_reservation(table, writer, id).is_some() {
+            return Ok(());
+        }
+        let capacity = genesis.geometry().row_capacity(Level::Segment);
+        if !(1..=capacity).contains(&(row_count as usize)) {
+            return Err(Rejection::InvalidInput(format!(
+                "the reservation's row_count is {row_count}, expected 1 to {capacity}"
+            )));
+        }
+        let grantee_usage = state.get_dictionary_quota(table, writer)?.grantee_usage;
+        let grantee = grantee_usage.map_or(Grantee::Key(writer), |(grantee, _)| grantee);
+        let count = 1 + state
+            .get::<ReservationCounts>(&table, &grantee)
+            .unwrap_or(&0);
+        check_limit(
+            "the writer's reservation count",
+            count,
+            state.get_session_limit(id)?,
+        )?;
+        state.put::<ReservationCounts>(table, grantee, count);
+        let days = if days.is_empty() {
+            DayRange::EMPTY
+        } else {
+            days
+        };
+        let mut parts = Vec::new();
+        state.update::<RunAllocators>((), table, |allocator| {
+            parts = allocator.reserve_rows(genesis, row_count, days);
+        });
+        state.put::<Reservations>(table, (writer, id), Reservation { parts, grantee });
+        Ok(())
+    }
+}

@@ -1,0 +1,112 @@
+//! The agreement on when a format version starts, and the migration of the state to it.
+
+use std::sync::Arc;
+
+use tallyhouse_primitives::NodeId;
+
+use super::Executor;
+use crate::{
+    ChunkHeader, Rejection, State, StateReader, Unit, VersionReport,
+    rejection::check_limit,
+    state::entry::{NodeVersions, Upgrades},
+};
+
+/// The delay of an upgrade that every node supports: about 10 seconds.
+const UNANIMOUS_DELAY_BLOCKS: u64 = 50;
+/// The time that the remaining nodes get once `n - f` validators support an upgrade: about 7 days.
+const GRACE_PERIOD_BLOCKS: u64 = 3_024_000;
+/// A chunk of format 1 expires this long after the height at which it was proposed.
+const FORMAT_1_CHUNK_LIFETIME_BLOCKS: u64 = 600;
+
+impl State {
+    /// Returns the newest format that `node` is known to support.
+    pub fn get_node_version(&self, node: NodeId) -> u16 {
+        let reported = self.get::<NodeVersions>(&(), &node);
+        reported.map_or(0, |x| x.version).max(self.header.version)
+    }
+
+    /// Returns the format version of the block that a validator proposes on this state.
+    pub(super) fn choose_next_version(&self) -> u16 {
+        let (version, height) = (self.header.version, self.header.height + 1);
+        match self.get_upgrade_height(version + 1) {
+            // Format 1 has no version reports. All of its nodes restart together.
+            _ if version == 1 => self.genesis.supported_version().min(2),
+            Some(first_height) if first_height <= height => version + 1,
+            _ => version,
+        }
+    }
+}
+
+impl Executor {
+    pub(super) fn apply_version_report(
+        &mut self,
+        node: NodeId,
+        report: VersionReport,
+    ) -> Result<(), Rejection> {
+        check_limit("the report's height", report.height, self.height)?;
+        let stored = self.state.get::<NodeVersions>(&(), &node);
+        if stored.is_some_and(|x| x.height >= report.height || x.version == report.version) {
+            return Err(Rejection::NoEffect);
+        }
+        self.state.put::<NodeVersions>((), node, report);
+        self.schedule_upgrade();
+        Ok(())
+    }
+
+    /// Sets, moves or cancels the height at which the next format starts.
+    fn schedule_upgrade(&mut self) {
+        let (genesis, version) = (&self.genesis, self.version + 1);
+        let nodes = genesis.list_nodes().map(|(node, _)| node);
+        let outdated = Vec::from_iter(nodes.filter(|x| self.state.get_node_version(*x) < version));
+        if outdated.iter().filter(|node| node.index == 0).count() > genesis.max_faulty_clusters() {
+            return self.state.remove::<Upgrades>(&(), &version);
+        }
+        let (height, is_unanimous) = (self.height, outdated.is_empty());
+        self.state.update::<Upgrades>((), version, |upgrade| {
+            upgrade.first_height =
+                *(upgrade.deadline_height).get_or_insert(height + GRACE_PERIOD_BLOCKS);
+            if is_unanimous {
+                upgrade.first_height = upgrade.first_height.min(height + UNANIMOUS_DELAY_BLOCKS);
+            }
+        });
+    }
+
+    /// Runs before the records of the first block of `self.version`. Every table gets a new
+    /// version, whose head names the new format.
+    pub(super) fn migrate_state(&mut self) {
+        let height = self.height;
+        (self.state).update::<Upgrades>((), self.version, |x| x.first_height = height);
+        for (table, mut content) in self.state.tables.clone() {
+            if self.version == 2 {
+                // The definitions stay, and holders attest the views again in their new layout.
+                for unit in content
+                    .units
+                    .clone()
+                    .values()
+                    .filter(|x| !x.views.is_empty())
+                {
+                    content.insert_unit(Arc::new(Unit {
+                        views: Vec::new(),
+                        ..Unit::clone(unit)
+                    }));
+                }
+            }
+            self.state.tables.insert(table, content);
+            self.changed_tables.insert(table);
+        }
+        self.schedule_upgrade();
+    }
+
+    /// Rejects a chunk that was proposed in format 1 and withheld. A resumed load may have sent its
+    /// rows again, in another lane.
+    pub(super) fn check_chunk_format(&self, chunk: &ChunkHeader) -> Result<(), Rejection> {
+        match self.state.get_upgrade_height(2) {
+            Some(height) if chunk.expires_at_height < height + FORMAT_1_CHUNK_LIFETIME_BLOCKS => {
+                Err(Rejection::InvalidInput(format!(
+                    "the chunk was proposed before the upgrade at height {height}"
+                )))
+            }
+            _ => Ok(()),
+        }
+    }
+}
