@@ -180,6 +180,7 @@ fn find_lower_bound(days: &mut [i32]) -> i32 {
     if min_day == shared_day {
         return min_day;
     }
+    let min_day = min_day.min(shared_day - MIN_STEP_DAYS);
     let mut step = MIN_STEP_DAYS;
     while (min_day & -step) + 2 * step <= shared_day {
         step *= 2;
@@ -250,15 +251,15 @@ mod tests {
     fn an_outlier_is_revealed_only_in_proportion_to_its_distance() {
         let mut days = vec![Some(20_470); 40];
         let mut outliers = BTreeMap::<_, Vec<i32>>::new();
-        for distance in (-600..600).filter(|x: &i32| x.abs() > 3) {
+        for distance in (-600..600).filter(|x: &i32| *x != 0) {
             days[0] = Some(20_470 + distance);
             let range = compute_range(&days, true);
-            assert!(range.last - range.first <= 4 * distance.abs());
+            assert!(range.last - range.first <= 4 * distance.abs().max(2));
             (outliers.entry((range.first, range.last)).or_default()).push(distance.abs());
         }
         for distances in outliers.values().filter(|x| x.iter().all(|x| *x < 599)) {
             assert!(
-                distances.len() as i32 >= 3.max(distances[0] / 4),
+                distances.len() as i32 >= MIN_STEP_DAYS.max(distances[0] / 4),
                 "{distances:?}"
             );
         }
