@@ -57,3 +57,18 @@ does not fit its 512 KiB. The client now runs the ledger's own quota check on al
 still registers them only just before their rows are sent, so an interrupt leaves few, and the resumed
 load uses those. Two concurrent writers can both pass the check; preventing that needs reservations
 in the ledger.
+
+## Measurements
+
+`load --dry-run` on a shared machine, with 0.1.0 and with a development build of these changes.
+
+| Input | Peak MiB before | After |
+|---|---|---|
+| Parquet of 256 bytes: one text of 120,000 bytes in 16,384 rows | 2,038 | 51, refused |
+| Eight CSV rows of 19 million commas | 4,663 | 74, refused |
+| Eight JSON objects of 3.5 million keys | 1,457 | 114, refused |
+| A million `{}` lines for 256 columns | 11,124 | 1,066 |
+
+The checks cost CPU time. For 3 million rows of four columns, one a dimension, in three alternating
+runs, CSV went from 1.45-1.52 s to 1.96-2.13 s and Parquet from 0.76-0.97 s to 1.21-1.41 s. With
+SipHash for the distinct values, CSV had gone from 1.78-1.86 s to 2.60-3.12 s.
