@@ -61,6 +61,7 @@ pub(crate) struct QueryRecord {
     pub views: BTreeMap<TableName, StateProof>,
     /// By [`compute_plan_id`].
     pub answers: BTreeMap<Digest, PlanAnswer>,
+    pub notice: Option<String>,
 }
 
 /// The [`Catalog`] of one query. It records what it reads from `source`.
@@ -117,12 +118,29 @@ impl PlanAnswer {
 }
 
 impl TableSnapshot {
+    /// Returns a notice if answering `plan` makes a dimension the grant's only unlimited one.
+    fn describe_dimension_choice(&self, plan: &QueryPlan) -> Option<String> {
+        self.access
+            .allowances
+            .iter()
+            .find(|(_, allowance)| allowance.unlimited.is_empty())?;
+        let schema = &self.table.definition.schema;
+        let requested = self.access.find_missing_use(&self.table, plan).ok()??;
+        let extended = self.access.extend_allowances(requested, schema).ok()?;
+        let name = &schema.get_column(requested.column)?.name;
+        extended.iter().any(|(_, allowance)| allowance.unlimited.contains(&requested.column)).then(|| {
+format!("this query used up the grant's choice of a dimension: {name:?} is now unlimited, and each other dimension allows only one breakdown of the whole table")
+})
+    }
+
     /// Returns what the SQL planner knows about the table.
     fn to_table_info(&self) -> TableInfo {
         TableInfo {
             schema: self.table.definition.schema.clone(),
             dictionaries: self.dictionaries.clone(),
             days: self.table.head.days,
+            other_days: self.table.head.column_days.iter().collect(),
+            grantee: self.access.aggregate_grantee.to_sql(),
             row_count: self.table.head.row_count,
             access: match &self.access.aggregate {
                 _ if self.access.can_select => Access::Select,
@@ -209,6 +227,9 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
             return Ok(answer.output.clone());
         }
         let answer = self.source.answer_plan(&table, plan).await?;
+        if let Some(notice) = table.describe_dimension_choice(plan) {
+            self.record.lock().notice = Some(notice);
+        }
         Ok(self
             .record
             .lock()

@@ -30,13 +30,13 @@ pub struct StatementOptions {
     pub parameters: Vec<Datum>,
     /// A missing or `None` entry is inferred from the statement.
     pub parameter_types: Vec<Option<SqlType>>,
+    pub window_scope: WindowScope,
 }
 
 /// Executes statements, and returns only what it has verified. Statements may run concurrently.
 pub struct Client {
     session: Arc<Session>,
     namespace: Identity,
-    window_scope: WindowScope,
     pub(crate) price_limit: PriceLimit,
     pub(crate) caches: Arc<QueryCaches>,
     pub(crate) wallet: Arc<Wallet>,
@@ -60,6 +60,7 @@ impl Default for StatementOptions {
             timeout: DEFAULT_TIMEOUT,
             parameters: Vec::new(),
             parameter_types: Vec::new(),
+            window_scope: WindowScope::default(),
         }
     }
 }
@@ -75,7 +76,7 @@ impl Client {
             namespace,
             caches: Arc::new(QueryCaches::new(verifier_key)),
             delivery_gate: Arc::default(),
-            window_scope: WindowScope::default(),
+
             writers: WriterCache::default(),
         })
     }
@@ -84,11 +85,6 @@ impl Client {
         let mut client = Self::new(Arc::new(profile.open_session()), profile.namespace)?;
         client.price_limit.max_price = profile.max_price;
         Ok(client)
-    }
-
-    pub fn with_window_scope(mut self, window_scope: WindowScope) -> Self {
-        self.window_scope = window_scope;
-        self
     }
 
     pub fn session(&self) -> &Arc<Session> {
@@ -110,7 +106,7 @@ impl Client {
             now_microseconds: self.session.clock().now_ms() as i64 * 1_000,
             parameters: options.parameters.clone(),
             parameter_types: options.parameter_types.clone(),
-            window_scope: self.window_scope,
+            window_scope: options.window_scope,
         }
     }
 

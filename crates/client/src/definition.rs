@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tallyhouse_ledger::{
-    Grantee, Operation, Privilege, ProvenState, StateQuery, StateReader, Table,
+    Grant, Grantee, Operation, Privilege, ProvenState, StateQuery, StateReader, Table,
 };
 use tallyhouse_plan::{ViewDefinition, ViewKind};
 use tallyhouse_schema::TableSchema;
@@ -156,6 +156,7 @@ impl Client {
         writer.write_atomically(batch).await?;
         Ok(Response::Command {
             tag: "INSERT",
+            notice: None,
             row_count: Some(row_count as u64),
         })
     }
@@ -166,17 +167,33 @@ impl Client {
         deadline: Instant,
     ) -> Result<Response, ClientError> {
         let table = self.find_table(&statement.table, deadline).await?;
-        let grants = statement.to_grants(&table.definition.schema)?;
-        let operations = statement.grantees.iter().flat_map(|grantee| {
-            grants.iter().map(|grant| Operation::Grant {
-                table: table.id,
-                grantee: *grantee,
-                grant: grant.clone(),
-            })
-        });
-        self.execute_operations(operations.collect(), deadline)
+        let (schema, queries) = (&table.definition.schema, vec![StateQuery::Grants(table.id)]);
+        let existing = self
+            .read_current_state(queries, deadline, |state| state.list_grants(table.id))
             .await?;
-        Ok(Response::from_tag("GRANT"))
+        let (mut operations, mut notice) = (Vec::new(), None);
+        for grantee in statement.grantees.iter().copied() {
+            let current = existing.iter().find_map(|entry| match entry {
+                (holder, Grant::Aggregate(terms)) if *holder == grantee => Some(terms),
+                _ => None,
+            });
+            for grant in statement.to_grants(schema, current)? {
+                if let Grant::Aggregate(terms) = &grant {
+                    notice = notice.or(GrantStatement::describe_exposure(&terms.policy, schema));
+                }
+                operations.push(Operation::Grant {
+                    table: table.id,
+                    grantee,
+                    grant,
+                });
+            }
+        }
+        self.execute_operations(operations, deadline).await?;
+        Ok(Response::Command {
+            tag: "GRANT",
+            row_count: None,
+            notice,
+        })
     }
 
     pub(crate) async fn revoke_privileges(

@@ -17,6 +17,8 @@ pub enum Response {
         tag: &'static str,
         /// The rows that an `INSERT` saved.
         row_count: Option<u64>,
+        /// A consequence that the user should know of, such as what a grant exposes.
+        notice: Option<String>,
     },
 }
 
@@ -33,6 +35,8 @@ pub struct QueryResponse {
     pub price: u64,
     /// Orders the answers and receipts of one session: a later one never names an older version.
     pub delivery_sequence: u64,
+    /// Says if the query used up its grant's choice of a dimension.
+    pub notice: Option<String>,
     /// What [`SavedAnswer::verify`] needs. Absent for listings and for queries that read no table.
     pub saved_answer: Option<SavedAnswer>,
 }
@@ -54,6 +58,7 @@ impl Response {
         Self::Command {
             tag,
             row_count: None,
+            notice: None,
         }
     }
 }
@@ -114,6 +119,7 @@ impl QueryResponse {
                 .values()
                 .map(|answer| answer.verify_time)
                 .sum(),
+            notice: record.notice.clone(),
             ..Self::default()
         }
     }

@@ -13,7 +13,9 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{ColumnIndex, Role, TableSchema};
 
-use crate::{AggregateFunction, AggregatePolicy, Expr, PolicyViolation, QueryPlan};
+use crate::{
+    AggregateFunction, AggregatePolicy, Expr, PolicyViolation, QueryPlan, format_column_sets,
+};
 
 /// The limit on expression nodes times dimension values. A larger plan is not a breakdown.
 const MAX_EVALUATED_NODES: usize = 1 << 22;
@@ -46,6 +48,23 @@ impl AggregatePolicy {
             unlimited,
             breakdowns: BTreeMap::new(),
         })
+    }
+
+    /// Returns the option that adds `column` to the unlimited dimensions of `allowance`, and keeps
+    /// this policy's sets.
+    pub fn propose_dimension_sets(
+        &self,
+        allowance: &DimensionAllowance,
+        column: ColumnIndex,
+        schema: &TableSchema,
+    ) -> String {
+        let mut sets = self.dimension_sets.clone();
+        for index in allowance.unlimited.iter().chain([&column]) {
+            if !sets.iter().any(|set| set.contains(index)) {
+                sets.push(BTreeSet::from([*index]));
+            }
+        }
+        format!("dimension_sets = '{}'", format_column_sets(&sets, schema))
     }
 
     /// Checks a validated plan as [`Self::check_plan`] does, and returns its use of a limited
@@ -112,16 +131,15 @@ impl DimensionAllowance {
                 "using {name:?} with time, with a condition on a measure, with several values in one group, or with an aggregate other than a count, sum, average or variance"
             ),
         };
-        PolicyViolation {
-            usage: format!(
-                "{usage}, because differences along two dimensions reveal rows: it allows unlimited use of {}, and one whole-table breakdown by each other dimension",
-                unlimited.join(", ")
-            ),
-            remedy: format!(
-                "the owner would have to name it too, as in WITH (dimension_sets = '{}; {name}')",
-                unlimited.join("; ")
-            ),
-        }
+        let usage = format!(
+            "{usage}, because differences along two dimensions reveal rows: it allows unlimited use of {}, and one whole-table breakdown by each other dimension",
+            unlimited.join(", ")
+        );
+        let remedy = format!(
+            "the owner would have to name it too, as in WITH (dimension_sets = '{}; {name}')",
+            unlimited.join("; ")
+        );
+        PolicyViolation::new(usage, &remedy)
     }
 }
 

@@ -63,6 +63,11 @@ impl Expr {
         }
     }
 
+    /// Returns one integer that tells NULL from every value. `self` is 0 unless `validity` holds.
+    pub fn tag_validity(self, validity: Self) -> Self {
+        self * Self::Constant(2) + validity
+    }
+
     /// Returns the conjunction of `predicates`.
     pub fn all(predicates: impl IntoIterator<Item = Self>) -> Self {
         let mut conjuncts: Vec<Self> = Vec::new();

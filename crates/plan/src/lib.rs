@@ -14,7 +14,7 @@ pub use allowance::{DimensionAllowance, DimensionUse};
 pub use bounds::{Interval, TableBounds};
 pub use expression::{Expr, MAX_EXPRESSION_DEPTH, Operand};
 pub use facts::{ColumnDays, FilterOutcome, RowFacts, RowSet};
-pub use policy::{AggregatePolicy, PolicyViolation};
+pub use policy::{AggregatePolicy, PolicyExtensions, PolicyViolation, format_column_sets};
 pub use query::{
     Aggregate, AggregateFunction, ContributorMinimum, Fraction, PlanError, QueryPlan, Suppression,
     ViewDefinition, ViewKind,

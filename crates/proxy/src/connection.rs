@@ -178,6 +178,7 @@ impl Connection {
                     timeout: self.get_timeout(),
                     parameters: Vec::new(),
                     parameter_types,
+                    ..StatementOptions::default()
                 };
                 return self.client.describe(sql, &options).await;
             }
@@ -224,11 +225,12 @@ impl Connection {
         parameters: Vec<Datum>,
         types: &[SqlType],
         is_in_transaction: bool,
-    ) -> Result<(Outcome, Option<&'static str>), ClientError> {
+    ) -> Result<(Outcome, Option<String>), ClientError> {
         let options = StatementOptions {
             timeout: self.get_timeout(),
             parameters,
             parameter_types: types.iter().copied().map(Some).collect(),
+            window_scope: self.state.lock().settings.get_window_scope(),
         };
         if self.buffer_request(request, &options).await? {
             self.state.lock().has_written_in_transaction |= is_in_transaction;
@@ -272,7 +274,7 @@ impl Connection {
                 };
                 return Ok((
                     build_outcome("ROLLBACK"),
-                    has_written.then_some(ROLLBACK_WARNING),
+                    has_written.then(|| ROLLBACK_WARNING.into()),
                 ));
             }
             Request::Set { name, value } => {
@@ -301,13 +303,19 @@ impl Connection {
         sql: &str,
         options: &StatementOptions,
         is_in_transaction: bool,
-    ) -> Result<(Outcome, Option<&'static str>), ClientError> {
+    ) -> Result<(Outcome, Option<String>), ClientError> {
         let response = self.client.execute(sql, options).await?;
         let mut state = self.state.lock();
         match response {
             Response::Rows(mut response) => {
                 state.settings.check_partial_result(&response.output)?;
-                let warning = response.describe_withheld_data();
+                let warnings = response
+                    .describe_withheld_data()
+                    .map(String::from)
+                    .into_iter();
+                let warning = warnings
+                    .chain(response.notice.clone())
+                    .reduce(|first, second| format!("{first}; {second}"));
                 let output = QueryOutput {
                     rows: std::mem::take(&mut response.output.rows),
                     ..response.output.clone()
@@ -320,13 +328,17 @@ impl Connection {
                 }
                 Ok((Outcome::Rows(output), warning))
             }
-            Response::Command { tag, row_count } => {
+            Response::Command {
+                tag,
+                row_count,
+                notice,
+            } => {
                 state.has_written_in_transaction |= is_in_transaction;
                 Ok((
                     Outcome::Command(
                         row_count.map_or(tag.to_owned(), |count| format!("{tag} 0 {count}")),
                     ),
-                    None,
+                    notice,
                 ))
             }
         }

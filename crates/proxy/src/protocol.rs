@@ -150,7 +150,7 @@ impl QueryHandler {
         if let Some(warning) = warning {
             socket
                 .feed(PgWireBackendMessage::NoticeResponse(
-                    build_error_info("WARNING", "01000", warning).into(),
+                    build_error_info("WARNING", "01000", &warning).into(),
                 ))
                 .await?;
         }

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tallyhouse_client::{
     ClientError,
-    sql::{QueryOutput, SqlState},
+    sql::{QueryOutput, SqlState, WindowScope},
 };
 
 pub(crate) const SERVER_VERSION: &str = "15.0";
@@ -95,6 +95,13 @@ impl Settings {
         }
     }
 
+    pub fn get_window_scope(&self) -> WindowScope {
+        self.values
+            .get("window_scope")
+            .and_then(|text| text.parse().ok())
+            .unwrap_or_default()
+    }
+
     pub fn get_value(&self, name: &str) -> Result<String, ClientError> {
         let name = name.to_ascii_lowercase();
         match FIXED_SETTINGS.iter().find(|(fixed, ..)| *fixed == name) {
@@ -140,6 +147,9 @@ impl Settings {
             return Err(ClientError::invalid(format!(
                 "statement_timeout is {value:?}, expected a duration such as 500ms or 30s"
             )));
+        }
+        if name == "window_scope" {
+            value.parse::<WindowScope>()?;
         }
         self.values.insert(name, value.to_owned());
         Ok(())

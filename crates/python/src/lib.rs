@@ -160,6 +160,7 @@ fn convert_response<'py>(
     )?;
     fields.set_item("has_withheld_values", response.output.has_withheld_values)?;
     fields.set_item("is_partial", response.output.partial_operation.is_some())?;
+    fields.set_item("notice", &response.notice)?;
     fields.set_item("warning", response.describe_withheld_data())?;
     fields.set_item("price", response.price)?;
     fields.set_item("proof_bytes", response.proof_bytes)?;
@@ -211,6 +212,7 @@ impl Connection {
         sql: &str,
         parameters: Vec<(Option<String>, String)>,
         timeout: f64,
+        window_scope: &str,
     ) -> PyResult<Bound<'py, PyDict>> {
         let convert = |(text, type_name): (Option<String>, String)| {
             (
@@ -223,6 +225,7 @@ impl Connection {
             timeout: convert_timeout(timeout)?,
             parameters,
             parameter_types,
+            window_scope: window_scope.parse().map_err(report_invalid)?,
         };
         // A task has the stack of a worker thread, and lets verification use the runtime's threads.
         let (client, sql, stop) = (
@@ -241,7 +244,13 @@ impl Connection {
             .map_err(convert_error)?
         {
             Response::Rows(response) => convert_response(python, *response),
-            Response::Command { .. } => convert_response(python, QueryResponse::default()),
+            Response::Command { notice, .. } => convert_response(
+                python,
+                QueryResponse {
+                    notice,
+                    ..QueryResponse::default()
+                },
+            ),
         }
     }
 

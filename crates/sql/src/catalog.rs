@@ -1,11 +1,12 @@
 //! What the caller provides: verified table metadata and verified plan results.
 
-use std::{fmt, sync::Arc};
+use std::{collections::BTreeMap, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
+
 use tallyhouse_plan::{AggregatePolicy, QueryPlan, QueryResult, TableBounds};
 use tallyhouse_primitives::Identity;
-use tallyhouse_schema::{DayRange, Dictionaries, Dictionary, TableSchema};
+use tallyhouse_schema::{ColumnIndex, DayRange, Dictionaries, Dictionary, TableSchema};
 
 use crate::{Datum, Query, SqlError, SqlType};
 
@@ -67,8 +68,12 @@ pub struct TableInfo {
     pub dictionaries: Dictionaries,
     /// Contains the day of every non-NULL value of the time column.
     pub days: DayRange,
+    /// The same for those other date and timestamp columns whose range is known.
+    pub other_days: BTreeMap<ColumnIndex, DayRange>,
     pub row_count: u64,
     pub access: Access,
+    /// The grantee of the aggregate grant in SQL, for the statement that a denial proposes.
+    pub grantee: String,
 }
 
 /// What the caller may read.
@@ -113,7 +118,35 @@ pub enum WindowScope {
     ShownData,
 }
 
+impl std::str::FromStr for WindowScope {
+    type Err = SqlError;
+
+    fn from_str(text: &str) -> Result<Self, SqlError> {
+        match text {
+            "all" => Ok(Self::AllRows),
+            "shown" => Ok(Self::ShownData),
+            _ => crate::error::bail!(
+                InvalidParameter,
+                "window_scope is {text:?}, expected \"all\" or \"shown\""
+            ),
+        }
+    }
+}
+
 impl TableInfo {
+    /// Returns an empty table, as its owner sees it.
+    pub fn new(schema: TableSchema) -> Self {
+        Self {
+            schema,
+            dictionaries: Dictionaries::new(),
+            days: DayRange::EMPTY,
+            other_days: BTreeMap::new(),
+            row_count: 0,
+            access: Access::Select,
+            grantee: "PUBLIC".into(),
+        }
+    }
+
     pub(crate) fn compute_bounds(&self) -> TableBounds {
         let get_max_code = |column| self.dictionaries.get(&column).map_or(0, Dictionary::len);
         TableBounds::new(&self.schema, get_max_code, None)

@@ -54,21 +54,25 @@ impl Query {
         let mut execution = self.bind(catalog, &bindings.parameter_types).await?;
         execution.prepare(Some(bindings))?;
         let mut with_totals = execution.clone();
-        let output = execution.run(catalog, |_| true).await??;
-        let is_affected = output.partial_operation.is_some()
-            || output.rows.iter().flatten().any(Datum::is_withheld);
+        let mut result = execution.run(catalog, |_| true).await?;
+        let is_affected = match &result {
+            Ok(_) if bindings.window_scope == WindowScope::ShownData => false,
+            Ok(output) => {
+                output.partial_operation.is_some()
+                    || output.rows.iter().flatten().any(Datum::is_withheld)
+            }
+            Err(error) => error.state == SqlState::Denied,
+        };
         // A total costs an answer, so it is proved only if the groups turn out not to add up to it.
-        if is_affected
-            && bindings.window_scope == WindowScope::AllRows
-            && rewrite_totals(&mut with_totals.relation, &mut with_totals.allocator)
-        {
+        if is_affected && rewrite_totals(&mut with_totals.relation, &mut with_totals.allocator) {
             let is_available =
                 |request: &Request| catalog.can_execute_plan(&request.table, &request.plan);
-            if let Ok(exact) = with_totals.run(catalog, is_available).await? {
-                return Ok(exact);
+            match with_totals.run(catalog, is_available).await? {
+                Err(_) if result.is_ok() => {}
+                exact => result = exact,
             }
         }
-        Ok(output)
+        Ok(result?)
     }
 
     /// Plans the query. It executes only those plans that other plans may be built from, and none

@@ -1,12 +1,16 @@
 //! An in-memory database that executes plans with the reference executor, without proofs.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::HashMap,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
-use tallyhouse_ledger::Grant;
+use tallyhouse_ledger::{AggregateTerms, Grant};
 use tallyhouse_plan::{AggregatePolicy, QueryPlan, reference};
-use tallyhouse_schema::{DayRange, EncodedRows, Layout, RowBatch};
+use tallyhouse_schema::{DayRange, EncodedRows, Layout, Role, RowBatch, Value};
 use tallyhouse_sql::{
     Access, Bindings, Catalog, PlanOutput, QueryOutput, SqlError, SqlState, Statement, TableInfo,
     TableName, parse_statement,
@@ -20,12 +24,15 @@ pub struct ReferenceDatabase {
     pub bindings: Bindings,
     /// The plans that were executed, in order.
     pub executed_plans: Mutex<Vec<QueryPlan>>,
+    /// The time spent on executing them.
+    pub execution_time: Mutex<Duration>,
 }
 
 struct Table {
     /// The owner's view of the table.
     info: Arc<TableInfo>,
     buyer_access: Access,
+    terms: Option<AggregateTerms>,
     batches: Vec<EncodedRows>,
 }
 
@@ -61,6 +68,25 @@ impl ReferenceDatabase {
         info.days = info
             .days
             .union(rows.compute_day_range(&Layout::new(&info.schema), 0..rows.row_count));
+        for ((index, column), values) in info.schema.iter_columns().zip(&batch.columns) {
+            let Some(ticks) = column
+                .data_type
+                .ticks_per_day()
+                .filter(|_| column.role == Role::Plain)
+            else {
+                continue;
+            };
+            let days = info.other_days.entry(index).or_insert(DayRange::EMPTY);
+            for value in values {
+                if let Value::Integer(time) = value {
+                    let day = time.div_euclid(ticks.into()) as i32;
+                    *days = days.union(DayRange {
+                        first: day,
+                        last: day,
+                    });
+                }
+            }
+        }
         info.row_count += rows.row_count as u64;
         table.batches.push(rows);
         Ok(())
@@ -78,18 +104,13 @@ impl ReferenceDatabase {
                 return poll_once(query.execute(&self.get_catalog(user), &self.bindings));
             }
             Statement::CreateTable { table, schema, .. } => {
-                let info = TableInfo {
-                    schema,
-                    dictionaries: Default::default(),
-                    days: DayRange::EMPTY,
-                    row_count: 0,
-                    access: Access::Select,
-                };
+                let info = TableInfo::new(schema);
                 self.tables.insert(
                     table.name,
                     Table {
                         info: info.into(),
                         buyer_access: Access::None,
+                        terms: None,
                         batches: Vec::new(),
                     },
                 );
@@ -101,16 +122,28 @@ impl ReferenceDatabase {
                 self.append_batch(&insert.table.name, &batch)?;
             }
             Statement::Grant(statement) => {
-                for grant in statement.to_grants(&self.get_table(&statement.table)?.info.schema)? {
-                    let access = match grant {
-                        Grant::Insert => continue,
-                        Grant::Select => Access::Select,
-                        Grant::Aggregate(terms) => Access::Aggregate(terms.policy),
-                    };
-                    self.tables
-                        .entry(statement.table.name.clone())
-                        .and_modify(|table| table.buyer_access = access);
+                let table = self.get_table(&statement.table)?;
+                for grant in statement.to_grants(&table.info.schema, table.terms.as_ref())? {
+                    let table = self
+                        .tables
+                        .get_mut(&statement.table.name)
+                        .expect("the table exists");
+                    match grant {
+                        Grant::Insert => {}
+                        Grant::Select => table.buyer_access = Access::Select,
+                        Grant::Aggregate(terms) => {
+                            table.buyer_access = Access::Aggregate(terms.policy.clone());
+                            table.terms = Some(terms);
+                        }
+                    }
                 }
+            }
+            Statement::Revoke { table, .. } => {
+                let table = self
+                    .tables
+                    .get_mut(&table.name)
+                    .ok_or_else(|| report_missing_table(&table.name))?;
+                (table.buyer_access, table.terms) = (Access::None, None);
             }
             Statement::CreateView { query, .. } => {
                 drop(poll_once(query.define_view(&self.get_catalog(user)))?)
@@ -151,7 +184,7 @@ impl Catalog for UserCatalog<'_> {
         plan: &QueryPlan,
     ) -> Result<Arc<PlanOutput>, SqlError> {
         let table = self.database.get_table(name)?;
-        let schema = &table.info.schema;
+        let (schema, start) = (&table.info.schema, Instant::now());
         let policy: Option<&AggregatePolicy> = match (self.user, &table.buyer_access) {
             (User::Buyer, Access::Aggregate(policy)) => Some(policy),
             _ => None,
@@ -171,6 +204,7 @@ impl Catalog for UserCatalog<'_> {
         policy
             .iter()
             .try_for_each(|policy| policy.check_result_size(plan, result.rows.len()))?;
+        *self.database.execution_time.lock() += start.elapsed();
         self.database.executed_plans.lock().push(plan.clone());
         Ok(PlanOutput {
             result,

@@ -5,7 +5,7 @@ use std::{
     sync::Arc,
 };
 
-use tallyhouse_client::{Client, ClientError, Profile, Session, sql::WindowScope};
+use tallyhouse_client::{Client, ClientError, Profile, Session};
 use tallyhouse_ledger::TableName;
 use tallyhouse_primitives::{Digest, Identity, SigningKey};
 use tallyhouse_rpc::Pool;
@@ -90,10 +90,8 @@ impl Participants {
         self.open_session_with_key(name, self.derive_key(name))
     }
 
-    /// The oracles define a right answer by dropping small groups before window functions apply.
     pub fn open_client(&self, name: &str) -> Result<Client, ClientError> {
-        let client = Client::new(self.open_session(name), self.profile.namespace)?;
-        Ok(client.with_window_scope(WindowScope::ShownData))
+        Client::new(self.open_session(name), self.profile.namespace)
     }
 
     pub fn open_owner(&self) -> Result<Client, ClientError> {

@@ -282,6 +282,7 @@ impl Driver {
             timeline,
             options: StatementOptions {
                 timeout: Duration::from_secs(options.timeout),
+                window_scope: options.window_scope,
                 ..StatementOptions::default()
             },
             restart_interval: options.restart_clients_after,

@@ -42,6 +42,9 @@ pub struct LoadOptions {
     /// Seconds after which a query is a miss
     #[arg(long, default_value_t = 30, value_parser = clap::value_parser!(u64).range(1..=3_600))]
     pub timeout: u64,
+    /// What window aggregates cover: `all` rows, or the `shown` data, which the oracles expect
+    #[arg(long, value_name = "SCOPE", default_value = "shown")]
+    pub window_scope: tallyhouse_client::sql::WindowScope,
     /// Restart a buyer's client, with empty caches, after this many of its queries
     #[arg(long, value_name = "COUNT")]
     pub restart_clients_after: Option<std::num::NonZeroU32>,

@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use serde_json::json;
 use tallyhouse_client::{
     Client, ClientError, QueryResponse, Response, StatementOptions,
-    sql::{Datum, MAX_STATEMENT_BYTES, Statement, parse_statement, split_statements},
+    sql::{Datum, MAX_STATEMENT_BYTES, Statement, WindowScope, parse_statement, split_statements},
 };
 use tempfile::NamedTempFile;
 
@@ -36,6 +36,9 @@ pub struct Arguments {
     /// The value of $1; repeat the flag for $2 and so on
     #[arg(long = "parameter", value_name = "TEXT", allow_hyphen_values = true)]
     parameters: Vec<String>,
+    /// What a window aggregate covers under an aggregate grant: `all` rows, or the `shown` data
+    #[arg(long, value_name = "SCOPE", default_value = "all")]
+    window_scope: WindowScope,
     /// Statements, separated by semicolons [default: standard input]
     #[arg(allow_hyphen_values = true, value_parser = parse_script)]
     sql: Option<String>,
@@ -84,6 +87,7 @@ impl Arguments {
             client: Client::from_profile(&profile)?,
             options: StatementOptions {
                 timeout: self.timeout,
+                window_scope: self.window_scope,
                 parameters,
                 ..StatementOptions::default()
             },
@@ -161,9 +165,15 @@ impl StatementRunner {
                     rows,
                     self.client.session().clock().now_ms(),
                 ));
+                rows.notice.iter().for_each(print_note);
             }
-            Response::Command { tag, row_count } => {
+            Response::Command {
+                tag,
+                row_count,
+                notice,
+            } => {
                 print_note(row_count.map_or(tag.to_string(), |count| format!("{tag} {count}")));
+                notice.iter().for_each(print_note);
                 if self.output.format == Format::Json {
                     let mut object = build_json_object(&QueryResponse::default());
                     object["command"] = json!(tag);

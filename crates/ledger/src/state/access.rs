@@ -5,6 +5,9 @@ use tallyhouse_schema::TableSchema;
 
 use crate::{AggregateTerms, Grantee, Rejection, Table};
 
+const SHARED_LIMIT_NOTE: &str =
+    ". All buyers share this limit, because the table has a PUBLIC aggregate grant";
+
 /// What one key may do with one table, after ownership and PUBLIC grants.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Access {
@@ -14,6 +17,8 @@ pub struct Access {
     pub can_select: bool,
     /// The key's own AGGREGATE grant, or else that of PUBLIC.
     pub aggregate: Option<AggregateTerms>,
+    /// The grantee of `aggregate`, if that is set.
+    pub aggregate_grantee: Grantee,
     /// The allowances that must all contain a use of a dimension. Any buyer can reach the PUBLIC
     /// grant with a new key, so its allowance also binds a key whose own grant names no dimension.
     pub allowances: Vec<(Grantee, DimensionAllowance)>,
@@ -34,13 +39,38 @@ impl Access {
         let get_max_code = |column| head.get_dictionary(column).length;
         let requested = (terms.policy)
             .find_dimension_use(plan, schema, head.row_count, get_max_code)
-            .map_err(|violation| Rejection::PolicyViolation(violation.to_string()))?;
-        match requested {
-            Some(requested) if !self.extend_allowances(requested, schema)?.is_empty() => {
-                Ok(Some(requested))
+            .map_err(|violation| {
+                let violation = violation.with_statement(
+                    &table.definition.name.name,
+                    &self.aggregate_grantee.to_sql(),
+                );
+                Rejection::PolicyViolation(violation.to_string())
+            })?;
+        let Some(requested) = requested else {
+            return Ok(None);
+        };
+        for (grantee, allowance) in &self.allowances {
+            if let Err(mut violation) = allowance.clone().add_use(requested, schema) {
+                if *grantee == Grantee::Public {
+                    violation.usage += SHARED_LIMIT_NOTE;
+                }
+                violation.options = Some(terms.policy.propose_dimension_sets(
+                    allowance,
+                    requested.column,
+                    schema,
+                ));
+                let violation = violation.with_statement(
+                    &table.definition.name.name,
+                    &self.aggregate_grantee.to_sql(),
+                );
+                return Err(Rejection::PolicyViolation(violation.to_string()));
             }
-            _ => Ok(None),
         }
+        let is_claimed = self
+            .allowances
+            .iter()
+            .all(|(_, allowance)| allowance.contains_use(requested));
+        Ok((!is_claimed).then_some(requested))
     }
 
     /// Returns the allowances that lack `requested`, each extended to contain it.
@@ -55,10 +85,20 @@ impl Access {
             allowance.add_use(requested, schema).map_err(|violation| {
                 Rejection::PolicyViolation(match grantee {
                     Grantee::Key(_) => violation.to_string(),
-                    Grantee::Public => format!("{violation}. All buyers share this limit, because the table has a PUBLIC aggregate grant"),
+                    Grantee::Public => format!("{violation}{SHARED_LIMIT_NOTE}"),
                 })
             })?;
         }
         Ok(extended)
+    }
+}
+
+impl Grantee {
+    /// Returns the grantee as `GRANT` takes it.
+    pub fn to_sql(self) -> String {
+        match self {
+            Self::Public => "PUBLIC".into(),
+            Self::Key(identity) => format!("'{identity}'"),
+        }
     }
 }

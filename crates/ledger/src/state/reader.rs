@@ -170,13 +170,12 @@ pub trait StateReader: EntrySource {
             Some(Grant::Aggregate(terms)) => Some(terms.clone()),
             _ => None,
         };
+        let own = Grantee::Key(requester);
+        let has_own_grant = (self.get::<Grants>(&table, &(own, Privilege::Aggregate))).is_some();
         let mut allowances = Vec::new();
         if let Some(terms) = aggregate.as_ref().filter(|_| !can_select)
             && terms.policy.create_allowance(&definition.schema).is_some()
         {
-            let own = Grantee::Key(requester);
-            let has_own_grant =
-                (self.get::<Grants>(&table, &(own, Privilege::Aggregate))).is_some();
             let is_bound_by_public = !has_own_grant || terms.policy.dimension_sets.is_empty();
             let grantees = [own]
                 .into_iter()
@@ -188,6 +187,7 @@ pub trait StateReader: EntrySource {
             can_insert: is_owner || find_grant(Privilege::Insert).is_some(),
             can_select,
             aggregate,
+            aggregate_grantee: if has_own_grant { own } else { Grantee::Public },
             allowances,
         })
     }

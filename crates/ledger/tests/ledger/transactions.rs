@@ -260,6 +260,7 @@ fn own_grant_overrides_public_until_it_is_revoked() {
         can_insert: false,
         can_select: false,
         aggregate: None,
+        aggregate_grantee: Grantee::Public,
         allowances: Vec::new(),
     };
     let build_access = |price| Access {
@@ -286,7 +287,13 @@ fn own_grant_overrides_public_until_it_is_revoked() {
 
     fixture.add_grant(Grantee::Public, Grant::Aggregate(build_terms(9)));
     fixture.add_grant(Grantee::Key(requester), Grant::Aggregate(build_terms(2)));
-    assert_eq!(prove_access(&fixture), build_access(2));
+    assert_eq!(
+        prove_access(&fixture),
+        Access {
+            aggregate_grantee: Grantee::Key(requester),
+            ..build_access(2)
+        }
+    );
     let revoke = Operation::Revoke {
         table,
         grantee: Grantee::Key(requester),

@@ -105,6 +105,8 @@ class Answer:
 
 def build_answer(fields: dict[str, Any]) -> Answer:
     """Convert the native module's `fields`, and warn the user's code about withheld data."""
+    if fields["notice"]:
+        warnings.warn(fields["notice"], stacklevel=3)
     if fields["warning"] is not None:
         category = PartialResultWarning if fields["is_partial"] else WithheldDataWarning
         warnings.warn(fields["warning"], category, stacklevel=3)

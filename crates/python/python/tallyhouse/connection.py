@@ -100,13 +100,18 @@ class Connection:
         return self._native
 
     def query(
-        self, sql: str, parameters: Sequence[Parameter] = (), *, timeout: float = 30
+        self,
+        sql: str,
+        parameters: Sequence[Parameter] = (),
+        *,
+        timeout: float = 30,
+        window_scope: str = "all",
     ) -> Answer:
         """Run one statement of any kind, with `parameters` as `$1`, `$2` and so on."""
         if isinstance(parameters, str | dict):
             raise InvalidRequestError("parameters must be a list or a tuple of values")
         encoded = [_encode_parameter(value) for value in parameters]
-        fields = self._get_open_native().execute(sql, encoded, timeout)
+        fields = self._get_open_native().execute(sql, encoded, timeout, window_scope)
         fields["parameter_types"] = [type_name for _, type_name in encoded]
         return build_answer(fields | {"sql": sql, "parameters": [text for text, _ in encoded]})
 

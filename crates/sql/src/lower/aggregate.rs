@@ -2,14 +2,16 @@
 
 use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, Fraction};
 
+use tallyhouse_schema::Role;
+
 use super::{
     Lowerer, algebra::Affine, decode::Coding, number::Number, predicate::is_nonzero_literal,
-    request::RequestBuilder,
+    request::RequestBuilder, sum_terms::list_equivalent_terms,
 };
 use crate::{
     Datum, SqlType,
     error::{Result, bail},
-    logical::{AggregateCall, AggregateKind, Comparison, Function, Operator, Scalar},
+    logical::{AggregateCall, AggregateKind, Comparison, Function, NullHandling, Operator, Scalar},
 };
 
 /// A non-NULL result of a `CASE`, and the predicate under which it is chosen.
@@ -118,7 +120,18 @@ impl RequestBuilder<'_> {
     /// Adds the aggregates that `call` needs, and returns its value for one group. After an error,
     /// the plan may have unused aggregates.
     pub fn add_call(&mut self, call: &AggregateCall) -> Result<Scalar> {
-        let filter = self.lowerer.lower_predicate(&call.filter, true)?;
+        let mut filter = self.lowerer.lower_predicate(&call.filter, true)?;
+        self.pair_validities.clear();
+        if call.null_handling == NullHandling::SkipPairs
+            && self.lowerer.has_extension(|x| x.allows_arithmetic)
+        {
+            let schema = &self.lowerer.table.schema;
+            let is_null_test = |conjunct: &Expr| matches!(conjunct, Expr::IsValid(index) if schema.columns()[usize::from(*index)].role == Role::Measure);
+            let conditions: Vec<_>;
+            (self.pair_validities, conditions) =
+                filter.into_conjuncts().into_iter().partition(is_null_test);
+            filter = Expr::all(conditions);
+        }
         match &call.kind {
             _ if call.is_weighted() => bail!(
                 Unsupported,
@@ -128,7 +141,7 @@ impl RequestBuilder<'_> {
                 self.add_counts(split_factors(&call.argument).0, filter)
             }
             AggregateKind::Sum | AggregateKind::SumSquares if !call.is_distinct => {
-                self.add_sums(call, filter)
+                self.add_allowed_sums(call, filter)
             }
             AggregateKind::Sum | AggregateKind::SumSquares => bail!(
                 Unsupported,
@@ -156,6 +169,45 @@ impl RequestBuilder<'_> {
             ));
         }
         Ok(add_parts(parts, SqlType::BigInt))
+    }
+
+    /// Adds the first form of the sum that the grant allows, or else one that an option would allow.
+    fn add_allowed_sums(&mut self, call: &AggregateCall, filter: Expr) -> Result<Scalar> {
+        let (lowerer, checkpoint) = (self.lowerer, self.create_checkpoint());
+        let add_terms = |builder: &mut Self, terms: &[Scalar]| -> Result<Scalar> {
+            builder.restore_checkpoint(checkpoint);
+            let add_term = |argument| {
+                builder.add_sums(
+                    &AggregateCall {
+                        argument,
+                        ..call.clone()
+                    },
+                    filter.clone(),
+                )
+            };
+            Ok(add_parts(
+                terms.iter().cloned().map(add_term).collect::<Result<_>>()?,
+                call.get_type(),
+            ))
+        };
+        let sum = self.add_sums(call, filter.clone())?;
+        let Some(violation) = self.find_violation() else {
+            return Ok(sum);
+        };
+        let (mut proposal, mut has_remedy) =
+            (vec![call.argument.clone()], violation.options.is_some());
+        for terms in
+            list_equivalent_terms(call, |term| lowerer.lower_validity(term) == Ok(Expr::TRUE))
+        {
+            match (add_terms(self, &terms), self.find_violation()) {
+                (Ok(sum), None) => return Ok(sum),
+                (Ok(_), Some(violation)) if !has_remedy && violation.options.is_some() => {
+                    (proposal, has_remedy) = (terms, true)
+                }
+                _ => {}
+            }
+        }
+        add_terms(self, &proposal)
     }
 
     fn add_sums(&mut self, call: &AggregateCall, filter: Expr) -> Result<Scalar> {
@@ -260,7 +312,9 @@ impl RequestBuilder<'_> {
             }
             _ => call.argument.clone(),
         };
-        if let Ok([(condition, result)]) = self.lowerer.list_branches(&argument).as_deref() {
+        if call.null_handling != NullHandling::CountAsValue
+            && let Ok([(condition, result)]) = self.lowerer.list_branches(&argument).as_deref()
+        {
             (filter, argument) = (Expr::all([filter, condition.clone()]), result.clone());
         }
         let function = match &call.kind {
@@ -296,7 +350,13 @@ impl RequestBuilder<'_> {
                 (Some(fraction), false) => AggregateFunction::PercentileDiscrete(fraction),
             },
             _ => {
-                let key = self.lowerer.lower_key(&argument)?;
+                let mut key = self.lowerer.lower_key(&argument)?;
+                if call.null_handling == NullHandling::CountAsValue {
+                    let validity = std::mem::replace(&mut key.validity, Expr::TRUE);
+                    if validity != Expr::TRUE && matches!(key.coding, Coding::Number { .. }) {
+                        key.value = key.value.tag_validity(validity);
+                    }
+                }
                 let aggregate = Aggregate {
                     function: AggregateFunction::CountDistinct,
                     argument: key.value,

@@ -8,7 +8,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use chrono::{Datelike, NaiveDate};
 use tallyhouse_plan::{Expr, StepFunction};
 use tallyhouse_primitives::I256;
-use tallyhouse_schema::{ColumnIndex, Dictionary, MICROSECONDS_PER_DAY};
+use tallyhouse_schema::{ColumnIndex, Dictionary, MICROSECONDS_PER_DAY, Role};
 
 use super::{
     Lowerer,
@@ -18,9 +18,9 @@ use super::{
 };
 use crate::{
     Datum, SqlType,
-    error::{Result, bail},
-    local::{Context, JoinIndex, Rows},
-    logical::{ColumnId, ColumnSet, Comparison, Scalar},
+    error::Result,
+    local::{Context, Rows},
+    logical::{ColumnId, ColumnSet, Scalar},
     value::calendar,
 };
 
@@ -29,21 +29,21 @@ const MAX_TIME_BUCKETS: i64 = 300_000;
 
 #[derive(Clone)]
 pub struct Domain {
-    key: Key,
+    pub(super) key: Key,
     /// Row 0 is for a NULL or unlisted key, and row `i + 1` for `key.points[i]`.
-    rows: Arc<Rows>,
+    pub(super) rows: Arc<Rows>,
 }
 
 #[derive(Clone)]
-struct Key {
-    input: Expr,
+pub(super) struct Key {
+    pub input: Expr,
     /// Whether the key is not NULL. Where it is NULL, `input` is 0.
-    validity: Expr,
+    pub validity: Expr,
     /// Increasing values of `input`.
-    points: Arc<[I256]>,
+    pub points: Arc<[I256]>,
     /// Whether `input` takes only the listed values, unless the key is NULL.
-    is_exhaustive: bool,
-    is_time: bool,
+    pub is_exhaustive: bool,
+    pub is_time: bool,
 }
 
 /// The value of an expression for each row of a domain.
@@ -53,7 +53,7 @@ pub struct LookupTable {
 }
 
 impl Domain {
-    fn covers(&self, columns: &ColumnSet) -> bool {
+    pub(super) fn covers(&self, columns: &ColumnSet) -> bool {
         columns
             .iter()
             .all(|column| self.rows.columns.contains(column))
@@ -144,8 +144,8 @@ impl Lowerer<'_> {
         self.count_steps(&Expr::TRUE)?;
         match self.tabulate(scalar) {
             Some(table) => convert(table?),
-            None => lower(self, scalar).or_else(|error| match self.find_time_domain(scalar) {
-                Some(domain) => convert(self.evaluate_on_domain(scalar, domain)?),
+            None => lower(self, scalar).or_else(|error| match self.tabulate_time(scalar) {
+                Some(table) => convert(table?),
                 None => Err(error),
             }),
         }
@@ -155,6 +155,11 @@ impl Lowerer<'_> {
     pub(super) fn tabulate(&self, scalar: &Scalar) -> Option<Result<LookupTable>> {
         let domain = self.find_domain(&scalar.list_columns())?;
         Some(self.evaluate_on_domain(scalar, domain))
+    }
+
+    /// Evaluates `scalar` if it depends on the bucket of one time column alone.
+    pub(super) fn tabulate_time(&self, scalar: &Scalar) -> Option<Result<LookupTable>> {
+        Some(self.evaluate_on_domain(scalar, self.find_time_domain(scalar)?))
     }
 
     fn evaluate_on_domain(&self, scalar: &Scalar, domain: Domain) -> Result<LookupTable> {
@@ -169,7 +174,7 @@ impl Lowerer<'_> {
         })
     }
 
-    fn find_domain(&self, columns: &ColumnSet) -> Option<Domain> {
+    pub(super) fn find_domain(&self, columns: &ColumnSet) -> Option<Domain> {
         let first = *columns.first().filter(|_| self.uses_table_state)?;
         if let Some(domain) = self
             .joined_domains
@@ -217,40 +222,37 @@ impl Lowerer<'_> {
         }
     }
 
-    /// Returns the buckets on which `scalar` is constant, if it reads only the time column. They
+    /// Returns the buckets on which `scalar` is constant, if it reads only one time column. They
     /// cover whole years, so that a plan changes at most once a year as rows arrive.
-    fn find_time_domain(&self, scalar: &Scalar) -> Option<Domain> {
-        let (index, column) = self
-            .table
-            .schema
-            .find_time_column()
-            .filter(|_| self.uses_table_state)?;
-        let id = self.columns[usize::from(index)];
-        if scalar.list_columns() != ColumnSet::from([id]) {
-            return None;
-        }
+    pub(super) fn find_time_domain(&self, scalar: &Scalar) -> Option<Domain> {
+        let columns = scalar.list_columns();
+        let id = *columns
+            .first()
+            .filter(|_| columns.len() == 1 && self.uses_table_state)?;
+        let (index, column) = self.find_column(id)?;
+        // With `SELECT` access, the plan groups by the day of any other column instead.
+        let range = match column.role {
+            Role::Time => self.table.days,
+            Role::Dimension => return None,
+            _ => *self.get_policy().and(self.table.other_days.get(&index))?,
+        };
         let find_day = |day, month, day_of_month| {
             Some(i64::from(
                 NaiveDate::from_ymd_opt(calendar::to_date(day).year(), month, day_of_month)?
                     .to_epoch_days(),
             ))
         };
-        let days = if self.table.days.is_empty() {
+        let days = if range.is_empty() {
             0..0
         } else {
-            find_day(self.table.days.first, 1, 1)?..find_day(self.table.days.last, 12, 31)? + 1
+            find_day(range.first, 1, 1)?..find_day(range.last, 12, 31)? + 1
         };
         let resolution = TimeColumn {
             id,
             days: days.clone(),
         }
         .find_resolution(scalar);
-        if let Some((_, domain)) = self
-            .time_domains
-            .borrow()
-            .iter()
-            .find(|entry| entry.0 == resolution)
-        {
+        if let Some(domain) = self.time_domains.borrow().get(&(index, resolution)) {
             return Some(domain.clone());
         }
         let buckets_per_day = MICROSECONDS_PER_DAY / resolution;
@@ -282,160 +284,8 @@ impl Lowerer<'_> {
         };
         self.time_domains
             .borrow_mut()
-            .push((resolution, domain.clone()));
+            .insert((index, resolution), domain.clone());
         Some(domain)
-    }
-
-    /// Makes the columns of `side` functions of a key of the table, as by a left join, and defines
-    /// `marker` as whether a row of `side` matches. Returns the conjuncts that the join does not use.
-    pub(super) fn attach_table(
-        &mut self,
-        side: &Rows,
-        conjuncts: &[Scalar],
-        marker: ColumnId,
-    ) -> Result<Vec<Scalar>> {
-        let side_columns = ColumnSet::from_iter(side.columns.iter().copied());
-        let list_other_columns = |conjunct: &Scalar| &conjunct.list_columns() - &side_columns;
-        // An equality is the most likely to identify one row.
-        let Some(anchor) = conjuncts
-            .iter()
-            .find(|conjunct| conjunct.split_equality(&side_columns).is_some())
-            .or(conjuncts.first())
-        else {
-            return self.attach_single_row(side, marker).map(|()| Vec::new());
-        };
-        let (domain, mut used) = match (
-            self.find_domain(&list_other_columns(anchor)),
-            anchor.split_equality(&side_columns),
-        ) {
-            (Some(domain), _) => (domain, vec![anchor.clone()]),
-            (None, Some((table_key, side_key))) => {
-                let (domain, key) = self.build_key_domain(table_key, side, side_key, marker)?;
-                (
-                    domain,
-                    vec![key.compare(Comparison::EQUAL, side_key.clone())],
-                )
-            }
-            (None, None) => bail!(
-                Unsupported,
-                "a join that has neither an equality nor a condition on one dimension cannot be proved"
-            ),
-        };
-        let others = conjuncts
-            .iter()
-            .filter(|conjunct| *conjunct != anchor)
-            .cloned();
-        let (covered, unused): (Vec<_>, Vec<_>) =
-            others.partition(|conjunct| domain.covers(&list_other_columns(conjunct)));
-        used.extend(covered);
-        self.extend_domain(domain, side, &used, marker)
-            .map(|()| unused)
-    }
-
-    /// Attaches a table without a join condition, which must have at most one row.
-    fn attach_single_row(&mut self, side: &Rows, marker: ColumnId) -> Result<()> {
-        let key = Key {
-            input: Expr::Constant(0),
-            validity: Expr::TRUE,
-            points: [].into(),
-            is_exhaustive: true,
-            is_time: false,
-        };
-        self.extend_domain(
-            Domain {
-                key,
-                rows: Rows::new(Vec::new(), vec![Vec::new()]).into(),
-            },
-            side,
-            &[],
-            marker,
-        )
-    }
-
-    /// Returns the domain of the values of `table_key` that occur in `side`. Its one column, which
-    /// is also returned, temporarily has the identifier `marker`.
-    fn build_key_domain(
-        &self,
-        table_key: &Scalar,
-        side: &Rows,
-        side_key: &Scalar,
-        marker: ColumnId,
-    ) -> Result<(Domain, Scalar)> {
-        let matcher = self.create_matcher(table_key)?;
-        let keys = self
-            .evaluator
-            .map_rows(side, [side_key].into_iter(), &Context::default())?;
-        let mut entries = Vec::from_iter(
-            keys.into_iter()
-                .filter_map(|key| Some((matcher.encode(&key[0])?, key))),
-        );
-        entries.sort_unstable_by_key(|(point, _)| *point);
-        entries.dedup_by_key(|(point, _)| *point);
-        let points = entries.iter().map(|(point, _)| *point).collect();
-        let rows = [vec![Datum::Null]]
-            .into_iter()
-            .chain(entries.into_iter().map(|(_, key)| key))
-            .collect();
-        let is_time = self
-            .table
-            .schema
-            .find_time_column()
-            .is_some_and(|(index, _)| matcher.input.match_divided_column(index).is_some());
-        let input = super::key::zero_if_null(matcher.input, &matcher.validity);
-        let key = Key {
-            input,
-            validity: matcher.validity,
-            points,
-            is_exhaustive: false,
-            is_time,
-        };
-        Ok((
-            Domain {
-                key,
-                rows: Rows::new(vec![marker], rows).into(),
-            },
-            Scalar::from_column(marker, side_key.sql_type),
-        ))
-    }
-
-    fn extend_domain(
-        &mut self,
-        domain: Domain,
-        side: &Rows,
-        conjuncts: &[Scalar],
-        marker: ColumnId,
-    ) -> Result<()> {
-        let index = JoinIndex::build(self.evaluator, side, conjuncts)?;
-        let (root, nulls) = (Context::default(), vec![Datum::Null; side.columns.len()]);
-        let Rows {
-            mut columns,
-            mut rows,
-            ..
-        } = Arc::unwrap_or_clone(domain.rows);
-        let kept_count = if columns == [marker] {
-            0
-        } else {
-            columns.len()
-        };
-        for row in &mut rows {
-            let matches = index.find_matches(self.evaluator, &root.with_row(&columns, row))?;
-            if matches.len() > 1 {
-                bail!(
-                    Unsupported,
-                    "a join in which one key matches several rows (unlike IN or EXISTS) cannot be proved"
-                );
-            }
-            row.truncate(kept_count);
-            row.extend_from_slice(matches.first().map_or(&nulls, |index| &side.rows[*index]));
-            row.push(Datum::Boolean(!matches.is_empty()));
-        }
-        columns.truncate(kept_count);
-        columns.extend(side.columns.iter().chain([&marker]));
-        self.joined_domains.push(Domain {
-            key: domain.key,
-            rows: Rows::new(columns, rows).into(),
-        });
-        Ok(())
     }
 
     /// Returns whether `column` belongs to the table or to an attached one.

@@ -77,7 +77,11 @@ impl SourcePlanner<'_> {
         };
         request.plan.validate(&lowerer.bounds)?;
         if let Some(policy) = lowerer.get_policy() {
-            policy.check_plan(&request.plan, &scan.table.schema)?;
+            policy
+                .check_plan(&request.plan, &scan.table.schema)
+                .map_err(|violation| {
+                    violation.with_statement(&scan.name.name, &scan.table.grantee)
+                })?;
         }
         let columns = request.columns.iter().map(|column| column.id).collect();
         let mut relation = Relation::new(
@@ -201,17 +205,13 @@ fn merge_partial_results(
     builder: &mut RequestBuilder,
     call: &AggregateCall,
 ) -> Option<AggregateCall> {
-    let counts = (
-        builder.request.plan.aggregates.len(),
-        builder.request.columns.len(),
-    );
+    let checkpoint = builder.create_checkpoint();
     let merged = builder
         .add_call(call)
         .ok()
         .and_then(|partial| merge_call(call, partial));
     if merged.is_none() {
-        builder.request.plan.aggregates.truncate(counts.0);
-        builder.request.columns.truncate(counts.1);
+        builder.restore_checkpoint(checkpoint);
     }
     merged
 }

@@ -7,9 +7,11 @@
 
 mod aggregate;
 mod algebra;
+mod calendar;
 mod decode;
 mod domain;
 mod grouping;
+mod join;
 mod key;
 mod number;
 mod outer_join;
@@ -18,13 +20,18 @@ mod predicate;
 mod request;
 mod resolution;
 mod source;
+mod sum_terms;
 mod totals;
+mod weights;
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::{
+    cell::{Cell, OnceCell, RefCell},
+    collections::BTreeMap,
+};
 
 use sqlparser::ast;
-use tallyhouse_plan::{AggregatePolicy, Expr, TableBounds};
-use tallyhouse_schema::{Column, ColumnIndex, DayRange, TableSchema};
+use tallyhouse_plan::{AggregatePolicy, Expr, PolicyExtensions, TableBounds};
+use tallyhouse_schema::{Column, ColumnIndex, TableSchema};
 
 pub use decode::Request;
 pub use grouping::MAX_FULL_READ_ROWS;
@@ -58,8 +65,8 @@ struct Lowerer<'a> {
     dictionary_domains: Vec<OnceCell<domain::Domain>>,
     /// The domains that small tables are joined to.
     joined_domains: Vec<domain::Domain>,
-    /// The domains over the time column, with their resolutions in microseconds.
-    time_domains: RefCell<Vec<(i64, domain::Domain)>>,
+    /// The domains over time columns, by column and resolution in microseconds.
+    time_domains: RefCell<BTreeMap<(ColumnIndex, i64), domain::Domain>>,
     step_count: Cell<usize>,
 }
 
@@ -89,6 +96,12 @@ impl<'a> Lowerer<'a> {
         } else {
             None
         }
+    }
+
+    /// No grant of format 1 has extensions, so the plans of its saved answers do not depend on them.
+    fn has_extension(&self, is_set: impl Fn(&PolicyExtensions) -> bool) -> bool {
+        self.get_policy()
+            .is_some_and(|policy| is_set(&policy.extensions))
     }
 
     fn find_column(&self, id: ColumnId) -> Option<(ColumnIndex, &'a Column)> {
@@ -155,13 +168,7 @@ pub fn lower_named_expression(syntax: &ast::Expr, schema: &TableSchema) -> Resul
     let (mut scalar, columns) = Binder::new(&tables, &[]).bind_row_expression(syntax, schema)?;
     fold::substitute_bindings(&mut scalar, None)?;
     fold::fold_scalar(&mut scalar, &evaluator)?;
-    let table = TableInfo {
-        schema: schema.clone(),
-        dictionaries: Default::default(),
-        days: DayRange::EMPTY,
-        row_count: 0,
-        access: Access::Select,
-    };
+    let table = TableInfo::new(schema.clone());
     let lowerer = Lowerer::new(&table, &columns, &evaluator, false);
     Ok(lowerer
         .lower_argument(aggregate::split_factors(&scalar).0)?

@@ -13,6 +13,7 @@ use super::{
         build_disjunction, compare_values, divide_floor, select_by_sign, select_predicate,
         select_value,
     },
+    calendar::{extract_from_day, truncate_day},
 };
 use crate::{
     Datum, SqlState, SqlType,
@@ -113,6 +114,16 @@ impl Lowerer<'_> {
                         lower(&branch[1])?.select(self.lower_predicate(&branch[0], true)?, rest)
                     })
             }
+            // A grant's `expressions` have the general form below.
+            (Operator::Extreme(direction), operands @ [_, _])
+                if self.has_extension(|x| *x != Default::default())
+                    && self.get_policy().is_some_and(|x| x.expressions.is_empty())
+                    && operands
+                        .iter()
+                        .all(|operand| self.lower_validity(operand) == Ok(Expr::TRUE)) =>
+            {
+                self.lower_call(scalar, Function::StrictExtreme(*direction), operands)
+            }
             (Operator::Coalesce | Operator::Extreme(_), [first, rest @ ..]) => {
                 rest.iter().try_fold(lower(first)?, |best, next| {
                     let (best, next) = best.align(lower(next)?)?;
@@ -199,6 +210,20 @@ impl Lowerer<'_> {
                     ..dividend
                 }
             }
+            // A percentage, as in `amount * (1 + tax / 100)`.
+            (Function::Divide, [dividend, divisor])
+                if scalar.sql_type == SqlType::Numeric
+                    && self.get_policy().is_some()
+                    && let Some(divisor @ 1..) =
+                        divisor.as_literal().and_then(|x| x.to_scaled(0))
+                    && 10i128.pow(divisor.ilog10()) == divisor =>
+            {
+                let dividend = lower(dividend)?;
+                Number {
+                    scale: dividend.scale + divisor.ilog10(),
+                    ..dividend
+                }
+            }
             (Function::Modulo, [dividend, divisor]) => {
                 let (dividend, divisor) = lower(dividend)?.align(lower(divisor)?)?;
                 let (
@@ -214,6 +239,16 @@ impl Lowerer<'_> {
             }
             (Function::Abs, [operand]) => lower(operand)?
                 .map_value(|value| value.clone().apply_step(select_by_sign(-1, 1)) * value),
+            (Function::StrictExtreme(direction), [left, right]) => {
+                let (left, right) = lower(left)?.align(lower(right)?)?;
+                let difference = left.value - right.value.clone();
+                let is_chosen = select_by_sign(direction.is_lt().into(), direction.is_gt().into());
+                Number {
+                    value: right.value + difference.clone().apply_step(is_chosen) * difference,
+                    validity: Expr::all([left.validity, right.validity]),
+                    scale: left.scale,
+                }
+            }
             (Function::Sign, [operand]) => {
                 let number = lower(operand)?.map_value(|value| {
                     value.apply_step(StepFunction::new(-1, [(I256::ZERO, 0), (I256::ONE, 1)]))
@@ -258,8 +293,32 @@ impl Lowerer<'_> {
                     })
                 }
             }
+            (Function::Truncate(field) | Function::Extract(field), [operand])
+                if operand.sql_type.is_datetime() && self.needs_calendar_arithmetic(scalar) =>
+            {
+                let ticks = if operand.sql_type == SqlType::Date {
+                    1
+                } else {
+                    day
+                };
+                let number = lower(operand)?.map_value(|time| divide_floor(time, ticks));
+                let value = match function {
+                    Function::Truncate(_) => truncate_day(&number.value, field)
+                        .map(|first| first * Expr::Constant(ticks)),
+                    _ => extract_from_day(&number.value, field),
+                };
+                Number {
+                    value: value.ok_or_else(|| self.refuse(scalar))?,
+                    ..number
+                }
+            }
             _ => return Err(self.refuse(scalar)),
         })
+    }
+
+    /// With `SELECT` access, grouping by the day is cheaper.
+    fn needs_calendar_arithmetic(&self, scalar: &Scalar) -> bool {
+        self.get_policy().is_some() && self.find_time_domain(scalar).is_none()
     }
 
     /// Rounds `operand`, which may be a quotient with a constant divisor, to `digits` digits.
@@ -287,7 +346,15 @@ impl Lowerer<'_> {
         };
         let common = num_integer::gcd(factor, full_divisor);
         let dividend = number.value * Expr::Constant(factor / common);
+        // An epoch divided by an integer rounds down like the exact quotient until the year 2600.
+        let is_epoch_bucket = self.get_policy().is_some()
+            && (mode, digits, divisor_scale) == (RoundingMode::Floor, 0, 0)
+            && operand
+                .operands
+                .first()
+                .is_some_and(|x| x.operator == Operator::Call(Function::Extract(Field::Epoch)));
         if divisor > 1
+            && !is_epoch_bucket
             && !self
                 .bounds
                 .bound_expression(&dividend)?

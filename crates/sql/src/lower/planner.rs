@@ -9,9 +9,10 @@ use super::{
     grouping::SourcePlanner,
     outer_join::aggregate_nullable_side,
     source::{Source, find_main_input, is_source},
+    weights::group_by_weights,
 };
 use crate::{
-    Access, Datum, WindowScope,
+    Access, Datum, SqlState, WindowScope,
     error::{Result, bail},
     local::{Context, Evaluator, PartialOperation, Rows, refuse_withheld_input},
     logical::{
@@ -86,7 +87,7 @@ impl<'a> Planner<'a> {
             Node::Proved { index, .. } => Ok(*index < self.result_count),
             Node::Aggregate(_) | Node::Project(_) if is_source(&relation.inputs[0]) => {
                 if self.resolve_source(&mut relation.inputs[0])? && is_ready {
-                    *relation = self.request_source(relation.take(), consumer)?;
+                    *relation = self.request_with_fallback(relation.take(), consumer)?;
                 }
                 Ok(false)
             }
@@ -156,6 +157,30 @@ impl<'a> Planner<'a> {
         }
         fold_root(scalar, &self.evaluator)?;
         Ok(is_ready)
+    }
+
+    /// Plans a source. If its grant allows no such plan, applies the weights of its sums locally.
+    fn request_with_fallback(
+        &mut self,
+        relation: Relation,
+        consumer: &'static str,
+    ) -> Result<Relation> {
+        self.request_source(relation.clone(), consumer)
+            .or_else(|error| {
+                if let (Node::Aggregate(grouping), SqlState::Denied | SqlState::Unsupported) =
+                    (&relation.node, error.state)
+                    && let Some(mut rewritten) =
+                        group_by_weights(grouping, &relation.inputs[0], self.allocator)
+                {
+                    return match self.resolve_relation(&mut rewritten, consumer) {
+                        Ok(_) => Ok(rewritten),
+                        // The options that this form needs expose less than `weight_columns`.
+                        Err(denial) if denial.state == SqlState::Denied => Err(denial),
+                        Err(_) => Err(error),
+                    };
+                }
+                Err(error)
+            })
     }
 
     fn reads_withheld_data(&self, relation: &Relation) -> Result<bool> {

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tallyhouse_plan::{Expr, StepFunction};
+use tallyhouse_plan::{Expr, Interval, StepFunction};
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{Value, encode_text};
 
@@ -14,6 +14,7 @@ use crate::{
     Datum, SqlType,
     error::Result,
     logical::{Comparison, Function, Operator, Scalar},
+    value::numeric,
 };
 
 impl Lowerer<'_> {
@@ -119,20 +120,30 @@ impl Lowerer<'_> {
         };
         let (index, column) = self
             .match_column(operand)
-            .filter(|_| expected && self.uses_table_state && operand.sql_type == SqlType::Text)?;
+            .filter(|_| expected && self.uses_table_state)?;
         let dictionary = self
             .table
             .dictionaries
             .get(&index)
             .filter(|_| column.has_dictionary())?;
+        let to_value = |datum: &Datum| match datum {
+            Datum::Text(text) => Some(Value::Text(text.to_string())),
+            _ => datum
+                .to_scaled(numeric::get_scale(column.data_type))
+                .map(Value::Integer),
+        };
         let codes = constants
             .into_iter()
-            .filter(|datum| !datum.is_null())
-            .filter_map(|text| dictionary.get_code(&Value::Text(text.to_string())));
-        Some(Expr::Value(index).apply_step(StepFunction::from_points(
-            0,
-            codes.map(|code| (code.into(), 1)),
-        )))
+            .filter_map(|datum| dictionary.get_code(&to_value(datum)?));
+        let mut function = StepFunction::from_points(0, codes.map(|code| (code.into(), 1)));
+        if operand.sql_type != SqlType::Text {
+            // Saved answers of format 1 have the function that evaluation over all codes gives.
+            function = function.restrict_domain(Interval::new(
+                u32::from(!column.is_nullable),
+                dictionary.len(),
+            ));
+        }
+        Some(Expr::Value(index).apply_step(function))
     }
 
     fn lower_logic(&self, scalar: &Scalar, expected: bool) -> Result<Expr> {

@@ -1,6 +1,6 @@
 //! Assembly of one plan from lowered expressions.
 
-use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan};
+use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, PolicyViolation, QueryPlan};
 
 use super::{
     Lowerer, Request,
@@ -19,6 +19,8 @@ pub struct RequestBuilder<'a> {
     pub request: Request,
     /// The validity tests that the filter includes.
     known_validities: Vec<Expr>,
+    /// The validity tests of both arguments of the covariance that is being added.
+    pub(super) pair_validities: Vec<Expr>,
 }
 
 impl<'a> RequestBuilder<'a> {
@@ -40,6 +42,7 @@ impl<'a> RequestBuilder<'a> {
             lowerer,
             allocator,
             known_validities,
+            pair_validities: Vec::new(),
             request: Request {
                 table: table.clone(),
                 plan,
@@ -47,6 +50,27 @@ impl<'a> RequestBuilder<'a> {
                 has_default_row: false,
             },
         }
+    }
+
+    /// Returns the numbers of aggregates and columns so far.
+    pub(super) fn create_checkpoint(&self) -> (usize, usize) {
+        (
+            self.request.plan.aggregates.len(),
+            self.request.columns.len(),
+        )
+    }
+
+    pub(super) fn restore_checkpoint(&mut self, (aggregate_count, column_count): (usize, usize)) {
+        self.request.plan.aggregates.truncate(aggregate_count);
+        self.request.columns.truncate(column_count);
+    }
+
+    /// Returns why the grant does not allow the plan so far.
+    pub(super) fn find_violation(&self) -> Option<PolicyViolation> {
+        self.lowerer
+            .get_policy()?
+            .check_plan(&self.request.plan, &self.lowerer.table.schema)
+            .err()
     }
 
     /// Groups by `scalar`, and returns the column that has its value. A column keeps its identifier.
@@ -105,19 +129,34 @@ impl<'a> RequestBuilder<'a> {
         let schema = &self.lowerer.table.schema;
         let is_count = aggregate.function == AggregateFunction::Count;
         let columns = aggregate.argument.list_columns();
-        let is_null_test = |conjunct: &Expr| matches!(conjunct, Expr::IsValid(column) if is_count || columns.contains(column));
-        let (mut tests, conditions): (Vec<_>, Vec<_>) = aggregate
-            .is_valid
-            .into_conjuncts()
-            .into_iter()
-            .map(|conjunct| simplify(&conjunct, schema))
-            .partition(is_null_test);
+        let is_null_test = |conjunct: &Expr| matches!(conjunct, Expr::IsValid(column) if is_count || columns.contains(column) || self.pair_validities.contains(conjunct));
+        let (mut tests, conditions): (Vec<_>, Vec<_>) = Expr::all(
+            self.pair_validities
+                .iter()
+                .cloned()
+                .chain([aggregate.is_valid]),
+        )
+        .into_conjuncts()
+        .into_iter()
+        .map(|conjunct| simplify(&conjunct, schema))
+        .partition(is_null_test);
         tests.sort_by_key(Expr::list_columns);
         aggregate.is_valid = Expr::all(tests);
         aggregate.filter = simplify(
             &Expr::all(conditions.into_iter().chain([aggregate.filter])),
             schema,
         );
+        if self.lowerer.has_extension(|x| x.allows_arithmetic) {
+            // The validity of a joined value is often the join's own condition.
+            let known = self.request.plan.filter.clone().into_conjuncts();
+            aggregate.filter = Expr::all(
+                aggregate
+                    .filter
+                    .into_conjuncts()
+                    .into_iter()
+                    .filter(|conjunct| !known.contains(conjunct)),
+            );
+        }
         let is_counting = is_count || aggregate.function == AggregateFunction::CountDistinct;
         let index = find_or_push(&mut self.request.plan.aggregates, aggregate);
         self.add_column(

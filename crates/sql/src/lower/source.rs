@@ -160,7 +160,8 @@ impl Source {
             return refuse("a join that depends on an outer query or on an unprovable join");
         }
         let rows = lowerer.evaluator.run(&side.relation, &Context::default())?;
-        let unused = lowerer.attach_table(&rows, &condition, marker)?;
+        let unused =
+            lowerer.attach_table(&rows, &condition, marker, side.left_condition.is_some())?;
         if side.left_condition.is_none() {
             others.extend(
                 unused

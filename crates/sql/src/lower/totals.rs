@@ -1,4 +1,5 @@
-//! Totals over groups as aggregations of the table itself, so that they include withheld groups.
+//! Totals over groups as aggregations of the table itself, so that they include withheld groups,
+//! and groups by an identifier stay hidden.
 
 use std::collections::BTreeMap;
 
@@ -6,10 +7,11 @@ use sqlparser::ast::WindowFrameUnits;
 
 use super::{planner::has_aggregate_grant, source::is_source};
 use crate::{
-    SqlType,
+    Datum, SqlType,
     logical::{
         AggregateCall, AggregateKind, ColumnId, Comparison, FrameBound, Function, Grouping,
-        JoinKind, Node, Operator, Relation, Scalar, Window, WindowCall, WindowFunction,
+        JoinKind, Node, NullHandling, Operator, Relation, Scalar, Window, WindowCall,
+        WindowFunction,
     },
 };
 
@@ -21,7 +23,7 @@ struct Groups<'a> {
     definitions: BTreeMap<ColumnId, Scalar>,
 }
 
-/// Rewrites each sum, minimum and maximum over whole groups. Returns whether there was one.
+/// Rewrites each count, sum, minimum and maximum over whole groups. Returns whether there was one.
 pub fn rewrite_totals(relation: &mut Relation, allocator: &mut ColumnId) -> bool {
     let mut is_changed = false;
     for scalar in relation.node.list_scalars_mut() {
@@ -118,20 +120,60 @@ impl<'a> Groups<'a> {
             outputs.push((*column, Scalar::from_column(*column, key.sql_type)));
         }
         for (column, call) in &mut merged.calls {
-            let (inner, inner_column) = (self.find_merged_call(call)?, allocator.allocate());
+            let inner = match call.kind {
+                AggregateKind::Count => self.count_groups(call, outer)?,
+                _ => self.find_merged_call(call)?.clone(),
+            };
+            let inner_column = allocator.allocate();
             let mut total = Scalar::from_column(inner_column, inner.get_type());
-            if inner.kind == AggregateKind::Count {
+            if inner.kind == AggregateKind::Count && call.kind == AggregateKind::Sum {
                 // A count of 0 is shown only if there is no group, and a sum over none is NULL.
                 let has_groups =
                     (total.clone()).compare(Comparison::GREATER, Scalar::from_integer(0));
                 total = total.only_if(has_groups);
             }
             outputs.push((*column, total.cast(call.get_type())));
-            (*column, *call) = (inner_column, inner.clone());
+            (*column, *call) = (inner_column, inner);
         }
         outputs.push((outer.set_column, set_index));
         let aggregation = self.source.clone().apply(Node::Aggregate(merged));
         Some(aggregation.apply(Node::Project(outputs)))
+    }
+
+    /// Returns the distinct count that equals the count `call` of `outer`, if one key tells apart the
+    /// groups within each group of `outer`.
+    fn count_groups(&self, call: &AggregateCall, outer: &Grouping) -> Option<AggregateCall> {
+        let outer_keys = Vec::from_iter(
+            outer
+                .keys
+                .iter()
+                .filter_map(|(_, key)| self.inline_projections(key)?.as_column()),
+        );
+        let is_hidden = |(column, key): &&(ColumnId, Scalar)| {
+            !outer_keys.contains(column) && key.as_literal().is_none()
+        };
+        let [(_, key)] = Vec::from_iter(self.grouping.keys.iter().filter(is_hidden))[..] else {
+            return None;
+        };
+        let mut count = AggregateCall {
+            is_distinct: true,
+            null_handling: NullHandling::CountAsValue,
+            ..AggregateCall::new(AggregateKind::Count, key.clone())
+        };
+        let argument = self.inline_projections(&call.argument)?;
+        if argument.as_literal().is_none_or(Datum::is_null) {
+            let (_, inner) = self
+                .grouping
+                .calls
+                .iter()
+                .find(|(id, _)| Some(*id) == argument.as_column())?;
+            if inner.kind != AggregateKind::Count {
+                let has_value = inner.argument.clone().test(Operator::IsNull).negate();
+                count.filter = Scalar::all([inner.filter.clone(), has_value]);
+            }
+        }
+        let is_plain = *call == AggregateCall::new(AggregateKind::Count, call.argument.clone());
+        (is_plain && outer.sets.len() == 1).then_some(count)
     }
 
     /// Returns the call of the groups whose value over their union is `outer`.
@@ -179,8 +221,7 @@ impl<'a> Groups<'a> {
         };
         let equalities = outer.keys.iter().flat_map(|(column, key)| {
             let total_key = Scalar::from_column(*column, key.sql_type);
-            std::iter::zip(encode_nullable(key), encode_nullable(&total_key))
-                .map(|(left, right)| left.compare(Comparison::EQUAL, right))
+            build_null_safe_equality(key, &total_key)
         });
         Some((
             self.aggregate_source(&outer, allocator)?,
@@ -200,11 +241,18 @@ fn covers_partition(window: &Window) -> bool {
     }
 }
 
+/// Returns equalities whose conjunction is `left IS NOT DISTINCT FROM right`.
+pub fn build_null_safe_equality(left: &Scalar, right: &Scalar) -> Vec<Scalar> {
+    std::iter::zip(encode_nullable(left), encode_nullable(right))
+        .map(|(left, right)| left.compare(Comparison::EQUAL, right))
+        .collect()
+}
+
 /// Returns non-NULL hash join keys that are equal exactly if values of `key` are not distinct.
 fn encode_nullable(key: &Scalar) -> [Scalar; 2] {
     let placeholder = match key.sql_type {
         SqlType::Text | SqlType::Unknown => Ok("".into()),
-        sql_type => crate::Datum::from_scaled(0.into(), 0, sql_type),
+        sql_type => Datum::from_scaled(0.into(), 0, sql_type),
     };
     let placeholder = Scalar::from_datum(placeholder.expect("0 is in range"), key.sql_type);
     [

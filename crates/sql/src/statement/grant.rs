@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use sqlparser::{keywords::Keyword, parser::Parser, tokenizer::Token};
 use tallyhouse_ledger::{AggregateTerms, Grant, Grantee, Privilege};
-use tallyhouse_plan::{AggregatePolicy, ContributorMinimum, Suppression};
-use tallyhouse_schema::TableSchema;
+use tallyhouse_plan::{AggregatePolicy, ContributorMinimum, format_column_sets};
+use tallyhouse_schema::{Role, TableSchema};
 
 use super::{
     options::{Options, resolve_columns},
@@ -17,7 +17,7 @@ use crate::{
     explain::describe_expression,
 };
 
-const OPTION_NAMES: [&str; 13] = [
+const OPTION_NAMES: [&str; 18] = [
     "min_group_size",
     "min_contributors",
     "contributor_column",
@@ -29,8 +29,53 @@ const OPTION_NAMES: [&str; 13] = [
     "min_max",
     "measure_thresholds",
     "expressions",
+    "all_time_columns",
+    "arithmetic",
+    "identifier_counts",
+    "weight_columns",
+    "all_options",
     "price",
     "query_budget",
+];
+
+/// The `max_cells` of `all_options`: the most values that a client holds.
+const LARGEST_MAX_CELLS: u32 = 1 << 25;
+
+/// The name of a boolean option, its field, and what it exposes.
+type Flag = (
+    &'static str,
+    fn(&mut AggregatePolicy) -> &mut bool,
+    &'static str,
+);
+
+const FLAGS: [Flag; 7] = [
+    ("distinct_counts", |x| &mut x.allows_distinct_counts, ""),
+    (
+        "percentiles",
+        |x| &mut x.allows_percentiles,
+        "the measures of single rows, as percentiles",
+    ),
+    (
+        "min_max",
+        |x| &mut x.allows_min_max,
+        "the measures and exact times of single rows, as minimums and maximums",
+    ),
+    (
+        "measure_thresholds",
+        |x| &mut x.allows_measure_thresholds,
+        "rows selected by their measures",
+    ),
+    ("arithmetic", |x| &mut x.extensions.allows_arithmetic, ""),
+    (
+        "identifier_counts",
+        |x| &mut x.extensions.allows_identifier_counts,
+        "whether sets of rows share an identifier, but not its value",
+    ),
+    (
+        "all_time_columns",
+        |x| &mut x.extensions.allows_all_time_columns,
+        "",
+    ),
 ];
 
 /// `GRANT privileges ON table TO grantees [WITH (options)]`.
@@ -44,16 +89,21 @@ pub struct GrantStatement {
 
 impl GrantStatement {
     /// Returns one grant for each privilege, with the options resolved against the table's schema.
-    pub fn to_grants(&self, schema: &TableSchema) -> Result<Vec<Grant>> {
+    /// An omitted option keeps its value in `current`, the grantee's aggregate grant so far.
+    pub fn to_grants(
+        &self,
+        schema: &TableSchema,
+        current: Option<&AggregateTerms>,
+    ) -> Result<Vec<Grant>> {
         let to_grant = |privilege: &Privilege| {
             Ok(match privilege {
                 Privilege::Insert => Grant::Insert,
                 Privilege::Select => Grant::Select,
-                Privilege::Aggregate => Grant::Aggregate(AggregateTerms {
-                    policy: build_policy(&self.options, schema)?,
-                    price: self.options.get_value("price")?.unwrap_or(0),
-                    query_budget: self.options.get_value("query_budget")?,
-                }),
+                Privilege::Aggregate => Grant::Aggregate(apply_options(
+                    current.cloned().unwrap_or_else(create_default_terms),
+                    &self.options,
+                    schema,
+                )?),
             })
         };
         self.privileges.iter().map(to_grant).collect()
@@ -123,82 +173,152 @@ pub(super) fn parse_target(
     ))
 }
 
-fn build_policy(options: &Options, schema: &TableSchema) -> Result<AggregatePolicy> {
-    let default = AggregatePolicy::default();
+fn create_default_terms() -> AggregateTerms {
+    let mut policy = AggregatePolicy::default();
+    policy.extensions.allows_all_time_columns = true;
+    AggregateTerms {
+        policy,
+        price: 0,
+        query_budget: None,
+    }
+}
+
+/// Turns every opt-in on or off. `weight_columns` and `expressions` are never turned on.
+fn set_all_options(policy: &mut AggregatePolicy, is_enabled: bool, schema: &TableSchema) {
+    if !is_enabled {
+        *policy = AggregatePolicy {
+            suppression: policy.suppression,
+            max_cells: policy.max_cells.min(AggregatePolicy::default().max_cells),
+            ..create_default_terms().policy
+        };
+        return;
+    }
+    let dimensions = schema
+        .iter_columns()
+        .filter(|(_, column)| column.role == Role::Dimension);
+    policy.dimension_sets = vec![dimensions.map(|(index, _)| index).collect()];
+    (policy.time_granularity_seconds, policy.max_cells) = (1, LARGEST_MAX_CELLS);
+    for (_, get_field, _) in FLAGS {
+        *get_field(policy) = true;
+    }
+}
+
+fn apply_options(
+    mut terms: AggregateTerms,
+    options: &Options,
+    schema: &TableSchema,
+) -> Result<AggregateTerms> {
+    let policy = &mut terms.policy;
     let find_columns = |list| resolve_columns(list, |name| schema.find_column(name));
-    let contributor_columns = find_columns(options.get_text("contributor_column").unwrap_or(""))?;
-    let contributors = match (
-        contributor_columns.as_slice(),
-        options.get_value("min_contributors")?,
-    ) {
-        ([], None) => None,
-        ([column], Some(min_count)) => Some(ContributorMinimum {
-            column: *column,
-            min_count,
-        }),
+    let find_set = |list| find_columns(list).map(BTreeSet::from_iter);
+    let split_list = |name| {
+        Some(
+            options
+                .get_text(name)?
+                .split(';')
+                .filter(|item| !item.trim().is_empty()),
+        )
+    };
+    if let Some(is_enabled) = options.get_value("all_options")? {
+        set_all_options(policy, is_enabled, schema);
+    }
+    for (name, get_field, _) in FLAGS {
+        options.update_value(name, get_field(policy))?;
+    }
+    options.update_value("min_group_size", &mut policy.suppression.min_group_size)?;
+    options.update_value("max_cells", &mut policy.max_cells)?;
+    options.update_value("price", &mut terms.price)?;
+    match options.get_text("query_budget") {
+        Some(text) if text.eq_ignore_ascii_case("none") => terms.query_budget = None,
+        _ => terms.query_budget = options.get_value("query_budget")?.or(terms.query_budget),
+    }
+    let current = policy.suppression.contributors;
+    let columns = match options.get_text("contributor_column") {
+        Some(list) => find_columns(list)?,
+        None => Vec::from_iter(current.map(|minimum| minimum.column)),
+    };
+    let min_count = options
+        .get_value("min_contributors")?
+        .or(current.map(|minimum| minimum.min_count));
+    policy.suppression.contributors = match (&columns[..], min_count) {
+        ([], None) | (_, Some(0)) => None,
+        (&[column], Some(min_count)) => Some(ContributorMinimum { column, min_count }),
         _ => bail!(
             InvalidParameter,
             "min_contributors and one contributor_column must be given together"
         ),
     };
-    let split_list = |name| {
-        options
-            .get_text(name)
-            .unwrap_or("")
-            .split(';')
-            .filter(|item| !item.trim().is_empty())
-    };
-    let lower_expression = |sql| {
-        crate::lower::lower_named_expression(
-            &parse_fully(sql, |parser| Ok(parser.parse_expr()?))?,
-            schema,
-        )
-    };
-    let is_enabled = |name| options.get_value(name).map(|value| value == Some(true));
-    let policy = AggregatePolicy {
-        suppression: Suppression {
-            min_group_size: options
-                .get_value("min_group_size")?
-                .unwrap_or(default.suppression.min_group_size),
-            contributors,
-        },
-        dimension_sets: split_list("dimension_sets")
-            .map(|set| Ok(BTreeSet::from_iter(find_columns(set)?)))
-            .collect::<Result<_>>()?,
-        time_granularity_seconds: options
-            .get_text("time_granularity")
-            .map_or(Ok(default.time_granularity_seconds), parse_granularity)?,
-        max_cells: options.get_value("max_cells")?.unwrap_or(default.max_cells),
-        allows_distinct_counts: is_enabled("distinct_counts")?,
-        allows_percentiles: is_enabled("percentiles")?,
-        allows_min_max: is_enabled("min_max")?,
-        allows_measure_thresholds: is_enabled("measure_thresholds")?,
-        expressions: split_list("expressions")
-            .map(lower_expression)
-            .collect::<Result<_>>()?,
-    };
+    if let Some(sets) = split_list("dimension_sets") {
+        policy.dimension_sets = sets.map(find_set).collect::<Result<_>>()?;
+    }
+    if let Some(list) = options.get_text("weight_columns") {
+        policy.extensions.weight_columns = find_set(list)?;
+    }
+    if let Some(text) = options.get_text("time_granularity") {
+        policy.time_granularity_seconds = parse_granularity(text)?;
+    }
+    if let Some(expressions) = split_list("expressions") {
+        let lower_expression = |sql| {
+            crate::lower::lower_named_expression(
+                &parse_fully(sql, |parser| Ok(parser.parse_expr()?))?,
+                schema,
+            )
+        };
+        policy.expressions = expressions.map(lower_expression).collect::<Result<_>>()?;
+    }
     policy
         .validate(schema)
         .map_err(|reason| SqlState::InvalidParameter.with_message(reason))?;
-    Ok(policy)
+    Ok(terms)
+}
+
+impl GrantStatement {
+    /// Returns what the opt-ins of `policy` let a buyer learn about single rows, if anything.
+    pub fn describe_exposure(policy: &AggregatePolicy, schema: &TableSchema) -> Option<String> {
+        let mut policy = policy.clone();
+        let dimensions = BTreeSet::from_iter(policy.dimension_sets.iter().flatten().copied());
+        let mut items = Vec::from_iter((dimensions.len() > 1).then(|| {
+        format!(
+            "a single row's measures, times to {} s, and {}, from the difference of two answers",
+            policy.time_granularity_seconds,
+            format_column_sets([&dimensions], schema)
+        )
+    }));
+        for (_, get_field, exposure) in FLAGS {
+            items.extend(
+                (*get_field(&mut policy) && !exposure.is_empty()).then(|| exposure.to_owned()),
+            );
+        }
+        let weights = format_column_sets([&policy.extensions.weight_columns], schema);
+        items.extend((!weights.is_empty()).then(|| {
+            format!("the sums by {weights} within a shown group, however few rows they cover")
+        }));
+        (!items.is_empty()).then(|| format!("this grant exposes: {}", items.join("; ")))
+    }
 }
 
 /// Returns the options of `policy` that differ from the defaults, besides `min_group_size`.
 pub fn describe_options(policy: &AggregatePolicy, schema: &TableSchema) -> String {
-    let default = AggregatePolicy::default();
+    let (mut default, mut flags) = (create_default_terms().policy, policy.clone());
     let get_name = |index: &u16| schema.get_column(*index).map_or("?", |column| &column.name);
-    let format_set = |set: &BTreeSet<_>| Vec::from_iter(set.iter().map(get_name)).join(", ");
-    let sets = Vec::from_iter(policy.dimension_sets.iter().map(format_set));
+
     let expressions = (policy.expressions.iter()).map(|x| describe_expression(x, schema));
     let mut options = Vec::from_iter(policy.suppression.contributors.map(|minimum| {
         let (count, name) = (minimum.min_count, get_name(&minimum.column));
         format!("min_contributors = {count}, contributor_column = '{name}'")
     }));
-    for (name, items) in [
-        ("dimension_sets", sets),
-        ("expressions", expressions.collect()),
+    for (name, text) in [
+        (
+            "dimension_sets",
+            format_column_sets(&policy.dimension_sets, schema),
+        ),
+        ("expressions", Vec::from_iter(expressions).join("; ")),
+        (
+            "weight_columns",
+            format_column_sets([&policy.extensions.weight_columns], schema),
+        ),
     ] {
-        options.extend((!items.is_empty()).then(|| format!("{name} = '{}'", items.join("; "))));
+        options.extend((!text.is_empty()).then(|| format!("{name} = '{text}'")));
     }
     if policy.time_granularity_seconds != default.time_granularity_seconds {
         let seconds = policy.time_granularity_seconds;
@@ -207,13 +327,9 @@ pub fn describe_options(policy: &AggregatePolicy, schema: &TableSchema) -> Strin
     if policy.max_cells != default.max_cells {
         options.push(format!("max_cells = {}", policy.max_cells));
     }
-    for (name, is_enabled) in [
-        ("distinct_counts", policy.allows_distinct_counts),
-        ("percentiles", policy.allows_percentiles),
-        ("min_max", policy.allows_min_max),
-        ("measure_thresholds", policy.allows_measure_thresholds),
-    ] {
-        options.extend(is_enabled.then(|| format!("{name} = true")));
+    for (name, get_field, _) in FLAGS {
+        let value = *get_field(&mut flags);
+        options.extend((value != *get_field(&mut default)).then(|| format!("{name} = {value}")));
     }
     options.join(", ")
 }

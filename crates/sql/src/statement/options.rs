@@ -56,6 +56,18 @@ impl Options {
         self.0.get(name).map(String::as_str)
     }
 
+    /// Replaces `value` if the option `name` is given.
+    pub fn update_value<T: FromStr<Err: std::fmt::Display>>(
+        &self,
+        name: &str,
+        value: &mut T,
+    ) -> Result<()> {
+        if let Some(given) = self.get_value(name)? {
+            *value = given;
+        }
+        Ok(())
+    }
+
     /// Parses a boolean or an unsigned integer.
     pub fn get_value<T: FromStr>(&self, name: &str) -> Result<Option<T>>
     where

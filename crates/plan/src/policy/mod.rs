@@ -1,0 +1,234 @@
+//! What an aggregate grant allows.
+
+mod arithmetic;
+mod checker;
+mod time;
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::codec::Extension;
+use tallyhouse_schema::{ColumnIndex, Role, TableSchema};
+
+use self::checker::PlanChecker;
+use crate::{Expr, QueryPlan, Suppression};
+
+const SECONDS_PER_DAY: u32 = 86_400;
+
+/// The options of `GRANT AGGREGATE`.
+#[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct AggregatePolicy {
+    pub suppression: Suppression,
+    /// A query may use any one dimension, or a subset of one of these sets. A
+    /// [`DimensionAllowance`](crate::DimensionAllowance) limits the dimensions that no set names.
+    pub dimension_sets: Vec<BTreeSet<ColumnIndex>>,
+    /// Time may be grouped and filtered at multiples of this. It divides a day.
+    pub time_granularity_seconds: u32,
+    /// The most rows times columns in one answer.
+    pub max_cells: u32,
+    pub allows_distinct_counts: bool,
+    pub allows_percentiles: bool,
+    pub allows_min_max: bool,
+    /// Whether measures may be compared with constants, in filters and group keys.
+    pub allows_measure_thresholds: bool,
+    #[serde(with = "Extension::<2>")]
+    pub extensions: PolicyExtensions,
+    /// Expressions over measures that may be used wherever a measure may.
+    pub expressions: Vec<Expr>,
+}
+
+/// The options that grants of format 1 lack. The default allows nothing.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct PolicyExtensions {
+    /// Whether unannotated dates and timestamps may be used like the time column, ranges may have
+    /// inclusive bounds, and order statistics apply to times.
+    pub allows_all_time_columns: bool,
+    /// Whether measures and durations may be combined in aggregates and comparisons.
+    pub allows_arithmetic: bool,
+    /// Whether the values of identifiers and unannotated columns may be counted.
+    pub allows_identifier_counts: bool,
+    /// The dimensions and time columns by whose functions an aggregate's argument may be multiplied.
+    pub weight_columns: BTreeSet<ColumnIndex>,
+}
+
+/// A use of a table that a grant does not allow.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+#[error("the aggregate grant does not allow {usage}; {remedy}")]
+pub struct PolicyViolation {
+    pub usage: String,
+    pub remedy: String,
+    /// The options that would allow the usage, as in a `WITH` clause.
+    pub options: Option<String>,
+}
+
+impl Default for AggregatePolicy {
+    fn default() -> Self {
+        Self {
+            suppression: Suppression {
+                min_group_size: 10,
+                contributors: None,
+            },
+            dimension_sets: Vec::new(),
+            time_granularity_seconds: SECONDS_PER_DAY,
+            max_cells: 100_000,
+            allows_distinct_counts: false,
+            allows_percentiles: false,
+            allows_min_max: false,
+            allows_measure_thresholds: false,
+            expressions: Vec::new(),
+            extensions: PolicyExtensions::default(),
+        }
+    }
+}
+
+impl PolicyViolation {
+    pub(crate) fn new(usage: impl Into<String>, remedy: &str) -> Self {
+        Self {
+            usage: usage.into(),
+            remedy: remedy.into(),
+            options: None,
+        }
+    }
+
+    pub(crate) fn from_options(usage: String, options: String) -> Self {
+        Self {
+            usage,
+            remedy: format!("the owner would have to grant it WITH ({options})"),
+            options: Some(options),
+        }
+    }
+
+    /// Replaces the remedy by the statement that changes the grant to `grantee`, if there is one.
+    /// `grantee` is `PUBLIC` or a quoted identity.
+    pub fn with_statement(mut self, table_name: &str, grantee: &str) -> Self {
+        if let Some(options) = &self.options {
+            let table = table_name.replace('"', "\"\"");
+            self.remedy = format!(
+                "the owner can allow it with: GRANT AGGREGATE ON \"{table}\" TO {grantee} WITH ({options})"
+            );
+        }
+        self
+    }
+}
+
+impl AggregatePolicy {
+    /// Checks the options against the table that they are granted on, and returns the reason if
+    /// they are invalid.
+    pub fn validate(&self, schema: &TableSchema) -> Result<(), String> {
+        if self.suppression.min_group_size == 0 || self.max_cells == 0 {
+            return Err("min_group_size and max_cells must be at least 1".into());
+        }
+        if !SECONDS_PER_DAY.is_multiple_of(self.time_granularity_seconds) {
+            let seconds = self.time_granularity_seconds;
+            return Err(format!(
+                "a time granularity of {seconds} s does not divide a day"
+            ));
+        }
+        let get_column = |index| {
+            schema
+                .get_column(index)
+                .ok_or(format!("no column has index {index}"))
+        };
+        for index in self.dimension_sets.iter().flatten() {
+            let column = get_column(*index)?;
+            if column.role != Role::Dimension {
+                return Err(format!("column {:?} is not a dimension", column.name));
+            }
+        }
+        if let Some(minimum) = self.suppression.contributors {
+            let column = get_column(minimum.column)?;
+            if !column.has_dictionary() {
+                return Err(format!(
+                    "contributor column {:?} is not a non-boolean dimension",
+                    column.name
+                ));
+            }
+        }
+        for index in &self.extensions.weight_columns {
+            let column = get_column(*index)?;
+            if column.role != Role::Dimension
+                && !PlanChecker::new(self, schema).is_time_column(*index)
+            {
+                return Err(format!(
+                    "weight column {:?} is neither a dimension nor a time column",
+                    column.name
+                ));
+            }
+        }
+        for index in self.expressions.iter().flat_map(Expr::list_columns) {
+            let column = get_column(index)?;
+            if column.role == Role::Identifier {
+                return Err(format!(
+                    "an expression uses the identifier {:?}",
+                    column.name
+                ));
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks that the grant's options allow a validated plan.
+    ///
+    /// # Soundness
+    ///
+    /// A node must also check the plan's [dimension use](Self::find_dimension_use).
+    pub fn check_plan(
+        &self,
+        plan: &QueryPlan,
+        schema: &TableSchema,
+    ) -> Result<(), PolicyViolation> {
+        self.list_plan_dimensions(plan, schema).map(drop)
+    }
+
+    /// Checks a validated plan, and returns the dimensions that it groups or filters by.
+    pub(crate) fn list_plan_dimensions(
+        &self,
+        plan: &QueryPlan,
+        schema: &TableSchema,
+    ) -> Result<BTreeSet<ColumnIndex>, PolicyViolation> {
+        if plan.suppression != Some(self.suppression) {
+            return Err(PolicyViolation::new(
+                "another suppression rule",
+                "the plan must use the grant's minimum group size and contributors",
+            ));
+        }
+        let mut checker = PlanChecker::new(self, schema);
+        for expression in std::iter::once(&plan.filter).chain(&plan.group_keys) {
+            checker.check_classifier(expression)?;
+        }
+        plan.aggregates
+            .iter()
+            .try_for_each(|aggregate| checker.check_aggregate(aggregate))?;
+        checker.into_dimensions()
+    }
+
+    /// Checks the size of an answer to `plan` that has `row_count` rows.
+    pub fn check_result_size(
+        &self,
+        plan: &QueryPlan,
+        row_count: usize,
+    ) -> Result<(), PolicyViolation> {
+        let cell_count = row_count.saturating_mul(plan.group_keys.len() + plan.aggregates.len());
+        if cell_count > self.max_cells as usize {
+            let usage = format!("an answer of more than {} cells", self.max_cells);
+            return Err(PolicyViolation::new(
+                usage,
+                "the owner would have to grant a larger max_cells",
+            ));
+        }
+        Ok(())
+    }
+}
+
+/// Formats `sets` as the content of a string literal such as `'port, firm; origin'`.
+pub fn format_column_sets<'a>(
+    sets: impl IntoIterator<Item = &'a BTreeSet<ColumnIndex>>,
+    schema: &TableSchema,
+) -> String {
+    let get_name =
+        |index: &ColumnIndex| schema.get_column(*index).map_or("?", |column| &column.name);
+    let format_set = |set: &BTreeSet<_>| Vec::from_iter(set.iter().map(get_name)).join(", ");
+    Vec::from_iter(sets.into_iter().map(format_set))
+        .join("; ")
+        .replace('\'', "''")
+}

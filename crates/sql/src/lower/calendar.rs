@@ -1,0 +1,84 @@
+//! Calendar functions as integer arithmetic, for columns whose days cannot be listed: their range
+//! is unknown, or includes a placeholder such as 9999-12-31.
+
+use tallyhouse_plan::Expr;
+
+use crate::value::calendar::Field;
+
+/// The number of days from 0000-03-01 to 1970-01-01. A year that starts in March ends with its
+/// leap day.
+const EPOCH_OFFSET: i128 = 719_468;
+const DAYS_PER_400_YEARS: i128 = 146_097;
+const DAYS_PER_4_YEARS: i128 = 1_461;
+/// From March on, month lengths repeat every five months.
+const DAYS_PER_5_MONTHS: i128 = 153;
+
+/// Returns `floor((value * factor + offset) / divisor)`.
+fn divide_affine(value: &Expr, factor: i128, offset: i128, divisor: i128) -> Expr {
+    (value.clone() * Expr::Constant(factor) + Expr::Constant(offset))
+        .floor_divide(Expr::Constant(divisor))
+}
+
+/// Returns `(value + offset) mod modulus`.
+fn compute_remainder(value: &Expr, offset: i128, modulus: i128) -> Expr {
+    value.clone() + Expr::Constant(offset)
+        - divide_affine(value, 1, offset, modulus) * Expr::Constant(modulus)
+}
+
+/// Returns the number of months since 0000-01, and the number of days since the month's first.
+fn split_day(day: &Expr) -> (Expr, Expr) {
+    let century = divide_affine(day, 4, 4 * EPOCH_OFFSET + 3, DAYS_PER_400_YEARS);
+    // With the skipped leap days added back, every fourth year has one.
+    let julian_day = day.clone() + divide_affine(&century, 3, 4 * EPOCH_OFFSET + 3, 4);
+    let year = divide_affine(&julian_day, 4, 3, DAYS_PER_4_YEARS);
+    let day_of_year = julian_day - divide_affine(&year, DAYS_PER_4_YEARS, 0, 4);
+    let month = divide_affine(&day_of_year, 5, 2, DAYS_PER_5_MONTHS);
+    let day_of_month = day_of_year - divide_affine(&month, DAYS_PER_5_MONTHS, 2, 5);
+    (
+        year * Expr::Constant(12) + month + Expr::Constant(2),
+        day_of_month,
+    )
+}
+
+/// Returns the first day of a month that is counted from 0000-01.
+fn compute_first_day(month: &Expr) -> Expr {
+    let count_periods = |years: i128| divide_affine(month, 1, -2, 12 * years);
+    divide_affine(&count_periods(1), DAYS_PER_4_YEARS, -4 * EPOCH_OFFSET, 4) - count_periods(100)
+        + count_periods(400)
+        + divide_affine(&compute_remainder(month, -2, 12), DAYS_PER_5_MONTHS, 2, 5)
+}
+
+/// Returns the first day of the `unit` that contains `day`.
+pub fn truncate_day(day: &Expr, unit: Field) -> Option<Expr> {
+    let month_count = match unit {
+        Field::Week => {
+            return Some(divide_affine(day, 1, 3, 7) * Expr::Constant(7) - Expr::Constant(3));
+        }
+        Field::Month => 1,
+        Field::Quarter => 3,
+        Field::Year => 12,
+        Field::Decade => 120,
+        _ => return None,
+    };
+    let period = divide_affine(&split_day(day).0, 1, 0, month_count);
+    Some(compute_first_day(&(period * Expr::Constant(month_count))))
+}
+
+pub fn extract_from_day(day: &Expr, field: Field) -> Option<Expr> {
+    let ((month, day_of_month), one) = (split_day(day), Expr::Constant(1));
+    // An ISO week belongs to the year of its Thursday.
+    let thursday = divide_affine(day, 1, 3, 7) * Expr::Constant(7);
+    Some(match field {
+        Field::Day => day_of_month + one,
+        Field::DayOfWeek => compute_remainder(day, 4, 7),
+        Field::IsoDayOfWeek => compute_remainder(day, 3, 7) + one,
+        Field::DayOfYear => day.clone() - truncate_day(day, Field::Year)? + one,
+        Field::Week => divide_affine(&extract_from_day(&thursday, Field::DayOfYear)?, 1, 6, 7),
+        Field::Month => compute_remainder(&month, 0, 12) + one,
+        Field::Quarter => compute_remainder(&divide_affine(&month, 1, 0, 3), 0, 4) + one,
+        Field::IsoYear => extract_from_day(&thursday, Field::Year)?,
+        Field::Year => divide_affine(&month, 1, 0, 12),
+        Field::Decade => divide_affine(&month, 1, 0, 120),
+        _ => return None,
+    })
+}

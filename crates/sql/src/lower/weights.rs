@@ -1,0 +1,203 @@
+//! Sums of a measure times a joined value, for grants that do not allow such a factor in a plan.
+//!
+//! A second plan groups by the factor too, so that each of its values covers enough rows, and the
+//! client multiplies. A sum is withheld unless those finer groups contain all rows of its group.
+
+use super::{sum_terms::is_exact_number, totals::build_null_safe_equality};
+use crate::{
+    Access, Datum, SqlType,
+    logical::{
+        AggregateCall, AggregateKind, ColumnId, ColumnSet, Comparison, Function, Grouping,
+        JoinKind, Node, Operator, Relation, Scalar,
+    },
+};
+use tallyhouse_schema::Role;
+
+/// An operand of a product, with `Multiply` or `Divide`.
+type Factor = (Function, Scalar);
+
+/// Returns a relation that equals `grouping` over `source`, if one of its calls has a weight.
+pub fn group_by_weights(
+    grouping: &Grouping,
+    source: &Relation,
+    allocator: &mut ColumnId,
+) -> Option<Relation> {
+    let mut measures = ColumnSet::new();
+    let min_group_size = collect_measures(source, &mut measures)?;
+    let count_rows = AggregateCall::new(AggregateKind::Count, Scalar::from_boolean(true));
+    let (mut coarse, mut fine, mut merged) = (
+        grouping.clone(),
+        Aggregation::default(),
+        Aggregation::default(),
+    );
+    let mut outputs = vec![(grouping.set_column, Scalar::from_integer(0))];
+    let mut conjuncts = Vec::new();
+    for (column, key) in &grouping.keys {
+        let coarse_key = Scalar::from_column(*column, key.sql_type);
+        let merged_key = merged.add_key(fine.add_key(key.clone(), allocator), allocator);
+        conjuncts.extend(build_null_safe_equality(&coarse_key, &merged_key));
+        outputs.push((*column, coarse_key));
+    }
+    coarse.calls = vec![(allocator.allocate(), count_rows.clone())];
+    let fine_count = fine.add_call(count_rows, allocator);
+    let is_complete = merged
+        .add_call(
+            AggregateCall::new(AggregateKind::Sum, fine_count.clone()),
+            allocator,
+        )
+        .compare(
+            Comparison::EQUAL,
+            Scalar::from_column(coarse.calls[0].0, SqlType::BigInt),
+        );
+    for (column, call) in &grouping.calls {
+        let sql_type = call.get_type();
+        let Some((argument, weights)) = split_weights(call, &measures) else {
+            coarse.calls.push((*column, call.clone()));
+            outputs.push((*column, Scalar::from_column(*column, sql_type)));
+            continue;
+        };
+        let mut term = fine.add_call(
+            AggregateCall {
+                argument,
+                ..call.clone()
+            },
+            allocator,
+        );
+        for (function, weight) in weights {
+            let weight = fine.add_key(weight, allocator).cast(SqlType::Numeric);
+            term = match call.kind {
+                AggregateKind::Count => {
+                    let zero = Scalar::from_integer(0).cast(sql_type);
+                    Scalar::new(
+                        Operator::Case,
+                        [weight.test(Operator::IsNull), zero, term],
+                        sql_type,
+                    )
+                }
+                AggregateKind::SumSquares => term
+                    .combine(function, weight.clone())
+                    .combine(function, weight),
+                _ => term.combine(function, weight),
+            };
+        }
+        let total = merged.add_call(AggregateCall::new(AggregateKind::Sum, term), allocator);
+        let operands = [
+            is_complete.clone(),
+            total.cast(sql_type),
+            Scalar::from_datum(Datum::Withheld, sql_type),
+        ];
+        outputs.push((*column, Scalar::new(Operator::Case, operands, sql_type)));
+    }
+    if coarse.calls.len() > grouping.calls.len() {
+        return None;
+    }
+    let is_shown = fine_count.compare(
+        Comparison::AT_LEAST,
+        Scalar::from_integer(min_group_size.into()),
+    );
+    let shown = fine.apply(source.clone(), allocator).filter(is_shown);
+    let inputs = [
+        source.clone().apply(Node::Aggregate(coarse)),
+        merged.apply(shown, allocator),
+    ];
+    Some(Relation::new(Node::Join(JoinKind::Left, conjuncts), inputs).apply(Node::Project(outputs)))
+}
+
+#[derive(Default)]
+struct Aggregation {
+    keys: Vec<(ColumnId, Scalar)>,
+    calls: Vec<(ColumnId, AggregateCall)>,
+}
+
+impl Aggregation {
+    fn add_key(&mut self, key: Scalar, allocator: &mut ColumnId) -> Scalar {
+        let output = Scalar::from_column(*allocator, key.sql_type);
+        self.keys.push((allocator.allocate(), key));
+        output
+    }
+
+    fn add_call(&mut self, call: AggregateCall, allocator: &mut ColumnId) -> Scalar {
+        let output = Scalar::from_column(*allocator, call.get_type());
+        self.calls.push((allocator.allocate(), call));
+        output
+    }
+
+    fn apply(self, input: Relation, allocator: &mut ColumnId) -> Relation {
+        input.apply(Node::Aggregate(Grouping::from_keys(
+            self.keys, self.calls, allocator,
+        )))
+    }
+}
+
+/// Collects the columns that depend on measures under an aggregate grant, and returns that grant's
+/// minimum group size.
+fn collect_measures(relation: &Relation, measures: &mut ColumnSet) -> Option<u32> {
+    let inputs = relation.inputs.iter();
+    let min_group_size = inputs
+        .filter_map(|input| collect_measures(input, measures))
+        .max();
+    match &relation.node {
+        Node::Scan(scan) if let Access::Aggregate(policy) = &scan.table.access => {
+            let columns = scan.columns.iter().zip(scan.table.schema.columns());
+            measures.extend(
+                columns
+                    .filter(|(_, column)| column.role == Role::Measure)
+                    .map(|(id, _)| *id),
+            );
+            return Some(policy.suppression.min_group_size);
+        }
+        Node::Project(outputs) => {
+            for (column, value) in outputs {
+                if !value.list_columns().is_disjoint(measures) {
+                    measures.insert(*column);
+                }
+            }
+        }
+        _ => {}
+    }
+    min_group_size
+}
+
+/// Splits the argument of an additive call into a product of measures, and the other factors.
+fn split_weights(call: &AggregateCall, measures: &ColumnSet) -> Option<(Scalar, Vec<Factor>)> {
+    let is_additive = matches!(
+        call.kind,
+        AggregateKind::Count | AggregateKind::Sum | AggregateKind::SumSquares
+    );
+    let (weights, others): (Vec<_>, Vec<_>) = (list_factors(&call.argument).into_iter())
+        .partition(|(_, factor)| factor.list_columns().is_disjoint(measures));
+    let is_weighted = is_additive
+        && !call.is_distinct
+        && is_exact_number(&call.argument)
+        && weights
+            .iter()
+            .any(|(_, weight)| weight.as_literal().is_none())
+        && others
+            .iter()
+            .all(|(function, _)| *function == Function::Multiply);
+    let product = (others
+        .into_iter()
+        .map(|(_, factor)| factor.cast(SqlType::Numeric)))
+    .reduce(|product, factor| product.combine(Function::Multiply, factor));
+    let one = Scalar::from_datum(Datum::Numeric(1.into()), SqlType::Numeric);
+    is_weighted.then_some((product.unwrap_or(one), weights))
+}
+
+fn list_factors(scalar: &Scalar) -> Vec<Factor> {
+    match scalar.as_call() {
+        Some((Function::Cast, [inner]))
+            if inner.sql_type.is_integer() && inner.sql_type < scalar.sql_type =>
+        {
+            list_factors(inner)
+        }
+        Some((Function::Multiply, [left, right])) => {
+            [list_factors(left), list_factors(right)].concat()
+        }
+        Some((Function::Divide, [dividend, divisor])) if scalar.sql_type == SqlType::Numeric => [
+            list_factors(dividend),
+            vec![(Function::Divide, divisor.clone())],
+        ]
+        .concat(),
+        _ => vec![(Function::Multiply, scalar.clone())],
+    }
+}
