@@ -17,7 +17,7 @@ use std::sync::Arc;
 
 use anyhow::Context;
 use tallyhouse_rpc::ServiceContext;
-use tallyhouse_storage::Store;
+use tallyhouse_storage::{LocalDisk, Store};
 
 use crate::{executor::Executor, node::Node};
 
@@ -26,7 +26,10 @@ use crate::{executor::Executor, node::Node};
 pub async fn start_service(context: ServiceContext) -> anyhow::Result<Arc<Store>> {
     let directory = context.data_dir.join("units");
     let message = format!("cannot open the store in {}", directory.display());
-    let store = tokio::task::spawn_blocking(move || Store::open(&directory)).await?;
+    let memory = context.memory.clone();
+    let open_store =
+        move || Store::open_with_memory(Box::new(LocalDisk::open(&directory)?), &memory);
+    let store = tokio::task::spawn_blocking(open_store).await?;
     let store = Arc::new(store.context(message)?);
     Node::start(context, store.clone(), Executor::start_threads()?);
     Ok(store)

@@ -1,6 +1,9 @@
 //! The counters that operators monitor.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::BTreeSet,
+    sync::atomic::{AtomicBool, Ordering},
+};
 
 use parking_lot::Mutex;
 use prometheus_client::{
@@ -8,7 +11,7 @@ use prometheus_client::{
     registry::Registry,
 };
 use tallyhouse_primitives::NodeId;
-use tallyhouse_rpc::messages::health::StorageHealth;
+use tallyhouse_rpc::{RpcError, messages::health::StorageHealth};
 
 #[derive(Default)]
 pub(crate) struct Metrics {
@@ -16,19 +19,28 @@ pub(crate) struct Metrics {
     pub complaints: Counter,
     pub loss_reports: Counter,
     pub downloaded_bytes: Counter,
+    pub segment_visits: Counter,
     pub stored_bytes: Gauge,
     pub incomplete_segments: Gauge,
-    /// The peers that failed their latest audit of some segment.
+    pub uncopied_segments: Gauge,
+    /// Whether the gauges have been computed.
+    pub has_scanned: AtomicBool,
+    /// The peers that are failing audits of some segment.
     pub failing_peers: Mutex<BTreeSet<NodeId>>,
 }
 
 impl Metrics {
-    pub fn get_health(&self) -> StorageHealth {
-        StorageHealth {
+    pub fn get_health(&self) -> Result<StorageHealth, RpcError> {
+        if !self.has_scanned.load(Ordering::Acquire) {
+            return Err(RpcError::unavailable(
+                "the node is still counting its segments",
+            ));
+        }
+        Ok(StorageHealth {
             stored_bytes: self.stored_bytes.get().unsigned_abs(),
             incomplete_segment_count: self.incomplete_segments.get().unsigned_abs(),
             failing_peers: self.failing_peers.lock().iter().copied().collect(),
-        }
+        })
     }
 
     pub fn register(registry: &mut Registry) -> Self {
@@ -55,6 +67,11 @@ impl Metrics {
                 "Bytes fetched by catch-up and repair",
                 &metrics.downloaded_bytes,
             ),
+            (
+                "segment_visits",
+                "Checks of a segment for missing copies and garbage",
+                &metrics.segment_visits,
+            ),
         ] {
             registry.register(name, help, counter.clone());
         }
@@ -68,6 +85,11 @@ impl Metrics {
                 "incomplete_segments",
                 "Assigned segments with too few holders, or with a damaged local copy",
                 &metrics.incomplete_segments,
+            ),
+            (
+                "uncopied_segments",
+                "Newest segments that this coordinator has yet to copy for queries",
+                &metrics.uncopied_segments,
             ),
         ] {
             registry.register(name, help, gauge.clone());

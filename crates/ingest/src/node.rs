@@ -15,14 +15,21 @@ use tallyhouse_primitives::Signable;
 use tallyhouse_rpc::{
     Finalized, Misbehavior, RpcError, ServiceContext, messages::health::GetStorageHealth,
 };
-use tallyhouse_storage::{MAX_BATCH_BYTES, Object, StorageError, Store};
+use tallyhouse_storage::{Durability, MAX_BATCH_BYTES, Object, StorageError, Store};
 use tokio::{
     sync::{Notify, OwnedSemaphorePermit, Semaphore},
     task::JoinSet,
     time::Instant,
 };
 
-use crate::{executor::Executor, lane, lane::ActiveLane, metrics::Metrics, receipt, repair};
+use crate::{
+    executor::Executor,
+    lane,
+    lane::ActiveLane,
+    metrics::Metrics,
+    receipt,
+    repair::{self, Repair},
+};
 
 /// The most that one block advances [`Node::get_progress_ms`].
 const MAX_PROGRESS_STEP_MS: u64 = 1_000;
@@ -36,6 +43,7 @@ pub(crate) struct Node {
     pub store: Arc<Store>,
     pub executor: Executor,
     pub metrics: Metrics,
+    pub repair: Repair,
     pub lanes: Mutex<BTreeMap<(TableId, LaneId), Arc<ActiveLane>>>,
     pub queue_budget: MemoryBudget,
     pub proposal_budget: MemoryBudget,
@@ -113,6 +121,7 @@ impl Node {
             store,
             executor,
             metrics,
+            repair: Repair::new(&context.genesis),
             lanes: Mutex::default(),
             queue_budget: MemoryBudget::new(context.memory_budget_bytes),
             proposal_budget: MemoryBudget::new(context.memory_budget_bytes),
@@ -128,11 +137,10 @@ impl Node {
         router.register_method(&node, receipt::handle_receipt_request);
         router.register_method(&node, repair::handle_fetch);
         router.register_method(&node, async |node: Arc<Self>, _, _: GetStorageHealth| {
-            Ok(node.metrics.get_health())
+            node.metrics.get_health()
         });
         node.spawn_task(node.clone().follow_chain());
-        node.spawn_task(repair::maintain_copies(node.clone()));
-        node.spawn_task(repair::audit_peers(node.clone()));
+        repair::start_tasks(&node);
         node
     }
 
@@ -219,12 +227,15 @@ impl Node {
         });
     }
 
-    /// Stores `objects` durably.
-    pub async fn write_objects(&self, objects: Vec<Object>) -> Result<(), RpcError> {
+    pub async fn write_objects(
+        &self,
+        objects: Vec<Object>,
+        durability: Durability,
+    ) -> Result<(), RpcError> {
         let store = self.store.clone();
         let result = self
             .executor
-            .run_blocking(move || store.insert_objects(&objects))
+            .run_blocking(move || store.write_objects(&objects, durability))
             .await;
         result.map_err(|error| {
             tracing::error!(%error, "cannot store rows");

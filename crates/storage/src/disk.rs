@@ -3,20 +3,67 @@
 use std::{
     fs::{self, File},
     io::{self, Write},
+    os::unix::fs::FileExt,
     path::{Path, PathBuf},
+    sync::Arc,
+    thread,
 };
 
 use bytes::Bytes;
 
+use crate::mapping::Mapping;
+
+/// A file up to this size is copied to the heap, which costs less than a mapping.
+const MAX_COPIED_BYTES: u64 = 4 << 10;
+const MAX_CONCURRENT_SYNCS: usize = 32;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Durability {
+    /// Serves reads until the process ends. No signature may depend on it.
+    Unsynced,
+    /// Survives a power loss.
+    Synced,
+}
+
 /// A flat directory of immutable files.
 pub trait Disk: Send + Sync {
     fn list_files(&self) -> io::Result<Vec<String>>;
-    fn read_file(&self, name: &str) -> io::Result<Bytes>;
-    /// Creates a file and syncs its content. Its name is durable after [`Disk::sync_directory`].
-    fn create_file(&self, name: &str, content: &[u8]) -> io::Result<()>;
+    fn open_file(&self, name: &str) -> io::Result<FileContent>;
+    /// Creates each `(name, content)`. The names are durable only after [`Disk::sync_directory`].
+    fn create_files(&self, files: &[(&str, &[u8])], durability: Durability) -> io::Result<()>;
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()>;
     fn remove_file(&self, name: &str) -> io::Result<()>;
     fn sync_directory(&self) -> io::Result<()>;
+
+    fn read_file(&self, name: &str) -> io::Result<Bytes> {
+        Ok(self.open_file(name)?.bytes)
+    }
+
+    /// Creates a file and syncs its content.
+    fn create_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
+        self.create_files(&[(name, content)], Durability::Synced)
+    }
+}
+
+/// The bytes of a file, on the heap or in a mapping.
+pub struct FileContent {
+    pub(crate) bytes: Bytes,
+    pub(crate) mapping: Option<Arc<Mapping>>,
+}
+
+impl From<Bytes> for FileContent {
+    fn from(bytes: Bytes) -> Self {
+        let mapping = None;
+        Self { bytes, mapping }
+    }
+}
+
+struct MappedBytes(Arc<Mapping>);
+
+impl AsRef<[u8]> for MappedBytes {
+    fn as_ref(&self) -> &[u8] {
+        self.0.as_slice()
+    }
 }
 
 /// A directory of the local file system. It keeps no file descriptor open.
@@ -47,20 +94,42 @@ impl Disk for LocalDisk {
             .collect()
     }
 
-    #[allow(unsafe_code, reason = "queries read rows in place from the page cache")]
-    fn read_file(&self, name: &str) -> io::Result<Bytes> {
+    fn open_file(&self, name: &str) -> io::Result<FileContent> {
         let file = File::open(self.directory.join(name))?;
-        // SAFETY: the mapped bytes must not change. The store maps only files that it has renamed
-        // to their final name, and afterwards only replaces or unlinks them, which leaves the
-        // mapped inode intact. No other process may write to the data directory.
-        let mapping = unsafe { memmap2::Mmap::map(&file) }?;
-        Ok(Bytes::from_owner(mapping))
+        let byte_count = file.metadata()?.len();
+        if byte_count > MAX_COPIED_BYTES
+            && let Ok(mapping) = Mapping::new(&file).map(Arc::new)
+        {
+            return Ok(FileContent {
+                bytes: Bytes::from_owner(MappedBytes(mapping.clone())),
+                mapping: Some(mapping),
+            });
+        }
+        let mut bytes = vec![0; byte_count as usize];
+        file.read_exact_at(&mut bytes, 0)?;
+        Ok(Bytes::from(bytes).into())
     }
 
-    fn create_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
-        let mut file = File::create_new(self.directory.join(name))?;
-        file.write_all(content)?;
-        file.sync_data()
+    /// Syncs concurrently, so that the files share one commit of the file system's journal.
+    fn create_files(&self, files: &[(&str, &[u8])], durability: Durability) -> io::Result<()> {
+        let write_file = |(name, content): &(&str, &[u8])| {
+            let mut file = File::create_new(self.directory.join(name))?;
+            file.write_all(content).map(|()| file)
+        };
+        if durability == Durability::Unsynced {
+            return files.iter().try_for_each(|file| write_file(file).map(drop));
+        }
+        files.chunks(MAX_CONCURRENT_SYNCS).try_for_each(|files| {
+            thread::scope(|scope| {
+                let threads = Vec::from_iter(files[1..].iter().map(|file| {
+                    thread::Builder::new()
+                        .spawn_scoped(scope, move || write_file(file)?.sync_data())
+                }));
+                write_file(&files[0])?.sync_data()?;
+                (threads.into_iter())
+                    .try_for_each(|thread| thread?.join().expect("a write does not panic"))
+            })
+        })
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {

@@ -12,20 +12,25 @@ mod batch;
 mod block_check;
 mod disk;
 mod error;
+mod index;
+mod mapping;
 #[cfg(feature = "testing")]
 mod memory_disk;
 mod object;
 mod packing;
 mod reader;
 mod store;
+#[cfg(test)]
+mod tests;
 
 pub use append::{Append, BuiltUnits, build_units};
 pub use batch::{MAX_BATCH_BYTES, get_max_batch_rows, pack_rows, unpack_rows};
-pub use disk::{Disk, LocalDisk};
+pub use disk::{Disk, Durability, FileContent, LocalDisk};
 pub use error::StorageError;
+pub use index::ObjectSummary;
 #[cfg(feature = "testing")]
 pub use memory_disk::MemoryDisk;
 pub use object::{Object, ObjectMap, Origin};
 pub use packing::{PackedVector, StoredVector, concatenate_vectors, find_bounds};
 pub use reader::{UnitReader, UnitVector, WriterRun};
-pub use store::{ObjectSummary, Store};
+pub use store::Store;

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, io, sync::Arc};
 use bytes::Bytes;
 use parking_lot::Mutex;
 
-use crate::Disk;
+use crate::{Disk, Durability, FileContent};
 
 /// An in-memory [`Disk`]. Clones share its files.
 #[derive(Clone, Default)]
@@ -16,6 +16,8 @@ struct DiskState {
     files: BTreeMap<String, Bytes>,
     /// The directory as of its last sync.
     durable_files: BTreeMap<String, Bytes>,
+    /// The names that may differ between `files` and `durable_files`.
+    changed_names: Vec<String>,
     /// The number of modifications that succeed before the disk fails permanently.
     remaining_operations: Option<u32>,
     is_full: bool,
@@ -81,27 +83,24 @@ impl Disk for MemoryDisk {
         Ok(self.0.lock().files.keys().cloned().collect())
     }
 
-    fn read_file(&self, name: &str) -> io::Result<Bytes> {
+    fn open_file(&self, name: &str) -> io::Result<FileContent> {
         let file = self.0.lock().files.get(name).cloned();
-        file.ok_or(io::ErrorKind::NotFound.into())
+        Ok(file.ok_or(io::ErrorKind::NotFound)?.into())
     }
 
-    fn create_file(&self, name: &str, content: &[u8]) -> io::Result<()> {
+    fn create_files(&self, files: &[(&str, &[u8])], _: Durability) -> io::Result<()> {
         let mut state = self.0.lock();
-        let result = match state.is_full {
-            true => Err(io::ErrorKind::StorageFull.into()),
-            false => state.begin_operation(),
-        };
-        // A failed write leaves a torn file.
-        let length = if result.is_ok() {
-            content.len()
-        } else {
-            content.len() / 2
-        };
-        state
-            .files
-            .insert(name.into(), Bytes::copy_from_slice(&content[..length]));
-        result
+        files.iter().try_for_each(|&(name, content)| {
+            let result = match state.is_full {
+                true => Err(io::ErrorKind::StorageFull.into()),
+                false => state.begin_operation(),
+            };
+            state.changed_names.push(name.into());
+            // A failed write leaves a torn file.
+            let length = content.len() / if result.is_ok() { 1 } else { 2 };
+            (state.files).insert(name.into(), Bytes::copy_from_slice(&content[..length]));
+            result
+        })
     }
 
     fn rename_file(&self, old_name: &str, new_name: &str) -> io::Result<()> {
@@ -112,12 +111,16 @@ impl Disk for MemoryDisk {
             .remove(old_name)
             .ok_or(io::ErrorKind::NotFound)?;
         state.files.insert(new_name.into(), content);
+        state
+            .changed_names
+            .extend([old_name, new_name].map(String::from));
         Ok(())
     }
 
     fn remove_file(&self, name: &str) -> io::Result<()> {
         let mut state = self.0.lock();
         state.begin_operation()?;
+        state.changed_names.push(name.into());
         state
             .files
             .remove(name)
@@ -128,7 +131,12 @@ impl Disk for MemoryDisk {
     fn sync_directory(&self) -> io::Result<()> {
         let mut state = self.0.lock();
         state.begin_operation()?;
-        state.durable_files = state.files.clone();
+        for name in std::mem::take(&mut state.changed_names) {
+            match state.files.get(&name).cloned() {
+                Some(content) => state.durable_files.insert(name, content),
+                None => state.durable_files.remove(&name),
+            };
+        }
         Ok(())
     }
 }

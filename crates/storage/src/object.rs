@@ -6,7 +6,10 @@
 
 use std::{
     ops::Range,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
 };
 
 use bytes::Bytes;
@@ -15,7 +18,7 @@ use tallyhouse_ledger::{LaneId, SegmentId, TableId};
 use tallyhouse_primitives::{Digest, Geometry, Level, codec};
 use tallyhouse_schema::UnitInfo;
 
-use crate::{StorageError, packing::Packing};
+use crate::{FileContent, StorageError, mapping::Mapping, packing::Packing};
 
 const MAGIC: &[u8; 8] = b"TALLYOB1";
 const HEADER_START: usize = MAGIC.len() + size_of::<u32>();
@@ -78,15 +81,23 @@ struct Section {
     padding_start: usize,
     range: Range<usize>,
     digest: Digest,
-    is_verified: AtomicBool,
+}
+
+/// One flag for each section of a file.
+pub(crate) type SectionFlags = Arc<[AtomicBool]>;
+
+pub(crate) fn create_section_flags(section_count: usize) -> SectionFlags {
+    (0..section_count).map(|_| AtomicBool::new(false)).collect()
 }
 
 /// An object whose header matches its digest. Sections are verified on first use.
 pub struct Object {
     digest: Digest,
     bytes: Bytes,
+    mapping: Option<Arc<Mapping>>,
     pub(crate) metadata: Metadata,
     sections: Vec<Section>,
+    pub(crate) verified_sections: SectionFlags,
 }
 
 impl Object {
@@ -113,14 +124,14 @@ impl Object {
             bytes.extend_from_slice(section);
         }
         let digest = Digest::hash_bytes(HEADER_NAMESPACE, &header);
-        let mut object = Self::parse(digest, bytes.into()).expect("a built object is well formed");
-        for section in &mut object.sections {
-            *section.is_verified.get_mut() = true;
-        }
+        let object =
+            Self::parse(digest, Bytes::from(bytes).into()).expect("a built object is well formed");
+        (object.verified_sections.iter()).for_each(|flag| flag.store(true, Ordering::Relaxed));
         object
     }
 
-    pub(crate) fn parse(digest: Digest, bytes: Bytes) -> Result<Self, StorageError> {
+    pub(crate) fn parse(digest: Digest, content: FileContent) -> Result<Self, StorageError> {
+        let FileContent { bytes, mapping } = content;
         let (metadata, sections, expected) = parse_header(digest, &bytes)?;
         if bytes.len() != expected {
             let reason = format!("it has {} bytes, expected {expected}", bytes.len());
@@ -129,27 +140,63 @@ impl Object {
         Ok(Self {
             digest,
             bytes,
+            mapping,
             metadata,
+            verified_sections: create_section_flags(sections.len()),
             sections,
         })
     }
 
     /// Checks all of the untrusted `bytes` against `digest`.
     pub fn verify_bytes(digest: Digest, bytes: Bytes) -> Result<Self, StorageError> {
-        let object = Self::parse(digest, bytes)?;
-        object.verify_sections()?;
+        let object = Self::parse(digest, bytes.into())?;
+        object.read_range(0, usize::MAX)?;
         Ok(object)
     }
 
-    pub(crate) fn verify_sections(&self) -> Result<(), StorageError> {
-        if self.sections.iter().any(|section| {
-            self.bytes[section.padding_start..section.range.start]
-                .iter()
-                .any(|byte| *byte != 0)
-        }) {
-            return Err(self.report_corrupt("its padding is not zero"));
+    /// Returns up to `length` bytes from `offset` on, after verifying the sections that they touch.
+    pub(crate) fn read_range(&self, offset: usize, length: usize) -> Result<Bytes, StorageError> {
+        let [start, end] = [offset, offset.saturating_add(length)].map(|x| x.min(self.bytes.len()));
+        for (index, section) in self.sections.iter().enumerate() {
+            if section.padding_start < end && start < section.range.end {
+                let padding = &self.bytes[section.padding_start..section.range.start];
+                if padding.iter().any(|byte| *byte != 0) {
+                    return Err(self.report_corrupt("its padding is not zero"));
+                }
+                self.read_section(index)?;
+            }
         }
-        (0..self.sections.len()).try_for_each(|index| self.read_section(index).map(drop))
+        Ok(self.bytes.slice(start..end))
+    }
+
+    /// Fails if the kernel could not read a part of the file, whose bytes then read as zeros.
+    pub(crate) fn check_readable(&self) -> Result<(), StorageError> {
+        match self
+            .mapping
+            .as_ref()
+            .is_some_and(|mapping| mapping.has_faulted())
+        {
+            true => Err(self.report_corrupt("the file is truncated or has an unreadable sector")),
+            false => Ok(()),
+        }
+    }
+
+    pub(crate) fn is_mapped(&self) -> bool {
+        self.mapping.is_some()
+    }
+
+    pub(crate) fn count_heap_bytes(&self) -> usize {
+        // A vector has two sections and one packing.
+        let section_bytes = size_of::<Section>() + size_of::<Packing>() / 2;
+        let content_bytes = if self.is_mapped() {
+            0
+        } else {
+            self.bytes.len()
+        };
+        size_of::<Self>()
+            + size_of_val(&*self.metadata.children)
+            + self.sections.len() * section_bytes
+            + content_bytes
     }
 
     pub fn digest(&self) -> Digest {
@@ -164,13 +211,13 @@ impl Object {
         let section = self.sections.get(index);
         let section = section.ok_or_else(|| self.report_absent(format!("section {index}")))?;
         let bytes = self.bytes.slice(section.range.clone());
-        if !section.is_verified.load(Ordering::Relaxed) {
+        if !self.verified_sections[index].load(Ordering::Relaxed) {
             if Digest::hash_bytes(SECTION_NAMESPACE, &bytes) != section.digest {
                 return Err(self.report_corrupt(format!("section {index} fails its checksum")));
             }
-            section.is_verified.store(true, Ordering::Relaxed);
+            self.verified_sections[index].store(true, Ordering::Relaxed);
         }
-        Ok(bytes)
+        self.check_readable().map(|()| bytes)
     }
 
     pub(crate) fn report_corrupt(&self, reason: impl ToString) -> StorageError {
@@ -247,7 +294,6 @@ fn parse_header(
             padding_start,
             range: start..end,
             digest,
-            is_verified: AtomicBool::new(false),
         });
     }
     Ok((header.metadata, sections, end))

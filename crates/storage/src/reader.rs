@@ -126,7 +126,14 @@ impl UnitReader<'_> {
         let parts = self.parts.iter().map(|part| part.read_values(vector));
         let parts: Vec<_> = self.store.record_corruption(parts.collect())?;
         let parts = Vec::from_iter(parts.iter().map(StoredVector::as_slice));
-        Ok(concatenate_vectors(&parts))
+        let values = concatenate_vectors(&parts);
+        self.check_readable().map(|()| values)
+    }
+
+    /// Fails if a read error has replaced values of the unit with zeros since it was opened.
+    pub fn check_readable(&self) -> Result<(), StorageError> {
+        let result = self.parts.iter().try_for_each(|part| part.check_readable());
+        self.store.record_corruption(result)
     }
 
     /// Returns the values of `vector` at `rows`.
@@ -180,7 +187,7 @@ impl UnitReader<'_> {
             IntVector::I64(output) => gather(&sections, bits, rows, output, I256::as_i64),
             IntVector::Wide(output) => gather(&sections, bits, rows, output, |value| value),
         }
-        Ok(values)
+        self.check_readable().map(|()| values)
     }
 
     /// Returns a secret seed that all holders of the unit share, and that is unique to `label`.

@@ -1,69 +1,69 @@
 //! The durable set of objects that one node holds.
 
 use std::{
-    collections::BTreeMap,
     io,
     path::Path,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicU64, Ordering},
     },
 };
 
 use bytes::Bytes;
-use parking_lot::RwLock;
-use tallyhouse_primitives::Digest;
+use moka::sync::Cache;
+use parking_lot::{Mutex, RwLock};
+use rayon::prelude::*;
+use tallyhouse_ledger::SegmentId;
+use tallyhouse_primitives::{Digest, Geometry};
+use tallyhouse_runtime::{Consumer, MemoryPool};
 
-use crate::{Disk, LocalDisk, Object, Origin, StorageError};
+use crate::{
+    Disk, Durability, LocalDisk, Object, ObjectSummary, Origin, StorageError,
+    index::{Entry, Index},
+    mapping::MAX_MAPPING_COUNT,
+};
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
-
-/// What the store knows about an object without reading it.
-#[derive(Debug, Clone)]
-pub struct ObjectSummary {
-    pub origin: Origin,
-    pub children: Arc<[Digest]>,
-    pub byte_count: u64,
-}
-
-struct Entry {
-    summary: ObjectSummary,
-    /// The mapping, from the first read on.
-    object: Option<Arc<Object>>,
-    /// The file stays until a good copy replaces it, because the fault may be transient.
-    is_corrupt: bool,
-    has_views: bool,
-}
+const DEFAULT_MEMORY_BUDGET_BYTES: u64 = 1 << 30;
 
 /// One file per object, named by its digest. A file has its final name only once it is complete
 /// and synced, so there is no log to replay. All methods may block on the disk.
 pub struct Store {
     disk: Box<dyn Disk>,
-    entries: RwLock<BTreeMap<Digest, Entry>>,
+    index: RwLock<Index>,
+    /// The recently read objects, with their mappings.
+    cache: Cache<Digest, Arc<Object>>,
+    /// The objects whose files are being written, which must not be unlinked. The lock also orders
+    /// insertions and deletions in the index, and readers never take it.
+    pending_insertions: Mutex<Vec<Digest>>,
     temporary_file_count: AtomicU64,
     corruption_count: AtomicU64,
-    insertion_listener: OnceLock<InsertionListener>,
+    listeners: RwLock<Vec<ChangeListener>>,
 }
 
-type InsertionListener = Box<dyn Fn(&Origin) + Send + Sync>;
+type ChangeListener = Box<dyn Fn(&Origin) + Send + Sync>;
 
-impl Entry {
-    fn new(object: &Object) -> Self {
-        Self {
-            summary: ObjectSummary {
-                origin: object.metadata.origin,
-                children: object.metadata.children.as_slice().into(),
-                byte_count: object.bytes().len() as u64,
-            },
-            object: None,
-            is_corrupt: false,
-            has_views: false,
-        }
+/// An unsynced file has a temporary name, so that the next start deletes it.
+fn build_file_name(digest: Digest, durability: Durability) -> String {
+    match durability {
+        Durability::Synced => digest.to_string(),
+        Durability::Unsynced => format!("{digest}{TEMPORARY_SUFFIX}"),
     }
 }
 
 fn parse_file_name(name: &str) -> Option<Digest> {
     hex::FromHex::from_hex(name).ok().map(Digest)
+}
+
+/// A mapped object weighs at least so much that the cache leaves a quarter of the mappings free for
+/// reads in progress.
+fn build_cache(memory: &MemoryPool) -> Cache<Digest, Arc<Object>> {
+    let capacity_bytes = memory.get_limit(Consumer::StorageCache) as usize;
+    let mapping_bytes = capacity_bytes.div_ceil(*MAX_MAPPING_COUNT / 4 * 3);
+    memory.build_cache(Consumer::StorageCache, move |_, object: &Arc<Object>| {
+        let min_bytes = if object.is_mapped() { mapping_bytes } else { 0 };
+        object.count_heap_bytes().max(min_bytes)
+    })
 }
 
 impl Store {
@@ -72,108 +72,213 @@ impl Store {
         Self::open_disk(Box::new(LocalDisk::open(directory)?))
     }
 
-    /// Deletes the remains of interrupted writes, and indexes every object with a valid header.
     pub fn open_disk(disk: Box<dyn Disk>) -> Result<Self, StorageError> {
-        let mut entries = BTreeMap::new();
-        for name in disk.list_files()? {
-            if name.ends_with(TEMPORARY_SUFFIX) {
-                disk.remove_file(&name)?;
-            } else if let Some(digest) = parse_file_name(&name) {
-                match load_object(&*disk, digest) {
-                    Ok(object) => drop(entries.insert(digest, Entry::new(&object))),
-                    Err(error) => tracing::warn!(%error, "ignoring an unreadable object"),
-                }
+        Self::open_with_memory(disk, &MemoryPool::new(DEFAULT_MEMORY_BUDGET_BYTES))
+    }
+
+    /// Deletes the remains of interrupted writes, and indexes every object with a valid header.
+    pub fn open_with_memory(
+        disk: Box<dyn Disk>,
+        memory: &MemoryPool,
+    ) -> Result<Self, StorageError> {
+        let names = disk.list_files()?;
+        let mut temporary_names = names.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX));
+        temporary_names.try_for_each(|name| disk.remove_file(name))?;
+        let load_entry = |digest| match load_object(&*disk, digest, Durability::Synced) {
+            Ok(object) => Some(Ok((digest, Entry::new(&object, Durability::Synced)))),
+            Err(error @ StorageError::Corrupt { .. }) => {
+                tracing::warn!(%error, "ignoring an unreadable object");
+                None
             }
+            Err(error) => Some(Err(error)),
+        };
+        let digests = names.par_iter().filter_map(|name| parse_file_name(name));
+        let entries: Result<Vec<_>, _> = digests.filter_map(load_entry).collect();
+        let mut index = Index::default();
+        for (digest, entry) in entries? {
+            index.insert_entry(digest, entry);
         }
         // The previous process may have been killed between a rename and its directory sync.
         disk.sync_directory()?;
         Ok(Self {
             disk,
-            entries: RwLock::new(entries),
+            index: RwLock::new(index),
+            cache: build_cache(memory),
+            pending_insertions: Mutex::default(),
             temporary_file_count: AtomicU64::new(0),
             corruption_count: AtomicU64::new(0),
-            insertion_listener: OnceLock::new(),
+            listeners: RwLock::default(),
         })
     }
 
-    /// Calls `listener` after each object that is stored from now on. Only the first call has effect.
+    /// Calls `listener` after each object that is stored, found corrupt or found intact again.
+    pub fn add_change_listener(&self, listener: impl Fn(&Origin) + Send + Sync + 'static) {
+        self.listeners.write().push(Box::new(listener));
+    }
+
     pub fn set_insertion_listener(&self, listener: impl Fn(&Origin) + Send + Sync + 'static) {
-        _ = self.insertion_listener.set(Box::new(listener));
+        self.add_change_listener(listener);
+    }
+
+    fn notify_listeners(&self, origin: &Origin) {
+        self.listeners
+            .read()
+            .iter()
+            .for_each(|listener| listener(origin));
+    }
+
+    /// Returns whether the mark has changed.
+    fn set_corrupt(&self, digest: Digest, is_corrupt: bool) -> bool {
+        let origin = self.index.write().set_corrupt(digest, is_corrupt);
+        origin
+            .inspect(|origin| self.notify_listeners(origin))
+            .is_some()
     }
 
     /// Records that this process has the indexes and materialized views of the unit `content`.
     pub fn mark_views_derived(&self, content: Digest) {
-        if let Some(entry) = self.entries.write().get_mut(&content) {
-            entry.has_views = true;
-        }
+        self.index.write().mark_views_derived(content);
     }
 
     pub fn are_views_derived(&self, content: Digest) -> bool {
-        (self.entries.read().get(&content)).is_some_and(|entry| entry.has_views)
+        (self.index.read().get_entry(content)).is_some_and(|entry| entry.has_views)
     }
 
-    /// Stores `objects`. They survive a power loss once this returns `Ok`. After an error the
-    /// store holds exactly what it held before.
+    /// Stores `objects`. They survive a power loss once this returns `Ok`.
     pub fn insert_objects(&self, objects: &[Object]) -> Result<(), StorageError> {
-        let mut temporary_names = Vec::new();
-        if let Err(error) = self.write_files(objects, &mut temporary_names) {
-            for name in &temporary_names {
-                // A file that remains is deleted at the next start.
-                let _ = self.disk.remove_file(name);
+        self.write_objects(objects, Durability::Synced)
+    }
+
+    /// Stores `objects` with at least `durability`. After an error the store holds exactly what it
+    /// held before.
+    pub fn write_objects(
+        &self,
+        objects: &[Object],
+        durability: Durability,
+    ) -> Result<(), StorageError> {
+        let digests = objects.iter().map(Object::digest);
+        // The replacement of a corrupt file is as durable as that file.
+        let durabilities = digests
+            .clone()
+            .filter_map(|digest| self.get_durability(digest));
+        let durability = durabilities.fold(durability, Ord::max);
+        self.pending_insertions.lock().extend(digests.clone());
+        let result = self.write_files(objects, durability);
+        let mut pending = self.pending_insertions.lock();
+        for digest in digests {
+            let position = pending.iter().position(|other| *other == digest);
+            pending.swap_remove(position.expect("the digest was added above"));
+        }
+        result?;
+        for object in objects {
+            let digest = object.digest();
+            let previous = self.get_durability(digest);
+            if previous <= Some(durability) {
+                self.index
+                    .write()
+                    .insert_entry(digest, Entry::new(object, durability));
+                self.cache.invalidate(&digest);
             }
-            return Err(error.into());
+            if previous.is_some_and(|previous| previous != durability) {
+                // A file that remains is deleted at the next start.
+                _ = self
+                    .disk
+                    .remove_file(&build_file_name(digest, Durability::Unsynced));
+            }
         }
-        let entries = objects
+        drop(pending);
+        objects
             .iter()
-            .map(|object| (object.digest(), Entry::new(object)));
-        self.entries.write().extend(entries);
-        if let Some(listener) = self.insertion_listener.get() {
-            objects.iter().for_each(|x| listener(&x.metadata.origin));
-        }
+            .for_each(|object| self.notify_listeners(&object.metadata.origin));
         Ok(())
     }
 
-    fn write_files(&self, objects: &[Object], temporary_names: &mut Vec<String>) -> io::Result<()> {
-        for object in objects {
+    fn write_files(&self, objects: &[Object], durability: Durability) -> io::Result<()> {
+        let names = Vec::from_iter(objects.iter().map(|_| {
             let number = self.temporary_file_count.fetch_add(1, Ordering::Relaxed);
-            let name = format!("{number}{TEMPORARY_SUFFIX}");
-            temporary_names.push(name.clone());
-            self.disk.create_file(&name, object.bytes())?;
-        }
-        for (object, name) in objects.iter().zip(temporary_names) {
-            self.disk.rename_file(name, &object.digest().to_string())?;
-        }
-        self.disk.sync_directory()
+            format!("{number}{TEMPORARY_SUFFIX}")
+        }));
+        let pairs = names.iter().zip(objects);
+        let write_and_rename = || {
+            let files = pairs
+                .clone()
+                .map(|(name, object)| (name.as_str(), &object.bytes()[..]));
+            self.disk.create_files(&Vec::from_iter(files), durability)?;
+            for (name, object) in pairs {
+                self.disk
+                    .rename_file(name, &build_file_name(object.digest(), durability))?;
+            }
+            match durability {
+                Durability::Synced => self.disk.sync_directory(),
+                Durability::Unsynced => Ok(()),
+            }
+        };
+        // A file that remains is deleted at the next start.
+        write_and_rename().inspect_err(|_| {
+            names
+                .iter()
+                .for_each(|name| _ = self.disk.remove_file(name))
+        })
     }
 
-    /// Deletes an object. Readers that already have it are not affected.
+    /// Deletes an object, unless it is being inserted. Readers that already have it are not affected.
     pub fn remove_object(&self, digest: Digest) -> Result<(), StorageError> {
-        // The lock orders this after or before the index update of a concurrent insertion.
-        let mut entries = self.entries.write();
-        let entry = entries.remove(&digest);
-        let result = self.disk.remove_file(&digest.to_string());
-        drop((entries, entry));
+        let pending = self.pending_insertions.lock();
+        if pending.contains(&digest) {
+            return Ok(());
+        }
+        let Some(entry) = self.index.write().remove_entry(digest) else {
+            return Ok(());
+        };
+        let result = self
+            .disk
+            .remove_file(&build_file_name(digest, entry.durability));
+        // Waiting insertions come before the next of many deletions.
+        parking_lot::MutexGuard::unlock_fair(pending);
+        // A cached mapping would keep the file's disk space allocated.
+        if self.cache.remove(&digest).is_some() {
+            self.cache.run_pending_tasks();
+        }
         match result {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
             _ => Ok(()),
         }
     }
 
+    fn get_durability(&self, digest: Digest) -> Option<Durability> {
+        Some(self.index.read().get_entry(digest)?.durability)
+    }
+
+    /// Opens the file of an indexed object, bypassing the cache.
+    fn reopen_object(&self, digest: Digest) -> Result<Object, StorageError> {
+        loop {
+            let durability = self
+                .get_durability(digest)
+                .ok_or(StorageError::NotHeld(digest))?;
+            let result = load_object(&*self.disk, digest, durability);
+            // Otherwise the file was deleted, or replaced by a synced one.
+            if result.is_ok() || self.get_durability(digest) == Some(durability) {
+                return self.record_corruption(result);
+            }
+        }
+    }
+
     pub(crate) fn get_object(&self, digest: Digest) -> Result<Arc<Object>, StorageError> {
-        match self.entries.read().get(&digest) {
-            Some(Entry {
-                object: Some(object),
-                ..
-            }) => return Ok(object.clone()),
-            Some(entry) if !entry.is_corrupt => {}
+        let verified_sections = match self.index.read().get_entry(digest) {
+            Some(entry) if !entry.is_corrupt => entry.verified_sections.clone(),
             _ => return Err(StorageError::NotHeld(digest)),
-        }
-        let object = Arc::new(self.record_corruption(load_object(&*self.disk, digest))?);
-        if let Some(entry) = self.entries.write().get_mut(&digest)
-            && !entry.is_corrupt
+        };
+        // A cached object with other flags belongs to an earlier file of this digest.
+        let cached = self.cache.get(&digest);
+        if let Some(object) =
+            cached.filter(|x| Arc::ptr_eq(&x.verified_sections, &verified_sections))
         {
-            entry.object = Some(object.clone());
+            return self.record_corruption(object.check_readable().map(|()| object));
         }
+        let mut object = self.reopen_object(digest)?;
+        object.verified_sections = verified_sections;
+        let object = Arc::new(object);
+        self.cache.insert(digest, object.clone());
         Ok(object)
     }
 
@@ -183,38 +288,41 @@ impl Store {
         result: Result<T, StorageError>,
     ) -> Result<T, StorageError> {
         if let Err(error @ StorageError::Corrupt { digest, .. }) = &result
-            && let Some(entry) = self.entries.write().get_mut(digest)
-            && !entry.is_corrupt
+            && self.set_corrupt(*digest, true)
         {
             tracing::warn!(%error, "marking an object for repair");
-            (entry.object, entry.is_corrupt) = (None, true);
+            self.cache.invalidate(digest);
             self.corruption_count.fetch_add(1, Ordering::Relaxed);
         }
         result
     }
 
-    /// Returns the verified bytes of an object, for another holder.
-    pub fn read_object_bytes(&self, digest: Digest) -> Result<Bytes, StorageError> {
-        let object = self.get_object(digest)?;
-        self.record_corruption(object.verify_sections())?;
-        Ok(object.bytes().clone())
+    /// Returns up to `length` bytes of an object from `offset` on, for another node. They are hashed
+    /// on every call, so a node finds its own damage before an auditor does.
+    pub fn read_object_range(
+        &self,
+        digest: Digest,
+        offset: usize,
+        length: usize,
+    ) -> Result<Bytes, StorageError> {
+        self.record_corruption(self.reopen_object(digest)?.read_range(offset, length))
     }
 
-    /// Succeeds if `root` and its descendants are intact. Each is hashed once per process.
+    /// Succeeds if `root` and its descendants are synced and intact. Each is hashed once per process.
     pub fn verify_unit(&self, root: Digest) -> Result<(), StorageError> {
-        let objects = self.list_descendants(root);
-        (objects.iter()).try_for_each(|(digest, _)| self.read_object_bytes(*digest).map(drop))
+        for (digest, durability) in self.list_descendants(root) {
+            if durability != Some(Durability::Synced) {
+                return Err(StorageError::NotHeld(digest));
+            }
+            self.record_corruption(self.get_object(digest)?.read_range(0, usize::MAX))?;
+        }
+        Ok(())
     }
 
     /// Reads one object from its file again, and marks it as intact or as corrupt.
     pub fn audit_object(&self, digest: Digest) -> Result<(), StorageError> {
-        let result = load_object(&*self.disk, digest).and_then(|object| object.verify_sections());
-        self.record_corruption(result)?;
-        let mut entries = self.entries.write();
-        entries
-            .get_mut(&digest)
-            .ok_or(StorageError::NotHeld(digest))?
-            .is_corrupt = false;
+        self.read_object_range(digest, 0, usize::MAX)?;
+        self.set_corrupt(digest, false);
         Ok(())
     }
 
@@ -227,37 +335,65 @@ impl Store {
         result
     }
 
-    /// Returns `root` and its known descendants, each with whether the store holds it intact.
-    pub fn list_descendants(&self, root: Digest) -> Vec<(Digest, bool)> {
-        let entries = self.entries.read();
+    /// Returns `root` and its known descendants, each with the durability of the store's intact copy.
+    pub fn list_descendants(&self, root: Digest) -> Vec<(Digest, Option<Durability>)> {
+        let index = self.index.read();
         let mut objects = Vec::new();
         let mut stack = vec![root];
         while let Some(digest) = stack.pop() {
-            let entry = entries.get(&digest);
-            objects.push((digest, entry.is_some_and(|entry| !entry.is_corrupt)));
+            let entry = index.get_entry(digest);
+            let intact = entry.filter(|entry| !entry.is_corrupt);
+            objects.push((digest, intact.map(|entry| entry.durability)));
             stack.extend(entry.iter().flat_map(|entry| entry.summary.children.iter()));
         }
         objects
     }
 
-    /// Returns whether the store holds `root` and all its descendants, with no known corruption.
+    /// Returns those of `root` and its known descendants that lack an intact copy of `durability`.
+    pub fn list_missing_objects(&self, root: Digest, durability: Durability) -> Vec<Digest> {
+        let objects = self.list_descendants(root).into_iter();
+        let missing = objects.filter(|(_, actual)| *actual < Some(durability));
+        missing.map(|(digest, _)| digest).collect()
+    }
+
+    /// Returns whether `root` and all its descendants are readable, with no known corruption.
     pub fn has_unit(&self, root: Digest) -> bool {
-        self.list_descendants(root)
-            .iter()
-            .all(|(_, is_held)| *is_held)
+        self.list_missing_objects(root, Durability::Unsynced)
+            .is_empty()
+    }
+
+    /// As [`Self::has_unit`], for copies that survive a power loss.
+    pub fn has_synced_unit(&self, root: Digest) -> bool {
+        self.list_missing_objects(root, Durability::Synced)
+            .is_empty()
     }
 
     pub fn get_summary(&self, digest: Digest) -> Option<ObjectSummary> {
-        Some(self.entries.read().get(&digest)?.summary.clone())
+        Some(self.index.read().get_entry(digest)?.summary.clone())
     }
 
     /// Returns every object in digest order, including corrupt ones.
     pub fn list_objects(&self) -> Vec<(Digest, ObjectSummary)> {
-        let entries = self.entries.read();
-        entries
-            .iter()
-            .map(|(digest, entry)| (*digest, entry.summary.clone()))
-            .collect()
+        self.list_objects_after(Digest::default(), usize::MAX)
+    }
+
+    /// Returns up to `count` objects that follow `cursor` in cyclic digest order.
+    pub fn list_objects_after(&self, cursor: Digest, count: usize) -> Vec<(Digest, ObjectSummary)> {
+        self.index.read().list_objects_after(cursor, count)
+    }
+
+    /// Returns the objects whose origin is in `segment`, saved or not.
+    pub fn list_segment_objects(
+        &self,
+        segment: SegmentId,
+        geometry: Geometry,
+    ) -> Vec<(Digest, Origin, Durability)> {
+        self.index.read().list_segment_objects(segment, geometry)
+    }
+
+    /// The size of all objects.
+    pub fn stored_bytes(&self) -> u64 {
+        self.index.read().stored_bytes
     }
 
     /// The number of times that an object was found corrupt since the store was opened.
@@ -266,11 +402,19 @@ impl Store {
     }
 }
 
-fn load_object(disk: &dyn Disk, digest: Digest) -> Result<Object, StorageError> {
-    let bytes = disk.read_file(&digest.to_string());
-    let bytes = bytes.map_err(|error| StorageError::Corrupt {
-        digest,
-        reason: error.to_string(),
+fn load_object(
+    disk: &dyn Disk,
+    digest: Digest,
+    durability: Durability,
+) -> Result<Object, StorageError> {
+    let content = disk.open_file(&build_file_name(digest, durability));
+    let content = content.map_err(|error| match error.raw_os_error() {
+        // The process lacks a resource, which says nothing about the file.
+        Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM | libc::EAGAIN) => StorageError::Io(error),
+        _ => StorageError::Corrupt {
+            digest,
+            reason: error.to_string(),
+        },
     })?;
-    Object::parse(digest, bytes)
+    Object::parse(digest, content)
 }

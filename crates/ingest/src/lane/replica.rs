@@ -7,7 +7,7 @@ use tallyhouse_ledger::{ChunkHeader, Lane, Rejection, State, StateReader, Unit};
 use tallyhouse_primitives::{Digest, Level, NodeId, Signature};
 use tallyhouse_rpc::{Misbehavior, RpcError, messages::ingest::ProposeChunk};
 use tallyhouse_schema::{DayBounder, Layout, MICROSECONDS_PER_DAY};
-use tallyhouse_storage::{Append, BuiltUnits, build_units};
+use tallyhouse_storage::{Append, BuiltUnits, Durability, build_units};
 use tokio::sync::oneshot;
 
 use super::{
@@ -17,7 +17,7 @@ use super::{
 use crate::{
     batch::{ChunkCapacity, count_buffered_bytes, verify_batch},
     node::{Node, convert_storage_error, wait_until},
-    repair::download_units,
+    repair::{Purpose, download_units},
 };
 
 /// Bounds how long after a revocation a withheld certificate can still save rows.
@@ -188,7 +188,7 @@ pub(super) async fn sign_chunk(
     let state = node.context.chain.get_fresh()?.state.clone();
     check_undecided(&state.get_lane(table, lane)?, &proposal)?;
     let sequences = advance_sequences(&state, &proposal, parent.sequences)?;
-    download_units(node, table, &parent.open_units).await?;
+    download_units(node, table, &parent.open_units, Purpose::Append).await?;
 
     let mut open_units = parent.open_units;
     let (owner, prefix) = (node.clone(), open_units.clone());
@@ -200,7 +200,7 @@ pub(super) async fn sign_chunk(
         block_hints,
     } = node.executor.run_compute(lane, build).await?;
     if !node.is_misbehaving(Misbehavior::DropData) {
-        node.write_objects(objects).await?;
+        node.write_objects(objects, Durability::Synced).await?;
     }
 
     open_units.retain(|unit| unit.id.first_row < units[0].id.first_row);

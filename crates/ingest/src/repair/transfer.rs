@@ -1,19 +1,61 @@
 //! Serving and downloading objects. A download is checked against the digest in the signed state.
 
-use std::{ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tallyhouse_ledger::{TableId, Unit};
+use futures::{StreamExt, stream};
+use tallyhouse_ledger::{SegmentId, TableId, Unit};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{
-    Misbehavior, RpcError,
+    ErrorKind, Misbehavior, RpcError,
     messages::ingest::{FetchObject, MAX_FETCH_BYTES},
 };
-use tallyhouse_storage::{Object, ObjectMap};
+use tallyhouse_runtime::{Consumer, Reservation};
+use tallyhouse_storage::{Durability, Object, ObjectMap};
 
 use crate::node::Node;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
+/// Holds the header of an object of up to about 100 vectors.
+const HEADER_FETCH_BYTES: usize = 16 << 10;
+
+/// The reason for a download, which sets its urgency and its durability.
+#[derive(Clone, Copy)]
+pub(crate) enum Purpose {
+    /// A write waits for the open segment.
+    Append,
+    Repair,
+    /// Queries are about to read the units.
+    QueryTail,
+    QueryHistory,
+}
+
+impl Purpose {
+    fn get_durability(self) -> Durability {
+        match self {
+            Self::Append | Self::Repair => Durability::Synced,
+            Self::QueryTail | Self::QueryHistory => Durability::Unsynced,
+        }
+    }
+
+    /// Returns the time after which the next source is asked as well.
+    fn get_hedge_delay(self) -> Duration {
+        match self {
+            Self::QueryTail => Duration::from_millis(100),
+            Self::Append => Duration::from_millis(300),
+            Self::Repair | Self::QueryHistory => Duration::from_secs(2),
+        }
+    }
+
+    fn get_max_concurrent_objects(self) -> usize {
+        match self {
+            // Repair adapts its number of concurrent segments instead.
+            Self::Repair => 1,
+            Self::QueryHistory => 2,
+            Self::Append | Self::QueryTail => 4,
+        }
+    }
+}
 
 pub(crate) async fn handle_fetch(
     node: Arc<Node>,
@@ -30,24 +72,21 @@ pub(crate) async fn handle_fetch(
         return Ok(None);
     };
     let segment = summary.origin.get_segment(state.genesis().geometry());
-    if !peer.is_some_and(|peer| state.list_assigned_nodes(segment).contains(&peer)) {
+    let is_allowed = |peer| {
+        state.list_assigned_nodes(segment).contains(&peer) || state.is_read_replica(segment, peer)
+    };
+    if !peer.is_some_and(is_allowed) {
         return Err(RpcError::denied(format!(
             "the caller is not assigned to segment {segment}"
         )));
     }
     let store = node.store.clone();
-    let bytes = node
-        .executor
-        .run_blocking(move || store.read_object_bytes(digest))
-        .await;
-    Ok(bytes.ok().map(|bytes| {
-        let start = offset.min(bytes.len());
-        bytes.slice(start..bytes.len().min(start + length.min(MAX_FETCH_BYTES)))
-    }))
+    let read_range = move || store.read_object_range(digest, offset, length.min(MAX_FETCH_BYTES));
+    Ok(node.executor.run_blocking(read_range).await.ok())
 }
 
 /// Returns up to `length` unverified bytes of an object of `peer`.
-pub(super) async fn fetch_bytes(
+async fn fetch_bytes(
     node: &Node,
     peer: NodeId,
     digest: Digest,
@@ -68,7 +107,7 @@ pub(super) async fn fetch_bytes(
 }
 
 /// Appends the unverified bytes in `range` of an object of `peer` to `output`.
-pub(super) async fn fetch_range(
+async fn fetch_range(
     node: &Node,
     peer: NodeId,
     digest: Digest,
@@ -82,37 +121,81 @@ pub(super) async fn fetch_range(
     Ok(())
 }
 
-async fn fetch_object(node: &Node, peer: NodeId, digest: Digest) -> Result<Object, RpcError> {
-    let mut bytes = Vec::from(fetch_bytes(node, peer, digest, 0, MAX_FETCH_BYTES).await?);
+/// Fails if `peer` does not answer, or is behind the chain.
+pub(super) async fn probe_peer(node: &Node, peer: NodeId) -> Result<(), RpcError> {
+    match fetch_bytes(node, peer, Digest::default(), 0, 0).await {
+        Err(error) if error.kind == ErrorKind::Unavailable => Err(error),
+        _ => Ok(()),
+    }
+}
+
+/// Asks `peer` for one section of `units` that `seed` selects, and checks it against the signed digest.
+pub(super) async fn check_sampled_section(
+    node: &Node,
+    peer: NodeId,
+    units: &[Arc<Unit>],
+    seed: [u8; 32],
+) -> Result<(), RpcError> {
+    let draws = seed.as_chunks().0.iter().cycle();
+    let mut draws = draws.map(|bytes| u32::from_le_bytes(*bytes) as usize);
+    let mut draw_index = |length: usize| draws.next().unwrap_or_default() % length;
+    let mut digest = units[draw_index(units.len())].content;
+    loop {
+        let mut prefix = fetch_bytes(node, peer, digest, 0, HEADER_FETCH_BYTES).await?;
+        if ObjectMap::parse(digest, &prefix).is_err() {
+            prefix = fetch_bytes(node, peer, digest, 0, MAX_FETCH_BYTES).await?;
+        }
+        let map = ObjectMap::parse(digest, &prefix).map_err(RpcError::internal)?;
+        let ranges = map.list_section_ranges();
+        let index = draw_index(ranges.len() + map.children.len());
+        let Some(range) = ranges.get(index) else {
+            digest = map.children[index - ranges.len()];
+            continue;
+        };
+        let mut bytes = Vec::new();
+        fetch_range(node, peer, digest, range.clone(), &mut bytes).await?;
+        return match map.is_section(range, &bytes) {
+            true => Ok(()),
+            false => Err(RpcError::internal(format!(
+                "bytes {range:?} of object {digest:?} are wrong"
+            ))),
+        };
+    }
+}
+
+async fn reserve_memory(node: &Node, byte_count: usize) -> Result<Reservation, RpcError> {
+    let memory = &node.context.memory;
+    // An object above the limit is downloaded alone, since its rows must not be lost.
+    let byte_count = (byte_count as u64).min(memory.get_limit(Consumer::Repair));
+    Ok(memory.reserve(Consumer::Repair, byte_count).await?)
+}
+
+async fn fetch_object(
+    node: &Node,
+    peer: NodeId,
+    digest: Digest,
+) -> Result<(Object, Reservation), RpcError> {
+    let mut reservation = reserve_memory(node, MAX_FETCH_BYTES).await?;
+    let mut bytes = fetch_bytes(node, peer, digest, 0, MAX_FETCH_BYTES).await?;
     let byte_count = ObjectMap::parse(digest, &bytes)
         .map_err(RpcError::internal)?
         .byte_count;
-    fetch_range(node, peer, digest, bytes.len()..byte_count, &mut bytes).await?;
-    let verify = move || Object::verify_bytes(digest, bytes.into());
-    node.executor
-        .run_blocking(verify)
-        .await
-        .map_err(RpcError::internal)
+    if bytes.len() < byte_count {
+        drop(reservation);
+        reservation = reserve_memory(node, byte_count).await?;
+        let mut buffer = Vec::with_capacity(byte_count);
+        buffer.extend_from_slice(&bytes);
+        fetch_range(node, peer, digest, bytes.len()..byte_count, &mut buffer).await?;
+        bytes = buffer.into();
+    }
+    let verify = move || Object::verify_bytes(digest, bytes);
+    let object = node.executor.run_blocking(verify).await;
+    Ok((object.map_err(RpcError::internal)?, reservation))
 }
 
-/// Downloads and stores every missing or corrupt object of `units`, which are in one segment.
-pub(crate) async fn download_units(
-    node: &Node,
-    table: TableId,
-    units: &[Arc<Unit>],
-) -> Result<(), RpcError> {
-    let find_missing = |unit: &Unit| {
-        let objects = node.store.list_descendants(unit.content);
-        objects
-            .into_iter()
-            .find(|(_, is_held)| !is_held)
-            .map(|(digest, _)| digest)
-    };
-    let Some(first) = units.iter().find(|unit| find_missing(unit).is_some()) else {
-        return Ok(());
-    };
+/// Returns the holders of `segment` from a random one on, and then the other nodes that may have it.
+fn list_sources(node: &Node, segment: SegmentId) -> Vec<NodeId> {
     let state = node.get_state();
-    let segment = first.id.get_segment(state.genesis().geometry(), table);
     let mut sources = state.list_assigned_nodes(segment);
     if let Some(holders) = state.get_holders(segment) {
         sources[..holders.nodes.len()].rotate_left(node.draw_index(holders.nodes.len()));
@@ -120,32 +203,85 @@ pub(crate) async fn download_units(
         sources.extend(&holders.lost);
     }
     sources.retain(|source| *source != node.context.node);
-    // Other units may still be available when one is not.
-    let mut result = Ok(());
-    for unit in units {
-        while let Some(digest) = find_missing(unit) {
-            let Some(object) = fetch_from_any(node, &mut sources, digest).await else {
-                let message = format!("no node serves object {digest:?} of segment {segment}");
-                result = Err(RpcError::unavailable(message));
-                break;
-            };
-            node.metrics
-                .downloaded_bytes
-                .inc_by(object.bytes().len() as u64);
-            node.write_objects(vec![object]).await?;
-        }
-    }
-    result
+    sources
 }
 
-/// Tries each source once, and moves those that fail to the end of `sources`.
-async fn fetch_from_any(node: &Node, sources: &mut [NodeId], digest: Digest) -> Option<Object> {
-    for _ in 0..sources.len() {
-        match fetch_object(node, sources[0], digest).await {
-            Ok(object) => return Some(object),
-            Err(error) => tracing::debug!(source = %sources[0], %error, "cannot fetch an object"),
+async fn download_object(
+    node: &Node,
+    segment: SegmentId,
+    digest: Digest,
+    purpose: Purpose,
+) -> Result<(), RpcError> {
+    node.check_writable()?;
+    // An unsynced copy only has to be written again.
+    if node.store.get_summary(digest).is_some() {
+        let store = node.store.clone();
+        let read_object =
+            move || Object::verify_bytes(digest, store.read_object_range(digest, 0, usize::MAX)?);
+        if let Ok(object) = node.executor.run_blocking(read_object).await {
+            return node
+                .write_objects(vec![object], purpose.get_durability())
+                .await;
         }
-        sources.rotate_left(1);
     }
-    None
+    // A refusal may come from a lagging source, so it must not end the search.
+    let fetch = async |source| {
+        fetch_object(node, source, digest)
+            .await
+            .map_err(RpcError::unavailable)
+    };
+    let sources = list_sources(node, segment);
+    let result = node
+        .repair
+        .sources
+        .call_hedged(sources, purpose.get_hedge_delay(), fetch)
+        .await;
+    let (object, _reservation) = result.map_err(|errors| {
+        let cause = errors
+            .first()
+            .map_or("it has no other holder", |error| &error.message);
+        RpcError::unavailable(format!(
+            "no node serves object {digest:?} of segment {segment}: {cause}"
+        ))
+    })?;
+    node.metrics
+        .downloaded_bytes
+        .inc_by(object.bytes().len() as u64);
+    node.write_objects(vec![object], purpose.get_durability())
+        .await
+}
+
+/// Downloads and stores every missing or corrupt object of `units`, which are in one segment.
+/// Returns the number of those objects.
+pub(crate) async fn download_units(
+    node: &Node,
+    table: TableId,
+    units: &[Arc<Unit>],
+    purpose: Purpose,
+) -> Result<usize, RpcError> {
+    let (mut attempted, mut result) = (BTreeSet::new(), Ok(()));
+    // Each iteration finds the children of the objects that the previous one stored. Other objects
+    // may still be available when one is not.
+    loop {
+        let list_missing = |unit: &Arc<Unit>| {
+            node.store
+                .list_missing_objects(unit.content, purpose.get_durability())
+        };
+        let mut digests = Vec::from_iter(units.iter().flat_map(list_missing));
+        digests.retain(|digest| attempted.insert(*digest));
+        if digests.is_empty() {
+            return result.map(|()| attempted.len());
+        }
+        let segment = units[0]
+            .id
+            .get_segment(node.context.genesis.geometry(), table);
+        let downloads = digests
+            .into_iter()
+            .map(|digest| download_object(node, segment, digest, purpose));
+        let mut results = stream::iter(Vec::from_iter(downloads))
+            .buffer_unordered(purpose.get_max_concurrent_objects());
+        while let Some(next) = results.next().await {
+            result = result.and(next);
+        }
+    }
 }

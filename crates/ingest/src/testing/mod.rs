@@ -118,6 +118,21 @@ impl TestNetwork {
         MutexGuard::map(self.links.lock(), |links| &mut links.faults)
     }
 
+    /// Returns the value of the ingest metric `name` of a running `node`.
+    pub fn read_metric(&self, node: NodeId, name: &str) -> u64 {
+        let (process, _) = self.nodes[&node]
+            .process
+            .as_ref()
+            .expect("the node is running");
+        let (mut text, prefix) = (String::new(), format!("ingest_{name} "));
+        prometheus_client::encoding::text::encode(&mut text, &process.context.metrics.lock())
+            .expect("a string accepts all text");
+        let value = text
+            .lines()
+            .find_map(|line| line.strip_prefix(&prefix)?.parse().ok());
+        value.expect("the metric exists")
+    }
+
     /// Returns connections that authenticate as a user, or as the running `node`.
     pub fn create_pool(&self, node: Option<NodeId>) -> Pool {
         let process = node.map(|node| (node, self.links.lock().routers[&node].0));

@@ -10,7 +10,10 @@ use tallyhouse_ledger::{
 use tallyhouse_primitives::{IntVector, NodeId, SigningKey};
 use tallyhouse_rpc::{
     RpcError,
-    messages::ingest::{Batch, SubmitBatches, build_session_id},
+    messages::{
+        health::{GetStorageHealth, StorageHealth},
+        ingest::{Batch, SubmitBatches, build_session_id},
+    },
 };
 use tallyhouse_schema::{Column, DataType, EncodedRows, Role, TableSchema};
 use tallyhouse_storage::pack_rows;
@@ -92,8 +95,11 @@ impl Fixture {
     }
 
     pub fn sign_batch(&self, writer: &Writer, sequence: usize, ids: Range<i64>) -> Batch {
-        let row_count = (ids.end - ids.start) as usize;
-        let vectors = vec![IntVector::I64(ids.collect())];
+        self.sign_rows(writer, sequence, ids.collect())
+    }
+
+    pub fn sign_rows(&self, writer: &Writer, sequence: usize, ids: Vec<i64>) -> Batch {
+        let (row_count, vectors) = (ids.len(), vec![IntVector::I64(ids)]);
         let rows = pack_rows(&EncodedRows {
             row_count,
             vectors,
@@ -154,6 +160,32 @@ impl Fixture {
         start.elapsed()
     }
 
+    /// Sends one batch to every candidate, and returns the time until it is saved.
+    pub async fn save_batch(&mut self, writer: &Writer, ids: Range<i64>) -> Duration {
+        let sequence = self.count_saved_batches(writer);
+        let batch = [self.sign_batch(writer, sequence, ids)];
+        for candidate in self.get_lane(writer.lane).candidates {
+            tokio::spawn(self.submit_batches(candidate, writer.lane, &batch));
+        }
+        self.wait_until(Duration::from_secs(60), |fixture| {
+            fixture.count_saved_batches(writer) > sequence
+        })
+        .await
+    }
+
+    pub async fn wait_for_seconds(&mut self, seconds: u64) {
+        self.network
+            .run_until(tokio::time::sleep(Duration::from_secs(seconds)))
+            .await;
+    }
+
+    pub async fn get_health(&self, node: NodeId) -> StorageHealth {
+        let pool = self.network.create_pool(None);
+        pool.call(node, &GetStorageHealth, CALL_TIMEOUT)
+            .await
+            .unwrap()
+    }
+
     pub fn list_units(&self) -> Vec<(SegmentId, Arc<Unit>)> {
         let segments = self.get_state().list_segments(self.table);
         let list = |(segment, _)| {
@@ -175,7 +207,11 @@ impl Fixture {
             .iter()
             .copied();
         holders
-            .filter(|holder| self.network.nodes[holder].store.has_unit(unit.content))
+            .filter(|holder| {
+                self.network.nodes[holder]
+                    .store
+                    .has_synced_unit(unit.content)
+            })
             .collect()
     }
 

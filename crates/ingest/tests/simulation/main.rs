@@ -1,5 +1,7 @@
 //! Deterministic simulations of the ledger, ingest, storage and repair together.
 
 mod fixture;
+mod growth;
 mod random;
+mod read_replicas;
 mod scenarios;

@@ -171,7 +171,7 @@ impl Simulation {
                     && [&holders.nodes, &holders.lost, &replica_set]
                         .iter()
                         .any(|nodes| nodes.contains(id))
-                    && node.store.has_unit(unit.content)
+                    && node.store.has_synced_unit(unit.content)
             });
             assert!(
                 copies.count() >= 2,

@@ -19,25 +19,6 @@ use crate::{
 const STREAM: LaneId = LaneId::Stream(0);
 
 impl Fixture {
-    /// Sends one batch to every candidate, and returns the time until it is saved.
-    async fn save_batch(&mut self, writer: &Writer, ids: std::ops::Range<i64>) -> Duration {
-        let sequence = self.count_saved_batches(writer);
-        let batch = [self.sign_batch(writer, sequence, ids)];
-        for candidate in self.get_lane(writer.lane).candidates {
-            tokio::spawn(self.submit_batches(candidate, writer.lane, &batch));
-        }
-        self.wait_until(Duration::from_secs(60), |fixture| {
-            fixture.count_saved_batches(writer) > sequence
-        })
-        .await
-    }
-
-    async fn wait_for_seconds(&mut self, seconds: u64) {
-        self.network
-            .run_until(tokio::time::sleep(Duration::from_secs(seconds)))
-            .await;
-    }
-
     fn count_files(&self) -> Vec<usize> {
         self.network
             .nodes
@@ -259,10 +240,10 @@ fn replaced_units_stay_for_a_minute_and_dropped_tables_are_deleted() {
 }
 
 #[test]
-fn bulk_rows_reach_only_a_quorum_and_only_assigned_nodes_can_fetch_them() {
+fn bulk_rows_reach_only_a_quorum_and_the_coordinators_and_no_other_node_can_fetch_them() {
     run_simulated(async {
         let (mut fixture, writer) = (
-            Fixture::start(6, 1, 1, 0).await,
+            Fixture::start(6, 2, 1, 0).await,
             Writer::new(0, LaneId::Bulk(1), 0),
         );
         let batch = [fixture.sign_batch(&writer, 0, 1..1_025)];
@@ -272,16 +253,22 @@ fn bulk_rows_reach_only_a_quorum_and_only_assigned_nodes_can_fetch_them() {
             .await
             .unwrap();
         fixture.wait_for_seconds(120).await;
-        assert_eq!(
-            fixture
-                .count_files()
-                .iter()
-                .filter(|count| **count > 0)
-                .count(),
-            3
-        );
+        let content = fixture.list_units()[0].1.content;
+        let coordinators = fixture
+            .get_state()
+            .list_coordinators(fixture.table)
+            .unwrap();
+        let nodes = &fixture.network.nodes;
+        let holders = nodes
+            .values()
+            .filter(|node| node.store.has_synced_unit(content));
+        assert_eq!((holders.count(), coordinators.len()), (3, 5));
+        for (node, file_count) in nodes.keys().zip(fixture.count_files()) {
+            let is_holder = nodes[node].store.has_synced_unit(content);
+            assert_eq!(file_count > 0, is_holder || coordinators.contains(node));
+        }
         let request = FetchObject {
-            digest: fixture.list_units()[0].1.content,
+            digest: content,
             offset: 0,
             length: 8,
         };
@@ -300,7 +287,9 @@ fn bulk_rows_reach_only_a_quorum_and_only_assigned_nodes_can_fetch_them() {
                 .await;
             assert_eq!(
                 response.is_ok(),
-                caller.is_some_and(|node| lane.candidates.contains(&node))
+                caller.is_some_and(
+                    |node| lane.candidates.contains(&node) || coordinators.contains(&node)
+                )
             );
         }
     });
@@ -336,7 +325,11 @@ fn full_segments_migrate_and_old_holders_delete_them_only_afterwards() {
             let replica_set = fixture.get_state().list_replica_set(segment).unwrap();
             migrated_count += usize::from(replica_set != fixture.get_lane(STREAM).candidates);
             for (id, node) in &fixture.network.nodes {
-                assert!(replica_set.contains(id) || !node.store.has_unit(unit.content));
+                assert!(
+                    replica_set.contains(id)
+                        || fixture.get_state().is_read_replica(segment, *id)
+                        || !node.store.has_unit(unit.content)
+                );
             }
         }
         assert!(migrated_count > 0);

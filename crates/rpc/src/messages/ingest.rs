@@ -161,7 +161,7 @@ impl Rpc for ProposeChunk {
 }
 
 /// Returns a byte range of a stored object, clipped to its length, or `None` if the node lacks
-/// the object. Only holders and replicas of the object's segment may call it.
+/// the object. Only holders, replicas and read replicas of the object's segment may call it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct FetchObject {
     pub digest: Digest,
@@ -172,7 +172,7 @@ pub struct FetchObject {
 impl Rpc for FetchObject {
     const METHOD: &'static str = "/tallyhouse.v1.Ingest/FetchObject";
     const MAX_RESPONSE_BYTES: usize = MAX_FETCH_BYTES + 16;
-    const MAX_CONCURRENT_REQUESTS: usize = 64;
+    const MAX_CONCURRENT_REQUESTS: usize = 256;
     const REQUIRES_NODE_KEY: bool = true;
     type Response = Option<Bytes>;
 }

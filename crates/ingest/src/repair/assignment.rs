@@ -1,0 +1,128 @@
+//! What the state says about one segment, and which segments a block changes.
+
+use std::sync::Arc;
+
+use tallyhouse_ledger::{LaneId, Record, SegmentHolders, SegmentId, State, TableId, Unit};
+use tallyhouse_primitives::{Level, NodeId};
+
+/// A segment of which this node is a holder, a replica, a former holder or a witness.
+pub(super) struct Assignment {
+    pub segment: SegmentId,
+    pub holders: SegmentHolders,
+    pub replica_set: Vec<NodeId>,
+    pub units: Vec<Arc<Unit>>,
+    pub is_open: bool,
+    /// The number of further holders that the replica set needs.
+    pub deficit: usize,
+}
+
+impl Assignment {
+    /// Returns `None` if `segment` does not concern `node`.
+    pub fn load(state: &State, segment: SegmentId, node: NodeId) -> Option<Self> {
+        let genesis = state.genesis();
+        let replica_set = state.list_replica_set(segment).ok()?;
+        let mut holders = state.get_reported_holders(segment);
+        (holders.reports).retain(|report| report.expires_at_height >= state.header().height);
+        // If too few replicas survive to reach `f + 1` reports, the other clusters add theirs.
+        let is_witness = !holders.reports.is_empty()
+            && state.genesis().list_repair_order(segment).contains(&node);
+        let is_listed = [&replica_set, &holders.nodes, &holders.lost]
+            .iter()
+            .any(|nodes| nodes.contains(&node));
+        if !is_listed && !is_witness {
+            return None;
+        }
+        let lane = state.get_lane(segment.table, segment.lane).ok()?;
+        let units = state.list_segment_units(segment);
+        // A bulk lane that was filled without incident needs no candidates until it is reused.
+        if matches!(lane.id, LaneId::Bulk(_))
+            && units.is_empty()
+            && (lane.epoch, lane.complaints.len()) == (0, 0)
+        {
+            return None;
+        }
+        let required_count = if units.is_empty() {
+            0
+        } else {
+            genesis.append_quorum()
+        };
+        let assigned_holders = holders
+            .nodes
+            .iter()
+            .filter(|node| replica_set.contains(node));
+        Some(Self {
+            segment,
+            is_open: segment == lane.get_open_segment(genesis.geometry()),
+            deficit: required_count.saturating_sub(assigned_holders.count()),
+            holders,
+            replica_set,
+            units,
+        })
+    }
+
+    /// Returns whether `node` may fetch the segment's objects.
+    pub fn is_assigned(&self, node: NodeId) -> bool {
+        self.holders.nodes.contains(&node) || self.replica_set.contains(&node)
+    }
+
+    /// Returns whether an unexpired loss report names `node`.
+    pub fn is_reported(&self, node: NodeId) -> bool {
+        (self.holders.reports.iter()).any(|report| report.subject == node)
+    }
+
+    /// Returns the other holders, and the other replicas where they are needed to sign chunks or to
+    /// fill a deficit. A witness audits only reported nodes.
+    pub fn list_audited_peers(&self, auditor: NodeId) -> Vec<NodeId> {
+        let is_needed = |node: &&NodeId| {
+            !self.holders.nodes.contains(node)
+                && (self.deficit > 0 || self.is_open && !self.holders.lost.contains(node))
+        };
+        let peers = (self.holders.nodes.iter()).chain(self.replica_set.iter().filter(is_needed));
+        (peers.copied())
+            .filter(|peer| {
+                *peer != auditor && (self.is_assigned(auditor) || self.is_reported(*peer))
+            })
+            .collect()
+    }
+}
+
+/// Returns the segments of the lanes that a record has named, and of the first stream lane even if
+/// none has, because its candidates coordinate the table's queries.
+pub(super) fn list_table_segments(
+    state: &State,
+    table: TableId,
+) -> impl Iterator<Item = SegmentId> {
+    let mut lanes = state.list_lanes(table);
+    lanes.extend(
+        state
+            .get_lane(table, LaneId::Stream(0))
+            .ok()
+            .filter(|lane| !lanes.contains(lane)),
+    );
+    lanes.into_iter().flat_map(|lane| {
+        let open = lane.get_open_segment(state.genesis().geometry());
+        (0..=open.index).map(move |index| SegmentId { index, ..open })
+    })
+}
+
+/// Returns the segments whose [`Assignment`] `record` may have changed. `state` includes `record`.
+pub(super) fn list_changed_segments(state: &State, record: &Record) -> Vec<SegmentId> {
+    let geometry = state.genesis().geometry();
+    match record {
+        Record::Append(certificate) => {
+            let chunk = &certificate.message;
+            let (table, lane, bits) = (chunk.table, chunk.lane, geometry.row_bits(Level::Segment));
+            let indexes = chunk.first_row >> bits..=(chunk.first_row + chunk.count_rows()) >> bits;
+            indexes
+                .map(|index| SegmentId { table, lane, index })
+                .collect()
+        }
+        Record::Complaint(vote) => {
+            let lane = state.get_lane(vote.message.table, vote.message.lane);
+            Vec::from_iter(lane.map(|lane| lane.get_open_segment(geometry)))
+        }
+        Record::HolderAttestation(vote) => vec![vote.message.segment],
+        Record::LossReport(vote) => vec![vote.message.segment],
+        _ => Vec::new(),
+    }
+}
