@@ -9,6 +9,7 @@ mod sync_server;
 #[cfg(test)]
 mod tests;
 mod validator;
+mod version;
 
 use std::{
     net::SocketAddr,
@@ -24,7 +25,10 @@ use tallyhouse_ledger::{Genesis, ValidatorKey};
 use tallyhouse_primitives::{NodeId, SigningKey};
 use tallyhouse_rpc::{
     Chain, Clock, MisbehaviorSwitch, Pool, Router,
-    messages::chain::{GetStatus, NodeStatus},
+    messages::{
+        chain::{GetStatus, NodeStatus},
+        version::GetVersion,
+    },
 };
 use tokio::task::JoinSet;
 
@@ -103,6 +107,10 @@ impl Consensus {
         if node.config.validator.is_some() {
             tasks.spawn(validator::Validator::new(node.clone(), candidates, router)?.run());
         }
+        tasks.spawn(version::report_version(node.clone()));
+        router.register_method(&node, async |node: Arc<Node>, _, GetVersion| {
+            Ok(node.get_version())
+        });
         let consensus = Self(node);
         router.register_method(&consensus, async |node: Self, _, GetStatus| {
             Ok(node.get_status())

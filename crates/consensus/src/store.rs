@@ -86,7 +86,7 @@ impl Store {
                 *max_height = entry.height().max(*max_height);
                 match entry {
                     Entry::Candidate(block) => candidates.push(block),
-                    Entry::Finalized(block, certified) => replay_block(replica, block, *certified),
+                    Entry::Finalized(block, certified) => replay_block(replica, block, *certified)?,
                 }
                 let height = replica.get_header().height;
                 candidates.retain(|block| block.header.height > height);
@@ -243,18 +243,27 @@ pub(crate) async fn store_blocks(store: Arc<Store>, replica: Arc<Replica>, mut s
 }
 
 /// The certificate was verified before it was written, and the frame's digest matches.
-fn replay_block(replica: &Replica, block: Block, certified: CertifiedHeader) {
-    let tip = replica.get_tip();
-    if block.header.height == tip.header().height + 1
-        && let Ok(state) = tip.apply_block(&block)
-    {
-        let (records, state) = (block.records, Arc::new(state));
-        replica.publish_block(Finalized {
-            certified,
-            records,
-            state,
-        });
+fn replay_block(replica: &Replica, block: Block, certified: CertifiedHeader) -> io::Result<()> {
+    let (tip, height) = (replica.get_tip(), block.header.height);
+    if height != tip.header().height + 1 {
+        return Ok(());
     }
+    match tip.apply_block(&block) {
+        Ok(state) => replica.publish_block(Finalized {
+            certified,
+            records: block.records,
+            state: Arc::new(state),
+        }),
+        // The state root of format 1 covers the texts of rejections. No upgraded peer can help.
+        Err(_) if block.header.version == 1 => {
+            return Err(io::Error::other(format!(
+                "the format 1 block at height {height} executes differently in this release; run \
+                 release 0.1.0 for 10 more minutes without statements or loads, and upgrade again"
+            )));
+        }
+        Err(error) => tracing::warn!(height, "ignoring a stored block: {error}"),
+    }
+    Ok(())
 }
 
 fn build_log_path(directory: &Path, number: u64) -> PathBuf {

@@ -68,7 +68,13 @@ pub fn read_genesis_file(path: &Path) -> Result<Genesis, FileError> {
     let bytes = fs::read(path).map_err(FileError::attribute_to(path))?;
     let config: GenesisConfig =
         serde_json::from_slice(&bytes).map_err(FileError::attribute_to(path))?;
-    Genesis::from_trusted(config).map_err(FileError::attribute_to(path))
+    let genesis = Genesis::from_trusted(config).map_err(FileError::attribute_to(path))?;
+    // Tests of rolling upgrades imitate a later release.
+    #[cfg(feature = "byzantine")]
+    if let Ok(Ok(version)) = std::env::var("TALLYHOUSE_TEST_FORMAT").map(|text| text.parse()) {
+        return Ok(genesis.with_supported_version(version));
+    }
+    Ok(genesis)
 }
 
 pub fn decode_verifier_key(genesis: &Genesis) -> Result<VerifierKey, codec::DecodeError> {

@@ -19,6 +19,7 @@ use tallyhouse_rpc::{
     messages::{
         chain::GetStatus,
         health::{GetStorageHealth, ListAvoidedWorkers},
+        version::{GetVersion, NodeVersion},
     },
 };
 
@@ -52,6 +53,18 @@ fn describe_reports(
     reporters.into_iter().map(describe).collect()
 }
 
+/// Returns one line for each format that some node's chain is in, and for each scheduled upgrade.
+fn describe_formats(versions: &[Result<NodeVersion, RpcError>]) -> BTreeSet<String> {
+    let describe = |version: &NodeVersion| {
+        let line = format!("the network runs format {}", version.network_format);
+        match version.upgrade_height {
+            Some(height) => format!("{line}, and the next one from height {height}"),
+            None => line,
+        }
+    };
+    versions.iter().flatten().map(describe).collect()
+}
+
 impl Arguments {
     /// Prints the nodes' own reports, and fails as unavailable unless every node is ready.
     pub async fn run(self) -> anyhow::Result<()> {
@@ -61,10 +74,11 @@ impl Arguments {
         };
         let nodes = Vec::from_iter(genesis.list_nodes().map(|(node, _)| node));
         let pool = Pool::new(genesis.clone(), None);
-        let (statuses, storages, avoided_workers) = tokio::join!(
+        let (statuses, storages, avoided_workers, versions) = tokio::join!(
             query_statuses(&pool, &nodes, &GetStatus, STATUS_TIMEOUT),
             query_statuses(&pool, &nodes, &GetStorageHealth, STATUS_TIMEOUT),
             query_statuses(&pool, &nodes, &ListAvoidedWorkers, STATUS_TIMEOUT),
+            query_statuses(&pool, &nodes, &GetVersion, STATUS_TIMEOUT),
         );
         let mut output = io::stdout().lock();
         let mut print_row = |[
@@ -76,10 +90,12 @@ impl Arguments {
             age,
             stored,
             incomplete,
-        ]: [&dyn Display; 8]| {
+            release,
+            format,
+        ]: [&dyn Display; 10]| {
             writeln!(
                 output,
-                "{node:<8} {address:<24} {state:<12} {voting:<7} {height:>10} {age:>8} {stored:>11} {incomplete:>19}"
+                "{node:<8} {address:<24} {state:<12} {voting:<7} {height:>10} {age:>8} {stored:>11} {incomplete:>19} {release:>8} {format:>6}"
             )
         };
         print_row([
@@ -91,10 +107,12 @@ impl Arguments {
             &"age_ms",
             &"stored_mib",
             &"incomplete_segments",
+            &"release",
+            &"format",
         ])?;
         let (mut ready_count, mut notes) = (0, Vec::new());
-        for (((node, config), status), storage) in genesis.list_nodes().zip(statuses).zip(&storages)
-        {
+        let reports = statuses.into_iter().zip(storages.iter().zip(&versions));
+        for ((node, config), (status, (storage, version))) in genesis.list_nodes().zip(reports) {
             let (node, address) = (node.to_string(), &config.address);
             match status {
                 Ok(status) => {
@@ -107,6 +125,13 @@ impl Arguments {
                         }
                         Err(_) => ["-", "-"].map(String::from),
                     };
+                    let [release, format] = match version {
+                        Ok(x) => [
+                            x.release.escape_debug().to_string(),
+                            x.supported_format.to_string(),
+                        ],
+                        Err(_) => ["-", "-"].map(String::from),
+                    };
                     print_row([
                         &node,
                         address,
@@ -116,10 +141,14 @@ impl Arguments {
                         &status.header_age_ms,
                         &stored,
                         &incomplete,
+                        &release,
+                        &format,
                     ])?;
                 }
                 Err(error) => {
-                    print_row([&node, address, &"unreachable", &"-", &"-", &"-", &"-", &"-"])?;
+                    let mut cells: [&dyn Display; _] = [&"-"; 10];
+                    cells[..3].copy_from_slice(&[&node, address, &"unreachable"]);
+                    print_row(cells)?;
                     notes.push(format!("node {node}: {}", error.message.escape_debug()));
                 }
             }
@@ -137,6 +166,7 @@ impl Arguments {
             avoided_workers,
             "sent an invalid proof or keeps failing to prove",
         ));
+        notes.extend(describe_formats(&versions));
         for note in notes {
             writeln!(output, "{note}")?;
         }

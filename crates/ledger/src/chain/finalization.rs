@@ -136,9 +136,6 @@ impl CertifiedHeader {
     ///
     /// The caller checks the header's age, and that it is not older than one seen before.
     pub fn verify(&self, genesis: &Genesis) -> Result<&Header, CertificateError> {
-        if self.header.version > genesis.supported_version() {
-            return Err(CertificateError::UnsupportedVersion(self.header.version));
-        }
         if self.descendants.len() > MAX_DESCENDANT_HEADERS {
             return Err(CertificateError::TooManyDescendants(self.descendants.len()));
         }
@@ -153,6 +150,9 @@ impl CertifiedHeader {
             digest = descendant.compute_digest();
         }
         self.finalization.verify(genesis, &digest)?;
+        if self.header.version > genesis.supported_version() {
+            return Err(CertificateError::UnsupportedVersion(self.header.version));
+        }
         Ok(&self.header)
     }
 }

@@ -7,3 +7,4 @@ pub mod payment;
 pub mod query;
 pub mod state;
 pub mod sync;
+pub mod version;
