@@ -1,18 +1,15 @@
 //! The error of every client operation.
 
-use std::{fmt::Display, time::Duration};
+use std::fmt::Display;
 
 use tallyhouse_ledger::{CertificateError, ProofError, Rejection};
-use tallyhouse_rpc::{
-    AttemptError, FAILURE_PENALTY, FORGERY_PENALTY, OVERLOAD_PENALTY, RpcError,
-    state_file::StateFileError,
-};
+use tallyhouse_rpc::{AttemptError, ErrorClass, RpcError, state_file::StateFileError};
 use tallyhouse_sql::{SqlError, SqlState};
 
 pub(crate) const DUPLICATE_TABLE_SQLSTATE: &str = "42P07";
-/// One node has too much work.
+/// A queue of one node is full.
 pub(crate) const NODE_OVERLOADED_SQLSTATE: &str = "53300";
-/// More than `f` coordinators have too much work, and the statement will not be retried.
+/// The network lacks the capacity for a query, which is not retried.
 pub(crate) const NETWORK_OVERLOADED_SQLSTATE: &str = "53000";
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -87,21 +84,15 @@ impl ClientError {
 
     /// Returns whether a later attempt, or one on other nodes, can succeed.
     pub fn is_retryable(&self) -> bool {
-        !self.is_refusal()
+        self.get_class() != ErrorClass::Refusal
     }
 
-    /// Summarizes the errors of a hedged call. A refusal or a failed verification counts only if
-    /// more than `max_faulty_clusters` nodes caused one, since fewer are tolerated liars.
+    /// Summarizes the errors of a hedged call. An error keeps its kind only if more than
+    /// `max_faulty_clusters` nodes caused one of its class, since fewer are tolerated liars.
     pub fn from_attempts(errors: Vec<Self>, max_faulty_clusters: usize) -> Self {
-        let is_forgery = |error: &Self| error.kind == ErrorKind::Verification;
-        let refusal_count = errors.iter().filter(|error| error.is_refusal()).count();
-        let forgery_count = errors.iter().filter(|error| is_forgery(error)).count();
+        let classes = Vec::from_iter(errors.iter().map(Self::get_class));
         let discount = |error: Self| {
-            let count = if is_forgery(&error) {
-                forgery_count
-            } else {
-                refusal_count
-            };
+            let count = classes.iter().filter(|x| **x == error.get_class()).count();
             match count > max_faulty_clusters {
                 true => error,
                 false => Self::unavailable(error.message),
@@ -116,18 +107,14 @@ impl ClientError {
 }
 
 impl AttemptError for ClientError {
-    fn get_penalty(&self) -> Duration {
-        if self.kind == ErrorKind::Verification {
-            FORGERY_PENALTY
-        } else if self.sqlstate == NODE_OVERLOADED_SQLSTATE {
-            OVERLOAD_PENALTY
-        } else {
-            FAILURE_PENALTY
+    fn get_class(&self) -> ErrorClass {
+        match (self.kind, self.sqlstate) {
+            (ErrorKind::Verification, _) => ErrorClass::Forgery,
+            (ErrorKind::Invalid | ErrorKind::Denied, _) => ErrorClass::Refusal,
+            (_, NETWORK_OVERLOADED_SQLSTATE) => ErrorClass::OverCapacity,
+            (_, NODE_OVERLOADED_SQLSTATE) => ErrorClass::Benign,
+            _ => ErrorClass::Failure,
         }
-    }
-
-    fn is_refusal(&self) -> bool {
-        matches!(self.kind, ErrorKind::Invalid | ErrorKind::Denied)
     }
 }
 
@@ -138,6 +125,10 @@ impl From<RpcError> for ClientError {
             tallyhouse_rpc::ErrorKind::Denied => Self::denied(error),
             tallyhouse_rpc::ErrorKind::Overloaded => {
                 Self::unavailable(error).with_sqlstate(NODE_OVERLOADED_SQLSTATE)
+            }
+            tallyhouse_rpc::ErrorKind::OverCapacity => {
+                Self::unavailable(format!("the network is overloaded: {error}"))
+                    .with_sqlstate(NETWORK_OVERLOADED_SQLSTATE)
             }
             _ => Self::unavailable(error),
         }

@@ -7,7 +7,7 @@ use tallyhouse_ledger::{Operation, StateProof, StateQuery, TableName};
 use tallyhouse_plan::QueryPlan;
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
-    AttemptError, ErrorKind as RpcErrorKind,
+    AttemptError, ErrorClass, ErrorKind as RpcErrorKind,
     messages::{
         query::{AnswerQuery, AnswerTicket, FetchAnswer, QueryRequest},
         state::HeaderChoice,
@@ -21,12 +21,11 @@ use tokio::{
 };
 
 use crate::{
-    Client, ClientError, ErrorKind, Session, TableSnapshot,
+    Client, ClientError, Session, TableSnapshot,
     caches::{PlanRequest, QueryCaches},
     catalog::{AnswerSource, PlanAnswer, compile_query, compute_plan_id},
     charge::Charge,
     delivery::Delivery,
-    error::{NETWORK_OVERLOADED_SQLSTATE, NODE_OVERLOADED_SQLSTATE},
     price_limit::PriceLimit,
     query::Attempt,
     routing::rank_coordinators,
@@ -38,9 +37,6 @@ use crate::{
 /// A plan is also sent to the next coordinator after this delay. That one defers a hedge that is too
 /// early for the plan's cost, and workers merge equal requests.
 const COORDINATOR_HEDGE_DELAY: Duration = Duration::from_millis(700);
-/// A statement is retried on overloaded coordinators for its timeout divided by this. Retries until
-/// the timeout would only move the coordinators' queues into the clients.
-const OVERLOAD_TIMEOUT_DIVISOR: u32 = 10;
 /// No answer is fetched that would be stale after this time.
 const DELIVERY_MARGIN: Duration = Duration::from_millis(500);
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -76,8 +72,6 @@ pub(crate) struct RemoteSource<'a> {
     minimum: HeaderMinimum,
     start: Instant,
     deadline: Instant,
-    /// From this time on, overloaded coordinators end the statement.
-    overload_deadline: Instant,
     /// The first table that was read, and the height that it selected.
     header: Mutex<Option<(TableName, u64)>>,
     /// Read-locked by each plan that awaits its reply. No answer is fetched until all have one, since
@@ -104,7 +98,6 @@ impl<'a> RemoteSource<'a> {
             minimum,
             deadline,
             start,
-            overload_deadline: start + (deadline - start) / OVERLOAD_TIMEOUT_DIVISOR,
             header: Mutex::default(),
             pending_replies: RwLock::default(),
         }
@@ -211,33 +204,18 @@ impl<'a> RemoteSource<'a> {
                 Ok(answer) => return Ok(answer),
                 Err(error) => {
                     self.delivery.cancel_reservation();
-                    (self.session.failover()).penalize_node(coordinator, error.get_penalty());
+                    match error.get_class() {
+                        ErrorClass::Forgery => self.session.failover().report_forgery(coordinator),
+                        _ => self.session.failover().report_failure(coordinator),
+                    }
                     coordinators.retain(|other| other.cluster != coordinator.cluster);
                     errors.push(error);
                 }
             }
         }
         let max_faulty = self.session.genesis().max_faulty_clusters();
-        let overloads = Vec::from_iter(
-            errors
-                .iter()
-                .filter(|x| x.sqlstate == NODE_OVERLOADED_SQLSTATE)
-                .cloned(),
-        );
         let error = ClientError::from_attempts(errors, max_faulty);
-        if let Some(overload) = overloads.get(max_faulty)
-            && error.kind == ErrorKind::Unavailable
-            && Instant::now() >= self.overload_deadline
-        {
-            let message = format!(
-                "{} coordinators are overloaded: {overload}",
-                overloads.len()
-            );
-            return Err(
-                ClientError::unavailable(message).with_sqlstate(NETWORK_OVERLOADED_SQLSTATE)
-            );
-        }
-        if error.is_retryable() {
+        if error.get_class() == ErrorClass::Failure {
             self.caches.coordinators.invalidate(&table_id);
         }
         Err(error)

@@ -4,6 +4,7 @@
 
 mod assignment;
 mod check;
+mod checkpoint;
 mod closing;
 pub mod columns;
 mod cost;
@@ -24,6 +25,7 @@ mod verifier;
 
 pub use assignment::{Assignment, LengthError, check_length};
 pub use check::{CheckError, check_program};
+pub use checkpoint::{pass_checkpoint, set_checkpoint_hook};
 pub use columns::{ValueVector, Values};
 pub use cost::{ProverCost, estimate_cost};
 pub use program::{

@@ -50,6 +50,7 @@ impl Transcript {
     }
 
     fn draw_bytes<const LENGTH: usize>(&mut self) -> [u8; LENGTH] {
+        crate::pass_checkpoint();
         let mut bytes = [0; LENGTH];
         self.0.update(&[Tag::Challenge as u8]);
         self.0.finalize_xof().fill(&mut bytes);

@@ -3,18 +3,21 @@
 use std::{
     collections::HashMap,
     sync::{Arc, OnceLock},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
+use bytes::Bytes;
 use parking_lot::Mutex;
-
 use tallyhouse_ledger::{AggregateTerms, Privilege, Rejection, State, StateReader, Table};
-use tallyhouse_materializer::Materializer;
 use tallyhouse_primitives::Signed;
 use tallyhouse_rpc::{Chain, Finalized, RpcError, messages::query::QueryRequest};
 use tallyhouse_verifier::{CompiledQuery, check_freshness};
 
-use crate::{scheduler::JobCost, sources::UsableViews};
+use crate::{
+    scheduler::{JobCost, TaskKind, Ticket},
+    service::QueryService,
+    sources::UsableViews,
+};
 
 /// How long a node waits for a header that the client has seen and it has not.
 const HEADER_TIMEOUT: Duration = Duration::from_secs(1);
@@ -30,9 +33,9 @@ pub struct AdmittedQuery {
     pub terms: Option<AggregateTerms>,
     /// The estimated cost of a piece without views, by its row count.
     pub scan_costs: Mutex<HashMap<u64, JobCost>>,
-    /// The coordinator's estimate for all missing pieces. It affects only their priority.
-    pub cpu_time: OnceLock<Duration>,
-    pub admitted_at: Instant,
+    pub ticket: Arc<Ticket>,
+    /// As it is sent to workers.
+    pub encoded_request: OnceLock<Bytes>,
 }
 
 /// A fresh request whose signer has some grant on the table. Its plan has not been checked.
@@ -42,22 +45,105 @@ pub struct AuthorizedRequest {
     table: Table,
 }
 
-/// Makes the checks that cost little, whatever the plan.
-pub async fn authorize_request(
-    chain: &Chain,
-    request: Arc<Signed<QueryRequest>>,
-) -> Result<AuthorizedRequest, RpcError> {
-    let genesis = chain.genesis();
-    request
-        .verify_signature(genesis.network_id())
-        .map_err(RpcError::denied)?;
-    let message = &request.message;
-    let block = chain.wait_for_block(message.height, HEADER_TIMEOUT).await?;
-    if message.claim_height > message.height {
-        (chain.wait_for_block(message.claim_height, HEADER_TIMEOUT)).await?;
+impl QueryService {
+    /// Makes the checks that cost little, whatever the plan.
+    pub(crate) async fn authorize_request(
+        &self,
+        request: Arc<Signed<QueryRequest>>,
+    ) -> Result<AuthorizedRequest, RpcError> {
+        let (chain, message) = (&self.chain, &request.message);
+        request
+            .verify_signature(chain.genesis().network_id())
+            .map_err(RpcError::denied)?;
+        let block = chain.wait_for_block(message.height, HEADER_TIMEOUT).await?;
+        if message.claim_height > message.height {
+            (chain.wait_for_block(message.claim_height, HEADER_TIMEOUT)).await?;
+        }
+        let table = check_access(chain, &block, &request)?;
+        Ok(AuthorizedRequest {
+            request,
+            block,
+            table,
+        })
     }
-    check_freshness(genesis.parameters(), block.header(), chain.clock().now_ms())
-        .map_err(RpcError::unavailable)?;
+
+    /// Compiles the plan of `request`, and checks it against the grant.
+    pub(crate) async fn admit_query(
+        self: &Arc<Self>,
+        request: AuthorizedRequest,
+        ticket: Arc<Ticket>,
+    ) -> Result<Arc<AdmittedQuery>, RpcError> {
+        let (service, query_ticket) = (self.clone(), ticket.clone());
+        let compile = move || service.compile_query(request, query_ticket);
+        (self
+            .scheduler
+            .run_task(&ticket, TaskKind::Plan, JobCost::SHORT, compile))
+        .await?
+    }
+
+    fn compile_query(
+        &self,
+        AuthorizedRequest {
+            request,
+            block,
+            table,
+        }: AuthorizedRequest,
+        ticket: Arc<Ticket>,
+    ) -> Result<Arc<AdmittedQuery>, RpcError> {
+        let (genesis, latest, message) = (
+            self.chain.genesis(),
+            self.chain.get_latest(),
+            &request.message,
+        );
+        let compiled =
+            CompiledQuery::new(genesis, &table, &message.plan).map_err(RpcError::invalid)?;
+        let dictionaries = block.state.get_dictionaries(table.id);
+        let compiled =
+            compiled.with_dictionaries(dictionaries.ok_or(Rejection::UnknownTable(table.id))?);
+        let terms = check_policy(&latest.state, &table, &request)?;
+        if terms.is_some() && !block.header().is_release_point() {
+            let reason = format!(
+                "an aggregate grant is answered at release points only, and height {} is not one",
+                message.height
+            );
+            return Err(RpcError::denied(reason));
+        }
+        let views =
+            UsableViews::for_requester(&self.materializer, &block.state, &compiled, request.signer);
+        let sizes = (message.plan.group_keys.len(), message.plan.aggregates.len());
+        let view_ids = Vec::from_iter(views.bound.keys());
+        ticket.set_shape((
+            table.id,
+            &compiled.manifest_query().vectors,
+            sizes,
+            view_ids,
+        ));
+        Ok(Arc::new(AdmittedQuery {
+            views,
+            request,
+            block,
+            compiled,
+            terms,
+            scan_costs: Mutex::default(),
+            ticket,
+            encoded_request: OnceLock::new(),
+        }))
+    }
+}
+
+/// Checks that `block` is fresh, and the request's signer and coordinator against the latest state.
+pub(crate) fn check_access(
+    chain: &Chain,
+    block: &Finalized,
+    request: &Signed<QueryRequest>,
+) -> Result<Table, RpcError> {
+    let message = &request.message;
+    check_freshness(
+        chain.genesis().parameters(),
+        block.header(),
+        chain.clock().now_ms(),
+    )
+    .map_err(RpcError::unavailable)?;
     let table = block
         .state
         .get_table(message.table)
@@ -77,69 +163,10 @@ pub async fn authorize_request(
             message.coordinator, table.id
         )));
     }
-    Ok(AuthorizedRequest {
-        request,
-        block,
-        table,
-    })
-}
-
-pub fn admit_query(
-    chain: &Chain,
-    materializer: &Materializer,
-    AuthorizedRequest {
-        request,
-        block,
-        table,
-    }: AuthorizedRequest,
-) -> Result<Arc<AdmittedQuery>, RpcError> {
-    let (genesis, latest, message) = (chain.genesis(), chain.get_latest(), &request.message);
-    let compiled = CompiledQuery::new(genesis, &table, &message.plan).map_err(RpcError::invalid)?;
-    let dictionaries = block.state.get_dictionaries(table.id);
-    let compiled =
-        compiled.with_dictionaries(dictionaries.ok_or(Rejection::UnknownTable(table.id))?);
-    let terms = check_policy(&latest.state, &table, &request)?;
-    if terms.is_some() && !block.header().is_release_point() {
-        let reason = format!(
-            "an aggregate grant is answered at release points only, and height {} is not one",
-            message.height
-        );
-        return Err(RpcError::denied(reason));
-    }
-    Ok(Arc::new(AdmittedQuery {
-        views: UsableViews::for_requester(materializer, &block.state, &compiled, request.signer),
-        request,
-        block,
-        compiled,
-        terms,
-        scan_costs: Mutex::default(),
-        cpu_time: OnceLock::new(),
-        admitted_at: Instant::now(),
-    }))
+    Ok(table)
 }
 
 impl AdmittedQuery {
-    /// Returns the number by which the logs of all nodes name the request.
-    pub fn get_log_id(&self) -> u32 {
-        u128::from_le_bytes(self.request.message.nonce) as u32
-    }
-
-    /// Returns `cost` as that of one of this query's pieces.
-    pub fn add_query_cost(&self, cost: JobCost) -> JobCost {
-        JobCost {
-            query_cpu_time: self.cpu_time.get().copied().unwrap_or_default(),
-            ..self.add_query_age(cost)
-        }
-    }
-
-    /// Returns `cost` as that of a step that follows this query's pieces.
-    pub fn add_query_age(&self, cost: JobCost) -> JobCost {
-        JobCost {
-            query_age: self.admitted_at.elapsed(),
-            ..cost
-        }
-    }
-
     /// Fails if workers would refuse the request's header by now.
     pub fn check_header_age(&self, chain: &Chain) -> Result<(), RpcError> {
         check_freshness(

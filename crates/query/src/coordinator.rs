@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     sync::Arc,
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use futures::future::try_join_all;
@@ -11,30 +11,18 @@ use tallyhouse_circuit::{FinalProof, estimate_final_cost, prove_final};
 use tallyhouse_plan::QueryResult;
 use tallyhouse_primitives::{Digest, NodeId, codec};
 use tallyhouse_rpc::{
-    ErrorKind, RpcError,
+    RpcError,
     messages::query::{AnswerQuery, QueryReply},
 };
 use tallyhouse_verifier::{ANSWER_FORMAT_VERSION, Answer, Piece, encode_answer};
 
 use crate::{
-    admission::{AdmittedQuery, admit_query, authorize_request},
-    assignment::AssignedPiece,
-    cache::Waiters,
+    admission::AdmittedQuery,
     dispatch::{CheckedPiece, ObtainedPiece},
-    partition::partition_units,
-    scheduler::{JobCost, MAX_QUEUE_WAIT},
+    scheduler::{JobCost, TaskKind, Ticket},
     service::QueryService,
+    worker::PieceTask,
 };
-
-/// A client's hedge is deferred until the client has waited for the query's estimated CPU time, and
-/// for at most this many times as long as it had when it sent the hedge.
-const MAX_DEFERRAL_FACTOR: u32 = 5;
-/// Beyond [`BUSY_QUEUE_DELAY`], every query is expected to take this long.
-const BUSY_LATENCY: Duration = Duration::from_secs(3);
-const BUSY_QUEUE_DELAY: Duration = Duration::from_millis(50);
-/// New queries are refused beyond this. With a longer queue, a buyer's answers would be overtaken by
-/// those at the next release point and be proved again.
-const MAX_QUEUE_DELAY: Duration = Duration::from_millis(600);
 
 pub(crate) struct ProvedResult {
     result: QueryResult,
@@ -47,6 +35,25 @@ impl QueryService {
         _peer: Option<NodeId>,
         call: AnswerQuery,
     ) -> Result<QueryReply, RpcError> {
+        let (waited_ms, ticket) = (call.waited_ms, Ticket::for_request(&call.request));
+        let ticket = Arc::new(ticket.with_client_wait(Duration::from_millis(waited_ms.into())));
+        let result = self.coordinate_query(call, &ticket).await;
+        let error = result.as_ref().err().map(tracing::field::debug);
+        tracing::debug!(
+            statement = ticket.log_id,
+            waited_ms,
+            error,
+            "coordinated a query: {}",
+            ticket.format_stages()
+        );
+        result
+    }
+
+    async fn coordinate_query(
+        self: Arc<Self>,
+        call: AnswerQuery,
+        ticket: &Arc<Ticket>,
+    ) -> Result<QueryReply, RpcError> {
         let coordinator = call.request.message.coordinator;
         if coordinator != self.node {
             return Err(RpcError::denied(format!(
@@ -54,24 +61,11 @@ impl QueryService {
                 self.node
             )));
         }
-        let requester = call.request.signer;
-        let request = authorize_request(&self.chain, Arc::new(call.request)).await?;
-        let hedge_start = (call.waited_ms > 0).then(Instant::now);
-        let defer_hedge = async |latency: Duration| {
-            if let Some(start) = hedge_start {
-                let waited = Duration::from_millis(call.waited_ms.into());
-                let delay = latency
-                    .min(MAX_DEFERRAL_FACTOR * waited)
-                    .saturating_sub(waited);
-                tokio::time::sleep_until((start + delay).into()).await;
-            }
-        };
-        if self.check_queue_delay()? > BUSY_QUEUE_DELAY {
-            defer_hedge(BUSY_LATENCY).await;
-            self.check_queue_delay()?;
-        }
-        let _slot = self.slots.acquire_slot(requester)?;
-        let query = admit_query(&self.chain, &self.materializer, request)?;
+        let request = self.authorize_request(Arc::new(call.request)).await?;
+        let _slot = self.scheduler.acquire_slot(ticket)?;
+        ticket.end_stage("authorize");
+        let query = self.admit_query(request, ticket.clone()).await?;
+        ticket.end_stage("compile");
         let request_id = Digest::hash_value(
             "tallyhouse/request-id/v1",
             &(query.request.signer, query.request.message.nonce),
@@ -90,54 +84,36 @@ impl QueryService {
         let sale = self.billing.admit_sale(&query)?;
         self.metrics.answer_requests.inc();
         let query = self.corrupt_query(query).await;
-        let groups = self.corrupt_partition(partition_units(&query)?);
+        ticket.end_stage("billing");
         let (service, admitted) = (self.clone(), query.clone());
-        let plan = tokio::task::spawn_blocking(move || service.plan_pieces(&admitted, groups));
-        let (groups, cpu_time) = plan.await.map_err(RpcError::internal)??;
-        defer_hedge(cpu_time).await;
-        let answer = self.corrupt_answer(self.prove_answer(&query, groups, cpu_time).await?);
+        let plan = move || service.plan_pieces(&admitted);
+        let planned = self
+            .scheduler
+            .run_task(ticket, TaskKind::Plan, JobCost::SHORT, plan);
+        let (groups, jobs) = planned.await??;
+        ticket.end_stage("plan");
+        self.scheduler.admit_jobs(ticket, &jobs, &[]).await?;
+        ticket.end_stage("admit");
+        let answer = self.corrupt_answer(self.prove_answer(&query, groups).await?);
         query.check_delivery(&self.chain)?;
-        Ok(self
+        let reply = self
             .billing
-            .build_reply(sale, encode_answer(answer, &call.known_pieces)))
-    }
-
-    /// Returns how long short jobs wait, or an error if that is too long to admit a query.
-    fn check_queue_delay(&self) -> Result<Duration, RpcError> {
-        match self.scheduler.measure_queue_delay() {
-            delay if delay <= MAX_QUEUE_DELAY => Ok(delay),
-            delay => Err(RpcError::overloaded(format!(
-                "short proofs have waited for {delay:.1?}, and the node admits queries up to {MAX_QUEUE_DELAY:?}"
-            ))),
-        }
+            .build_reply(sale, encode_answer(answer, &call.known_pieces));
+        ticket.end_stage("reply");
+        Ok(reply)
     }
 
     async fn prove_answer(
         self: &Arc<Self>,
         query: &Arc<AdmittedQuery>,
-        mut groups: Vec<AssignedPiece>,
-        cpu_time: Duration,
+        groups: Vec<Arc<PieceTask>>,
     ) -> Result<Answer, RpcError> {
-        let start = Instant::now();
         query.check_header_age(&self.chain)?;
-        self.balance_pieces(&mut groups).await;
-        let pieces = try_join_all(
-            groups
-                .into_iter()
-                .map(|group| self.obtain_group(query, group)),
-        )
-        .await
-        .map_err(|error| match error.kind {
-            // Workers drop a large scan's queued pieces. Its client must retry, and not give up.
-            ErrorKind::Overloaded if start.elapsed() > MAX_QUEUE_WAIT => {
-                RpcError::unavailable(error)
-            }
-            _ => error,
-        })?
-        .concat();
-        let obtained = start.elapsed();
+        let groups = groups.into_iter().map(|group| self.obtain_group(group));
+        let pieces = try_join_all(groups).await?.concat();
+        query.ticket.end_stage("pieces");
         let proved = self.prove_result(query, &pieces).await?;
-        tracing::debug!(statement = query.get_log_id(), piece_count = pieces.len(), ?cpu_time, ?obtained, elapsed = ?start.elapsed(), "proved an answer");
+        query.ticket.end_stage("final");
         if let Some(terms) = &query.terms {
             terms
                 .policy
@@ -191,33 +167,33 @@ impl QueryService {
             &(query.compiled.context(), proof_digests),
         );
         let (service, query) = (self.clone(), query.clone());
-        let compute = async move |waiters: Arc<Waiters<_>>| {
-            let outputs = Vec::from_iter(pieces.iter().map(|piece| &piece.verified));
-            let cost = estimate_final_cost(query.compiled.circuit(), &outputs)
-                .map_err(RpcError::invalid)?;
-            let cost = query.add_query_age(cost.into());
-            let (scheduler, requester) = (service.scheduler.clone(), query.request.signer);
-            let turn = scheduler.wait_for_turn(requester, cost);
-            let job = move || service.run_final_prover(&query, &pieces, cost);
-            let proved = waiters
-                .run_cancellable(turn)
+        let compute = async move {
+            let (scheduler, ticket) = (service.scheduler.clone(), query.ticket.clone());
+            let plan = move || {
+                let outputs = Vec::from_iter(pieces.iter().map(|piece| &piece.verified));
+                let cost = estimate_final_cost(query.compiled.circuit(), &outputs);
+                cost.map(|cost| {
+                    (cost.into(), move || {
+                        service.run_final_prover(&query, &pieces)
+                    })
+                })
+            };
+            let planned = scheduler.run_task(&ticket, TaskKind::Plan, JobCost::SHORT, plan);
+            let (cost, prove) = planned.await?.map_err(RpcError::invalid)?;
+            scheduler
+                .run_task(&ticket, TaskKind::Final, cost, prove)
                 .await?
-                .start_job(job)
-                .await??;
-            let byte_count = codec::encode(&(&proved.result, &proved.proof)).len();
-            // Decoded integers take 32 bytes each, and their encodings about 4.
-            Ok((proved, 8 * byte_count))
         };
         self.results.get_or_compute(key, compute).await
     }
 
+    /// Returns the result with its size in bytes.
     fn run_final_prover(
         &self,
         query: &AdmittedQuery,
         pieces: &[Arc<CheckedPiece>],
-        estimate: JobCost,
-    ) -> Result<ProvedResult, RpcError> {
-        let (start, compiled) = (Instant::now(), &query.compiled);
+    ) -> Result<(ProvedResult, usize), RpcError> {
+        let compiled = &query.compiled;
         let inputs = Vec::from_iter(
             pieces
                 .iter()
@@ -231,10 +207,8 @@ impl QueryService {
         )
         .map_err(RpcError::invalid)?;
         self.metrics.final_proofs.inc();
-        self.metrics
-            .final_seconds
-            .inc_by(start.elapsed().as_secs_f64());
-        tracing::debug!(statement = query.get_log_id(), piece_count = pieces.len(), ?estimate, elapsed = ?start.elapsed(), "proved a final step");
-        Ok(ProvedResult { result, proof })
+        // Decoded integers take 32 bytes each, and their encodings about 4.
+        let byte_count = 8 * codec::encode(&(&result, &proof)).len();
+        Ok((ProvedResult { result, proof }, byte_count))
     }
 }

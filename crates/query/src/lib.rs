@@ -5,13 +5,12 @@
 //! (`dispatch`, `worker`) from the cheapest views (`sources`), and proves their merge (`coordinator`). All proving is queued by `scheduler`.
 
 mod admission;
-mod assignment;
-mod balancing;
 mod billing;
 mod cache;
 mod coordinator;
 mod credit_account;
 mod dispatch;
+mod forwarding;
 mod memory;
 pub mod messages;
 mod metrics;
@@ -20,7 +19,6 @@ mod partition;
 mod planning;
 mod scheduler;
 mod service;
-mod slots;
 mod sources;
 mod texts;
 mod worker;

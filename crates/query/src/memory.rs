@@ -7,6 +7,7 @@ use std::{
 };
 
 use tallyhouse_field::pool;
+use tallyhouse_runtime::{Consumer, MemoryPool};
 use tallyhouse_storage::Store;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -20,7 +21,9 @@ const STEP_BYTES: usize = 256 << 20;
 const HEAP_BLOCK_BYTES: usize = 16 << 20;
 
 /// Sizes the buffer arena, and keeps a part of it resident that grows with `store`.
-pub(crate) fn start_prefaulting(store: &Arc<Store>, arena_bytes: usize) -> std::io::Result<()> {
+pub(crate) fn start_prefaulting(store: &Arc<Store>, memory: &MemoryPool) -> std::io::Result<()> {
+    // The arena stays resident, and so does the peak of the heap, where the rest of a proof lies.
+    let arena_bytes = (memory.get_limit(Consumer::Proving) / 5 * 2) as usize;
     pool::set_capacity(arena_bytes);
     let store = Arc::downgrade(store);
     let builder = std::thread::Builder::new().name("prefault".into());

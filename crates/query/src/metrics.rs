@@ -1,7 +1,5 @@
 //! The Prometheus metrics of the query service.
 
-use std::sync::atomic::AtomicU64;
-
 use prometheus_client::{metrics::counter::Counter, registry::Registry};
 
 /// A cache's hit rate is one minus its `*_proofs` over its `*_requests`.
@@ -13,9 +11,6 @@ pub struct Metrics {
     pub piece_proofs: Counter,
     pub rejected_pieces: Counter,
     pub proved_rows: Counter,
-    pub piece_seconds: Counter<f64, AtomicU64>,
-    pub final_seconds: Counter<f64, AtomicU64>,
-    pub check_seconds: Counter<f64, AtomicU64>,
 }
 
 impl Metrics {
@@ -44,25 +39,6 @@ impl Metrics {
                 "proved_rows",
                 "Rows in the pieces proved",
                 &metrics.proved_rows,
-            ),
-        ] {
-            registry.register(name, help, counter.clone());
-        }
-        for (name, help, counter) in [
-            (
-                "piece_seconds",
-                "Wall time of proving pieces",
-                &metrics.piece_seconds,
-            ),
-            (
-                "final_seconds",
-                "Wall time of proving final steps",
-                &metrics.final_seconds,
-            ),
-            (
-                "check_seconds",
-                "Wall time of verifying pieces",
-                &metrics.check_seconds,
             ),
         ] {
             registry.register(name, help, counter.clone());

@@ -16,15 +16,16 @@ const SLOW_DELAY: Duration = Duration::from_secs(3);
 const STALE_BLOCK_COUNT: u64 = 20;
 
 impl QueryService {
-    async fn delay_if_slow(&self) {
+    pub(crate) async fn delay_if_slow(&self) {
         if self.misbehavior.is_active(Misbehavior::Slow) {
             tokio::time::sleep(SLOW_DELAY).await;
+        } else if self.misbehavior.is_active(Misbehavior::NeverAnswer) {
+            std::future::pending::<()>().await;
         }
     }
 
     /// Makes a worker prove other units than those that it was asked for.
-    pub(crate) async fn corrupt_piece(&self, mut piece: PieceUnits) -> PieceUnits {
-        self.delay_if_slow().await;
+    pub(crate) fn corrupt_piece(&self, mut piece: PieceUnits) -> PieceUnits {
         if self.misbehavior.is_active(Misbehavior::WrongResult) {
             // Where it can, it keeps the number of units, so that only the proof shows the change.
             piece.units.extend_from_within(..1);
@@ -50,8 +51,8 @@ impl QueryService {
                     .ok()?;
             Some(Arc::new(AdmittedQuery {
                 scan_costs: Default::default(),
-                cpu_time: Default::default(),
-                admitted_at: query.admitted_at,
+                encoded_request: Default::default(),
+                ticket: query.ticket.clone(),
                 views: UsableViews::for_requester(
                     &self.materializer,
                     &block.state,

@@ -6,14 +6,22 @@ use tallyhouse_commit::ProverKey;
 use tallyhouse_materializer::Materializer;
 use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::{
-    Chain, Failover, MisbehaviorSwitch, Pool, ServiceContext, messages::health::ListAvoidedWorkers,
+    Chain, MisbehaviorSwitch, ServiceContext, messages::health::ListAvoidedWorkers,
 };
 use tallyhouse_storage::Store;
 
 use crate::{
-    billing::Billing, cache::ProofCache, coordinator::ProvedResult, dispatch::CheckedPiece,
-    memory::start_prefaulting, messages::ProvedPiece, metrics::Metrics, scheduler::Scheduler,
-    slots::QuerySlots,
+    billing::Billing,
+    cache::ProofCache,
+    coordinator::ProvedResult,
+    dispatch::CheckedPiece,
+    forwarding::ForwardedQueries,
+    memory::start_prefaulting,
+    messages::{GetWorkerLoad, ProvedPiece},
+    metrics::Metrics,
+    scheduler::{Scheduler, register_job},
+    texts::TextsJob,
+    worker::PieceTask,
 };
 
 const MAX_REMEMBERED_REQUESTS: u64 = 1 << 20;
@@ -21,16 +29,12 @@ const MAX_REMEMBERED_REQUESTS: u64 = 1 << 20;
 pub(crate) struct QueryService {
     pub node: tallyhouse_primitives::NodeId,
     pub chain: Chain,
-    pub pool: Pool,
     pub prover_key: Arc<ProverKey>,
     pub misbehavior: MisbehaviorSwitch,
     pub store: Arc<Store>,
     pub materializer: Arc<Materializer>,
-    pub scheduler: Scheduler,
-    /// The cores of the machine.
-    pub core_count: u32,
-    pub slots: QuerySlots,
-    pub failover: Failover,
+    pub scheduler: Arc<Scheduler>,
+    pub forwarded_queries: ForwardedQueries,
     pub billing: Arc<Billing>,
     pub metrics: Metrics,
     /// The pieces that this node proved, by [`PieceTask::cache_key`](crate::worker::PieceTask).
@@ -49,32 +53,32 @@ pub fn start_service(
     store: Arc<Store>,
     materializer: Arc<Materializer>,
 ) -> std::io::Result<()> {
-    // The rest of the budget is for caches, ingest, the chain and mapped files.
-    let proving_bytes = context.memory_budget_bytes / 2;
-    let cache_bytes = context
-        .query_cache_bytes
-        .unwrap_or(context.memory_budget_bytes / 8);
-    start_prefaulting(&store, (context.memory_budget_bytes / 5) as usize)?;
+    let memory = &context.memory;
+    start_prefaulting(&store, memory)?;
+    let scheduler = Scheduler::new(
+        context.node,
+        rayon::current_num_threads(),
+        context.genesis.max_faulty_clusters(),
+        memory.clone(),
+        context.pool.clone(),
+        &mut context.metrics.lock(),
+    );
     let request_lifetime =
         Duration::from_millis(2 * context.genesis.parameters().max_header_age_ms);
     let service = Arc::new(QueryService {
         billing: Billing::start(&context)?,
         node: context.node,
         chain: context.chain,
-        pool: context.pool.clone(),
         prover_key: context.prover_key,
         misbehavior: context.misbehavior,
         store,
         materializer,
-        scheduler: Scheduler::new(rayon::current_num_threads(), proving_bytes),
-        core_count: std::thread::available_parallelism()?.get() as u32,
-        slots: QuerySlots::new(rayon::current_num_threads()),
-        failover: Failover::new(context.genesis.max_faulty_clusters())
-            .with_probes(context.pool.clone()),
+        scheduler,
+        forwarded_queries: ForwardedQueries::new(memory),
         metrics: Metrics::register(&mut context.metrics.lock()),
-        proved_pieces: ProofCache::new(cache_bytes / 8 * 3),
-        checked_pieces: ProofCache::new(cache_bytes / 2),
-        results: ProofCache::new(cache_bytes / 8),
+        proved_pieces: ProofCache::new(memory, 35),
+        checked_pieces: ProofCache::new(memory, 50),
+        results: ProofCache::new(memory, 15),
         served_requests: moka::sync::Cache::builder()
             .max_capacity(MAX_REMEMBERED_REQUESTS)
             .time_to_live(request_lifetime)
@@ -83,18 +87,20 @@ pub fn start_service(
     context
         .router
         .register_method(&service, QueryService::answer_query);
-    context
-        .router
-        .register_method(&service, QueryService::serve_piece);
-    context
-        .router
-        .register_method(&service, QueryService::serve_texts);
+    register_job::<PieceTask>(&context.router, &service);
+    register_job::<TextsJob>(&context.router, &service);
     context.router.register_method(
         &service,
         async |service: Arc<QueryService>, _, _: ListAvoidedWorkers| {
-            Ok(service.failover.list_avoided_nodes())
+            Ok(service.scheduler.failover.list_avoided_nodes())
         },
     );
-    (context.router).register_method(&service, QueryService::report_load);
+    context.router.register_method(
+        &service,
+        async |service: Arc<QueryService>, _, GetWorkerLoad(mut keys)| {
+            keys.retain(|key| service.proved_pieces.has_key(key));
+            Ok(service.scheduler.describe_load(keys))
+        },
+    );
     Ok(())
 }

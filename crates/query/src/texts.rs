@@ -4,90 +4,125 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use tallyhouse_plan::QueryResult;
-use tallyhouse_primitives::{I256, NodeId};
+use tallyhouse_primitives::{Digest, I256, NodeId};
 use tallyhouse_rpc::RpcError;
 use tallyhouse_schema::encode_text;
 use tallyhouse_storage::StorageError;
 
 use crate::{
-    admission::AdmittedQuery, messages::ReadTexts, partition::find_piece, scheduler::JobCost,
-    service::QueryService, worker::PieceTask,
+    admission::AdmittedQuery,
+    messages::TextsId,
+    partition::{PieceUnits, find_piece},
+    scheduler::{Job, JobCost, JobDescription, JobError, JobService, TaskKind},
+    service::QueryService,
+    worker::PieceTask,
 };
 
-const READ_TIMEOUT: Duration = Duration::from_secs(5);
 const READ_TIME_PER_ROW: Duration = Duration::from_nanos(200);
+/// A digest in the search tree, and a typical text.
+const BYTES_PER_TEXT: u64 = 256;
+
+pub(crate) struct TextsJob {
+    query: Arc<AdmittedQuery>,
+    piece: PieceUnits,
+    digests: Arc<[[u8; 32]]>,
+    /// In the order of attempts. Empty at a worker.
+    workers: Vec<NodeId>,
+}
 
 impl QueryService {
     /// Asks each piece's workers in turn, until every digest in `result` has its string.
     pub(crate) async fn collect_texts(
-        &self,
-        query: &AdmittedQuery,
+        self: &Arc<Self>,
+        query: &Arc<AdmittedQuery>,
         tasks: &[&PieceTask],
         result: &QueryResult,
     ) -> Result<Vec<String>, RpcError> {
         let mut missing = query.compiled.list_text_digests(result);
-        let mut texts = Vec::new();
-        let mut round = 0;
+        let (mut texts, mut round) = (Vec::new(), 0);
         while !missing.is_empty() {
             let digests: Arc<[_]> = missing.iter().map(|digest| digest.to_le_bytes()).collect();
-            let calls = Vec::from_iter(tasks.iter().filter_map(|task| {
-                let worker = *task
-                    .piece
-                    .rank_workers(query, task.statement.digest())
-                    .0
-                    .get(round)?;
-                Some((
-                    worker,
-                    ReadTexts {
-                        request: query.request.clone(),
-                        piece: task.piece.id,
+            let mut jobs = Vec::new();
+            for task in tasks {
+                let (workers, _) = task.piece.rank_workers(query, task.statement.digest());
+                if round < workers.len() {
+                    jobs.push(self.obtain_job(Arc::new(TextsJob {
+                        query: query.clone(),
+                        piece: task.piece.clone(),
                         digests: digests.clone(),
-                    },
-                ))
-            }));
-            if calls.is_empty() {
+                        workers: workers[round..].to_vec(),
+                    })));
+                }
+            }
+            if jobs.is_empty() {
                 return Err(RpcError::unavailable(format!(
                     "no node returned {} long texts of the result",
                     missing.len()
                 )));
             }
-            let responses = join_all(
-                calls
-                    .iter()
-                    .map(|(worker, call)| self.pool.call(*worker, call, READ_TIMEOUT)),
-            )
-            .await;
-            texts.extend(
-                responses
-                    .into_iter()
-                    .flatten()
-                    .flatten()
-                    .filter(|text| missing.remove(&encode_text(text))),
-            );
+            let returned = join_all(jobs).await.into_iter().flatten().flatten();
+            texts.extend(returned.filter(|text| missing.remove(&encode_text(text))));
             round += 1;
         }
         Ok(texts)
     }
+}
 
-    pub(crate) async fn serve_texts(
-        self: Arc<Self>,
-        peer: Option<NodeId>,
-        call: ReadTexts,
-    ) -> Result<Vec<String>, RpcError> {
-        let query = self.admit_forwarded_query(peer, call.request).await?;
+impl Job for TextsJob {
+    const KIND: TaskKind = TaskKind::Texts;
+    type Service = QueryService;
+    type Id = TextsId;
+    type Checked = Vec<String>;
+
+    fn query(&self) -> &Arc<AdmittedQuery> {
+        &self.query
+    }
+
+    fn get_id(&self) -> TextsId {
+        TextsId {
+            piece: self.piece.id,
+            digests: self.digests.clone(),
+        }
+    }
+
+    fn describe(&self) -> Result<JobDescription, RpcError> {
+        Ok(JobDescription {
+            key: Digest::default(),
+            cost: JobCost {
+                cpu_time: READ_TIME_PER_ROW.mul_f64(self.piece.count_rows() as f64),
+                memory_bytes: BYTES_PER_TEXT * self.digests.len() as u64,
+            },
+            holders: self.workers.iter().copied().take(1).collect(),
+            fallbacks: self.workers.clone(),
+        })
+    }
+
+    async fn from_id(
+        _service: &Arc<QueryService>,
+        query: Arc<AdmittedQuery>,
+        id: TextsId,
+    ) -> Result<Arc<Self>, RpcError> {
         if query.terms.is_some() {
             return Err(RpcError::denied("reading strings needs a SELECT grant"));
         }
-        let (piece, store) = (find_piece(&query, call.piece)?, self.store.clone());
-        let cost = JobCost {
-            cpu_time: READ_TIME_PER_ROW.mul_f64(piece.count_rows() as f64),
-            ..JobCost::default()
-        };
+        Ok(Arc::new(Self {
+            piece: find_piece(&query, id.piece)?,
+            query,
+            digests: id.digests,
+            workers: Vec::new(),
+        }))
+    }
+
+    async fn run(
+        self: Arc<Self>,
+        service: &Arc<QueryService>,
+    ) -> Result<Arc<Vec<String>>, RpcError> {
+        service.check_units_held(&self.piece)?;
+        let (job, store) = (self.clone(), service.store.clone());
         let read_texts = move || {
-            let mut missing =
-                BTreeSet::from_iter(call.digests.iter().copied().map(I256::from_le_bytes));
-            let mut texts = Vec::new();
-            for unit in &piece.units {
+            let digests = job.digests.iter().copied().map(I256::from_le_bytes);
+            let (mut missing, mut texts) = (BTreeSet::from_iter(digests), Vec::new());
+            for unit in &job.piece.units {
                 store
                     .open_unit(unit.unit.content)?
                     .visit_long_texts(|text| {
@@ -96,11 +131,22 @@ impl QueryService {
                         }
                     })?;
             }
-            Ok::<_, StorageError>(texts)
+            Ok::<_, StorageError>(Arc::new(texts))
         };
-        self.scheduler
-            .run_job(query.request.signer, cost, read_texts)
-            .await?
-            .map_err(RpcError::unavailable)
+        let (ticket, cost) = (&self.query.ticket, self.describe()?.cost);
+        let task = service
+            .scheduler
+            .run_task(ticket, Self::KIND, cost, read_texts);
+        task.await?.map_err(RpcError::unavailable)
+    }
+
+    /// The caller compares the texts with their digests.
+    async fn check(
+        self: Arc<Self>,
+        _service: &Arc<QueryService>,
+        _worker: NodeId,
+        texts: Arc<Vec<String>>,
+    ) -> Result<Vec<String>, JobError> {
+        Ok(Arc::unwrap_or_clone(texts))
     }
 }

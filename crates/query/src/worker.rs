@@ -3,22 +3,21 @@
 use std::{
     collections::{BTreeMap, BTreeSet, hash_map::Entry},
     sync::{Arc, OnceLock},
-    time::{Duration, Instant},
+    time::Duration,
 };
 
 use tallyhouse_circuit::PieceStatement;
 use tallyhouse_ledger::ManifestUnit;
-use tallyhouse_primitives::{Digest, NodeId, Signed};
-use tallyhouse_rpc::{RpcError, messages::query::QueryRequest};
+use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_rpc::RpcError;
 use tallyhouse_verifier::{AnswerError, Source};
 use tallyhouse_views::Cover;
 
 use crate::{
-    admission::{AdmittedQuery, admit_query, authorize_request},
-    cache::Waiters,
-    messages::{ProvePiece, ProvedPiece},
+    admission::AdmittedQuery,
+    messages::{PieceId, ProvedPiece},
     partition::{PieceUnits, find_piece},
-    scheduler::JobCost,
+    scheduler::{Job, JobCost, JobDescription, JobError, TaskKind},
     service::QueryService,
     sources::PieceSources,
 };
@@ -57,6 +56,19 @@ impl PieceTask {
         }))
     }
 
+    /// Returns parts of `2^count_bits` segments, with their costs estimated.
+    pub fn split_task(&self, count_bits: u8) -> Result<Vec<Arc<Self>>, RpcError> {
+        let build_part = |piece| {
+            let part = Self::new(&self.query, piece)?;
+            part.estimate_cost().map(|_| part)
+        };
+        self.piece
+            .split_segments(count_bits)
+            .into_iter()
+            .map(build_part)
+            .collect()
+    }
+
     pub fn build_covered_statement(
         &self,
         covers: &[Option<Cover>],
@@ -88,7 +100,6 @@ impl PieceTask {
             Ok(JobCost {
                 cpu_time: (cost.cpu_time).min(FIXED_PIECE_TIME + cost.cpu_time.mul_f64(share)),
                 memory_bytes: (cost.memory_bytes as f64 * share) as u64,
-                ..cost
             })
         };
         self.cost.get_or_init(estimate).clone()
@@ -100,101 +111,117 @@ impl From<tallyhouse_circuit::Cost> for JobCost {
         Self {
             cpu_time: Duration::from_nanos(cost.cpu_nanoseconds),
             memory_bytes: cost.memory_bytes,
-            ..Self::default()
         }
     }
 }
 
-impl QueryService {
-    /// Admits a request that a coordinator forwards. Partial results go only to the coordinator
-    /// that the buyer signed for.
-    pub(crate) async fn admit_forwarded_query(
-        &self,
-        peer: Option<NodeId>,
-        request: Arc<Signed<QueryRequest>>,
-    ) -> Result<Arc<AdmittedQuery>, RpcError> {
-        let coordinator = request.message.coordinator;
-        if peer != Some(coordinator) {
-            return Err(RpcError::denied(format!(
-                "only the request's coordinator, node {coordinator}, may forward it"
-            )));
-        }
-        let request = authorize_request(&self.chain, request).await?;
-        admit_query(&self.chain, &self.materializer, request)
+impl Job for PieceTask {
+    const KIND: TaskKind = TaskKind::Piece;
+    type Service = QueryService;
+    type Id = PieceId;
+    type Checked = Arc<crate::dispatch::CheckedPiece>;
+
+    fn query(&self) -> &Arc<AdmittedQuery> {
+        &self.query
     }
 
-    pub(crate) async fn serve_piece(
+    fn get_id(&self) -> PieceId {
+        self.piece.id
+    }
+
+    fn describe(&self) -> Result<JobDescription, RpcError> {
+        let (mut holders, holder_count) = self
+            .piece
+            .rank_workers(&self.query, self.statement.digest());
+        Ok(JobDescription {
+            key: self.cache_key,
+            cost: self.estimate_cost()?,
+            fallbacks: holders.split_off(holder_count),
+            holders,
+        })
+    }
+
+    async fn from_id(
+        service: &Arc<QueryService>,
+        query: Arc<AdmittedQuery>,
+        id: PieceId,
+    ) -> Result<Arc<Self>, RpcError> {
+        service.delay_if_slow().await;
+        let (worker, ticket) = (service.clone(), query.ticket.clone());
+        let build = move || Self::new(&query, worker.corrupt_piece(find_piece(&query, id)?));
+        (service
+            .scheduler
+            .run_task(&ticket, TaskKind::Plan, JobCost::SHORT, build))
+        .await?
+    }
+
+    async fn run(
         self: Arc<Self>,
-        peer: Option<NodeId>,
-        call: ProvePiece,
+        service: &Arc<QueryService>,
     ) -> Result<Arc<ProvedPiece>, RpcError> {
-        let query = self.admit_forwarded_query(peer, call.request).await?;
-        _ = query
-            .cpu_time
-            .set(Duration::from_millis(call.query_cpu_ms.into()));
-        let piece = self.corrupt_piece(find_piece(&query, call.piece)?).await;
-        let task = tokio::task::spawn_blocking(move || PieceTask::new(&query, piece));
-        self.prove_local_piece(task.await.map_err(RpcError::internal)??)
-            .await
+        let (key, proof) = (self.cache_key, service.clone().prove_local_piece(self));
+        service.proved_pieces.get_or_compute(key, proof).await
     }
 
-    pub(crate) async fn prove_local_piece(
-        self: &Arc<Self>,
+    async fn check(
+        self: Arc<Self>,
+        service: &Arc<QueryService>,
+        worker: NodeId,
+        proved: Arc<ProvedPiece>,
+    ) -> Result<Self::Checked, JobError> {
+        service.accept_piece(worker, self, proved).await
+    }
+}
+
+impl QueryService {
+    pub(crate) fn check_units_held(&self, piece: &PieceUnits) -> Result<(), RpcError> {
+        match piece
+            .units
+            .iter()
+            .find(|x| !self.store.has_unit(x.unit.content))
+        {
+            None => Ok(()),
+            Some(missing) => Err(RpcError::not_found(format!(
+                "node {} does not hold {:?}",
+                self.node, missing.unit.id
+            ))),
+        }
+    }
+
+    /// Returns the piece with its size in bytes.
+    async fn prove_local_piece(
+        self: Arc<Self>,
         task: Arc<PieceTask>,
-    ) -> Result<Arc<ProvedPiece>, RpcError> {
-        let (service, key) = (self.clone(), task.cache_key);
-        let compute = async move |waiters: Arc<Waiters<_>>| {
-            if let Some(missing) = task
-                .piece
-                .units
-                .iter()
-                .find(|unit| !service.store.has_unit(unit.unit.content))
-            {
-                return Err(RpcError::unavailable(format!(
-                    "node {} does not hold {:?}",
-                    service.node, missing.unit.id
-                )));
-            }
-            let (requester, scheduler) = (task.query.request.signer, service.scheduler.clone());
-            let plan_job = move || {
-                let sources = service.choose_sources(&task)?;
-                let cost = sources
-                    .statement
-                    .estimate_cost()
-                    .map_err(RpcError::invalid)?;
-                let cost = task.query.add_query_cost(cost.into());
-                let job = move || service.run_prover(&task, &sources, cost);
-                Ok::<_, RpcError>((cost, job))
-            };
-            let planned = tokio::task::spawn_blocking(plan_job).await;
-            let (cost, job) = planned.map_err(RpcError::internal)??;
-            let turn = scheduler.wait_for_turn(requester, cost);
-            let proved = waiters
-                .run_cancellable(turn)
-                .await?
-                .start_job(job)
-                .await??;
-            let byte_count = proved.count_bytes();
-            Ok((proved, byte_count))
+    ) -> Result<(ProvedPiece, usize), RpcError> {
+        self.check_units_held(&task.piece)?;
+        let (scheduler, ticket) = (self.scheduler.clone(), task.query.ticket.clone());
+        let plan = move || {
+            let sources = self.choose_sources(&task)?;
+            let cost = sources
+                .statement
+                .estimate_cost()
+                .map_err(RpcError::invalid)?;
+            Ok::<_, RpcError>((cost.into(), move || self.run_prover(&task, &sources)))
         };
-        self.proved_pieces.get_or_compute(key, compute).await
+        let planned = scheduler.run_task(&ticket, TaskKind::Plan, JobCost::SHORT, plan);
+        let (cost, prove) = planned.await??;
+        scheduler
+            .run_task(&ticket, TaskKind::Piece, cost, prove)
+            .await?
     }
 
     fn run_prover(
         &self,
         task: &PieceTask,
         sources: &PieceSources,
-        estimate: JobCost,
-    ) -> Result<ProvedPiece, RpcError> {
-        let (start, row_count) = (Instant::now(), sources.statement.count_rows());
+    ) -> Result<(ProvedPiece, usize), RpcError> {
+        let row_count = sources.statement.count_rows();
         let proved = self.prove_sources(task, sources)?;
         self.metrics.piece_proofs.inc();
         self.metrics.proved_rows.inc_by(row_count as u64);
-        self.metrics
-            .piece_seconds
-            .inc_by(start.elapsed().as_secs_f64());
+        let byte_count = proved.count_bytes();
         let views = BTreeSet::from_iter(proved.covers.iter().map(|x| Some(x.as_ref()?.view.0)));
-        tracing::debug!(statement = task.query.get_log_id(), piece = ?task.piece.id, row_count, ?views, ?estimate, elapsed = ?start.elapsed(), "proved a piece");
-        Ok(proved)
+        tracing::debug!(statement = task.query.ticket.log_id, piece = ?task.piece.id, row_count, byte_count, ?views, "proved a piece");
+        Ok((proved, byte_count))
     }
 }

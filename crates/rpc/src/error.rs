@@ -18,6 +18,10 @@ pub enum ErrorKind {
     Overloaded,
     /// The node failed, or sent a malformed response.
     Internal,
+    /// The node does not hold the requested data. Another may.
+    NotFound,
+    /// The network lacks the capacity to answer a query in time. The caller should not retry.
+    OverCapacity,
 }
 
 /// A failed call. A remote node's error is unauthenticated text: a Byzantine node can send any kind.
@@ -34,7 +38,7 @@ impl ErrorKind {
         match self {
             Self::Invalid => 2,
             Self::Denied => 3,
-            Self::Unavailable | Self::Overloaded | Self::Internal => 4,
+            _ => 4,
         }
     }
 }
@@ -59,6 +63,14 @@ impl RpcError {
 
     pub fn overloaded(message: impl Display) -> Self {
         Self::new(ErrorKind::Overloaded, message)
+    }
+
+    pub fn not_found(message: impl Display) -> Self {
+        Self::new(ErrorKind::NotFound, message)
+    }
+
+    pub fn over_capacity(message: impl Display) -> Self {
+        Self::new(ErrorKind::OverCapacity, message)
     }
 
     pub fn internal(message: impl Display) -> Self {

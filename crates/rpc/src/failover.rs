@@ -1,70 +1,98 @@
 //! Hedged calls to a list of interchangeable nodes, some of which may be slow, down or lying.
 
-use std::{collections::HashMap, time::Duration};
+use std::{collections::HashMap, future::Pending, pin::pin, time::Duration};
 
-use futures::{StreamExt, stream::FuturesUnordered};
+use futures::{
+    StreamExt,
+    future::{Either, select},
+    stream::FuturesUnordered,
+};
 use parking_lot::Mutex;
 use tallyhouse_primitives::NodeId;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::{ErrorKind, Pool, RpcError, messages::chain::GetStatus};
 
-/// How long a node is tried last after it failed, or after another answered much faster.
-pub const FAILURE_PENALTY: Duration = Duration::from_secs(15);
-/// How long a node is tried last after it reported an overload, which soon passes.
-pub const OVERLOAD_PENALTY: Duration = Duration::from_secs(1);
-/// How long a node is tried last after its response failed verification.
-pub const FORGERY_PENALTY: Duration = Duration::from_secs(600);
+/// How long a node is tried last after a failure. Each further one multiplies it by 4.
+const PENALTY_RANGE: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(64));
+const FORGERY_PENALTY: Duration = Duration::from_secs(600);
 
-/// A pending attempt is penalized if it has taken this many times as long as the one that succeeded.
-/// Penalties for smaller differences would scatter equal requests over the caches of busy nodes.
-const SLOWNESS_FACTOR: u32 = 2;
-/// A node that fails again soon after a penalty ends gets this many times the previous penalty.
-const PENALTY_GROWTH: u32 = 4;
-/// An attempt that is still pending after this time is accompanied by status probes, which tell a
-/// stopped or partitioned node from a busy one.
-const FIRST_PROBE_DELAY: Duration = Duration::from_millis(80);
-const PROBE_INTERVAL: Duration = Duration::from_millis(400);
-const PROBE_TIMEOUT: Duration = Duration::from_millis(170);
+/// While an attempt is pending, status probes tell a stopped or partitioned node from a busy one. A
+/// node is probed after a silence that doubles within this range.
+const PROBE_INTERVAL_RANGE: (Duration, Duration) =
+    (Duration::from_millis(100), Duration::from_millis(400));
+/// The timeout of a probe, beyond three round trips: a new connection takes two more.
+const PROBE_MARGIN: Duration = Duration::from_millis(150);
+/// Assumed until a round trip has been measured.
+const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(250);
+/// An attempt fails once its node has ignored a probe for this long.
+const LOSS_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Each call earns one credit, and a hedge at its normal delay costs this many. Under overload every
+/// Each call earns one credit, and hedging a late attempt costs this many. Under overload every
 /// attempt is late, and hedging them all would double the load.
-const HEDGE_COST: u32 = 20;
-const MAX_HEDGE_CREDITS: u32 = 3 * HEDGE_COST;
-/// Without credits, hedge delays and probe timeouts are this many times longer.
+const HEDGE_COST: u32 = 10;
+const MAX_HEDGE_CREDITS: u32 = 16 * HEDGE_COST;
+/// Without credits, the hedge delay is this many times longer.
 const UNFUNDED_FACTOR: u32 = 6;
 
+/// What an error says about its node, and about the other nodes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ErrorClass {
+    /// If the node is honest, every honest node refuses the request.
+    Refusal,
+    /// If the node is honest, no node should start on the request now.
+    OverCapacity,
+    /// The node is busy or lacks the data, which is no fault.
+    Benign,
+    Failure,
+    /// The response failed verification.
+    Forgery,
+}
+
 /// The error of one attempt.
-pub trait AttemptError {
-    fn get_penalty(&self) -> Duration;
-    /// Whether an honest node that returns this error implies that all honest nodes do.
-    fn is_refusal(&self) -> bool;
+pub trait AttemptError: From<RpcError> {
+    fn get_class(&self) -> ErrorClass;
 }
 
 /// This process's opinion of its peers. It affects only the order in which they are tried.
 pub struct Failover {
     max_faulty_clusters: usize,
-    penalties: Mutex<HashMap<NodeId, Penalty>>,
+    peers: Mutex<HashMap<NodeId, Peer>>,
     probe_pool: Option<Pool>,
     hedge_credits: Mutex<u32>,
 }
 
-#[derive(Clone, Copy)]
-struct Penalty {
-    until: Instant,
-    duration: Duration,
+#[derive(Clone, Copy, Default)]
+struct Peer {
+    penalized_until: Option<Instant>,
+    /// The last penalty, or 0 if the node has succeeded since.
+    penalty: Duration,
+    succeeded_at: Option<Instant>,
+    probed_at: Option<Instant>,
 }
 
 impl AttemptError for RpcError {
-    fn get_penalty(&self) -> Duration {
+    fn get_class(&self) -> ErrorClass {
         match self.kind {
-            ErrorKind::Overloaded => OVERLOAD_PENALTY,
-            _ => FAILURE_PENALTY,
+            ErrorKind::Invalid | ErrorKind::Denied => ErrorClass::Refusal,
+            ErrorKind::OverCapacity => ErrorClass::OverCapacity,
+            ErrorKind::Overloaded | ErrorKind::NotFound => ErrorClass::Benign,
+            ErrorKind::Unavailable | ErrorKind::Internal => ErrorClass::Failure,
         }
     }
+}
 
-    fn is_refusal(&self) -> bool {
-        !self.is_retryable()
+impl Peer {
+    fn get_penalty_end(&self) -> Option<Instant> {
+        self.penalized_until.filter(|end| *end > Instant::now())
+    }
+
+    fn set_penalty(&mut self, penalty: Duration) {
+        (self.penalty, self.penalized_until) = (penalty, Some(Instant::now() + penalty));
+    }
+
+    fn is_forger(&self) -> bool {
+        self.penalty == FORGERY_PENALTY && self.get_penalty_end().is_some()
     }
 }
 
@@ -72,13 +100,13 @@ impl Failover {
     pub fn new(max_faulty_clusters: usize) -> Self {
         Self {
             max_faulty_clusters,
-            penalties: Mutex::default(),
+            peers: Mutex::default(),
             probe_pool: None,
             hedge_credits: Mutex::new(MAX_HEDGE_CREDITS),
         }
     }
 
-    /// Also hedges as soon as the node of a pending attempt fails a status probe.
+    /// Adds the round trips of `pool` to hedge delays, and hedges as soon as a node fails a probe.
     pub fn with_probes(self, pool: Pool) -> Self {
         Self {
             probe_pool: Some(pool),
@@ -86,43 +114,48 @@ impl Failover {
         }
     }
 
-    pub fn penalize_node(&self, node: NodeId, duration: Duration) {
-        let (now, mut penalties) = (Instant::now(), self.penalties.lock());
-        let duration = match penalties.get(&node) {
-            Some(previous) if previous.until > now => duration.max(previous.duration),
-            Some(previous) => duration
-                .max(PENALTY_GROWTH * previous.duration)
-                .min(FORGERY_PENALTY),
-            None => duration,
-        };
-        penalties.insert(
-            node,
-            Penalty {
-                until: now + duration,
-                duration,
-            },
-        );
+    fn access_peer<T>(&self, node: NodeId, access: impl FnOnce(&mut Peer) -> T) -> T {
+        access(self.peers.lock().entry(node).or_default())
     }
 
-    /// Returns the nodes that have the longest penalty now.
-    pub fn list_avoided_nodes(&self) -> Vec<NodeId> {
-        let (now, penalties) = (Instant::now(), self.penalties.lock());
-        (penalties.iter())
-            .filter(|(_, penalty)| penalty.until > now && penalty.duration >= FORGERY_PENALTY)
-            .map(|(node, _)| *node)
-            .collect()
-    }
-
-    /// Moves penalized nodes to the end, and keeps the order of the others.
-    fn rank_nodes(&self, mut nodes: Vec<NodeId>) -> Vec<NodeId> {
-        let (now, penalties) = (Instant::now(), self.penalties.lock());
-        nodes.sort_by_key(|node| {
-            penalties
-                .get(node)
-                .map(|penalty| penalty.until)
-                .filter(|until| *until > now)
+    pub fn report_failure(&self, node: NodeId) {
+        self.access_peer(node, |peer| {
+            if peer.get_penalty_end().is_none() {
+                peer.set_penalty((4 * peer.penalty).clamp(PENALTY_RANGE.0, PENALTY_RANGE.1));
+            }
         });
-        nodes
+    }
+
+    pub fn report_forgery(&self, node: NodeId) {
+        self.access_peer(node, |peer| peer.set_penalty(FORGERY_PENALTY));
+    }
+
+    fn report_success(&self, node: NodeId) {
+        self.access_peer(node, |peer| {
+            peer.succeeded_at = Some(Instant::now());
+            if !peer.is_forger() {
+                peer.set_penalty(Duration::ZERO);
+            }
+        });
+    }
+
+    pub fn is_penalized(&self, node: NodeId) -> bool {
+        self.access_peer(node, |peer| peer.get_penalty_end().is_some())
+    }
+
+    /// Returns the nodes that are tried last for a forgery.
+    pub fn list_avoided_nodes(&self) -> Vec<NodeId> {
+        let peers = self.peers.lock();
+        let forgers = peers.iter().filter(|(_, peer)| peer.is_forger());
+        forgers.map(|(node, _)| *node).collect()
+    }
+
+    /// Returns a refusal among the errors of one call, if an honest node has sent one.
+    pub fn find_confirmed_refusal<'a, E: AttemptError>(&self, errors: &'a [E]) -> Option<&'a E> {
+        let mut refusals = errors
+            .iter()
+            .filter(|x| x.get_class() == ErrorClass::Refusal);
+        refusals.nth(self.max_faulty_clusters)
     }
 
     fn try_spend_credits(&self) -> bool {
@@ -132,209 +165,210 @@ impl Failover {
     }
 
     /// Returns when an attempt on `node` should be hedged: with `true` if it is late, and with `false`
-    /// if the node is unresponsive. Both tests are more lenient if hedges have been frequent.
-    async fn wait_for_hedge(&self, node: NodeId, delay: Duration) -> bool {
-        let wait = async |deadline, probe_timeout| {
-            let probes = self.wait_until_unresponsive(node, probe_timeout);
-            tokio::time::timeout_at(deadline, probes).await.is_err()
-        };
-        let start = Instant::now();
-        let is_late = wait(start + delay, PROBE_TIMEOUT).await;
-        if self.try_spend_credits() {
-            return is_late;
-        }
-        wait(
-            start + delay * UNFUNDED_FACTOR,
-            PROBE_TIMEOUT * UNFUNDED_FACTOR,
-        )
-        .await
+    /// if the node is silent.
+    async fn wait_for_hedge(&self, node: Option<NodeId>, delay: Duration) -> bool {
+        let round_trip = (self.probe_pool.as_ref()).and_then(|pool| pool.get_round_trip(node?));
+        let delay = delay + 2 * round_trip.unwrap_or_default().min(DEFAULT_ROUND_TRIP);
+        let mut silence = pin!(self.wait_for_silence(node, PROBE_INTERVAL_RANGE, PROBE_MARGIN));
+        timeout(delay, &mut silence).await.is_err()
+            && (self.try_spend_credits()
+                || (timeout((UNFUNDED_FACTOR - 1) * delay, silence).await).is_err())
     }
 
-    /// Returns once `node` fails a probe.
-    async fn wait_until_unresponsive(&self, node: NodeId, timeout: Duration) {
-        let Some(pool) = &self.probe_pool else {
+    /// Returns once `node` has answered neither a probe nor any other call.
+    async fn wait_for_silence(
+        &self,
+        node: Option<NodeId>,
+        (mut interval, max_interval): (Duration, Duration),
+        margin: Duration,
+    ) {
+        let Some((pool, node)) = self.probe_pool.as_ref().zip(node) else {
             return std::future::pending().await;
         };
-        tokio::time::sleep(FIRST_PROBE_DELAY).await;
-        while (pool.call(node, &GetStatus, timeout).await).is_ok_and(|status| status.is_ready) {
-            tokio::time::sleep(PROBE_INTERVAL).await;
+        loop {
+            let start = Instant::now();
+            sleep(interval).await;
+            if !pool.has_responded_since(node, start) {
+                self.send_probe(pool, node, start);
+                let round_trip = pool.get_round_trip(node).unwrap_or(DEFAULT_ROUND_TRIP);
+                sleep(margin + 3 * round_trip).await;
+                if !pool.has_responded_since(node, start) {
+                    return;
+                }
+            }
+            interval = max_interval.min(2 * interval);
         }
     }
 
-    /// Returns the first success of `attempt` on `nodes`. Only the first refusal of each cluster
-    /// is counted and returned.
+    /// Probes `node`, unless another call has done so after `time`.
+    fn send_probe(&self, pool: &Pool, node: NodeId, time: Instant) {
+        self.access_peer(node, |peer| {
+            if peer.probed_at <= Some(time) {
+                peer.probed_at = Some(Instant::now());
+                let pool = pool.clone();
+                tokio::spawn(async move { pool.call(node, &GetStatus, LOSS_TIMEOUT).await });
+            }
+        });
+    }
+
+    /// Returns the first success of `attempt` on `nodes`.
     ///
-    /// The next node is tried when an attempt or a probe fails, or when `hedge_delay` passes without
-    /// a result. The delay then doubles, so that hedges add little to an overload. The call fails once every node has, or once `f + 1` have refused. In the second case
-    /// the errors are only the refusals.
+    /// The next node is tried when an attempt fails, its node is silent, or `hedge_delay` passes
+    /// without a result. That delay then doubles. The call fails once every node has, or once `f + 1`
+    /// clusters agree on a refusal or on a lack of capacity. It then returns only their errors.
     pub async fn call_hedged<T, E: AttemptError, F: Future<Output = Result<T, E>>>(
+        &self,
+        nodes: Vec<NodeId>,
+        hedge_delay: Duration,
+        attempt: impl Fn(NodeId) -> F,
+    ) -> Result<T, Vec<E>> {
+        (self.call_hedged_or(nodes, hedge_delay, attempt, None::<Pending<_>>)).await
+    }
+
+    /// As [`Self::call_hedged`], with one more attempt after those on the nodes without a penalty.
+    pub async fn call_hedged_or<T, E: AttemptError, F: Future<Output = Result<T, E>>>(
         &self,
         nodes: Vec<NodeId>,
         mut hedge_delay: Duration,
         attempt: impl Fn(NodeId) -> F,
+        mut alternative: Option<impl Future<Output = Result<T, E>>>,
     ) -> Result<T, Vec<E>> {
-        let nodes = self.rank_nodes(nodes);
+        // `None` stands for the alternative.
+        let mut targets = Vec::from_iter(nodes.into_iter().map(Some));
+        targets.extend(alternative.is_some().then_some(None));
+        targets.sort_by_cached_key(|node| self.access_peer((*node)?, |x| x.get_penalty_end()));
         {
             let mut credits = self.hedge_credits.lock();
             *credits = MAX_HEDGE_CREDITS.min(*credits + 1);
         }
-        let mut attempts = FuturesUnordered::new();
-        let mut errors: Vec<E> = Vec::new();
-        let mut refusing_nodes = Vec::<NodeId>::new();
-        // The start of each attempt, until it ends.
-        let mut start_times = Vec::new();
+        let (mut attempts, mut outcomes) = (FuturesUnordered::new(), Outcomes::default());
+        let mut starts_next = true;
         loop {
-            let index = start_times.len();
-            if let Some(node) = nodes.get(index) {
-                let result = attempt(*node);
+            let index = outcomes.attempts.len();
+            if let Some(node) = targets.get(index).copied().filter(|_| starts_next) {
+                let result = match node {
+                    Some(node) => Either::Left(self.fail_if_lost(node, attempt(node))),
+                    None => Either::Right(alternative.take().expect("there is one alternative")),
+                };
                 attempts.push(async move { (index, result.await) });
-                start_times.push(Some(Instant::now()));
+                outcomes.attempts.push((node, Instant::now(), None));
             }
-            let untried_count = nodes.len() - start_times.len();
+            let started_count = outcomes.attempts.len();
+            let hedge = async {
+                self.wait_for_hedge(targets[started_count - 1], hedge_delay)
+                    .await
+            };
             let finished = tokio::select! {
+                biased;
                 finished = attempts.next() => finished,
-                is_late = async { self.wait_for_hedge(nodes[index], hedge_delay).await }, if untried_count > 0 => {
+                is_late = hedge, if started_count < targets.len() => {
                     hedge_delay *= if is_late { 2 } else { 1 };
+                    outcomes.silent_count += usize::from(!is_late);
+                    starts_next = true;
                     continue;
                 }
             };
-            let Some((index, result)) = finished else {
-                return Err(errors);
-            };
-            let latency = start_times[index].take().map(|start| start.elapsed());
-            match result {
-                Ok(value) => {
-                    let overtaken = (0..index).filter(|earlier| {
-                        start_times[*earlier].map(|start| start.elapsed() / SLOWNESS_FACTOR)
-                            > latency
-                    });
-                    for node in overtaken
-                        .map(|earlier| nodes[earlier])
-                        .chain(refusing_nodes)
-                    {
-                        self.penalize_node(node, FAILURE_PENALTY);
-                    }
-                    let mut penalties = self.penalties.lock();
-                    if penalties
-                        .get(&nodes[index])
-                        .is_some_and(|penalty| penalty.duration < FORGERY_PENALTY)
-                    {
-                        penalties.remove(&nodes[index]);
-                    }
+            match finished {
+                None => return Err(outcomes.errors),
+                Some((index, Ok(value))) => {
+                    self.judge_attempts(&outcomes.attempts, index);
                     return Ok(value);
                 }
-                Err(error) => {
-                    let node = nodes[index];
-                    if !error.is_refusal() {
-                        self.penalize_node(node, error.get_penalty());
-                    } else if refusing_nodes.iter().any(|x| x.cluster == node.cluster) {
-                        continue;
-                    } else {
-                        refusing_nodes.push(node);
+                Some((index, Err(error))) => {
+                    if let (Some(node), ErrorClass::Forgery) = (targets[index], error.get_class()) {
+                        self.report_forgery(node);
                     }
-                    errors.push(error);
+                    outcomes.record_error(index, error);
                 }
             }
-            if refusing_nodes.len() > self.max_faulty_clusters {
-                errors.retain(E::is_refusal);
-                return Err(errors);
+            let is_confirmed = |class| outcomes.count_errors(class) > self.max_faulty_clusters;
+            starts_next = !is_confirmed(ErrorClass::OverCapacity);
+            if is_confirmed(ErrorClass::Refusal) {
+                return Err(outcomes.select_errors(ErrorClass::Refusal));
+            }
+            // An attempt that was admitted before the others were refused goes on.
+            if !starts_next && attempts.len() <= outcomes.silent_count {
+                return Err(outcomes.select_errors(ErrorClass::OverCapacity));
             }
         }
+    }
+
+    async fn fail_if_lost<T, E: AttemptError>(
+        &self,
+        node: NodeId,
+        attempt: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, E> {
+        let loss = self.wait_for_silence(Some(node), (LOSS_TIMEOUT, LOSS_TIMEOUT), LOSS_TIMEOUT);
+        match select(pin!(attempt), pin!(loss)).await {
+            Either::Left((result, _)) => result,
+            Either::Right(_) => {
+                let message = format!("node {node} did not answer a probe within {LOSS_TIMEOUT:?}");
+                Err(RpcError::unavailable(message).into())
+            }
+        }
+    }
+
+    /// Penalizes the nodes that the success of attempt `winner` shows to be at fault. A pending one
+    /// must have taken twice as long and completed nothing else, or it may only be busy.
+    fn judge_attempts(&self, attempts: &[Attempt], winner: usize) {
+        let (winning_node, winning_start, _) = attempts[winner];
+        for (node, start, class) in attempts.iter().copied() {
+            let Some(node) = node else { continue };
+            let is_stalled = start.elapsed() > 2 * winning_start.elapsed()
+                && self.access_peer(node, |peer| peer.succeeded_at <= Some(start));
+            match class {
+                _ if Some(node) == winning_node => self.report_success(node),
+                Some(ErrorClass::Refusal | ErrorClass::Failure) => self.report_failure(node),
+                None if is_stalled => self.report_failure(node),
+                _ => {}
+            }
+        }
+    }
+}
+
+/// A node, the start of its attempt, and the class of its error.
+type Attempt = (Option<NodeId>, Instant, Option<ErrorClass>);
+
+/// The attempts of one call.
+struct Outcomes<E> {
+    attempts: Vec<Attempt>,
+    /// The first error of each class from each cluster.
+    errors: Vec<E>,
+    silent_count: usize,
+}
+
+impl<E> Default for Outcomes<E> {
+    fn default() -> Self {
+        Self {
+            attempts: Vec::new(),
+            errors: Vec::new(),
+            silent_count: 0,
+        }
+    }
+}
+
+impl<E: AttemptError> Outcomes<E> {
+    fn record_error(&mut self, index: usize, error: E) {
+        let get_key = |(node, _, class): &Attempt| (node.map(|node| node.cluster), *class);
+        self.attempts[index].2 = Some(error.get_class());
+        let key = get_key(&self.attempts[index]);
+        if self.attempts.iter().filter(|x| get_key(x) == key).count() == 1 {
+            self.errors.push(error);
+        }
+    }
+
+    fn count_errors(&self, class: ErrorClass) -> usize {
+        self.errors
+            .iter()
+            .filter(|x| x.get_class() == class)
+            .count()
+    }
+
+    fn select_errors(mut self, class: ErrorClass) -> Vec<E> {
+        self.errors.retain(|error| error.get_class() == class);
+        self.errors
     }
 }
 
 #[cfg(test)]
-mod tests {
-    use tallyhouse_primitives::ClusterId;
-
-    use super::*;
-
-    const HEDGE_DELAY: Duration = Duration::from_millis(100);
-
-    fn list_nodes() -> Vec<NodeId> {
-        (0..4)
-            .map(|cluster| NodeId {
-                cluster: ClusterId(cluster),
-                index: 0,
-            })
-            .collect()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn an_overload_causes_few_hedges() {
-        let (failover, attempt_count) = (Failover::new(1), Mutex::new(0));
-        let attempt = async |_| {
-            *attempt_count.lock() += 1;
-            tokio::time::sleep(2 * HEDGE_DELAY).await;
-            Ok::<_, RpcError>(())
-        };
-        for _ in 0..200 {
-            let result = failover.call_hedged(list_nodes(), HEDGE_DELAY, attempt);
-            result.await.unwrap();
-        }
-        assert_eq!(*attempt_count.lock(), 200 + 12);
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn silent_and_failing_nodes_are_tried_last() {
-        let failover = Failover::new(1);
-        let attempt = async |node: NodeId| match node.cluster.0 {
-            0 => std::future::pending().await,
-            1 => Err(RpcError::denied("a lie")),
-            cluster => Ok(cluster),
-        };
-        for expected_elapsed in [HEDGE_DELAY, Duration::ZERO] {
-            let start = Instant::now();
-            assert_eq!(
-                failover
-                    .call_hedged(list_nodes(), HEDGE_DELAY, attempt)
-                    .await,
-                Ok(2)
-            );
-            assert_eq!(start.elapsed(), expected_elapsed);
-        }
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_slightly_slower_node_keeps_its_rank() {
-        let failover = Failover::new(1);
-        let attempt = async |node: NodeId| {
-            let factor = if node.cluster.0 == 0 { 3.0 } else { 1.5 };
-            tokio::time::sleep(HEDGE_DELAY.mul_f64(factor)).await;
-            Ok::<_, RpcError>(node.cluster.0)
-        };
-        let result = failover.call_hedged(list_nodes(), HEDGE_DELAY, attempt);
-        assert_eq!(result.await, Ok(1));
-        assert_eq!(failover.rank_nodes(list_nodes()), list_nodes());
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn more_than_f_refusals_end_the_call() {
-        let attempt = async |node: NodeId| match node.cluster.0 {
-            0 => Err(RpcError::unavailable("down")),
-            1 | 2 => Err(RpcError::denied("no grant")),
-            _ => Ok(()),
-        };
-        let result = Failover::new(1)
-            .call_hedged(list_nodes(), HEDGE_DELAY, attempt)
-            .await;
-        assert_eq!(result, Err(vec![RpcError::denied("no grant"); 2]));
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn refusals_of_one_cluster_count_once() {
-        let mut nodes = list_nodes();
-        nodes[1] = NodeId {
-            index: 1,
-            ..nodes[0]
-        };
-        let attempt = async |node: NodeId| match node.cluster.0 {
-            0 => Err(RpcError::denied("a lie")),
-            cluster => Ok(cluster),
-        };
-        let result = Failover::new(1)
-            .call_hedged(nodes, HEDGE_DELAY, attempt)
-            .await;
-        assert_eq!(result, Ok(2));
-    }
-}
+mod tests;

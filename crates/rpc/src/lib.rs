@@ -16,6 +16,7 @@ mod local_chain;
 pub mod messages;
 mod misbehavior;
 mod pool;
+mod round_trips;
 mod router;
 pub mod state_file;
 mod transport;
@@ -25,7 +26,7 @@ pub use clock::Clock;
 pub use context::ServiceContext;
 pub use durability::sync_parent_directory;
 pub use error::{ErrorKind, RpcError};
-pub use failover::{AttemptError, FAILURE_PENALTY, FORGERY_PENALTY, Failover, OVERLOAD_PENALTY};
+pub use failover::{AttemptError, ErrorClass, Failover};
 #[cfg(feature = "testing")]
 pub use local_chain::LocalChain;
 pub use misbehavior::{Misbehavior, MisbehaviorSwitch};

@@ -36,6 +36,8 @@ pub enum Misbehavior {
     WithholdBlock,
     /// Consensus: runs two validators with one key.
     SharedKey,
+    /// Query: accepts queries and jobs, and answers none. It answers all other calls.
+    NeverAnswer,
 }
 
 impl FromStr for Misbehavior {

@@ -6,9 +6,11 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use tallyhouse_ledger::Genesis;
 use tallyhouse_primitives::{NodeId, SigningKey, codec};
+use tokio::time::Instant;
 
 use crate::{
-    MisbehaviorSwitch, Rpc, RpcError, router::report_oversized_request, transport::TlsTransport,
+    MisbehaviorSwitch, Rpc, RpcError, round_trips::RoundTrips, router::report_oversized_request,
+    transport::TlsTransport,
 };
 
 /// The room for the encoding of an [`RpcError`] in a response of any type.
@@ -33,6 +35,7 @@ pub trait Transport: Send + Sync + 'static {
 pub struct Pool {
     transport: Arc<dyn Transport>,
     faults: MisbehaviorSwitch,
+    round_trips: Arc<RoundTrips>,
 }
 
 impl Pool {
@@ -42,13 +45,25 @@ impl Pool {
     }
 
     pub fn from_transport(transport: Arc<dyn Transport>) -> Self {
-        let faults = MisbehaviorSwitch::default();
-        Self { transport, faults }
+        Self {
+            transport,
+            faults: MisbehaviorSwitch::default(),
+            round_trips: Arc::default(),
+        }
     }
 
     /// Makes calls time out if they cross the simulated partition of `faults`.
     pub fn with_faults(self, faults: MisbehaviorSwitch) -> Self {
         Self { faults, ..self }
+    }
+
+    /// Returns the round trip to `node`, if it has answered an [immediate](Rpc::IS_IMMEDIATE) call.
+    pub fn get_round_trip(&self, node: NodeId) -> Option<Duration> {
+        self.round_trips.get_contact(node)?.round_trip
+    }
+
+    pub(crate) fn has_responded_since(&self, node: NodeId, time: Instant) -> bool {
+        (self.round_trips.get_contact(node)).is_some_and(|contact| contact.responded_at > time)
     }
 
     /// Sends `request` to `node` once. Dropping the future cancels the remote handler.
@@ -64,7 +79,7 @@ impl Pool {
             return Err(report_oversized_request(method, body.len(), limit));
         }
         let max_response_bytes = R::MAX_RESPONSE_BYTES.saturating_add(MAX_ERROR_BYTES);
-        let transport = &self.transport;
+        let (transport, start) = (&self.transport, Instant::now());
         let exchange = match self.faults.is_unreachable(node.cluster) {
             true => Box::pin(std::future::pending()),
             false => transport.send_request(node, method, body.into(), max_response_bytes),
@@ -76,6 +91,7 @@ impl Pool {
                     "node {node} did not answer {method} within {timeout:?}"
                 ))
             })??;
+        (self.round_trips).record_response(node, R::IS_IMMEDIATE.then(|| start.elapsed()));
         codec::decode::<Result<R::Response, RpcError>>(&response).map_err(|error| {
             RpcError::internal(format!("node {node} sent a malformed response: {error}"))
         })?

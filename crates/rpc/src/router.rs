@@ -30,6 +30,8 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     const MAX_CONCURRENT_REQUESTS: usize = 1_024;
     /// Whether a caller without a node key is denied before its request is read.
     const REQUIRES_NODE_KEY: bool = false;
+    /// Whether a node usually answers at once, so that the call measures the round trip.
+    const IS_IMMEDIATE: bool = false;
 
     type Response: Serialize + DeserializeOwned + Send + 'static;
 }

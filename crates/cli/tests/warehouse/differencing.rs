@@ -128,14 +128,8 @@ async fn send_unclaimed_plan(fixture: &Fixture, plan: &QueryPlan) -> [Result<(),
     let forward_plan = || async {
         let table = fixture.read_table(&fixture.buyer).await;
         let nodes = fixture.list_coordinators(&table);
-        let call = ProvePiece {
-            query_cpu_ms: 0,
-            request: fixture
-                .sign_request(&fixture.buyer, &table, plan)
-                .request
-                .into(),
-            piece: TAIL_PIECE,
-        };
+        let request = fixture.sign_request(&fixture.buyer, &table, plan).request;
+        let call = ProvePiece::new(&request, TAIL_PIECE);
         let pool = fixture.open_node_pool(nodes[0]);
         Ok(pool.call(nodes[1], &call, TIMEOUT).await.map(drop)?)
     };

@@ -14,7 +14,9 @@ use tallyhouse_deploy::NetworkOptions;
 use tallyhouse_ledger::{LaneId, ManifestQuery, StateQuery};
 use tallyhouse_plan::{Expr, QueryPlan};
 use tallyhouse_primitives::{Digest, Level, NodeId, codec};
-use tallyhouse_query::messages::{GetWorkerLoad, PieceId, ProvePiece, ReadTexts, UnitGroup};
+use tallyhouse_query::messages::{
+    GetWorkerLoad, PieceId, ProvePiece, ReadTexts, TextsId, UnitGroup,
+};
 use tallyhouse_rpc::{
     ErrorKind, Pool, Rpc, RpcError,
     messages::{
@@ -159,18 +161,10 @@ async fn worker_and_repair_calls_are_denied_to_all_but_the_assigned_nodes() {
         let request = Arc::new(fixture.sign_request(&fixture.buyer, &table, plan).request);
         let (piece, digests) = (TAIL_PIECE, Arc::default());
         let outcome = if reads_texts {
-            let call = ReadTexts {
-                request,
-                piece,
-                digests,
-            };
+            let call = ReadTexts::new(&request, TextsId { piece, digests });
             pool.call(worker, &call, TIMEOUT).await.map(drop)
         } else {
-            let call = ProvePiece {
-                request,
-                piece,
-                query_cpu_ms: 0,
-            };
+            let call = ProvePiece::new(&request, piece);
             pool.call(worker, &call, TIMEOUT).await.map(drop)
         };
         Ok(outcome?)
@@ -304,11 +298,7 @@ async fn a_node_gets_partial_results_only_once_it_is_a_read_replica() {
         call
     };
     let forward_plan = async |coordinator: NodeId, plan: &QueryPlan| {
-        let call = ProvePiece {
-            query_cpu_ms: 0,
-            request: Arc::new(sign_call(coordinator, plan).await.request),
-            piece: TAIL_PIECE,
-        };
+        let call = ProvePiece::new(&sign_call(coordinator, plan).await.request, TAIL_PIECE);
         let pool = fixture.open_node_pool(coordinator);
         pool.call(worker, &call, TIMEOUT).await.map(drop)
     };

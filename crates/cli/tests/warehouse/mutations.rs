@@ -13,7 +13,7 @@ use tallyhouse_ledger::{
 use tallyhouse_materializer::SignViews;
 use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan, StepFunction};
 use tallyhouse_primitives::{ClusterId, Digest, I256, Level, NodeId};
-use tallyhouse_query::messages::{PieceId, ProvePiece, ReadTexts, UnitGroup};
+use tallyhouse_query::messages::{PieceId, ProvePiece, ReadTexts, TextsId, UnitGroup};
 use tallyhouse_rpc::{
     Pool, Rpc,
     credentials::decode_verifier_key,
@@ -88,25 +88,12 @@ async fn mutated_requests_leave_the_nodes_intact() {
         },
         segment: None,
     };
-    let (signed, digests) = (Arc::new(request.request.clone()), [[1; 32]].into());
+    let (signed, digests) = (&request.request, [[1; 32]].into());
+    send_mutations(pool, node, ProvePiece::new(signed, piece)).await;
     send_mutations(
         pool,
         node,
-        ProvePiece {
-            request: signed.clone(),
-            piece,
-            query_cpu_ms: 0,
-        },
-    )
-    .await;
-    send_mutations(
-        pool,
-        node,
-        ReadTexts {
-            request: signed,
-            piece,
-            digests,
-        },
+        ReadTexts::new(signed, TextsId { piece, digests }),
     )
     .await;
     send_mutations(pool, node, request).await;

@@ -21,11 +21,19 @@ pub fn map_batches<T: Send, R: Send>(
     process: impl Fn(usize, &mut [T]) -> R + Sync,
 ) -> Vec<R> {
     let cost_ns = items.len().saturating_mul(item_cost_ns);
-    if !is_worth_splitting(cost_ns) {
+    let thread_count = match cost_ns >= MIN_BATCH_COST_NS {
+        true => crate::pass_checkpoint(),
+        false => 1,
+    };
+    if thread_count == 1 || !is_worth_splitting(cost_ns) {
         return vec![process(0, items)];
     }
-    let batch_count =
-        (cost_ns / MIN_BATCH_COST_NS).min(BATCHES_PER_THREAD * rayon::current_num_threads());
+    // The pool's other threads would take any further batches.
+    let max_batch_count = match thread_count < rayon::current_num_threads() {
+        true => thread_count,
+        false => BATCHES_PER_THREAD * rayon::current_num_threads(),
+    };
+    let batch_count = (cost_ns / MIN_BATCH_COST_NS).min(max_batch_count);
     let batch_length = items.len().div_ceil(batch_count);
     (items.par_chunks_mut(batch_length).enumerate())
         .map(|(index, batch)| process(index * batch_length, batch))

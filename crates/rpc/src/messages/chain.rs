@@ -59,6 +59,7 @@ pub struct NodeStatus {
 
 impl Rpc for GetStatus {
     const METHOD: &'static str = "/tallyhouse.v1.Chain/GetStatus";
+    const IS_IMMEDIATE: bool = true;
     type Response = NodeStatus;
 }
 

@@ -60,7 +60,7 @@ impl Rpc for AnswerQuery {
     const METHOD: &'static str = "/tallyhouse.v1.Query/Answer";
     const MAX_REQUEST_BYTES: usize = MAX_QUERY_REQUEST_BYTES;
     const MAX_RESPONSE_BYTES: usize = MAX_REPLY_BYTES;
-    const MAX_CONCURRENT_REQUESTS: usize = 512;
+    const MAX_CONCURRENT_REQUESTS: usize = 2_048;
     type Response = QueryReply;
 }
 
@@ -74,5 +74,6 @@ pub struct FetchAnswer(pub AnswerTicket);
 impl Rpc for FetchAnswer {
     const METHOD: &'static str = "/tallyhouse.v1.Query/FetchAnswer";
     const MAX_RESPONSE_BYTES: usize = MAX_REPLY_BYTES;
+    const IS_IMMEDIATE: bool = true;
     type Response = Bytes;
 }

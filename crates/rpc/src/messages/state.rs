@@ -70,6 +70,7 @@ impl Rpc for ReadState {
     const MAX_REQUEST_BYTES: usize = 512 << 10;
     const MAX_RESPONSE_BYTES: usize = 32 << 20;
     const MAX_CONCURRENT_REQUESTS: usize = 8_192;
+    const IS_IMMEDIATE: bool = true;
     type Response = StateEvidence;
 }
 

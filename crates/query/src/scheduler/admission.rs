@@ -1,0 +1,264 @@
+//! The decision to answer a query, which a coordinator makes once, before any proving.
+//!
+//! Only the work of lower ranks delays a query. So an overload refuses the most expensive queries,
+//! and those of keys and tables above their share, long before any other.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use futures::future::join_all;
+use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_rpc::RpcError;
+use tokio::time::{Instant, sleep_until};
+
+use super::{
+    JobCost, JobDescription, Scheduler, TaskKind, Ticket,
+    cost_model::WorkClass,
+    intake::QuerySlot,
+    jobs::compute_hedge_delay,
+    load::{Capacity, LoadReport},
+    messages::{GetWorkerLoad, WorkerLoad},
+    placement::{Assignment, Candidate, Placement, assign_jobs},
+};
+
+/// Holders are asked for their load and caches if a query's jobs cost this much more than four
+/// round trips. Otherwise the reports that came with their last results are used.
+const MIN_PROBED_SECONDS: f64 = 0.25;
+/// The timeout of that question, beyond two round trips.
+const PROBE_MARGIN: Duration = Duration::from_millis(25);
+/// Without a newer report, a node counts as idle, so that it gets a job and reports again.
+const REPORT_LIFETIME: Duration = Duration::from_secs(2);
+/// A shorter job costs less to run here than to transfer and verify.
+const MAX_LOCAL_SECONDS: f64 = 0.12;
+
+pub struct PeerLoad {
+    report: LoadReport,
+    received_at: Instant,
+    advanced_at: Instant,
+}
+
+/// What would happen if a query started now.
+struct Forecast {
+    query_seconds: f64,
+    capacities: BTreeMap<NodeId, Capacity>,
+    assignment: Assignment,
+}
+
+impl Scheduler {
+    /// Counts a query that this node coordinates, until the result is dropped.
+    pub fn acquire_slot(&self, ticket: &Ticket) -> Result<QuerySlot<'_>, RpcError> {
+        let slot = self.intake.acquire_slot(ticket.accounts[0]);
+        slot.inspect_err(|_| _ = self.metrics.refusals.inc())
+    }
+
+    /// Places the missing `jobs` of a query, or refuses it. `later_steps` follow them, and the last
+    /// of those runs on this node.
+    pub async fn admit_jobs(
+        &self,
+        ticket: &Ticket,
+        jobs: &[JobDescription],
+        later_steps: &[JobCost],
+    ) -> Result<(), RpcError> {
+        for cost in jobs.iter().map(|job| &job.cost).chain(later_steps) {
+            self.check_memory(*cost)?;
+        }
+        let get_seconds = |cost: &JobCost| cost.cpu_time.as_secs_f64();
+        let later_seconds: f64 = later_steps.iter().map(get_seconds).sum();
+        let final_seconds = later_steps.last().map_or(0.0, get_seconds);
+        let estimate_latency = |forecast: &Forecast| {
+            let placements = forecast.assignment.placements.iter();
+            let capacity = self.estimate_capacity(self.node, ticket, later_seconds);
+            placements.map(|x| x.expected_seconds).fold(0.0, f64::max)
+                + capacity.estimate_latency(later_seconds)
+        };
+        let mut forecast = self.forecast_jobs(ticket, jobs, later_seconds).await;
+        if !ticket.client_wait.is_zero() {
+            // A client hedges without knowing the cost. The first coordinator is not late until then.
+            let delay = compute_hedge_delay(estimate_latency(&forecast));
+            let start = ticket.arrival + delay.saturating_sub(ticket.client_wait);
+            if start > Instant::now() {
+                sleep_until(start).await;
+                forecast = self.forecast_jobs(ticket, jobs, later_seconds).await;
+            }
+        }
+        let node_seconds = &forecast.assignment.node_seconds;
+        let final_capacity = self.estimate_capacity(self.node, ticket, final_seconds);
+        let mut demands = (node_seconds.iter())
+            .map(|(node, seconds)| (forecast.capacities[node], *seconds))
+            .chain([(final_capacity, final_seconds)]);
+        let query_seconds = forecast.query_seconds;
+        if let Some(delay) = demands.find_map(|(capacity, x)| capacity.find_excessive_delay(x)) {
+            self.metrics.refusals.inc();
+            (self.intake).record_refusal(ticket.accounts[0], ticket.state.lock().used_time);
+            return Err(RpcError::over_capacity(format!(
+                "the query needs {query_seconds:.2} s of CPU time, and would wait {delay:.1} s for other queries"
+            )));
+        }
+        tracing::debug!(
+            statement = ticket.log_id,
+            job_count = jobs.len(),
+            worker_count = node_seconds.len(),
+            predicted_cpu_ms = (query_seconds * 1e3) as u64,
+            predicted_ms = (estimate_latency(&forecast) * 1e3) as u64,
+            "admitted a query"
+        );
+        self.record_assignment(ticket, &forecast);
+        let mut state = ticket.state.lock();
+        (state.query_seconds, state.later_seconds) = (query_seconds, later_seconds);
+        let keys = jobs.iter().map(|job| job.key);
+        (state.placements).extend(keys.zip(forecast.assignment.placements));
+        Ok(())
+    }
+
+    /// Returns the placement of `job`, and makes one if the query was admitted without it.
+    pub(super) fn place_job(
+        &self,
+        ticket: &Ticket,
+        kind: TaskKind,
+        job: &JobDescription,
+    ) -> Placement {
+        let query_seconds = {
+            let mut state = ticket.state.lock();
+            match (state.placements.remove(&job.key), kind) {
+                (Some(placement), _) => return placement,
+                (None, TaskKind::Piece) => state.query_seconds,
+                (None, _) => state.later_seconds,
+            }
+        };
+        let candidate = self.build_candidate(ticket, kind, job);
+        let query_seconds = query_seconds.max(candidate.cpu_seconds);
+        let mut forecast = self.forecast_candidates(ticket, &[candidate], query_seconds);
+        self.record_assignment(ticket, &forecast);
+        forecast.assignment.placements.remove(0)
+    }
+
+    fn build_candidate(&self, ticket: &Ticket, kind: TaskKind, job: &JobDescription) -> Candidate {
+        let class = WorkClass {
+            kind,
+            is_job: true,
+            shape: ticket.state.lock().shape,
+        };
+        let cpu_seconds = self.costs.predict_seconds(class, job.cost.cpu_time);
+        let mut holders = job.holders.clone();
+        holders.retain(|node| !self.failover.is_penalized(*node));
+        if cpu_seconds <= MAX_LOCAL_SECONDS {
+            holders.sort_by_key(|node| *node != self.node);
+        }
+        Candidate {
+            cpu_seconds,
+            holders,
+            cached_at: None,
+        }
+    }
+
+    async fn forecast_jobs(
+        &self,
+        ticket: &Ticket,
+        jobs: &[JobDescription],
+        later_seconds: f64,
+    ) -> Forecast {
+        let build_candidate = |job| self.build_candidate(ticket, TaskKind::Piece, job);
+        let mut candidates = Vec::from_iter(jobs.iter().map(build_candidate));
+        let mut keys = BTreeMap::<NodeId, Vec<Digest>>::new();
+        for (job, candidate) in jobs.iter().zip(&candidates) {
+            for node in &candidate.holders {
+                keys.entry(*node).or_default().push(job.key);
+            }
+        }
+        let total_seconds: f64 = candidates.iter().map(|job| job.cpu_seconds).sum();
+        let probes = (keys.into_iter()).map(|(node, keys)| async move {
+            (node, self.probe_holder(node, keys, total_seconds).await)
+        });
+        let cached_keys = BTreeMap::from_iter(join_all(probes).await);
+        for (job, candidate) in jobs.iter().zip(&mut candidates) {
+            let mut holders = candidate.holders.iter().copied();
+            candidate.cached_at = holders.find(|node| cached_keys[node].contains(&job.key));
+        }
+        let missing = candidates.iter().filter(|job| job.cached_at.is_none());
+        let query_seconds = later_seconds + missing.map(|job| job.cpu_seconds).sum::<f64>();
+        self.forecast_candidates(ticket, &candidates, query_seconds)
+    }
+
+    /// Refreshes the load of `node`, and returns those of `keys` that it has.
+    async fn probe_holder(&self, node: NodeId, keys: Vec<Digest>, job_seconds: f64) -> Vec<Digest> {
+        let round_trip = self.pool.get_round_trip(node).unwrap_or_default();
+        if job_seconds < MIN_PROBED_SECONDS + 4.0 * round_trip.as_secs_f64() {
+            return Vec::new();
+        }
+        let timeout = 2 * round_trip + PROBE_MARGIN;
+        let Ok(reply) = self.pool.call(node, &GetWorkerLoad(keys), timeout).await else {
+            return Vec::new();
+        };
+        self.record_load(node, reply.load);
+        reply.cached_keys
+    }
+
+    /// Answers [`GetWorkerLoad`].
+    pub fn describe_load(&self, cached_keys: Vec<Digest>) -> WorkerLoad {
+        let load = self.report_load();
+        WorkerLoad { cached_keys, load }
+    }
+
+    fn forecast_candidates(
+        &self,
+        ticket: &Ticket,
+        jobs: &[Candidate],
+        query_seconds: f64,
+    ) -> Forecast {
+        let mut capacities = BTreeMap::new();
+        for node in jobs.iter().flat_map(|job| &job.holders) {
+            let estimate = || self.estimate_capacity(*node, ticket, query_seconds);
+            capacities.entry(*node).or_insert_with(estimate);
+        }
+        Forecast {
+            query_seconds,
+            assignment: assign_jobs(jobs, &capacities),
+            capacities,
+        }
+    }
+
+    fn estimate_capacity(&self, node: NodeId, ticket: &Ticket, query_seconds: f64) -> Capacity {
+        let accounts = &ticket.accounts;
+        if node == self.node {
+            return (self.report_load()).estimate_capacity(accounts, query_seconds, Duration::ZERO);
+        }
+        let round_trip = self.pool.get_round_trip(node).unwrap_or_default();
+        self.access_report(node, |report| {
+            report.estimate_capacity(accounts, query_seconds, round_trip)
+        })
+    }
+
+    fn record_assignment(&self, ticket: &Ticket, forecast: &Forecast) {
+        for (node, cpu_seconds) in &forecast.assignment.node_seconds {
+            self.access_report(*node, |report| {
+                report.add_job(&ticket.accounts, forecast.query_seconds, *cpu_seconds);
+            });
+        }
+    }
+
+    pub(super) fn record_load(&self, node: NodeId, report: LoadReport) {
+        self.peer_loads.lock().insert(node, PeerLoad::new(report));
+    }
+
+    /// Calls `access` on the last report of `node`, extrapolated to now.
+    fn access_report<T>(&self, node: NodeId, access: impl FnOnce(&mut LoadReport) -> T) -> T {
+        let build_idle = || PeerLoad::new(LoadReport::for_idle_node(self.thread_count));
+        let mut loads = self.peer_loads.lock();
+        let load = loads.entry(node).or_insert_with(build_idle);
+        if load.received_at.elapsed() > REPORT_LIFETIME {
+            *load = build_idle();
+        }
+        load.report.advance_time(load.advanced_at.elapsed());
+        load.advanced_at = Instant::now();
+        access(&mut load.report)
+    }
+}
+
+impl PeerLoad {
+    fn new(report: LoadReport) -> Self {
+        Self {
+            report,
+            received_at: Instant::now(),
+            advanced_at: Instant::now(),
+        }
+    }
+}

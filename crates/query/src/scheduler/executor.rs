@@ -1,0 +1,151 @@
+//! The threads that run tasks, and their preemption.
+//!
+//! A task stops at the prover's checkpoints, where it holds no lock. The kernel's priorities would
+//! stop it anywhere, and the I/O threads would then wait for the locks that it holds.
+
+use std::{
+    collections::HashMap,
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
+
+use parking_lot::{Condvar, Mutex, RwLock};
+use rayon::ThreadPool;
+use tallyhouse_rpc::RpcError;
+use tallyhouse_runtime::{configure_thread_pool, get_thread_cpu_time};
+use tokio::sync::SetOnce;
+
+/// The scheduler's control over one task.
+#[derive(Default)]
+pub struct Gate {
+    pool_size: SetOnce<usize>,
+    thread_count: AtomicUsize,
+    is_cancelled: AtomicBool,
+    change_lock: Mutex<()>,
+    change: Condvar,
+}
+
+/// Between checkpoints, the kernel prefers the tasks of cheap queries.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct PoolKind {
+    pub size: usize,
+    pub is_scan: bool,
+}
+
+/// A running task has a pool to itself.
+pub struct TaskPool {
+    kind: PoolKind,
+    threads: ThreadPool,
+    gate: Arc<RwLock<Arc<Gate>>>,
+}
+
+pub struct Executor {
+    /// For each kind.
+    max_idle_count: usize,
+    idle_pools: Mutex<HashMap<PoolKind, Vec<Arc<TaskPool>>>>,
+}
+
+impl Gate {
+    pub fn signal_start(&self, pool_size: usize) {
+        _ = self.pool_size.set(pool_size);
+    }
+
+    /// Returns the size of the task's pool.
+    pub async fn wait_for_start(&self) -> usize {
+        *self.pool_size.wait().await
+    }
+
+    pub fn get_thread_count(&self) -> usize {
+        self.thread_count.load(Ordering::Relaxed)
+    }
+
+    pub fn set_thread_count(&self, thread_count: usize) {
+        let _lock = self.change_lock.lock();
+        self.thread_count.store(thread_count, Ordering::Relaxed);
+        self.change.notify_all();
+    }
+
+    pub fn cancel_task(&self) {
+        let _lock = self.change_lock.lock();
+        self.is_cancelled.store(true, Ordering::Relaxed);
+        self.change.notify_all();
+    }
+
+    /// Blocks while the task is preempted, and unwinds it if it is cancelled.
+    fn wait_for_threads(&self) -> usize {
+        let is_cancelled = || self.is_cancelled.load(Ordering::Relaxed);
+        if self.get_thread_count() == 0 {
+            let is_preempted = |(): &mut ()| self.get_thread_count() == 0 && !is_cancelled();
+            (self.change).wait_while(&mut self.change_lock.lock(), is_preempted);
+        }
+        if is_cancelled() {
+            resume_unwind(Box::new("the task was cancelled"));
+        }
+        self.get_thread_count().max(1)
+    }
+}
+
+impl Executor {
+    pub fn new(thread_count: usize) -> Arc<Self> {
+        Arc::new(Self {
+            max_idle_count: 2 * thread_count.min(8),
+            idle_pools: Mutex::default(),
+        })
+    }
+
+    pub fn take_pool(&self, kind: PoolKind) -> Result<Arc<TaskPool>, RpcError> {
+        if let Some(pool) = self.idle_pools.lock().get_mut(&kind).and_then(Vec::pop) {
+            return Ok(pool);
+        }
+        let builder = match kind.is_scan {
+            true => configure_thread_pool("scan", kind.size, 10),
+            false => configure_thread_pool("query", kind.size, 3),
+        };
+        let threads = builder.build().map_err(RpcError::internal)?;
+        let gate = Arc::<RwLock<Arc<Gate>>>::default();
+        let current_gate = gate.clone();
+        threads.spawn_broadcast(move |_| {
+            let gate = current_gate.clone();
+            tallyhouse_proof::set_checkpoint_hook(move || gate.read().wait_for_threads());
+        });
+        Ok(Arc::new(TaskPool {
+            kind,
+            threads,
+            gate,
+        }))
+    }
+
+    /// Runs `work` on `pool`, and then `finish` with its result and its CPU time. The result is `None`
+    /// after a panic or a cancellation.
+    pub fn spawn_task<T>(
+        self: &Arc<Self>,
+        pool: &Arc<TaskPool>,
+        gate: Arc<Gate>,
+        work: impl FnOnce() -> T + Send + 'static,
+        finish: impl FnOnce(Option<T>, Duration) + Send + 'static,
+    ) {
+        *pool.gate.write() = gate;
+        let (executor, used_pool) = (self.clone(), pool.clone());
+        pool.threads.spawn(move || {
+            let sum_cpu_time =
+                || -> Duration { rayon::broadcast(|_| get_thread_cpu_time()).iter().sum() };
+            let start_time = sum_cpu_time();
+            let result = catch_unwind(AssertUnwindSafe(work)).ok();
+            let cpu_time = sum_cpu_time() - start_time;
+            executor.return_pool(used_pool);
+            finish(result, cpu_time);
+        });
+    }
+
+    fn return_pool(&self, pool: Arc<TaskPool>) {
+        let mut idle_pools = self.idle_pools.lock();
+        let pools = idle_pools.entry(pool.kind).or_default();
+        if pools.len() < self.max_idle_count {
+            pools.push(pool);
+        }
+    }
+}

@@ -1,0 +1,269 @@
+//! Work that runs on this node or on another of its holders, with failover.
+
+use std::{
+    cell::Cell,
+    convert::identity,
+    future::Pending,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
+
+use bytes::Bytes;
+use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_rpc::{Router, RpcError};
+use tokio::time::Instant;
+
+use super::{
+    JobCost, Scheduler, TaskKind, Ticket,
+    cost_model::WorkClass,
+    messages::{JobId, JobReply, RunJob},
+};
+
+/// Work is late after this time, plus twice the time that it was expected to take.
+const HEDGE_MARGIN: Duration = Duration::from_millis(300);
+/// Only bounds a leak. A job ends when its client leaves or its worker stops answering probes.
+const JOB_TIMEOUT: Duration = Duration::from_secs(3_600);
+
+tokio::task_local! {
+    /// The kind of the job that is running, and the CPU time of its tasks of that kind.
+    static JOB_TIME: (TaskKind, Cell<Duration>);
+}
+
+pub(crate) struct JobDescription {
+    /// Equal for jobs with the same result.
+    pub key: Digest,
+    pub cost: JobCost,
+    /// The nodes that can run the job. Their order should be the same on all coordinators, so that
+    /// equal jobs meet one cache.
+    pub holders: Vec<NodeId>,
+    /// The nodes that are asked only if the holders fail.
+    pub fallbacks: Vec<NodeId>,
+}
+
+pub(crate) enum JobError {
+    /// The worker's output is invalid.
+    Forged(String),
+    Failed(RpcError),
+}
+
+/// The service that jobs belong to.
+pub(crate) trait JobService: Send + Sync + Sized + 'static {
+    type Query: Send + Sync;
+
+    fn scheduler(&self) -> &Arc<Scheduler>;
+    fn get_ticket(query: &Self::Query) -> &Ticket;
+    fn encode_request(query: &Self::Query) -> Bytes;
+
+    /// Checks the encoded `request` of a job that `peer` has sent.
+    fn admit_forwarded_query(
+        self: &Arc<Self>,
+        peer: Option<NodeId>,
+        request: Bytes,
+    ) -> impl Future<Output = Result<Arc<Self::Query>, RpcError>> + Send;
+
+    /// Runs `job` on its holders until one returns a valid output. Dropping the future cancels it.
+    fn obtain_job<J: Job<Service = Self>>(
+        self: &Arc<Self>,
+        job: Arc<J>,
+    ) -> impl Future<Output = Result<J::Checked, RpcError>> + Send {
+        dispatch_job(self, job, identity, None::<Pending<_>>)
+    }
+
+    /// As [`Self::obtain_job`]. `alternative` yields the same in another way, such as from the job's
+    /// parts. It starts once all holders have failed or are late.
+    fn obtain_job_or<J: Job<Service = Self>, T: Send>(
+        self: &Arc<Self>,
+        job: Arc<J>,
+        convert: impl Fn(J::Checked) -> T + Send + Sync,
+        alternative: impl Future<Output = Result<T, RpcError>> + Send,
+    ) -> impl Future<Output = Result<T, RpcError>> + Send {
+        dispatch_job(self, job, convert, Some(alternative))
+    }
+}
+
+type Query<J> = <<J as Job>::Service as JobService>::Query;
+type Output<J> = Arc<<<J as Job>::Id as JobId>::Output>;
+
+pub(crate) trait Job: Send + Sync + Sized + 'static {
+    /// The kind of the task that [`JobDescription::cost`] estimates.
+    const KIND: TaskKind;
+    type Service: JobService;
+    type Id: JobId;
+    /// An output that this node has verified.
+    type Checked: Send;
+
+    fn query(&self) -> &Arc<Query<Self>>;
+    fn get_id(&self) -> Self::Id;
+    /// It runs on an I/O thread, so an expensive estimate must have been computed before.
+    fn describe(&self) -> Result<JobDescription, RpcError>;
+
+    /// Builds the job at a worker.
+    fn from_id(
+        service: &Arc<Self::Service>,
+        query: Arc<Query<Self>>,
+        id: Self::Id,
+    ) -> impl Future<Output = Result<Arc<Self>, RpcError>> + Send;
+
+    /// Computes the output on this node, or finds it in a cache.
+    fn run(
+        self: Arc<Self>,
+        service: &Arc<Self::Service>,
+    ) -> impl Future<Output = Result<Output<Self>, RpcError>> + Send;
+
+    fn check(
+        self: Arc<Self>,
+        service: &Arc<Self::Service>,
+        worker: NodeId,
+        output: Output<Self>,
+    ) -> impl Future<Output = Result<Self::Checked, JobError>> + Send;
+}
+
+impl From<RpcError> for JobError {
+    fn from(error: RpcError) -> Self {
+        Self::Failed(error)
+    }
+}
+
+pub(super) fn compute_hedge_delay(expected_seconds: f64) -> Duration {
+    HEDGE_MARGIN + Duration::from_secs_f64((2.0 * expected_seconds).min(JOB_TIMEOUT.as_secs_f64()))
+}
+
+/// Serves jobs of type `J` to other nodes.
+pub(crate) fn register_job<J: Job>(router: &Router, service: &Arc<J::Service>) {
+    router.register_method(service, serve_job::<J>);
+}
+
+async fn serve_job<J: Job>(
+    service: Arc<J::Service>,
+    peer: Option<NodeId>,
+    call: RunJob<J::Id>,
+) -> Result<JobReply<<J::Id as JobId>::Output>, RpcError> {
+    let query = service.admit_forwarded_query(peer, call.request).await?;
+    {
+        let mut state = J::Service::get_ticket(&query).state.lock();
+        state.query_seconds = f64::from(call.query_cpu_ms) / 1e3;
+        state.later_seconds = f64::from(call.later_cpu_ms) / 1e3;
+    }
+    let job = J::from_id(&service, query, call.id).await?;
+    let (output, cpu_time) = run_measured(&service, job).await?;
+    Ok(JobReply {
+        output,
+        cpu_us: cpu_time.as_micros().try_into().unwrap_or(u32::MAX),
+        load: service.scheduler().report_load(),
+    })
+}
+
+async fn run_measured<J: Job>(
+    service: &Arc<J::Service>,
+    job: Arc<J>,
+) -> Result<(Output<J>, Duration), RpcError> {
+    let run = async {
+        Ok((
+            job.run(service).await?,
+            JOB_TIME.with(|(_, time)| time.get()),
+        ))
+    };
+    JOB_TIME.scope((J::KIND, Cell::default()), run).await
+}
+
+pub(super) fn record_task_time(kind: TaskKind, cpu_time: Duration) {
+    _ = JOB_TIME.try_with(|(job_kind, time)| {
+        if *job_kind == kind {
+            time.set(time.get() + cpu_time);
+        }
+    });
+}
+
+async fn dispatch_job<J: Job, T>(
+    service: &Arc<J::Service>,
+    job: Arc<J>,
+    convert: impl Fn(J::Checked) -> T,
+    alternative: Option<impl Future<Output = Result<T, RpcError>>>,
+) -> Result<T, RpcError> {
+    let (scheduler, ticket) = (service.scheduler(), J::Service::get_ticket(job.query()));
+    let description = job.describe()?;
+    let placement = scheduler.place_job(ticket, J::KIND, &description);
+    let mut nodes = placement.nodes;
+    for node in description.holders.iter().chain(&description.fallbacks) {
+        if !nodes.contains(node) {
+            nodes.push(*node);
+        }
+    }
+    let (start, attempt_count) = (Instant::now(), &AtomicU64::new(0));
+    let (job, convert, estimate) = (&job, &convert, description.cost.cpu_time);
+    let attempt = |worker| async move {
+        let attempt_index = attempt_count.fetch_add(1, Ordering::Relaxed);
+        scheduler.metrics.job_retries.inc_by(attempt_index.min(1));
+        let (checked, cpu_time) = attempt_job(service, job, worker).await?;
+        if !cpu_time.is_zero() {
+            let class = WorkClass {
+                kind: J::KIND,
+                is_job: true,
+                shape: ticket.state.lock().shape,
+            };
+            scheduler.costs.record_time(class, estimate, cpu_time);
+        }
+        tracing::debug!(
+            statement = ticket.log_id,
+            kind = ?J::KIND,
+            %worker,
+            attempt_index,
+            is_cached = cpu_time.is_zero(),
+            estimate_ms = estimate.as_millis(),
+            cpu_ms = cpu_time.as_millis(),
+            predicted_ms = (placement.expected_seconds * 1e3) as u64,
+            total_ms = start.elapsed().as_millis(),
+            "obtained a job"
+        );
+        Ok(convert(checked))
+    };
+    let (failover, delay) = (
+        &scheduler.failover,
+        compute_hedge_delay(placement.expected_seconds),
+    );
+    let result = failover
+        .call_hedged_or(nodes, delay, attempt, alternative)
+        .await;
+    result.map_err(|errors| match failover.find_confirmed_refusal(&errors) {
+        Some(refusal) => refusal.clone(),
+        None => RpcError::unavailable(format!("no node ran a {:?} job: {errors:?}", J::KIND)),
+    })
+}
+
+async fn attempt_job<J: Job>(
+    service: &Arc<J::Service>,
+    job: &Arc<J>,
+    worker: NodeId,
+) -> Result<(J::Checked, Duration), RpcError> {
+    let scheduler = service.scheduler();
+    let (output, cpu_time) = if worker == scheduler.node {
+        run_measured(service, job.clone()).await?
+    } else {
+        let (request, id) = (J::Service::encode_request(job.query()), job.get_id());
+        let call = {
+            let state = J::Service::get_ticket(job.query()).state.lock();
+            RunJob {
+                request,
+                id,
+                query_cpu_ms: (state.query_seconds * 1e3) as u32,
+                later_cpu_ms: (state.later_seconds * 1e3) as u32,
+            }
+        };
+        let reply = scheduler.pool.call(worker, &call, JOB_TIMEOUT).await?;
+        scheduler.record_load(worker, reply.load);
+        (reply.output, Duration::from_micros(reply.cpu_us.into()))
+    };
+    match job.clone().check(service, worker, output).await {
+        Ok(checked) => Ok((checked, cpu_time)),
+        Err(JobError::Failed(error)) => Err(error),
+        Err(JobError::Forged(reason)) => {
+            scheduler.failover.report_forgery(worker);
+            Err(RpcError::unavailable(format!(
+                "node {worker} returned an invalid result: {reason}"
+            )))
+        }
+    }
+}

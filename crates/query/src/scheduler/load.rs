@@ -1,0 +1,142 @@
+//! A node's report of its load, and the delay that follows from it for a new query.
+//!
+//! Reports are unverified. A node that overstates its load gets no jobs. One that understates it is
+//! late, and is hedged like any other.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::fairness::{Account, Demotions};
+
+pub const RANK_COUNT: usize = 48;
+/// Bounds the reported speed.
+const CORE_RANGE: (f64, f64) = (0.05, 256.0);
+/// A node whose threads have been this busy over several seconds has more than a burst to absorb.
+const SATURATED_SHARE: f64 = 0.85;
+/// How long a query may be expected to wait for other queries at a saturated node, and at another.
+const MAX_DELAY_SECONDS: (f64, f64) = (1.0, 6.0);
+/// It may also wait for this many times its own duration, up to [`MAX_SCAN_DELAY_SECONDS`].
+const MAX_SLOWDOWN: f64 = 5.0;
+const MAX_SCAN_DELAY_SECONDS: f64 = 20.0;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct LoadReport {
+    /// The CPU time that the node's threads get, in thousandths of a core.
+    pub(super) millicores: u32,
+    /// By the integer part of the rank.
+    pub(super) ranks: Vec<RankLoad>,
+    pub(super) demotions: Demotions,
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RankLoad {
+    /// The remaining CPU time of queued and running tasks.
+    pub backlog_ms: u32,
+    /// The recent share of the node's threads.
+    pub share_permille: u16,
+}
+
+/// What one node offers to one query.
+#[derive(Debug, Clone, Copy)]
+pub struct Capacity {
+    pub cores: f64,
+    /// The cores that new queries of lower ranks are expected to leave.
+    pub free_cores: f64,
+    /// The CPU time that precedes the query, and the CPU time that it would preempt.
+    pub ahead_seconds: f64,
+    pub behind_seconds: f64,
+    pub is_saturated: bool,
+    pub round_trip_seconds: f64,
+}
+
+pub fn get_rank_index(rank: f64) -> usize {
+    (rank as usize).min(RANK_COUNT - 1)
+}
+
+fn sum_shares(ranks: &[RankLoad]) -> f64 {
+    (ranks.iter().map(|x| f64::from(x.share_permille) / 1e3)).sum()
+}
+
+fn sum_backlogs(ranks: &[RankLoad]) -> f64 {
+    ranks.iter().map(|x| f64::from(x.backlog_ms) / 1e3).sum()
+}
+
+impl LoadReport {
+    pub(super) fn for_idle_node(thread_count: usize) -> Self {
+        Self {
+            millicores: 1_000 * thread_count as u32,
+            ranks: Vec::new(),
+            demotions: Demotions::default(),
+        }
+    }
+
+    fn find_rank_index(&self, accounts: &[Account], query_seconds: f64) -> usize {
+        get_rank_index((self.demotions).compute_rank(accounts, query_seconds, query_seconds, 0.0))
+    }
+
+    /// Counts a job that was sent after the report.
+    pub(super) fn add_job(&mut self, accounts: &[Account], query_seconds: f64, cpu_seconds: f64) {
+        let index = self.find_rank_index(accounts, query_seconds);
+        self.ranks.resize(RANK_COUNT, RankLoad::default());
+        let load = &mut self.ranks[index];
+        load.backlog_ms = load.backlog_ms.saturating_add((cpu_seconds * 1e3) as u32);
+    }
+
+    /// Removes the work that the node has done in `elapsed`, if it has received no other.
+    pub(super) fn advance_time(&mut self, elapsed: Duration) {
+        self.ranks.truncate(RANK_COUNT);
+        let mut done_ms = (elapsed.as_secs_f64() * self.get_cores() * 1e3) as u32;
+        for load in &mut self.ranks {
+            let rank_done_ms = done_ms.min(load.backlog_ms);
+            load.backlog_ms -= rank_done_ms;
+            done_ms -= rank_done_ms;
+        }
+    }
+
+    fn get_cores(&self) -> f64 {
+        (f64::from(self.millicores) / 1e3).clamp(CORE_RANGE.0, CORE_RANGE.1)
+    }
+
+    pub(super) fn estimate_capacity(
+        &self,
+        accounts: &[Account],
+        query_seconds: f64,
+        round_trip: Duration,
+    ) -> Capacity {
+        let (index, length) = (
+            self.find_rank_index(accounts, query_seconds),
+            self.ranks.len(),
+        );
+        let (ahead, behind) = self.ranks.split_at(length.min(index + 1));
+        let lower_share = sum_shares(&self.ranks[..length.min(index)]);
+        Capacity {
+            cores: self.get_cores(),
+            free_cores: self.get_cores() * (1.0 - lower_share).max(0.02),
+            ahead_seconds: sum_backlogs(ahead),
+            behind_seconds: sum_backlogs(behind),
+            is_saturated: sum_shares(&self.ranks) > SATURATED_SHARE,
+            round_trip_seconds: round_trip.as_secs_f64(),
+        }
+    }
+}
+
+impl Capacity {
+    /// Returns the time until the coordinator has the results of `cpu_seconds` of work.
+    pub fn estimate_latency(&self, cpu_seconds: f64) -> f64 {
+        self.round_trip_seconds + (self.ahead_seconds + cpu_seconds) / self.free_cores
+    }
+
+    /// Returns the time for which other queries would delay `cpu_seconds` of work, if it is too long.
+    pub fn find_excessive_delay(&self, cpu_seconds: f64) -> Option<f64> {
+        let idle_seconds = cpu_seconds / self.cores;
+        let delay_seconds = (self.ahead_seconds + cpu_seconds) / self.free_cores - idle_seconds;
+        let base_seconds = match self.is_saturated {
+            true => MAX_DELAY_SECONDS.0,
+            false => MAX_DELAY_SECONDS.1,
+        };
+        let limit = base_seconds + (MAX_SLOWDOWN * idle_seconds).min(MAX_SCAN_DELAY_SECONDS);
+        // The shares outlast an overload, but its backlog does not.
+        (delay_seconds > limit && self.ahead_seconds > 0.0).then_some(delay_seconds)
+    }
+}

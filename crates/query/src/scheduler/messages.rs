@@ -1,0 +1,78 @@
+//! The calls between the schedulers of two nodes.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tallyhouse_primitives::{Digest, Signed, codec};
+use tallyhouse_rpc::{
+    Rpc,
+    messages::query::{MAX_ANSWER_BYTES, MAX_QUERY_REQUEST_BYTES, QueryRequest},
+};
+
+use super::load::LoadReport;
+
+/// Names a job within its query, and carries its inputs.
+pub trait JobId: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const METHOD: &'static str;
+    const MAX_ENCODED_BYTES: usize = 64 << 10;
+    type Output: Serialize + DeserializeOwned + Send + Sync + 'static;
+}
+
+/// Runs one job of a request that the buyer signed for the calling coordinator.
+#[derive(Serialize, Deserialize)]
+pub struct RunJob<I> {
+    /// An encoded `Signed<QueryRequest>`, which a worker decodes once for all jobs of the query.
+    pub request: Bytes,
+    pub id: I,
+    /// The CPU time of the query's missing work, and of its steps after the pieces. They set its rank.
+    pub query_cpu_ms: u32,
+    pub later_cpu_ms: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct JobReply<T> {
+    pub output: Arc<T>,
+    /// The CPU time that the job took, or 0 if its result was cached.
+    pub cpu_us: u32,
+    pub load: LoadReport,
+}
+
+impl<I> RunJob<I> {
+    pub fn new(request: &Signed<QueryRequest>, id: I) -> Self {
+        Self {
+            request: codec::encode(request).into(),
+            id,
+            query_cpu_ms: 0,
+            later_cpu_ms: 0,
+        }
+    }
+}
+
+impl<I: JobId> Rpc for RunJob<I> {
+    const METHOD: &'static str = I::METHOD;
+    const MAX_REQUEST_BYTES: usize = MAX_QUERY_REQUEST_BYTES + I::MAX_ENCODED_BYTES;
+    const MAX_RESPONSE_BYTES: usize = MAX_ANSWER_BYTES;
+    const MAX_CONCURRENT_REQUESTS: usize = 8_192;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = JobReply<I::Output>;
+}
+
+/// Returns a worker's load, and which of these keys of jobs it has computed or is computing.
+#[derive(Serialize, Deserialize)]
+pub struct GetWorkerLoad(pub Vec<Digest>);
+
+#[derive(Serialize, Deserialize)]
+pub struct WorkerLoad {
+    pub cached_keys: Vec<Digest>,
+    pub load: LoadReport,
+}
+
+impl Rpc for GetWorkerLoad {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/GetWorkerLoad";
+    const MAX_REQUEST_BYTES: usize = 64 << 10;
+    const MAX_RESPONSE_BYTES: usize = 72 << 10;
+    const REQUIRES_NODE_KEY: bool = true;
+    const IS_IMMEDIATE: bool = true;
+    type Response = WorkerLoad;
+}

@@ -1,0 +1,62 @@
+//! The scheduler's Prometheus metrics.
+
+use std::{sync::atomic::AtomicU64, time::Duration};
+
+use prometheus_client::{
+    metrics::{counter::Counter, family::Family},
+    registry::Registry,
+};
+
+use super::TaskKind;
+
+const KINDS: [(TaskKind, &str); 6] = [
+    (TaskKind::Plan, "plan"),
+    (TaskKind::Piece, "piece"),
+    (TaskKind::Merge, "merge"),
+    (TaskKind::Final, "final"),
+    (TaskKind::Check, "check"),
+    (TaskKind::Texts, "texts"),
+];
+
+type ByKind = Family<[(&'static str, &'static str); 1], Counter<f64, AtomicU64>>;
+
+#[derive(Default)]
+pub struct Metrics {
+    tasks: ByKind,
+    cpu_seconds: ByKind,
+    queue_seconds: ByKind,
+    pub refusals: Counter,
+    pub job_retries: Counter,
+}
+
+fn add_value(family: &ByKind, kind: TaskKind, value: f64) {
+    for (_, name) in KINDS.iter().filter(|(other, _)| *other == kind) {
+        family.get_or_create(&[("kind", name)]).inc_by(value);
+    }
+}
+
+impl Metrics {
+    pub fn register(registry: &mut Registry) -> Self {
+        let metrics = Self::default();
+        let registry = registry.sub_registry_with_prefix("query");
+        registry.register("tasks", "Completed tasks", metrics.tasks.clone());
+        let help = "CPU time of tasks, cancelled ones included";
+        registry.register("cpu_seconds", help, metrics.cpu_seconds.clone());
+        let help = "Time that completed tasks waited for their start";
+        registry.register("queue_seconds", help, metrics.queue_seconds.clone());
+        let help = "Queries refused for lack of capacity";
+        registry.register("refusals", help, metrics.refusals.clone());
+        let help = "Attempts of jobs after the first";
+        registry.register("job_retries", help, metrics.job_retries.clone());
+        metrics
+    }
+
+    pub fn record_task(&self, kind: TaskKind, queue_time: Duration) {
+        add_value(&self.tasks, kind, 1.0);
+        add_value(&self.queue_seconds, kind, queue_time.as_secs_f64());
+    }
+
+    pub fn record_cpu_time(&self, kind: TaskKind, cpu_time: Duration) {
+        add_value(&self.cpu_seconds, kind, cpu_time.as_secs_f64());
+    }
+}

@@ -1,0 +1,266 @@
+//! Where and when the work of queries runs. See `journal/scheduler.md`.
+//!
+//! A **task** is CPU work on this node. The `queue` ranks tasks by their query's remaining cost and
+//! by `fairness`, and the `executor` runs and preempts them. A **job** is work that any of several
+//! holders can do. A coordinator makes the `admission` decision once for all jobs of a query, from
+//! their `placement` on the holders' reported `load`, and then obtains each through `jobs`.
+
+mod admission;
+mod cost_model;
+mod executor;
+mod fairness;
+mod intake;
+mod jobs;
+mod load;
+pub(crate) mod messages;
+mod metrics;
+mod placement;
+mod queue;
+#[cfg(test)]
+mod simulation;
+mod ticket;
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use parking_lot::Mutex;
+use prometheus_client::registry::Registry;
+use tallyhouse_primitives::NodeId;
+use tallyhouse_rpc::{Failover, Pool, RpcError};
+use tallyhouse_runtime::{Consumer, MemoryError, MemoryPool, Reservation};
+use tokio::{sync::oneshot, time::Instant};
+
+pub(crate) use self::jobs::{Job, JobDescription, JobError, JobService, register_job};
+pub use self::ticket::Ticket;
+use self::{
+    admission::PeerLoad,
+    cost_model::{CostModel, WorkClass},
+    executor::{Executor, Gate, PoolKind},
+    intake::Intake,
+    load::LoadReport,
+    metrics::Metrics,
+    queue::{RunQueue, TaskSpec, get_max_task_bytes},
+};
+
+/// The tasks of a query with more CPU time run at a lower priority of the kernel.
+const MIN_SCAN_SECONDS: f64 = 1.0;
+/// Each job costs about 30 ms to open, check and merge, which is a tenth of this.
+const MIN_JOB_LIMIT: Duration = Duration::from_millis(300);
+/// Enough to even out the holders' loads.
+const JOBS_PER_HOLDER: u32 = 2;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum TaskKind {
+    /// Compiling a plan, and choosing pieces and views.
+    Plan,
+    Piece,
+    Merge,
+    Final,
+    /// Verifying another node's result.
+    Check,
+    Texts,
+}
+
+/// An estimate, before its correction by measured times.
+#[derive(Debug, Clone, Copy, Default)]
+pub struct JobCost {
+    pub cpu_time: Duration,
+    /// An upper bound.
+    pub memory_bytes: u64,
+}
+
+pub struct Scheduler {
+    node: NodeId,
+    thread_count: usize,
+    memory: MemoryPool,
+    pool: Pool,
+    pub failover: Failover,
+    queue: Mutex<RunQueue>,
+    executor: Arc<Executor>,
+    costs: CostModel,
+    intake: Intake,
+    peer_loads: Mutex<HashMap<NodeId, PeerLoad>>,
+    metrics: Metrics,
+}
+
+/// A task's entry in the queue, from its arrival until its threads have stopped.
+struct TaskEntry {
+    scheduler: Arc<Scheduler>,
+    gate: Arc<Gate>,
+    kind: TaskKind,
+    reservation: Option<Reservation>,
+    cpu_time: Option<Duration>,
+}
+
+/// Cancels a task when its caller leaves.
+struct CancellationGuard(Arc<Gate>);
+
+impl JobCost {
+    /// The estimate for a step that has none of its own.
+    pub const SHORT: Self = Self {
+        cpu_time: Duration::from_millis(2),
+        memory_bytes: 1 << 20,
+    };
+}
+
+impl Scheduler {
+    pub fn new(
+        node: NodeId,
+        thread_count: usize,
+        max_faulty_clusters: usize,
+        memory: MemoryPool,
+        pool: Pool,
+        registry: &mut Registry,
+    ) -> Arc<Self> {
+        let proving_bytes = memory.get_limit(Consumer::Proving);
+        Arc::new(Self {
+            node,
+            thread_count,
+            memory,
+            failover: Failover::new(max_faulty_clusters).with_probes(pool.clone()),
+            pool,
+            queue: Mutex::new(RunQueue::new(thread_count, proving_bytes, Instant::now())),
+            executor: Executor::new(thread_count),
+            costs: CostModel::new(),
+            intake: Intake::new(thread_count),
+            peer_loads: Mutex::default(),
+            metrics: Metrics::register(registry),
+        })
+    }
+
+    /// Returns the largest job into which a query of `query_cpu_time` should be cut, if
+    /// `holder_count` nodes hold its rows. Other nodes are assumed to have this node's memory.
+    pub fn get_job_limit(&self, query_cpu_time: Duration, holder_count: usize) -> JobCost {
+        let job_count = JOBS_PER_HOLDER * holder_count.max(1) as u32;
+        JobCost {
+            cpu_time: MIN_JOB_LIMIT.max(query_cpu_time / job_count),
+            memory_bytes: get_max_task_bytes(self.memory.get_limit(Consumer::Proving)),
+        }
+    }
+
+    fn check_memory(&self, cost: JobCost) -> Result<(), RpcError> {
+        let limit_bytes = get_max_task_bytes(self.memory.get_limit(Consumer::Proving));
+        if cost.memory_bytes <= limit_bytes {
+            return Ok(());
+        }
+        let error = MemoryError::ExceedsLimit {
+            consumer: Consumer::Proving,
+            byte_count: cost.memory_bytes,
+            limit_bytes,
+        };
+        Err(RpcError::invalid(format!(
+            "the query has too many groups or columns. {error}"
+        )))
+    }
+
+    fn report_load(&self) -> LoadReport {
+        self.queue.lock().report_load(Instant::now())
+    }
+
+    /// Runs `work` on a Rayon pool, when the rank of its query allows. Dropping the future cancels it,
+    /// at the prover's next checkpoint if it has started. `work` must hold no shared lock while it
+    /// proves.
+    pub async fn run_task<T: Send + 'static>(
+        self: &Arc<Self>,
+        ticket: &Ticket,
+        kind: TaskKind,
+        cost: JobCost,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, RpcError> {
+        let execute = |mut entry: TaskEntry, pool_kind| async move {
+            let pool = self.executor.take_pool(pool_kind)?;
+            let (sender, receiver) = oneshot::channel();
+            let guard = CancellationGuard(entry.gate.clone());
+            let finish = move |result: Option<T>, cpu_time| {
+                entry.cpu_time = Some(cpu_time);
+                drop(entry);
+                _ = sender.send(result.map(|value| (value, cpu_time)));
+            };
+            (self.executor).spawn_task(&pool, guard.0.clone(), work, finish);
+            let result = receiver.await.ok().flatten();
+            result.ok_or_else(|| RpcError::internal(format!("a {kind:?} task panicked")))
+        };
+        self.schedule_task(ticket, kind, cost, execute).await
+    }
+
+    /// Queues a task, and calls `execute` at its start. That returns its result and its CPU time.
+    async fn schedule_task<T, F: Future<Output = Result<(T, Duration), RpcError>>>(
+        self: &Arc<Self>,
+        ticket: &Ticket,
+        kind: TaskKind,
+        cost: JobCost,
+        execute: impl FnOnce(TaskEntry, PoolKind) -> F,
+    ) -> Result<T, RpcError> {
+        self.check_memory(cost)?;
+        let (shape, query_seconds) = {
+            let state = ticket.state.lock();
+            let query_seconds = match kind {
+                TaskKind::Piece => state.query_seconds,
+                TaskKind::Merge => state.later_seconds,
+                _ => 0.0,
+            };
+            (state.shape, query_seconds)
+        };
+        let class = WorkClass {
+            kind,
+            is_job: false,
+            shape,
+        };
+        let cpu_seconds = self.costs.predict_seconds(class, cost.cpu_time);
+        let spec = TaskSpec {
+            group: (ticket.id, kind),
+            accounts: ticket.accounts,
+            arrival: ticket.arrival,
+            query_seconds,
+            cpu_seconds,
+            memory_bytes: cost.memory_bytes,
+        };
+        let start = Instant::now();
+        let mut entry = TaskEntry {
+            scheduler: self.clone(),
+            gate: self.queue.lock().add_task(spec, start),
+            kind,
+            reservation: None,
+            cpu_time: None,
+        };
+        let pool_kind = PoolKind {
+            size: entry.gate.wait_for_start().await,
+            is_scan: query_seconds.max(cpu_seconds) >= MIN_SCAN_SECONDS,
+        };
+        let queue_time = start.elapsed();
+        entry.reservation = Some((self.memory).try_reserve(Consumer::Proving, cost.memory_bytes)?);
+        let (value, cpu_time) = execute(entry, pool_kind).await?;
+        self.costs.record_time(class, cost.cpu_time, cpu_time);
+        self.metrics.record_task(kind, queue_time);
+        ticket.state.lock().used_time += cpu_time;
+        jobs::record_task_time(kind, cpu_time);
+        tracing::debug!(
+            statement = ticket.log_id,
+            ?kind,
+            estimate_ms = cost.cpu_time.as_millis(),
+            predicted_ms = (cpu_seconds * 1e3) as u64,
+            cpu_us = cpu_time.as_micros(),
+            queue_ms = queue_time.as_millis(),
+            total_ms = start.elapsed().as_millis(),
+            memory_mib = cost.memory_bytes >> 20,
+            threads = pool_kind.size,
+            "ran a task"
+        );
+        Ok(value)
+    }
+}
+
+impl Drop for TaskEntry {
+    fn drop(&mut self) {
+        // The queue gives this memory to the next task.
+        self.reservation = None;
+        let scheduler = &self.scheduler;
+        (scheduler.metrics).record_cpu_time(self.kind, self.cpu_time.unwrap_or_default());
+        (scheduler.queue.lock()).remove_task(&self.gate, self.cpu_time, Instant::now());
+    }
+}
+
+impl Drop for CancellationGuard {
+    fn drop(&mut self) {
+        self.0.cancel_task();
+    }
+}

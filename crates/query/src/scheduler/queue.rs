@@ -1,0 +1,335 @@
+//! The choice of the tasks that run on a node now, and of their thread counts. It does no I/O.
+//!
+//! Tasks run in order of their query's rank, and one of a lower rank preempts the others at once.
+
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
+
+use tokio::time::Instant;
+
+use super::{
+    executor::Gate,
+    fairness::{Account, Demotions, Usage},
+    load::{LoadReport, RANK_COUNT, RankLoad, get_rank_index},
+};
+
+/// The time constant of the averages of usage and speed. It is longer than a burst.
+const WINDOW_SECONDS: f64 = 10.0;
+/// Ranks are computed again at most this often.
+const REFRESH_INTERVAL: Duration = Duration::from_millis(20);
+/// A task takes a thread for each this much of its CPU time, even if others wait. More threads
+/// waste cores, so it gets those only if they are idle.
+pub const MAX_SECONDS_PER_THREAD: f64 = 0.4;
+/// A shorter task gains nothing from a second thread.
+const MIN_PARALLEL_SECONDS: f64 = 0.08;
+
+/// The tasks of one kind of one query.
+pub type GroupId = (u64, super::TaskKind);
+
+pub struct TaskSpec {
+    pub group: GroupId,
+    pub accounts: [Account; 2],
+    pub arrival: Instant,
+    /// The CPU time that the query needs on all nodes, from the start of the group on.
+    pub query_seconds: f64,
+    pub cpu_seconds: f64,
+    pub memory_bytes: u64,
+}
+
+pub struct RunQueue {
+    thread_count: usize,
+    free_bytes: u64,
+    /// In order of rank.
+    tasks: Vec<Task>,
+    groups: BTreeMap<GroupId, Group>,
+    usage: Usage,
+    demotions: Demotions,
+    /// The recent share of the node's threads that each rank has taken.
+    rank_shares: [f64; RANK_COUNT],
+    /// The CPU time of recent tasks, and the thread time that they were given.
+    speed_sums: [f64; 2],
+    charged_at: Instant,
+    refreshed_at: Instant,
+}
+
+struct Group {
+    accounts: [Account; 2],
+    arrival: Instant,
+    query_seconds: f64,
+    used_seconds: f64,
+    remaining_seconds: f64,
+    task_count: usize,
+    rank: f64,
+}
+
+struct Task {
+    gate: Arc<Gate>,
+    group: GroupId,
+    rank: f64,
+    cpu_seconds: f64,
+    memory_bytes: u64,
+    /// The thread time that it has been given.
+    thread_seconds: f64,
+    /// The size of its thread pool, or 0 before it starts.
+    pool_size: usize,
+    thread_count: usize,
+}
+
+/// A task leaves a fifth of the free memory, so that smaller tasks can preempt it.
+pub fn get_max_task_bytes(free_bytes: u64) -> u64 {
+    free_bytes / 5 * 4
+}
+
+impl Task {
+    /// A task that has outrun its estimate is expected to go on in proportion.
+    fn estimate_remaining_seconds(&self, speed: f64) -> f64 {
+        let used_seconds = self.thread_seconds * speed;
+        (self.cpu_seconds - used_seconds).max(used_seconds / 8.0)
+    }
+}
+
+impl RunQueue {
+    pub fn new(thread_count: usize, memory_bytes: u64, now: Instant) -> Self {
+        Self {
+            thread_count,
+            free_bytes: memory_bytes,
+            tasks: Vec::new(),
+            groups: BTreeMap::new(),
+            usage: Usage::default(),
+            demotions: Demotions::default(),
+            rank_shares: [0.0; RANK_COUNT],
+            speed_sums: [0.0; 2],
+            charged_at: now,
+            refreshed_at: now,
+        }
+    }
+
+    /// Returns the CPU time that a thread gets in a second. Ingest, consensus and other processes
+    /// take the rest.
+    fn get_speed(&self) -> f64 {
+        ((self.speed_sums[0] + 1.0) / (self.speed_sums[1] + 1.0)).min(1.0)
+    }
+
+    pub fn add_task(&mut self, spec: TaskSpec, now: Instant) -> Arc<Gate> {
+        self.advance_time(now);
+        let group = self.groups.entry(spec.group).or_insert_with(|| {
+            let seconds = spec.query_seconds.max(spec.cpu_seconds);
+            let age_seconds = (now - spec.arrival).as_secs_f64();
+            Group {
+                accounts: spec.accounts,
+                arrival: spec.arrival,
+                query_seconds: seconds,
+                used_seconds: 0.0,
+                remaining_seconds: 0.0,
+                task_count: 0,
+                rank: (self.demotions).compute_rank(&spec.accounts, seconds, seconds, age_seconds),
+            }
+        });
+        group.task_count += 1;
+        let gate = Arc::new(Gate::default());
+        let task = Task {
+            gate: gate.clone(),
+            group: spec.group,
+            rank: group.rank,
+            cpu_seconds: spec.cpu_seconds,
+            memory_bytes: spec.memory_bytes,
+            thread_seconds: 0.0,
+            pool_size: 0,
+            thread_count: 0,
+        };
+        let index = self.tasks.partition_point(|other| other.rank <= task.rank);
+        self.tasks.insert(index, task);
+        self.assign_threads();
+        gate
+    }
+
+    /// Releases the threads and the memory of a task. `cpu_time` is set if it has run.
+    pub fn remove_task(&mut self, gate: &Arc<Gate>, cpu_time: Option<Duration>, now: Instant) {
+        self.advance_time(now);
+        let index = self.tasks.iter().position(|x| Arc::ptr_eq(&x.gate, gate));
+        let task = self.tasks.remove(index.expect("a task is removed once"));
+        if task.pool_size > 0 {
+            self.free_bytes += task.memory_bytes;
+        }
+        if let Some(cpu_time) = cpu_time {
+            self.speed_sums[0] += cpu_time.as_secs_f64();
+            self.speed_sums[1] += task.thread_seconds;
+        }
+        match self.groups.get_mut(&task.group) {
+            Some(group) if group.task_count > 1 => group.task_count -= 1,
+            _ => drop(self.groups.remove(&task.group)),
+        }
+        self.assign_threads();
+    }
+
+    pub fn report_load(&mut self, now: Instant) -> LoadReport {
+        self.advance_time(now);
+        let speed = self.get_speed();
+        let mut ranks = self.rank_shares.map(|share| RankLoad {
+            backlog_ms: 0,
+            share_permille: (share * 1e3).round() as u16,
+        });
+        for task in &self.tasks {
+            let load = &mut ranks[get_rank_index(task.rank)];
+            let remaining_ms = (task.estimate_remaining_seconds(speed) * 1e3).ceil();
+            load.backlog_ms = load.backlog_ms.saturating_add(remaining_ms as u32);
+        }
+        let rank_count = ranks.iter().rposition(|load| *load != RankLoad::default());
+        LoadReport {
+            millicores: (self.thread_count as f64 * speed * 1e3) as u32,
+            ranks: ranks[..rank_count.map_or(0, |index| index + 1)].to_vec(),
+            demotions: self.demotions.clone(),
+        }
+    }
+
+    /// Charges the running tasks for the time since the last call.
+    fn advance_time(&mut self, now: Instant) {
+        let elapsed_seconds = (now - self.charged_at).as_secs_f64();
+        self.charged_at = now.max(self.charged_at);
+        let is_refresh_due = now >= self.refreshed_at + REFRESH_INTERVAL;
+        if is_refresh_due {
+            let factor = (-(now - self.refreshed_at).as_secs_f64() / WINDOW_SECONDS).exp();
+            self.refreshed_at = now;
+            self.usage.decay_shares(factor);
+            let averages = self.rank_shares.iter_mut().chain(&mut self.speed_sums);
+            averages.for_each(|average| *average *= factor);
+        }
+        let weight = 1.0 - (-elapsed_seconds / WINDOW_SECONDS).exp();
+        let speed = self.get_speed();
+        for task in self.tasks.iter_mut().filter(|task| task.thread_count > 0) {
+            let thread_seconds = elapsed_seconds * task.thread_count as f64;
+            let share = weight * task.thread_count as f64 / self.thread_count as f64;
+            let group = (self.groups.get_mut(&task.group)).expect("a task has a group");
+            task.thread_seconds += thread_seconds;
+            group.used_seconds += thread_seconds * speed;
+            self.rank_shares[get_rank_index(task.rank)] += share;
+            (self.usage).add_share(&group.accounts, group.query_seconds, share);
+        }
+        if is_refresh_due {
+            self.refresh_ranks(now);
+        }
+    }
+
+    fn refresh_ranks(&mut self, now: Instant) {
+        let speed = self.get_speed();
+        (self.groups.values_mut()).for_each(|group| group.remaining_seconds = 0.0);
+        for task in &self.tasks {
+            let group = (self.groups.get_mut(&task.group)).expect("a task has a group");
+            group.remaining_seconds += task.estimate_remaining_seconds(speed);
+        }
+        // Queued work counts as usage, so that a flood is demoted before it has run.
+        let mut usage = self.usage.clone();
+        for group in self.groups.values() {
+            let share = group.remaining_seconds / (WINDOW_SECONDS * self.thread_count as f64);
+            usage.add_share(&group.accounts, group.query_seconds, share);
+        }
+        self.demotions = usage.compute_demotions();
+        for group in self.groups.values_mut() {
+            // The query is assumed to have got as far on the other nodes.
+            let local_seconds = group.used_seconds + group.remaining_seconds;
+            let total_seconds = group.query_seconds.max(local_seconds);
+            group.rank = self.demotions.compute_rank(
+                &group.accounts,
+                total_seconds,
+                total_seconds * group.remaining_seconds / local_seconds,
+                (now - group.arrival).as_secs_f64(),
+            );
+        }
+        for task in &mut self.tasks {
+            task.rank = self.groups[&task.group].rank;
+        }
+        (self.tasks).sort_by(|left, right| left.rank.total_cmp(&right.rank));
+    }
+
+    fn assign_threads(&mut self) {
+        let (mut free_count, mut may_start) = (self.thread_count, true);
+        // The index and the thread count of each task that runs.
+        let mut running = Vec::new();
+        for (index, task) in self.tasks.iter().enumerate() {
+            if free_count == 0 {
+                break;
+            }
+            if task.pool_size == 0 {
+                // Behind a task that waits for memory, only those run that will release some.
+                may_start &= task.memory_bytes <= get_max_task_bytes(self.free_bytes);
+                if !may_start {
+                    continue;
+                }
+                self.free_bytes -= task.memory_bytes;
+            }
+            let demand = (task.cpu_seconds / MAX_SECONDS_PER_THREAD).ceil() as usize;
+            let thread_count = demand.clamp(1, free_count);
+            free_count -= thread_count;
+            running.push((index, thread_count));
+        }
+        let can_grow =
+            |task: &Task| task.pool_size != 1 && task.cpu_seconds >= MIN_PARALLEL_SECONDS;
+        let growing = running.iter_mut().filter(|x| can_grow(&self.tasks[x.0]));
+        let mut growing = Vec::from_iter(growing);
+        for index in (0..growing.len()).cycle().take(free_count) {
+            growing[index].1 += 1;
+        }
+        let mut running = running.into_iter().peekable();
+        for (index, task) in self.tasks.iter_mut().enumerate() {
+            let thread_count = running.next_if(|x| x.0 == index).map_or(0, |x| x.1);
+            if thread_count != task.thread_count {
+                task.thread_count = thread_count;
+                task.gate.set_thread_count(thread_count);
+            }
+            if thread_count > 0 && task.pool_size == 0 {
+                let is_serial = thread_count == 1 && task.cpu_seconds <= MAX_SECONDS_PER_THREAD;
+                task.pool_size = if is_serial { 1 } else { self.thread_count };
+                task.gate.signal_start(task.pool_size);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyhouse_ledger::TableId;
+    use tallyhouse_primitives::Identity;
+
+    use super::{super::TaskKind, *};
+
+    fn add_task(queue: &mut RunQueue, query_ms: u64, cpu_ms: u64, memory_bytes: u64) -> Arc<Gate> {
+        let spec = TaskSpec {
+            group: (query_ms, TaskKind::Piece),
+            accounts: [Account::Key(Identity([1; 32])), Account::Table(TableId(1))],
+            arrival: queue.charged_at,
+            query_seconds: query_ms as f64 / 1e3,
+            cpu_seconds: cpu_ms as f64 / 1e3,
+            memory_bytes,
+        };
+        queue.add_task(spec, queue.charged_at)
+    }
+
+    #[test]
+    fn a_cheap_query_takes_one_thread_from_a_scan_and_returns_it() {
+        let now = Instant::now();
+        let mut queue = RunQueue::new(4, 1_000, now);
+        let scan = add_task(&mut queue, 20_000, 2_000, 0);
+        assert_eq!(scan.get_thread_count(), 4);
+        let cheap = add_task(&mut queue, 50, 50, 0);
+        assert_eq!([&scan, &cheap].map(|x| x.get_thread_count()), [3, 1]);
+        let medium = add_task(&mut queue, 3_000, 3_000, 0);
+        assert_eq!([&scan, &medium].map(|x| x.get_thread_count()), [0, 3]);
+        queue.remove_task(&medium, None, now);
+        queue.remove_task(&cheap, None, now);
+        assert_eq!(scan.get_thread_count(), 4);
+    }
+
+    #[test]
+    fn memory_bounds_large_tasks_without_blocking_cheap_ones() {
+        let now = Instant::now();
+        let mut queue = RunQueue::new(4, 1_000, now);
+        let [first, second] = [(); 2].map(|()| add_task(&mut queue, 9_000, 300, 800));
+        let cheap = add_task(&mut queue, 50, 50, 100);
+        let thread_counts = [&first, &second, &cheap].map(|x| x.get_thread_count());
+        assert_eq!(thread_counts, [3, 0, 1]);
+        queue.remove_task(&first, None, now);
+        queue.remove_task(&cheap, None, now);
+        assert_eq!(second.get_thread_count(), 4);
+        queue.remove_task(&second, None, now);
+        assert_eq!((queue.free_bytes, queue.groups.len()), (1_000, 0));
+    }
+}

@@ -1,0 +1,91 @@
+//! What the scheduler knows of one query.
+
+use std::{
+    collections::HashMap,
+    fmt::Write,
+    hash::{DefaultHasher, Hash, Hasher},
+    sync::atomic::{AtomicU64, Ordering},
+    time::Duration,
+};
+
+use parking_lot::Mutex;
+use tallyhouse_ledger::TableId;
+use tallyhouse_primitives::{Digest, Identity, Signed};
+use tallyhouse_rpc::messages::query::QueryRequest;
+use tokio::time::Instant;
+
+use super::{fairness::Account, placement::Placement};
+
+/// One query at one node.
+pub struct Ticket {
+    /// Unique in the process.
+    pub(super) id: u64,
+    /// The number by which the logs of all nodes name the request.
+    pub log_id: u32,
+    pub(super) accounts: [Account; 2],
+    pub(super) arrival: Instant,
+    /// For a client's hedge, how long the client had waited for other coordinators at `arrival`.
+    pub(super) client_wait: Duration,
+    pub(super) state: Mutex<TicketState>,
+}
+
+#[derive(Default)]
+pub(super) struct TicketState {
+    pub shape: u64,
+    /// The corrected CPU time of the query's missing jobs and its later steps.
+    pub query_seconds: f64,
+    /// That of the later steps alone.
+    pub later_seconds: f64,
+    /// The measured CPU time of its tasks on this node.
+    pub used_time: Duration,
+    /// By the key of each job.
+    pub placements: HashMap<Digest, Placement>,
+    stage_ends: Vec<(&'static str, Duration)>,
+}
+
+impl Ticket {
+    pub fn new(requester: Identity, table: TableId, log_id: u32) -> Self {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        Self {
+            id: NEXT_ID.fetch_add(1, Ordering::Relaxed),
+            log_id,
+            accounts: [Account::Key(requester), Account::Table(table)],
+            arrival: Instant::now(),
+            client_wait: Duration::ZERO,
+            state: Mutex::default(),
+        }
+    }
+
+    pub fn for_request(request: &Signed<QueryRequest>) -> Self {
+        let log_id = u128::from_le_bytes(request.message.nonce) as u32;
+        Self::new(request.signer, request.message.table, log_id)
+    }
+
+    pub fn with_client_wait(self, client_wait: Duration) -> Self {
+        Self {
+            client_wait,
+            ..self
+        }
+    }
+
+    /// Queries of one `shape` share the corrections of their estimates.
+    pub fn set_shape(&self, shape: impl Hash) {
+        let mut hasher = DefaultHasher::new();
+        shape.hash(&mut hasher);
+        self.state.lock().shape = hasher.finish();
+    }
+
+    pub fn end_stage(&self, name: &'static str) {
+        (self.state.lock().stage_ends).push((name, self.arrival.elapsed()));
+    }
+
+    /// Returns the duration of each stage, as in `plan_ms=1.2 pieces_ms=40.0`.
+    pub fn format_stages(&self) -> String {
+        let (mut text, mut start) = (String::new(), Duration::ZERO);
+        for (name, end) in &self.state.lock().stage_ends {
+            _ = write!(text, "{name}_ms={:.1} ", (*end - start).as_secs_f64() * 1e3);
+            start = *end;
+        }
+        text + &format!("total_ms={}", self.arrival.elapsed().as_millis())
+    }
+}

@@ -1,0 +1,127 @@
+use tallyhouse_primitives::ClusterId;
+
+use super::*;
+
+const HEDGE_DELAY: Duration = Duration::from_millis(100);
+
+fn list_nodes() -> Vec<NodeId> {
+    (0..4)
+        .map(|cluster| NodeId {
+            cluster: ClusterId(cluster),
+            index: 0,
+        })
+        .collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_overload_causes_few_hedges() {
+    let (failover, attempt_count) = (Failover::new(1), Mutex::new(0));
+    let attempt = async |_| {
+        *attempt_count.lock() += 1;
+        tokio::time::sleep(2 * HEDGE_DELAY).await;
+        Ok::<_, RpcError>(())
+    };
+    for _ in 0..200 {
+        let result = failover.call_hedged(list_nodes(), HEDGE_DELAY, attempt);
+        result.await.unwrap();
+    }
+    assert_eq!(*attempt_count.lock(), 200 + 35);
+}
+
+#[tokio::test(start_paused = true)]
+async fn silent_and_failing_nodes_are_tried_last() {
+    let failover = Failover::new(1);
+    let attempt = async |node: NodeId| match node.cluster.0 {
+        0 => std::future::pending().await,
+        1 => Err(RpcError::denied("a lie")),
+        cluster => Ok(cluster),
+    };
+    for expected_elapsed in [HEDGE_DELAY, Duration::ZERO] {
+        let start = Instant::now();
+        assert_eq!(
+            failover
+                .call_hedged(list_nodes(), HEDGE_DELAY, attempt)
+                .await,
+            Ok(2)
+        );
+        assert_eq!(start.elapsed(), expected_elapsed);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slightly_slower_node_keeps_its_rank() {
+    let failover = Failover::new(1);
+    let attempt = async |node: NodeId| {
+        let factor = if node.cluster.0 == 0 { 3.0 } else { 1.5 };
+        tokio::time::sleep(HEDGE_DELAY.mul_f64(factor)).await;
+        Ok::<_, RpcError>(node.cluster.0)
+    };
+    let result = failover.call_hedged(list_nodes(), HEDGE_DELAY, attempt);
+    assert_eq!(result.await, Ok(1));
+    assert!(!failover.is_penalized(list_nodes()[0]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn more_than_f_refusals_end_the_call() {
+    let attempt = async |node: NodeId| match node.cluster.0 {
+        0 => Err(RpcError::unavailable("down")),
+        1 | 2 => Err(RpcError::denied("no grant")),
+        _ => Ok(()),
+    };
+    let result = Failover::new(1)
+        .call_hedged(list_nodes(), HEDGE_DELAY, attempt)
+        .await;
+    assert_eq!(result, Err(vec![RpcError::denied("no grant"); 2]));
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_alternative_starts_one_hedge_delay_after_the_only_holder() {
+    let failover = Failover::new(1);
+    let attempt = async |node: NodeId| match node.cluster.0 {
+        0 => std::future::pending().await,
+        _ => Err(RpcError::not_found("a segment is missing")),
+    };
+    for expected_elapsed in [HEDGE_DELAY, Duration::ZERO] {
+        let (start, parts) = (Instant::now(), Some(async { Ok(()) }));
+        let result = failover.call_hedged_or(list_nodes(), HEDGE_DELAY, attempt, parts);
+        assert_eq!((result.await, start.elapsed()), (Ok(()), expected_elapsed));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lack_of_capacity_ends_a_call_unless_an_attempt_was_admitted() {
+    let error = RpcError::over_capacity("busy");
+    for (admitting_cluster, expected) in [(0, Ok(())), (2, Err(vec![error.clone(); 2]))] {
+        let attempt = async |node: NodeId| {
+            if node.cluster.0 != admitting_cluster {
+                return Err(error.clone());
+            }
+            sleep(10 * HEDGE_DELAY).await;
+            Ok(())
+        };
+        let failover = Failover::new(1);
+        assert_eq!(
+            failover
+                .call_hedged(list_nodes(), HEDGE_DELAY, attempt)
+                .await,
+            expected
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refusals_of_one_cluster_count_once() {
+    let mut nodes = list_nodes();
+    nodes[1] = NodeId {
+        index: 1,
+        ..nodes[0]
+    };
+    let attempt = async |node: NodeId| match node.cluster.0 {
+        0 => Err(RpcError::denied("a lie")),
+        cluster => Ok(cluster),
+    };
+    let result = Failover::new(1)
+        .call_hedged(nodes, HEDGE_DELAY, attempt)
+        .await;
+    assert_eq!(result, Ok(2));
+}
