@@ -1,164 +1,187 @@
-//! The order in which one client's concurrent statements return their rows.
+//! The order in which one client's concurrent statements return their rows. See
+//! `journal/delivery-order.md`.
 //!
-//! An answer is discarded if a newer version of its table was delivered meanwhile. Two kinds of
-//! statement hold back the others, each for a bounded time: one that was overtaken and is proving the
-//! new tail, so that it cannot starve, and one that has asked for the key of a priced answer, so that
-//! the key is not wasted.
+//! An answer is discarded and proved again if a newer version of its table was reported meanwhile. To
+//! make that rare, concurrent statements share a recent header, and a fast answer waits briefly for
+//! older ones. A statement that was overtaken once holds back all newer versions, so that it cannot
+//! starve, and so does one that fetches a priced answer.
 
 use std::{
-    collections::HashMap,
     sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering},
     },
     time::Duration,
 };
 
+use moka::sync::Cache;
+use parking_lot::Mutex;
+use tallyhouse_ledger::{TableHead, TableName};
+use tallyhouse_rpc::messages::state::HeaderChoice;
 use tokio::{
-    sync::{Mutex, MutexGuard, watch},
-    time::{Instant, timeout, timeout_at},
+    sync::MutexGuard,
+    time::{Instant, timeout},
 };
 
-const MAX_RETRY_HOLD: Duration = Duration::from_millis(800);
-/// Covers a request for a key and the verification, which normally take tens of milliseconds.
-const MAX_RESERVATION_HOLD: Duration = Duration::from_secs(2);
+use crate::{
+    Advance, ClientError, Session, TableSnapshot,
+    holds::{Hold, HoldStrength},
+    session::READ_HEDGE_DELAY,
+};
+
+/// A first attempt holds back newer answers for this long,
+const WEAK_HOLD: Duration = Duration::from_secs(2);
+/// and each only until it has taken this long itself.
+const MAX_WEAKLY_HELD_LATENCY: Duration = Duration::from_millis(600);
+/// A strong hold lasts this long, plus twice as long as its statement has taken.
+const MIN_STRONG_HOLD: Duration = Duration::from_secs(2);
+const TABLE_IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// The newest snapshot of each table that a statement in progress reads.
+pub(crate) struct DeliveryGate(Cache<TableName, Arc<TableSlot>>);
 
 #[derive(Default)]
-pub(crate) struct DeliveryGate {
-    holds: watch::Sender<HashMap<u64, Hold>>,
-    next_id: AtomicU64,
-    turn: Mutex<()>,
+struct TableSlot {
+    /// Held while the table is read from the network.
+    read_lock: tokio::sync::Mutex<()>,
+    newest: Mutex<Weak<SharedSnapshot>>,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Hold {
-    is_retry: bool,
-    /// The height that the statement is about to deliver, and the time at which the hold ends.
-    reservation: Option<(u64, Instant)>,
+struct SharedSnapshot {
+    snapshot: TableSnapshot,
+    /// Whether an answer at a newer header would have to wait for a repeated statement.
+    is_held: AtomicBool,
 }
 
-/// One statement's passage through the gate. Its holds end when it is dropped.
+/// One statement's passage through the gate.
 pub(crate) struct Delivery {
+    session: Arc<Session>,
     gate: Arc<DeliveryGate>,
-    id: u64,
+    start: Instant,
+    is_retry: AtomicBool,
+    snapshots: Mutex<Vec<Arc<SharedSnapshot>>>,
+    holds: Mutex<Vec<Hold>>,
+    reservations: Mutex<Vec<Hold>>,
+}
+
+impl Default for DeliveryGate {
+    fn default() -> Self {
+        Self(Cache::builder().time_to_idle(TABLE_IDLE_TIMEOUT).build())
+    }
 }
 
 impl Delivery {
-    pub fn new(gate: &Arc<DeliveryGate>) -> Self {
+    pub fn new(session: &Arc<Session>, gate: &Arc<DeliveryGate>) -> Self {
         Self {
+            session: session.clone(),
             gate: gate.clone(),
-            id: gate.next_id.fetch_add(1, Ordering::Relaxed),
+            start: Instant::now(),
+            is_retry: AtomicBool::new(false),
+            snapshots: Mutex::default(),
+            holds: Mutex::default(),
+            reservations: Mutex::default(),
         }
     }
 
-    fn get_hold(&self) -> Hold {
-        (self.gate.holds.borrow().get(&self.id).copied()).unwrap_or_default()
-    }
-
-    fn update_hold(&self, update: impl FnOnce(&mut Hold)) {
-        (self.gate.holds).send_modify(|holds| update(holds.entry(self.id).or_default()));
-    }
-
-    /// Holds back the first attempts of other statements.
+    /// Makes the holds of the following attempts strong.
     pub fn begin_retry(&self) {
-        self.update_hold(|hold| hold.is_retry = true);
+        self.is_retry.store(true, Ordering::Relaxed);
     }
 
-    pub fn cancel_reservation(&self) {
-        if self.get_hold().reservation.is_some() {
-            self.update_hold(|hold| hold.reservation = None);
-        }
+    pub fn end_attempt(&self) {
+        self.snapshots.lock().clear();
+        self.holds.lock().clear();
+        self.cancel_reservations();
     }
 
-    /// Unless this statement holds back others itself, waits until no retry is in progress, or for
-    /// at most [`MAX_RETRY_HOLD`].
-    async fn wait_for_retries(&self) {
-        let hold = self.get_hold();
-        if !hold.is_retry && hold.reservation.is_none() {
-            let mut holds = self.gate.holds.subscribe();
-            let no_retries = holds.wait_for(|holds| holds.values().all(|hold| !hold.is_retry));
-            let _ = timeout(MAX_RETRY_HOLD, no_retries).await;
-        }
+    pub fn cancel_reservations(&self) {
+        self.reservations.lock().clear();
     }
 
-    /// Holds back deliveries at heights above `height`. Any that has passed the gate is in the
-    /// high-water marks when this returns.
-    pub async fn reserve_height(&self, height: u64) {
-        self.wait_for_retries().await;
-        let expiry = Instant::now() + MAX_RESERVATION_HOLD;
-        self.update_hold(|hold| hold.reservation = hold.reservation.or(Some((height, expiry))));
-        drop(self.gate.turn.lock().await);
-    }
-
-    /// Returns a guard that is held from the check of the high-water marks until the answer at
-    /// `height` is returned, so that answers return in the order of that check.
-    pub async fn wait_for_turn(&self, height: u64) -> MutexGuard<'_, ()> {
-        self.wait_for_retries().await;
-        let deadline = Instant::now() + MAX_RESERVATION_HOLD;
-        let mut holds = self.gate.holds.subscribe();
-        loop {
-            let turn = self.gate.turn.lock().await;
-            let last_expiry = (holds.borrow_and_update().values())
-                .filter_map(|hold| hold.reservation)
-                .filter(|(reserved_height, _)| *reserved_height < height)
-                .map(|(_, expiry)| expiry.min(deadline))
-                .max();
-            match last_expiry {
-                Some(expiry) if expiry > Instant::now() => {
-                    drop(turn);
-                    let _ = timeout_at(expiry, holds.changed()).await;
-                }
-                _ => return turn,
-            }
-        }
-    }
-}
-
-impl Drop for Delivery {
-    fn drop(&mut self) {
-        (self.gate.holds).send_if_modified(|holds| holds.remove(&self.id).is_some());
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    async fn measure_wait(gate: &Arc<DeliveryGate>, height: u64) -> Duration {
-        let start = Instant::now();
-        drop(Delivery::new(gate).wait_for_turn(height).await);
-        start.elapsed()
-    }
-
-    #[tokio::test(start_paused = true)]
-    async fn a_reservation_holds_back_greater_heights_until_it_ends_or_expires() {
-        let (gate, verify_time) = (Arc::default(), Duration::from_millis(30));
-        let older = Delivery::new(&gate);
-        older.reserve_height(5).await;
-        assert_eq!(measure_wait(&gate, 5).await, Duration::ZERO);
-        let deliver_older = async move {
-            tokio::time::sleep(verify_time).await;
-            drop(older);
+    /// Returns a table from a concurrent statement if `choice` allows, or else from the network.
+    pub async fn read_table(
+        &self,
+        name: &TableName,
+        choice: HeaderChoice,
+    ) -> Result<TableSnapshot, ClientError> {
+        let slot = self.gate.0.get_with_by_ref(name, Arc::default);
+        let max_age_ms = self.session.genesis().parameters().max_header_age_ms / 4;
+        let find_shared = || {
+            slot.newest.lock().upgrade().filter(|shared| {
+                let header = shared.snapshot.header();
+                choice.accepts_header(header)
+                    && (header.timestamp_ms + max_age_ms > self.session.clock().now_ms()
+                        || shared.is_held.load(Ordering::Relaxed))
+            })
         };
-        assert_eq!(
-            tokio::join!(measure_wait(&gate, 6), deliver_older).0,
-            verify_time
-        );
-
-        let stalled = Delivery::new(&gate);
-        stalled.reserve_height(6).await;
-        assert_eq!(measure_wait(&gate, 7).await, MAX_RESERVATION_HOLD);
-        assert_eq!(measure_wait(&gate, 7).await, Duration::ZERO);
+        let _read_lock = match find_shared() {
+            None => timeout(READ_HEDGE_DELAY, slot.read_lock.lock()).await.ok(),
+            Some(_) => None,
+        };
+        let shared = match find_shared() {
+            Some(shared) => shared,
+            None => Arc::new(SharedSnapshot {
+                snapshot: self.session.read_table(name, choice).await?,
+                is_held: AtomicBool::new(false),
+            }),
+        };
+        (shared.is_held).fetch_or(self.is_retry.load(Ordering::Relaxed), Ordering::Relaxed);
+        let (mut newest, height) = (slot.newest.lock(), shared.snapshot.header().height);
+        if (newest.upgrade()).is_none_or(|other| other.snapshot.header().height < height) {
+            *newest = Arc::downgrade(&shared);
+        }
+        self.snapshots.lock().push(shared.clone());
+        Ok(shared.snapshot.clone())
     }
 
-    #[tokio::test(start_paused = true)]
-    async fn a_retry_holds_back_first_attempts_only() {
-        let gate = Arc::default();
-        let retry = Delivery::new(&gate);
-        retry.begin_retry();
-        assert_eq!(measure_wait(&gate, 1).await, MAX_RETRY_HOLD);
-        let start = Instant::now();
-        drop(retry.wait_for_turn(1).await);
-        assert_eq!(start.elapsed(), Duration::ZERO);
+    /// Holds back the versions after `table`, unless a newer state has been reported already. Returns
+    /// the height of that state.
+    pub async fn hold_table(&self, table: &TableSnapshot) -> Result<Option<u64>, ClientError> {
+        let strength = match self.is_retry.load(Ordering::Relaxed) {
+            true => HoldStrength::Strong,
+            false => HoldStrength::Weak,
+        };
+        self.add_hold(&self.holds, table, strength).await
+    }
+
+    /// As [`Self::hold_table`], for an answer that is about to cost credits.
+    pub async fn reserve_table(&self, table: &TableSnapshot) -> Result<Option<u64>, ClientError> {
+        self.add_hold(&self.reservations, table, HoldStrength::Strong)
+            .await
+    }
+
+    async fn add_hold(
+        &self,
+        holds: &Mutex<Vec<Hold>>,
+        table: &TableSnapshot,
+        strength: HoldStrength,
+    ) -> Result<Option<u64>, ClientError> {
+        let duration = match strength {
+            HoldStrength::Weak => WEAK_HOLD,
+            HoldStrength::Strong => MIN_STRONG_HOLD + 2 * self.start.elapsed(),
+        };
+        let (session, header) = (&self.session, table.header());
+        let expiry_ms = (session.clock().now_ms() + duration.as_millis() as u64)
+            .min(header.timestamp_ms + session.genesis().parameters().max_header_age_ms);
+        let head = table.table.head.clone();
+        let (hold, newer_height) = session
+            .add_hold(header.height, head, strength, expiry_ms)
+            .await?;
+        holds.lock().extend(newer_height.is_none().then_some(hold));
+        Ok(newer_height)
+    }
+
+    /// Raises the high-water marks to `heads`. Answers return in the order of that step if the caller
+    /// keeps the guard until it returns.
+    pub async fn advance_marks(
+        &self,
+        height: u64,
+        heads: Vec<TableHead>,
+        deadline: Instant,
+    ) -> Result<(Advance, MutexGuard<'_, ()>), ClientError> {
+        let weak_deadline = deadline.min(self.start + MAX_WEAKLY_HELD_LATENCY);
+        (self.session)
+            .advance_marks_after_holds(height, heads, weak_deadline, deadline)
+            .await
     }
 }

@@ -9,6 +9,7 @@ mod definition;
 mod delivery;
 mod error;
 mod high_water;
+mod holds;
 mod insert_buffer;
 mod listing;
 #[cfg(test)]

@@ -29,7 +29,7 @@ pub(crate) struct Attempt {
 impl Attempt {
     pub fn new(client: &Client) -> Result<Self, ClientError> {
         Ok(Self {
-            delivery: Arc::new(Delivery::new(&client.delivery_gate)),
+            delivery: Arc::new(Delivery::new(client.session(), &client.delivery_gate)),
             start: Instant::now(),
             minimum: HeaderMinimum {
                 height: client.session().get_write_height()?,
@@ -89,7 +89,7 @@ impl Client {
                 let source = RemoteSource::new(self, attempt, deadline);
                 let catalog = Arc::new(RecordingCatalog::new(source, self.namespace()));
                 let result = evaluate(catalog.clone()).await;
-                match result.inspect_err(|_| delivery.cancel_reservation()) {
+                match result.inspect_err(|_| delivery.end_attempt()) {
                     Err(error) if error.sqlstate == OVERTAKEN_SQLSTATE => delivery.begin_retry(),
                     result => return Ok((result?, catalog.take_record())),
                 }
@@ -165,8 +165,10 @@ impl Client {
                 .values()
                 .map(|(snapshot, _)| snapshot.table.head.clone())
                 .collect();
-            let _turn = attempt.delivery.wait_for_turn(header.height).await;
-            let advance = session.advance_marks(header.height, heads).await?;
+            let (advance, _guard) = attempt
+                .delivery
+                .advance_marks(header.height, heads, deadline)
+                .await?;
             let reason = match (advance, check_age()) {
                 (Advance::Current { sequence }, Ok(())) => {
                     for charge in
@@ -192,7 +194,7 @@ impl Client {
                 return Err(ClientError::unavailable(format!("timed out: {reason}")));
             }
             tracing::debug!(reason, "repeating a query at a newer header");
-            attempt.delivery.cancel_reservation();
+            attempt.delivery.end_attempt();
             attempt.delivery.begin_retry();
         }
     }

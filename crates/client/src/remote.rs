@@ -79,6 +79,13 @@ pub(crate) struct RemoteSource<'a> {
     pending_replies: RwLock<()>,
 }
 
+fn check_not_overtaken(newer_height: Option<u64>) -> Result<(), ClientError> {
+    newer_height.map_or(Ok(()), |height| {
+        let message = format!("the state at height {height} overtook the answer");
+        Err(ClientError::unavailable(message).with_sqlstate(OVERTAKEN_SQLSTATE))
+    })
+}
+
 impl<'a> RemoteSource<'a> {
     pub fn new(
         client: &'a Client,
@@ -122,14 +129,10 @@ impl<'a> RemoteSource<'a> {
         loop {
             let is_release_point = self.caches.release_tables.contains_key(name);
             let choice = self.choose_header(is_release_point, min_height);
-            let table = self.session.read_table(name, choice).await?;
+            let table = self.delivery.read_table(name, choice).await?;
             if table.lacks_release_point() {
                 self.caches.release_tables.insert(name.clone(), ());
-            } else if let Some(height) = self
-                .session
-                .find_newer_height(table.header().height, table.table.head.clone())
-                .await?
-            {
+            } else if let Some(height) = self.delivery.hold_table(&table).await? {
                 min_height = height;
             } else {
                 return Ok(table);
@@ -203,7 +206,7 @@ impl<'a> RemoteSource<'a> {
             match self.fetch_answer(pending, table, &query).await {
                 Ok(answer) => return Ok(answer),
                 Err(error) => {
-                    self.delivery.cancel_reservation();
+                    self.delivery.cancel_reservations();
                     match error.get_class() {
                         ErrorClass::Forgery => self.session.failover().report_forgery(coordinator),
                         _ => self.session.failover().report_failure(coordinator),
@@ -280,17 +283,7 @@ impl<'a> RemoteSource<'a> {
     /// statements from overtaking it.
     async fn reserve_delivery(&self, table: &TableSnapshot) -> Result<(), ClientError> {
         let (session, header) = (self.session, table.header());
-        self.delivery.reserve_height(header.height).await;
-        let head = table.table.head.clone();
-        if session
-            .find_newer_height(header.height, head)
-            .await?
-            .is_some()
-        {
-            let error =
-                ClientError::unavailable("a newer version of the table overtook the answer");
-            return Err(error.with_sqlstate(OVERTAKEN_SQLSTATE));
-        }
+        check_not_overtaken(self.delivery.reserve_table(table).await?)?;
         let delivery_time_ms = session.clock().now_ms() + DELIVERY_MARGIN.as_millis() as u64;
         check_freshness(session.genesis().parameters(), header, delivery_time_ms)
             .map_err(ClientError::unavailable)
@@ -359,7 +352,7 @@ impl AnswerSource for RemoteSource<'_> {
             return Ok(table);
         };
         let table = self
-            .session
+            .delivery
             .read_table(name, HeaderChoice::AtHeight(*height))
             .await?;
         if table.lacks_release_point() {
@@ -368,6 +361,7 @@ impl AnswerSource for RemoteSource<'_> {
                 "an aggregate grant is answered at release points only",
             ));
         }
+        check_not_overtaken(self.delivery.hold_table(&table).await?)?;
         Ok(table)
     }
 

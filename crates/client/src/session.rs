@@ -22,12 +22,13 @@ use tallyhouse_rpc::{
     },
     state_file::StateFile,
 };
-use tokio::time::Instant;
+use tokio::{sync::MutexGuard, time::Instant};
 
 use crate::{
     ClientError, ErrorKind,
     error::NETWORK_OVERLOADED_SQLSTATE,
     high_water::{Advance, HighWaterMarks},
+    holds::{Hold, HoldStrength, Holds},
     tables::DictionaryCache,
 };
 
@@ -36,6 +37,7 @@ pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const READ_HEDGE_DELAY: Duration = Duration::from_millis(250);
 const STATE_WAIT_MS: u32 = 2_000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+const HOLD_POLL_INTERVAL: Duration = Duration::from_millis(15);
 const RESUBMIT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_TRANSACTION_LIFETIME: Duration = Duration::from_secs(300);
 const WRITE_HEIGHT_FILE: &str = "write.height";
@@ -59,6 +61,9 @@ pub struct Session {
     read_nodes: Mutex<Vec<NodeId>>,
     verified_headers: Mutex<VecDeque<CertifiedHeader>>,
     marks: Arc<HighWaterMarks>,
+    holds: Arc<Holds>,
+    /// Held from a change of the marks until its answer is returned.
+    report_lock: tokio::sync::Mutex<()>,
     /// Specific to this network.
     pub(crate) state_directory: PathBuf,
     pub(crate) dictionaries: DictionaryCache,
@@ -75,13 +80,14 @@ impl Session {
     /// client. With different keys, a query only includes the writes that were reported before it.
     pub fn new(genesis: Arc<Genesis>, pool: Pool, key: SigningKey, state_directory: &Path) -> Self {
         let state_directory = state_directory.join(genesis.network_id().to_string());
+        let key_directory = state_directory.join(key.identity().to_string());
         Self {
             failover: Failover::new(genesis.max_faulty_clusters()).with_probes(pool.clone()),
             read_nodes: Mutex::new(choose_read_nodes(&genesis)),
             verified_headers: Mutex::default(),
-            marks: Arc::new(HighWaterMarks::new(
-                state_directory.join(key.identity().to_string()),
-            )),
+            holds: Arc::new(Holds::new(key_directory.join("holds"))),
+            marks: Arc::new(HighWaterMarks::new(key_directory)),
+            report_lock: Default::default(),
             state_directory,
             dictionaries: DictionaryCache::default(),
             clock: Clock::default(),
@@ -237,9 +243,44 @@ impl Session {
         height: u64,
         heads: Vec<TableHead>,
     ) -> Result<Advance, ClientError> {
-        let marks = self.marks.clone();
-        let task = tokio::task::spawn_blocking(move || marks.advance_marks(height, &heads));
-        task.await.map_err(ClientError::unavailable)?
+        let now = Instant::now();
+        let deadline = now + Duration::from_millis(self.genesis.parameters().max_header_age_ms);
+        Ok(self
+            .advance_marks_after_holds(height, heads, now, deadline)
+            .await?
+            .0)
+    }
+
+    /// As [`Self::advance_marks`]. It waits for weak holds on older versions until `weak_deadline`, and
+    /// for strong ones until `deadline`.
+    pub(crate) async fn advance_marks_after_holds(
+        &self,
+        height: u64,
+        heads: Vec<TableHead>,
+        weak_deadline: Instant,
+        deadline: Instant,
+    ) -> Result<(Advance, MutexGuard<'_, ()>), ClientError> {
+        loop {
+            let guard = self.report_lock.lock().await;
+            let min_strength = [
+                (weak_deadline, HoldStrength::Weak),
+                (deadline, HoldStrength::Strong),
+            ]
+            .into_iter()
+            .find_map(|(end, strength)| (Instant::now() < end).then_some(strength));
+            let (marks, holds, heads) = (self.marks.clone(), self.holds.clone(), heads.clone());
+            let now_ms = self.clock.now_ms();
+            let task = tokio::task::spawn_blocking(move || {
+                let lock = holds.try_pass(&heads, min_strength, now_ms)?;
+                lock.map(|_lock| marks.advance_marks(height, &heads))
+                    .transpose()
+            });
+            if let Some(advance) = task.await.map_err(ClientError::unavailable)?? {
+                return Ok((advance, guard));
+            }
+            drop(guard);
+            tokio::time::sleep(HOLD_POLL_INTERVAL).await;
+        }
     }
 
     /// Returns the height of the newest write that any key has reported in this state directory.
@@ -269,6 +310,22 @@ impl Session {
     ) -> Result<Option<u64>, ClientError> {
         let marks = self.marks.clone();
         let task = tokio::task::spawn_blocking(move || marks.find_newer_height(height, &head));
+        task.await.map_err(ClientError::unavailable)?
+    }
+
+    /// Holds back the versions after `head`, and then does [`Self::find_newer_height`].
+    pub(crate) async fn add_hold(
+        &self,
+        height: u64,
+        head: TableHead,
+        strength: HoldStrength,
+        expiry_ms: u64,
+    ) -> Result<(Hold, Option<u64>), ClientError> {
+        let (marks, holds) = (self.marks.clone(), self.holds.clone());
+        let task = tokio::task::spawn_blocking(move || {
+            let hold = holds.add_hold(&head, strength, expiry_ms)?;
+            Ok((hold, marks.find_newer_height(height, &head)?))
+        });
         task.await.map_err(ClientError::unavailable)?
     }
 

@@ -1,6 +1,10 @@
 //! Verified reads of a table's definition, head, access rights and dictionaries.
 
-use std::collections::HashMap;
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+    time::Duration,
+};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -19,9 +23,17 @@ use crate::{
 
 pub const UNKNOWN_TABLE_SQLSTATE: &str = "42P01";
 
-/// The longest verified prefix of each dictionary.
+/// Concurrent statements read headers that are a few seconds apart.
+const MAX_DICTIONARY_VERSIONS: usize = 16;
+/// The time to transfer and verify one value, on a slow client.
+const TIME_PER_VALUE: Duration = Duration::from_micros(10);
+
+/// Recent verified prefixes of a dictionary, by length. They share their memory. The lock is held
+/// during a download, so that concurrent statements make only one.
+type DictionaryVersions = tokio::sync::Mutex<BTreeMap<u32, Dictionary>>;
+
 #[derive(Default)]
-pub(crate) struct DictionaryCache(Mutex<HashMap<(TableId, ColumnIndex), Dictionary>>);
+pub(crate) struct DictionaryCache(Mutex<HashMap<(TableId, ColumnIndex), Arc<DictionaryVersions>>>);
 
 /// A table at one finalized header, as one identity sees it.
 #[derive(Debug, Clone)]
@@ -115,19 +127,28 @@ impl Session {
         height: u64,
     ) -> Result<Dictionary, ClientError> {
         let key = (head.table, column);
-        let cached = self
-            .dictionaries
-            .0
-            .lock()
-            .get(&key)
-            .cloned()
-            .unwrap_or_default();
-        if cached.len() >= head.get_dictionary(column).length {
-            return Ok(head.verify_dictionary(column, &cached, [])?);
+        let versions = self.dictionaries.0.lock().entry(key).or_default().clone();
+        let (mut versions, length) = (versions.lock().await, head.get_dictionary(column).length);
+        let prefix = versions
+            .range(..=length)
+            .next_back()
+            .map(|(_, x)| x.clone());
+        let prefix = prefix.unwrap_or_default();
+        let dictionary = match versions.values().next_back().unwrap_or(&prefix) {
+            longest if longest.len() >= length => {
+                let values = (prefix.len() + 1..=length).filter_map(|code| longest.get_value(code));
+                head.verify_dictionary(column, &prefix, values.cloned())?
+            }
+            _ => {
+                let extend = |node| self.extend_dictionary(node, head, column, height, &prefix);
+                let hedge_delay = READ_HEDGE_DELAY + (length - prefix.len()) * TIME_PER_VALUE;
+                self.call_any_node(hedge_delay, extend).await?
+            }
+        };
+        versions.insert(length, dictionary.clone());
+        if versions.len() > MAX_DICTIONARY_VERSIONS {
+            versions.pop_first();
         }
-        let extend = |node| self.extend_dictionary(node, head, column, height, &cached);
-        let dictionary = self.call_any_node(READ_HEDGE_DELAY, extend).await?;
-        self.dictionaries.0.lock().insert(key, dictionary.clone());
         Ok(dictionary)
     }
 

@@ -52,6 +52,10 @@ impl Pool {
         }
     }
 
+    pub fn transport(&self) -> &Arc<dyn Transport> {
+        &self.transport
+    }
+
     /// Makes calls time out if they cross the simulated partition of `faults`.
     pub fn with_faults(self, faults: MisbehaviorSwitch) -> Self {
         Self { faults, ..self }

@@ -16,5 +16,6 @@ mod payments;
 mod queries;
 #[cfg(feature = "byzantine")]
 mod revocation;
+mod scheduling;
 mod sharing;
 mod views;

@@ -1,7 +1,7 @@
 //! Seeded mutations of requests, plans, view definitions and saved answers. None may cause a panic,
 //! stop a node or change an answer.
 
-use std::{fs, sync::Arc, time::Duration};
+use std::{fs, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use tallyhouse_client::{HeaderChoice, SavedAnswer};

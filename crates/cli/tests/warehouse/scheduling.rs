@@ -1,0 +1,82 @@
+//! Queries beside other work: a key's own newer answers and writes, and nodes that never answer.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tallyhouse_client::{Client, Session};
+use tallyhouse_primitives::NodeId;
+use tallyhouse_rpc::{Pool, Rpc, RpcError, Transport, messages::query::AnswerQuery};
+
+use crate::fixture::*;
+
+/// Makes every query take 3 s, however much of it is cached.
+struct SlowAnswers(Pool);
+
+impl Transport for SlowAnswers {
+    fn send_request(
+        &self,
+        node: NodeId,
+        method: &'static str,
+        body: Bytes,
+        max_response_bytes: usize,
+    ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
+        let exchange = self
+            .0
+            .transport()
+            .send_request(node, method, body, max_response_bytes);
+        Box::pin(async move {
+            let response = exchange.await;
+            if method == AnswerQuery::METHOD {
+                tokio::time::sleep(Duration::from_secs(3)).await;
+            }
+            response
+        })
+    }
+}
+
+/// The two clients share only their key and state directory, as two processes would.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_query_finishes_beside_fast_queries_and_inserts_of_its_key() {
+    let fixture = Fixture::start_with_rows().await;
+    let (owner, profile) = (fixture.owner.session(), fixture.load_profile("owner"));
+    let pool = Pool::from_transport(Arc::new(SlowAnswers(owner.pool().clone())));
+    let session = Session::new(
+        owner.genesis().clone(),
+        pool,
+        owner.key().clone(),
+        &profile.state_dir,
+    );
+    let slow_client = Client::new(Arc::new(session), fixture.owner.namespace()).unwrap();
+    let write_and_query = async {
+        for row_count in ROW_COUNT + 1.. {
+            fixture.append_rows(row_count - 1..row_count).await;
+            let lines = query_lines(&fixture.owner, "SELECT count(*) FROM calls").await;
+            assert_eq!(lines, [row_count.to_string()]);
+        }
+    };
+    let lines = tokio::select! {
+        lines = query_lines(&slow_client, "SELECT count(*), sum(id) FROM calls") => lines,
+        () = write_and_query => unreachable!(),
+    };
+    let row_count: i64 = lines[0].split(',').next().unwrap().parse().unwrap();
+    assert_eq!(
+        lines,
+        [format!("{row_count},{}", (0..row_count).sum::<i64>())]
+    );
+}
+
+#[cfg(feature = "byzantine")]
+#[tokio::test(flavor = "multi_thread")]
+async fn queries_are_answered_beside_a_cluster_that_never_answers() {
+    let fixture = Fixture::start_with_rows().await;
+    let mut nodes = fixture.network.list_nodes();
+    nodes.retain(|node| node.cluster.0 == 0);
+    fixture.set_misbehavior(&nodes, tallyhouse_rpc::Misbehavior::NeverAnswer);
+    // Each plan has other first choices of its coordinator and workers, and each client is new to them.
+    for first_id in 0..12 {
+        let sql = format!("SELECT sum(id) FROM calls WHERE id >= {first_id}");
+        let lines = query_lines(&fixture.open_client("owner"), &sql).await;
+        assert_eq!(lines, [(first_id..ROW_COUNT).sum::<i64>().to_string()]);
+    }
+}

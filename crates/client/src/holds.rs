@@ -1,0 +1,114 @@
+//! Requests not to report a newer version of a table yet, from statements that read an older one.
+//!
+//! Like the high-water marks, holds are files, so that they bind all processes of a key. The name of a
+//! file has its terms, and a lock on it shows that its process is alive.
+
+use std::{
+    fs::{self, File},
+    io,
+    path::PathBuf,
+};
+
+use tallyhouse_ledger::TableHead;
+
+use crate::ClientError;
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum HoldStrength {
+    /// Only answers that have time to spare wait for it.
+    Weak,
+    Strong,
+}
+
+pub(crate) struct Holds {
+    directory: PathBuf,
+}
+
+/// Ends when it is dropped.
+pub(crate) struct Hold {
+    path: PathBuf,
+    _lock: File,
+}
+
+impl Holds {
+    pub fn new(directory: PathBuf) -> Self {
+        Self { directory }
+    }
+
+    fn report_error(&self, error: io::Error) -> ClientError {
+        let directory = self.directory.display();
+        ClientError::invalid(format!(
+            "cannot use the state directory {directory}: {error}"
+        ))
+    }
+
+    fn lock_directory(&self) -> io::Result<File> {
+        let create =
+            |_| fs::create_dir_all(&self.directory).and_then(|()| File::open(&self.directory));
+        let directory = File::open(&self.directory).or_else(create)?;
+        directory.lock().map(|()| directory)
+    }
+
+    /// Holds back the versions after `head` until `expiry_ms`. Blocks on a file lock.
+    pub fn add_hold(
+        &self,
+        head: &TableHead,
+        strength: HoldStrength,
+        expiry_ms: u64,
+    ) -> Result<Hold, ClientError> {
+        let (table, version, id) = (head.table.0, head.version, rand::random::<u64>());
+        let path = (self.directory).join(format!(
+            "{table}-{version}-{}-{expiry_ms}-{id}",
+            strength as u8
+        ));
+        let create = || {
+            let _directory = self.lock_directory()?;
+            let _lock = File::create(&path)?;
+            _lock.lock().map(|()| Hold { path, _lock })
+        };
+        create().map_err(|error| self.report_error(error))
+    }
+
+    /// Returns a lock under which `heads` may be reported, or `None` if a hold of at least
+    /// `min_strength` is on an older version. With `None` for that, no hold counts.
+    pub fn try_pass(
+        &self,
+        heads: &[TableHead],
+        min_strength: Option<HoldStrength>,
+        now_ms: u64,
+    ) -> Result<Option<File>, ClientError> {
+        let pass = || {
+            let (directory, mut ended_paths) = (self.lock_directory()?, Vec::new());
+            for entry in fs::read_dir(&self.directory)? {
+                let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
+                let fields = name.to_str().unwrap_or_default().split('-');
+                let fields = Vec::from_iter(fields.map_while(|field| field.parse::<u64>().ok()));
+                let [table, version, strength, expiry_ms, _] = fields[..] else {
+                    continue;
+                };
+                let overtakes = |head: &TableHead| head.table.0 == table && head.version > version;
+                if expiry_ms > now_ms && !heads.iter().any(overtakes) {
+                    continue;
+                }
+                if expiry_ms > now_ms
+                    && min_strength.is_some_and(|minimum| strength >= minimum as u64)
+                    && File::open(&path).is_ok_and(|file| file.try_lock().is_err())
+                {
+                    return Ok(None);
+                }
+                ended_paths.push(path);
+            }
+            ended_paths
+                .iter()
+                .for_each(|path| _ = fs::remove_file(path));
+            Ok(Some(directory))
+        };
+        pass().map_err(|error| self.report_error(error))
+    }
+}
+
+impl Drop for Hold {
+    fn drop(&mut self) {
+        _ = fs::remove_file(&self.path);
+    }
+}
