@@ -12,9 +12,10 @@ import psycopg
 import pytest
 import sqlalchemy
 
-from network import TIMEOUT_SECONDS, User
+from network import REPOSITORY, TIMEOUT_SECONDS, User
 
 Connection = psycopg.Connection[tuple[Any, ...]]
+PSQL = str(REPOSITORY / ".postgres/bin/psql")
 
 
 @pytest.fixture(scope="module")
@@ -30,7 +31,7 @@ def connection(uri: str) -> Iterator[Connection]:
 
 
 def run_psql(uri: str, command: str) -> list[str]:
-    arguments = ["psql", "--no-psqlrc", "--no-align", "--tuples-only", uri, "--command", command]
+    arguments = [PSQL, "--no-psqlrc", "--no-align", "--tuples-only", uri, "--command", command]
     result = subprocess.run(arguments, capture_output=True, text=True, timeout=TIMEOUT_SECONDS)
     assert (result.returncode, result.stderr) == (0, "")
     return result.stdout.splitlines()

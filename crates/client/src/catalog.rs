@@ -139,6 +139,7 @@ format!("this query used up the grant's choice of a dimension: {name:?} is now u
             schema: self.table.definition.schema.clone(),
             dictionaries: self.dictionaries.clone(),
             days: self.table.head.days,
+            format_version: self.table.head.get_format_version(),
             other_days: self.table.head.column_days.iter().collect(),
             grantee: self.access.aggregate_grantee.to_sql(),
             row_count: self.table.head.row_count,

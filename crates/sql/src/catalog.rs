@@ -71,6 +71,9 @@ pub struct TableInfo {
     /// The same for those other date and timestamp columns whose range is known.
     pub other_days: BTreeMap<ColumnIndex, DayRange>,
     pub row_count: u64,
+    /// The format by whose rules the table is queried. A saved answer verifies only against the plan
+    /// that its format prescribes.
+    pub format_version: u16,
     pub access: Access,
     /// The grantee of the aggregate grant in SQL, for the statement that a denial proposes.
     pub grantee: String,
@@ -142,6 +145,7 @@ impl TableInfo {
             days: DayRange::EMPTY,
             other_days: BTreeMap::new(),
             row_count: 0,
+            format_version: tallyhouse_ledger::FORMAT_VERSION,
             access: Access::Select,
             grantee: "PUBLIC".into(),
         }

@@ -1,6 +1,9 @@
 //! Random queries against PostgreSQL. `DIFFERENTIAL_SEEDS=0..200` runs 20,000 of them.
 
-use tallyhouse_testkit::{Postgres, ReferenceDatabase, read_seeds, run_differential_test};
+use tallyhouse_testkit::{
+    Postgres, ReferenceDatabase, list_conformance_cases, read_seeds, run_conformance_cases,
+    run_differential_test,
+};
 
 const QUERIES_PER_SEED: usize = 100;
 
@@ -16,4 +19,10 @@ fn random_queries_match_postgresql() {
     .unwrap();
     report.assert_no_mismatch();
     assert!(report.buyer_matched_count > report.matched_count / 20);
+}
+
+#[test]
+fn conformance_cases_match_postgresql() {
+    let (mut database, mut oracle) = (ReferenceDatabase::default(), Postgres::start().unwrap());
+    run_conformance_cases(&mut database, &mut oracle, &list_conformance_cases());
 }

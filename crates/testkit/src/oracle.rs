@@ -1,7 +1,6 @@
 //! A private PostgreSQL server.
 
 use std::{
-    fs,
     os::unix::{fs::MetadataExt, process::CommandExt},
     path::PathBuf,
     process::Command,
@@ -14,8 +13,8 @@ use tempfile::TempDir;
 
 use crate::{Failure, SqlSystem, User};
 
-/// Where Debian and Ubuntu install each version of the server.
-const INSTALLATION_DIRECTORY: &str = "/usr/lib/postgresql";
+/// Where `scripts/install-test-dependencies` installs or links PostgreSQL 18.
+const DEFAULT_BINARIES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../.postgres/bin");
 /// PostgreSQL refuses to run as root.
 const NOBODY_ID: u32 = 65_534;
 
@@ -33,22 +32,13 @@ struct Server {
 }
 
 impl Postgres {
-    /// Starts the server in the directory `POSTGRES_BIN`, or else the newest one that is installed.
+    /// Starts the server in the directory `POSTGRES_BIN`, or else in `.postgres/bin`.
     pub fn start() -> anyhow::Result<Self> {
-        let find_installed = || {
-            Some(
-                fs::read_dir(INSTALLATION_DIRECTORY)
-                    .ok()?
-                    .flatten()
-                    .map(|entry| entry.path())
-                    .max()?
-                    .join("bin"),
-            )
-        };
-        let binaries = std::env::var_os("POSTGRES_BIN")
-            .map(PathBuf::from)
-            .or_else(find_installed);
-        let binaries = binaries.context("install the PostgreSQL server (apt-get install postgresql), or set POSTGRES_BIN to its bin directory")?;
+        let binaries =
+            PathBuf::from(std::env::var_os("POSTGRES_BIN").unwrap_or(DEFAULT_BINARIES.into()));
+        let binaries = binaries.canonicalize().context(
+            "PostgreSQL 18 is missing: run scripts/install-test-dependencies, or set POSTGRES_BIN to its bin directory",
+        )?;
         let directory = tempfile::tempdir()?;
         let user_id = (directory.path().metadata()?.uid() == 0).then_some(NOBODY_ID);
         std::os::unix::fs::chown(&directory, user_id, user_id)?;

@@ -1,12 +1,17 @@
 //! Random queries through real proofs, against PostgreSQL. `DIFFERENTIAL_SEEDS=0..20` runs more.
 
+use rand::{SeedableRng, rngs::StdRng, seq::SliceRandom};
 use tallyhouse_client::sql::QueryOutput;
-use tallyhouse_testkit::{Failure, Postgres, SqlSystem, User, read_seeds, run_differential_test};
+use tallyhouse_testkit::{
+    Failure, Postgres, SqlSystem, User, list_conformance_cases, read_seeds, run_conformance_cases,
+    run_differential_test,
+};
 use tokio::runtime::Runtime;
 
 use crate::fixture::{Fixture, run_sql};
 
 const QUERIES_PER_SEED: usize = 25;
+const CONFORMANCE_CASE_COUNT: usize = 40;
 
 struct Network {
     fixture: Fixture,
@@ -36,12 +41,14 @@ fn proved_answers_match_postgresql() {
         fixture: runtime.block_on(Fixture::start()),
         runtime,
     };
-    let report = run_differential_test(
-        &mut network,
-        &mut Postgres::start().unwrap(),
-        read_seeds(2..3),
-        QUERIES_PER_SEED,
-    )
-    .unwrap();
+    let (mut oracle, seeds) = (Postgres::start().unwrap(), read_seeds(2..3));
+    let report =
+        run_differential_test(&mut network, &mut oracle, seeds.clone(), QUERIES_PER_SEED).unwrap();
     report.assert_no_mismatch();
+
+    let mut cases = list_conformance_cases();
+    cases.retain(|case| case.sql.contains("FROM samples"));
+    cases.shuffle(&mut StdRng::seed_from_u64(seeds.start));
+    cases.truncate(CONFORMANCE_CASE_COUNT * seeds.count());
+    run_conformance_cases(&mut network, &mut oracle, &cases);
 }

@@ -74,6 +74,12 @@ impl<'a> Binder<'a> {
         let Some(formula) = find_formula(&call.name) else {
             return Ok(None);
         };
+        if call.is_distinct && call.syntax.over.is_some() {
+            bail!(
+                Unsupported,
+                "DISTINCT is not supported in a window function"
+            );
+        }
         let window = call
             .syntax
             .over

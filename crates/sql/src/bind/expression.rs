@@ -5,15 +5,16 @@ use sqlparser::ast::{
     UnaryOperator,
 };
 
-use super::{Binder, ScopeColumn, Table, bind_type};
+use super::{
+    Binder, ScopeColumn, Table,
+    literal::{find_signed_number, parse_number},
+};
 use crate::{
     Datum, SqlType,
     error::{Result, bail},
     logical::{Comparison, Function, Node, Operator, Relation, Scalar, SubqueryKind},
-    statement::normalize_identifier,
+    statement::{normalize_identifier, parse_table_name},
 };
-
-const MAX_PARAMETERS: usize = 65_535;
 
 impl<'a> Binder<'a> {
     pub(super) fn bind_expression(&mut self, syntax: &'a Expr) -> Result<Scalar> {
@@ -40,25 +41,28 @@ impl<'a> Binder<'a> {
         match syntax {
             Expr::Identifier(name) => self.bind_column(None, name),
             Expr::CompoundIdentifier(parts) if let [.., table, name] = parts.as_slice() => {
+                if parts.len() > 2 {
+                    parse_table_name(&parts[..parts.len() - 1].to_vec().into())?;
+                }
                 self.bind_column(Some(table), name)
             }
             Expr::Nested(inner) => self.bind_expression(inner),
             Expr::Collate { expr, collation } if collation.to_string() == "\"C\"" => {
-                self.bind_expression(expr)
+                let value = self.bind_expression(expr)?;
+                self.coerce(value, SqlType::Text)
             }
             Expr::Value(literal) => self.bind_literal(&literal.value),
-            Expr::TypedString(typed) => self
-                .bind_literal(&typed.value.value)
-                .and_then(|text| self.bind_cast(text, &typed.data_type)),
+            Expr::TypedString(typed) => self.bind_typed_string(typed),
             Expr::Interval(interval) => self.bind_interval(interval),
             Expr::Cast {
                 kind: CastKind::Cast | CastKind::DoubleColon,
                 expr,
                 data_type,
                 format: None,
-            } => self
-                .bind_expression(expr)
-                .and_then(|value| self.bind_cast(value, data_type)),
+            } => self.bind_cast(expr, data_type),
+            Expr::UnaryOp { .. } if let Some(text) = find_signed_number(syntax) => {
+                parse_number(&text)
+            }
             Expr::UnaryOp { op, expr } => self.bind_unary(op, expr),
             Expr::BinaryOp { left, op, right } => self.bind_binary(left, op, right),
             Expr::Case {
@@ -87,14 +91,15 @@ impl<'a> Binder<'a> {
     fn bind_test(&mut self, syntax: &'a Expr) -> Result<Option<(Scalar, bool)>> {
         use Expr::*;
         Ok(Some(match syntax {
-            IsNull(operand) | IsNotNull(operand) | IsUnknown(operand) | IsNotUnknown(operand) => {
+            IsUnknown(operand) | IsNotUnknown(operand) => (
+                self.bind_predicate(operand)?.test(Operator::IsNull),
+                matches!(syntax, IsNotUnknown(_)),
+            ),
+            IsNull(operand) | IsNotNull(operand) => {
                 let value = self
                     .bind_expression(operand)
                     .and_then(|value| self.resolve_type(value))?;
-                (
-                    value.test(Operator::IsNull),
-                    matches!(syntax, IsNotNull(_) | IsNotUnknown(_)),
-                )
+                (value.test(Operator::IsNull), matches!(syntax, IsNotNull(_)))
             }
             IsTrue(operand) | IsNotTrue(operand) => (
                 self.bind_predicate(operand)?.test(Operator::IsTrue),
@@ -236,8 +241,11 @@ impl<'a> Binder<'a> {
                 expr,
                 substring_from,
                 substring_for,
-                ..
-            } => {
+                special,
+                shorthand,
+            } if (substring_from.is_some() || substring_for.is_some())
+                && (*special || !shorthand) =>
+            {
                 let mut operands = self.bind_expressions(
                     [expr]
                         .into_iter()
@@ -245,6 +253,17 @@ impl<'a> Binder<'a> {
                         .chain(substring_for)
                         .map(|operand| &**operand),
                 )?;
+                if !shorthand
+                    && substring_from.is_some()
+                    && operands[1..]
+                        .iter()
+                        .all(|operand| operand.sql_type == SqlType::Unknown)
+                {
+                    bail!(
+                        Unsupported,
+                        "substring with a pattern is not supported; cast a position to integer"
+                    );
+                }
                 if substring_from.is_none() {
                     operands.insert(1, Scalar::from_integer(1));
                 }
@@ -254,17 +273,11 @@ impl<'a> Binder<'a> {
                 trim_where,
                 trim_what,
                 expr,
-                trim_characters,
-            } => {
-                let characters = trim_what
-                    .as_deref()
-                    .into_iter()
-                    .chain(trim_characters.iter().flatten());
-                (
-                    get_trim_name(trim_where.as_ref()),
-                    self.bind_expressions([&**expr].into_iter().chain(characters))?,
-                )
-            }
+                trim_characters: None,
+            } => (
+                get_trim_name(trim_where.as_ref()),
+                self.bind_expressions([&**expr].into_iter().chain(trim_what.as_deref()))?,
+            ),
             _ => bail!(
                 Unsupported,
                 "the expression \"{:.60}\" is not supported",
@@ -306,101 +319,34 @@ impl<'a> Binder<'a> {
         )
     }
 
-    fn bind_literal(&mut self, literal: &ast::Value) -> Result<Scalar> {
-        use ast::Value::*;
-        match literal {
-            Null => Ok(Scalar::from_datum(Datum::Null, SqlType::Unknown)),
-            Boolean(boolean) => Ok(Scalar::from_boolean(*boolean)),
-            Number(text, _) => parse_number(text),
-            SingleQuotedString(text)
-            | EscapedStringLiteral(text)
-            | UnicodeStringLiteral(text)
-            | DollarQuotedString(ast::DollarQuotedString { value: text, .. }) => {
-                Ok(Scalar::from_datum(text.as_str().into(), SqlType::Unknown))
-            }
-            Placeholder(name) => {
-                let Some(number @ 1..=MAX_PARAMETERS) = name
-                    .strip_prefix('$')
-                    .and_then(|number| number.parse().ok())
-                else {
-                    bail!(
-                        UndefinedParameter,
-                        "there is no parameter {name}; expected $1 to ${MAX_PARAMETERS}"
-                    );
-                };
-                self.parameter_types
-                    .resize(self.parameter_types.len().max(number), SqlType::Unknown);
-                Ok(Scalar::new(
-                    Operator::Parameter(number - 1),
-                    [],
-                    self.parameter_types[number - 1],
-                ))
-            }
-            _ => bail!(Unsupported, "the literal {literal} is not supported"),
-        }
-    }
-
-    fn bind_interval(&mut self, interval: &'a ast::Interval) -> Result<Scalar> {
-        let mut value = self.bind_expression(&interval.value)?;
-        match (
-            &interval.leading_field,
-            &interval.last_field,
-            &mut value.operator,
-        ) {
-            (None, None, _) => {}
-            (Some(unit), None, Operator::Literal(amount))
-                if amount.cast(SqlType::BigInt).is_ok() =>
-            {
-                *amount = format!("{amount} {unit}").into()
-            }
-            _ => bail!(
-                Unsupported,
-                "{interval} is not supported; write the units inside the string"
-            ),
-        }
-        self.coerce(value, SqlType::Interval)
-    }
-
-    fn bind_cast(&mut self, value: Scalar, syntax: &ast::DataType) -> Result<Scalar> {
-        let target = bind_type(syntax)?;
-        let value = self.convert(value, target.sql_type)?;
-        Ok(match target.length {
-            None => value,
-            Some(length) if target.sql_type == SqlType::Text => {
-                value.combine(Function::Left, Scalar::from_integer(length.into()))
-            }
-            Some(precision) => Scalar::call(
-                Function::FitNumeric {
-                    precision,
-                    scale: target.scale,
-                },
-                [value],
-                SqlType::Numeric,
-            ),
-        })
-    }
-
     fn bind_unary(&mut self, operator: &UnaryOperator, operand: &'a Expr) -> Result<Scalar> {
-        match (operator, operand) {
-            (UnaryOperator::Not, _) => Ok(self.bind_predicate(operand)?.negate()),
-            (
-                UnaryOperator::Minus,
-                Expr::Value(ast::ValueWithSpan {
-                    value: ast::Value::Number(text, _),
-                    ..
-                }),
-            ) => parse_number(&format!("-{text}")),
-            (UnaryOperator::Minus | UnaryOperator::Plus, _) => {
-                let sign = Datum::Integer(if *operator == UnaryOperator::Minus {
-                    -1
-                } else {
-                    1
-                });
-                let operands = vec![
+        match operator {
+            UnaryOperator::Not => Ok(self.bind_predicate(operand)?.negate()),
+            UnaryOperator::Minus | UnaryOperator::Plus => {
+                let (value, is_negated) = (
                     self.bind_expression(operand)?,
-                    Scalar::from_datum(sign, SqlType::SmallInt),
-                ];
-                self.resolve_call("*", operands)
+                    *operator == UnaryOperator::Minus,
+                );
+                match value.sql_type {
+                    SqlType::Interval if is_negated => {
+                        let zero = Scalar::from_datum(
+                            Datum::Interval(Default::default()),
+                            SqlType::Interval,
+                        );
+                        Ok(zero.combine(Function::Subtract, value))
+                    }
+                    sql_type if sql_type.is_number() => {
+                        let sign = Datum::Integer(if is_negated { -1 } else { 1 });
+                        self.resolve_call(
+                            "*",
+                            vec![value, Scalar::from_datum(sign, SqlType::SmallInt)],
+                        )
+                    }
+                    sql_type => bail!(
+                        UndefinedFunction,
+                        "the operator {operator} does not exist for type {sql_type}"
+                    ),
+                }
             }
             _ => bail!(Unsupported, "the operator {operator} is not supported"),
         }
@@ -444,6 +390,13 @@ impl<'a> Binder<'a> {
             BinaryOperator::LtEq => Comparison::AT_MOST,
             BinaryOperator::Gt => Comparison::GREATER,
             BinaryOperator::GtEq => Comparison::AT_LEAST,
+            BinaryOperator::Plus
+            | BinaryOperator::Minus
+            | BinaryOperator::Multiply
+            | BinaryOperator::Divide => {
+                let operands = self.bind_arithmetic_operands([left, right])?;
+                return self.resolve_call(&operator.to_string(), operands);
+            }
             _ => {
                 let (symbol, operands) =
                     (operator.to_string(), self.bind_expressions([left, right])?);
@@ -488,7 +441,10 @@ impl<'a> Binder<'a> {
         default: Option<&'a Expr>,
     ) -> Result<Scalar> {
         let operand = operand
-            .map(|operand| self.bind_expression(operand))
+            .map(|operand| {
+                self.bind_expression(operand)
+                    .and_then(|value| self.resolve_type(value))
+            })
             .transpose()?;
         operand
             .iter()
@@ -533,14 +489,11 @@ impl<'a> Binder<'a> {
     }
 }
 
-fn parse_number(text: &str) -> Result<Scalar> {
-    match text.parse() {
-        Ok(integer) => Ok(Scalar::from_integer(integer)),
-        Err(_) => Ok(Scalar::from_datum(
-            Datum::from(text).into_cast(SqlType::Numeric)?,
-            SqlType::Numeric,
-        )),
+pub(super) fn strip_parentheses(mut syntax: &Expr) -> &Expr {
+    while let Expr::Nested(inner) = syntax {
+        syntax = inner;
     }
+    syntax
 }
 
 pub(super) fn get_trim_name(side: Option<&TrimWhereField>) -> &'static str {

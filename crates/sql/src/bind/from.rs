@@ -1,5 +1,7 @@
 //! `FROM` clauses.
 
+use std::collections::BTreeSet;
+
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
 use super::{Binder, MAX_TABLE_REFERENCES, ScopeColumn, Table};
@@ -16,6 +18,11 @@ impl<'a> Binder<'a> {
             .iter()
             .map(|item| self.bind_joins(item))
             .collect::<Result<Vec<_>>>()?;
+        for (index, table) in tables.iter().enumerate() {
+            tables[..index]
+                .iter()
+                .try_for_each(|earlier| check_distinct_names(earlier, table))?;
+        }
         let cross_join = |mut left: Table, right: Table| {
             left.columns.extend(right.columns);
             Table {
@@ -38,9 +45,9 @@ impl<'a> Binder<'a> {
         let mut table = self.bind_table(&item.relation)?;
         for join in &item.joins {
             let (kind, constraint) = match &join.join_operator {
-                Join(constraint) | Inner(constraint) | CrossJoin(constraint) => {
-                    (JoinKind::Inner, constraint)
-                }
+                Join(constraint)
+                | Inner(constraint)
+                | CrossJoin(constraint @ JoinConstraint::None) => (JoinKind::Inner, constraint),
                 Left(constraint)
                 | LeftOuter(constraint)
                 | Right(constraint)
@@ -53,13 +60,17 @@ impl<'a> Binder<'a> {
             };
             let is_swapped = matches!(join.join_operator, Right(_) | RightOuter(_));
             let mut right = self.bind_table(&join.relation)?;
+            check_distinct_names(&table, &right)?;
             let (mut columns, mut conjuncts) = (Vec::new(), Vec::new());
             for name in list_shared_names(constraint, &table, &right) {
                 let values = vec![
                     hide_column(&mut table, &name)?,
                     hide_column(&mut right, &name)?,
                 ];
+                let types = [values[0].sql_type, values[1].sql_type];
                 let (mut values, sql_type) = self.unify(values)?;
+                // An inner join prefers the side that needs no cast.
+                let uses_right = is_swapped || kind == JoinKind::Inner && types[0] < types[1];
                 conjuncts.push(
                     values[0]
                         .clone()
@@ -68,7 +79,7 @@ impl<'a> Binder<'a> {
                 let merged = if kind == JoinKind::Full {
                     Scalar::new(Operator::Coalesce, values, sql_type)
                 } else {
-                    values.remove(is_swapped.into())
+                    values.remove(uses_right.into())
                 };
                 columns.push(ScopeColumn::new(name, merged));
             }
@@ -77,6 +88,9 @@ impl<'a> Binder<'a> {
                 JoinConstraint::On(condition) => conjuncts.push(
                     self.enter_scope(columns.clone(), |binder| binder.bind_predicate(condition))?,
                 ),
+                JoinConstraint::Using(names) if names.iter().any(|name| name.0.len() > 1) => {
+                    bail!(Syntax, "USING takes unqualified column names")
+                }
                 JoinConstraint::None if !matches!(join.join_operator, CrossJoin(_)) => {
                     bail!(Syntax, "a JOIN needs ON or USING")
                 }
@@ -111,8 +125,13 @@ impl<'a> Binder<'a> {
                 sample: None,
                 version: None,
                 with_hints,
-                ..
-            } if with_hints.is_empty() => (self.bind_named_table(name)?, alias),
+                with_ordinality: false,
+                json_path: None,
+                partitions,
+                index_hints,
+            } if with_hints.is_empty() && partitions.is_empty() && index_hints.is_empty() => {
+                (self.bind_named_table(name)?, alias)
+            }
             TableFactor::Derived {
                 lateral: false,
                 subquery,
@@ -214,7 +233,29 @@ impl<'a> Binder<'a> {
     }
 }
 
+fn check_distinct_names(left: &Table, right: &Table) -> Result<()> {
+    let [left, right] = [left, right]
+        .map(|table| BTreeSet::from_iter(table.columns.iter().flat_map(|column| &column.table)));
+    match left.intersection(&right).next() {
+        Some(name) => bail!(Syntax, "table name {name:?} is specified more than once"),
+        None => Ok(()),
+    }
+}
+
 fn apply_alias(table: &mut Table, alias: &ast::TableAlias) -> Result<()> {
+    let has_string = [&alias.name]
+        .into_iter()
+        .chain(alias.columns.iter().map(|column| &column.name))
+        .any(|name| name.quote_style == Some('\''));
+    if has_string
+        || alias.at.is_some()
+        || alias
+            .columns
+            .iter()
+            .any(|column| column.data_type.is_some())
+    {
+        bail!(Syntax, "syntax error in the alias {alias}");
+    }
     table.columns.retain(|column| !column.needs_qualifier);
     if alias.columns.len() > table.columns.len() {
         bail!(

@@ -55,7 +55,9 @@ impl<'a> Binder<'a> {
                     .resolve_call("extract", operands)?
                     .cast(SqlType::Double));
             }
-            ("date_trunc", 3) => return self.bind_zoned_truncation(operands),
+            ("to_date", 2) => {
+                return Ok(self.resolve_call("to_date", operands)?.cast(SqlType::Date));
+            }
             ("concat", 1..) => return self.bind_concatenation(operands),
             ("grouping", 1..) if self.get_scope().allows_aggregates => {
                 let calls = &mut self
@@ -92,15 +94,6 @@ impl<'a> Binder<'a> {
         };
         let (operands, sql_type) = self.unify(operands)?;
         Ok(Scalar::new(operator, operands, sql_type))
-    }
-
-    /// Binds `date_trunc(unit, time, zone)`.
-    fn bind_zoned_truncation(&mut self, mut operands: Vec<Scalar>) -> Result<Scalar> {
-        let zone = operands.remove(2);
-        let time = self.coerce(operands.remove(1), SqlType::TimestampTz)?;
-        operands.push(self.resolve_call("timezone", vec![zone.clone(), time])?);
-        let local = self.resolve_call("date_trunc", operands)?;
-        self.resolve_call("timezone", vec![zone, local])
     }
 
     /// Binds `concat`, which skips NULLs.
@@ -166,13 +159,18 @@ impl<'a> Binder<'a> {
 }
 
 pub(super) fn parse_call(syntax: &ast::Function) -> Result<Call<'_>> {
-    let name = syntax
-        .name
-        .0
-        .last()
-        .and_then(|part| part.as_ident())
-        .map(normalize_identifier)
-        .unwrap_or_default();
+    let parts = Vec::from_iter(syntax.name.0.iter().filter_map(|part| part.as_ident()));
+    let name = match parts.as_slice() {
+        [name] => normalize_identifier(name),
+        [schema, name] if normalize_identifier(schema) == "pg_catalog" => {
+            normalize_identifier(name)
+        }
+        _ => bail!(
+            UndefinedFunction,
+            "the function {} does not exist",
+            syntax.name
+        ),
+    };
     let mut call = Call {
         name,
         arguments: Vec::new(),
@@ -182,7 +180,19 @@ pub(super) fn parse_call(syntax: &ast::Function) -> Result<Call<'_>> {
     match &syntax.args {
         FunctionArguments::None => {}
         FunctionArguments::List(list)
-            if list.clauses.is_empty() && syntax.null_treatment.is_none() =>
+            if list.clauses.is_empty()
+                && syntax.null_treatment.is_none()
+                && syntax.parameters == FunctionArguments::None
+                && !(list.args.is_empty()
+                    && matches!(
+                        call.name.as_str(),
+                        "count"
+                            | "current_date"
+                            | "current_timestamp"
+                            | "localtimestamp"
+                            | "rollup"
+                            | "cube"
+                    )) =>
         {
             call.is_distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
             for argument in &list.args {
@@ -224,6 +234,12 @@ fn find_signatures(name: &str, types: &[SqlType]) -> Option<(Function, &'static 
     const MATCHING: &[Signature] = &[(&[Text, Text], Boolean)];
     let is_arithmetic = types.iter().all(|operand| operand.is_number() || *operand == Unknown);
     Some(match name {
+        // PostgreSQL has several candidates for these, and prefers none.
+        "+" | "-" | "*" | "/" | "%" | "mod" if types == [Unknown, Unknown] => return None,
+        "+" if types.contains(&Date) && types.contains(&Unknown) => return None,
+        "date_trunc" | "extract" if matches!(types, [_, Unknown]) => return None,
+        "to_char" if types.first() == Some(&Unknown) => return None,
+        "trunc" if types == [Unknown] => return None,
         "+" if is_arithmetic => (Add, ARITHMETIC),
         "-" if is_arithmetic => (Subtract, ARITHMETIC),
         "*" if is_arithmetic => (Multiply, ARITHMETIC),
@@ -255,6 +271,7 @@ fn find_signatures(name: &str, types: &[SqlType]) -> Option<(Function, &'static 
         "exp" => (Exponential, FLOATING),
         "ln" => (NaturalLogarithm, FLOATING),
         "log" | "log10" => (DecimalLogarithm, FLOATING),
+        "date_trunc" if types.len() == 3 => (TruncateInZone, &[(&[Text, TimestampTz, Text], TimestampTz)]),
         "date_trunc" if types.last() == Some(&Timestamp) => (TruncateByName, &[(&[Text, Timestamp], Timestamp)]),
         "date_trunc" => (TruncateByName, &[(&[Text, TimestampTz], TimestampTz)]),
         "extract" => (ExtractByName, &[
@@ -264,6 +281,12 @@ fn find_signatures(name: &str, types: &[SqlType]) -> Option<(Function, &'static 
         "timezone" if types.last() == Some(&Timestamp) => (AtTimeZone, &[(&[Text, Timestamp], TimestampTz)]),
         "timezone" => (AtTimeZone, &[(&[Text, TimestampTz], Timestamp)]),
         "to_char" => (FormatTime, &[(&[TimestampTz, Text], Text)]),
+        "to_timestamp" if types.len() == 1 => (FromEpoch, &[(&[Double], TimestampTz)]),
+        "to_timestamp" | "to_date" => (ParseTime, &[(&[Text, Text], TimestampTz)]),
+        "date_bin" if types.contains(&Timestamp) && !types.contains(&TimestampTz) => {
+            (DateBin, &[(&[Interval, Timestamp, Timestamp], Timestamp)])
+        }
+        "date_bin" => (DateBin, &[(&[Interval, TimestampTz, TimestampTz], TimestampTz)]),
         "||" => (Concatenate, &TRIMMING[1..]),
         "lower" => (Lower, TRANSFORM),
         "upper" => (Upper, TRANSFORM),

@@ -4,12 +4,17 @@ mod aggregate;
 mod expression;
 mod from;
 mod function;
+mod grouping;
+mod literal;
 mod query;
 mod select;
 mod type_name;
 mod window;
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 use sqlparser::ast;
 use tallyhouse_schema::{DataType, TableSchema};
@@ -25,6 +30,8 @@ use crate::{
 /// Bounds the depth of the operator tree, and the expansion of common table expressions.
 const MAX_TABLE_REFERENCES: usize = 128;
 const MAX_SELECT_ENTRIES: usize = 1024;
+/// PostgreSQL truncates longer column names.
+const MAX_NAME_BYTES: usize = 63;
 
 pub type Tables = HashMap<TableName, Arc<TableInfo>>;
 pub type Views = HashMap<TableName, Box<ast::Query>>;
@@ -55,6 +62,9 @@ struct Scope<'a> {
     windows: Vec<(ColumnId, WindowCall)>,
     /// The arguments of each `GROUPING(...)`, and the column that stands for its result.
     grouping_calls: Vec<(ColumnId, Vec<Scalar>)>,
+    /// With grouping sets, the constant select items that are keys, by the column that stands for
+    /// each. A set makes such an item NULL, but not an equal constant elsewhere.
+    constant_keys: Option<BTreeMap<ColumnId, Scalar>>,
     named_windows: &'a [ast::NamedWindowDefinition],
 }
 
@@ -111,7 +121,7 @@ impl<'a> Binder<'a> {
         let table = self.bind_query(query)?;
         let Table { relation, columns } = self.materialize(table)?;
         let describe = |column: ScopeColumn| OutputColumn {
-            name: column.name,
+            name: column.name[..column.name.floor_char_boundary(MAX_NAME_BYTES)].into(),
             sql_type: column.value.sql_type,
         };
         Ok((relation, columns.into_iter().map(describe).collect()))

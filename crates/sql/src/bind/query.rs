@@ -1,8 +1,13 @@
 //! `WITH`, set operations, `VALUES`, `ORDER BY` and `LIMIT`.
 
+use std::collections::HashSet;
+
 use sqlparser::ast::{self, LimitClause, OrderByKind, OrderBySort, SetExpr, SetQuantifier};
 
-use super::{Binder, ScopeColumn, Table, find_common_type};
+use super::{
+    Binder, ScopeColumn, Table, expression::strip_parentheses, find_common_type,
+    literal::find_signed_number,
+};
 use crate::{
     Datum, SqlType,
     error::{Result, bail},
@@ -12,18 +17,21 @@ use crate::{
 
 impl<'a> Binder<'a> {
     pub(super) fn bind_query(&mut self, query: &'a ast::Query) -> Result<Table> {
-        if !query.locks.is_empty() || query.for_clause.is_some() || !query.pipe_operators.is_empty()
+        if !query.locks.is_empty()
+            || query.for_clause.is_some()
+            || !query.pipe_operators.is_empty()
+            || query.settings.is_some()
+            || query.format_clause.is_some()
         {
             bail!(
                 Unsupported,
                 "FOR clauses and pipe operators are not supported"
             );
         }
+        check_parenthesized_clauses(query)?;
         let visible_count = self.common_tables.len();
         if let Some(with) = &query.with {
-            if with.recursive {
-                bail!(Unsupported, "WITH RECURSIVE is not supported");
-            }
+            check_common_tables(with)?;
             self.common_tables.extend(
                 with.cte_tables
                     .iter()
@@ -47,7 +55,9 @@ impl<'a> Binder<'a> {
         let mut table = match body {
             SetExpr::Select(select) => return self.bind_select(select, order),
             SetExpr::Query(query) => self.bind_query(query)?,
-            SetExpr::Values(values) => self.bind_values(values)?,
+            SetExpr::Values(values) if !values.explicit_row && !values.value_keyword => {
+                self.bind_values(values)?
+            }
             SetExpr::SetOperation {
                 left,
                 op,
@@ -81,6 +91,13 @@ impl<'a> Binder<'a> {
         if !order.is_empty() {
             let bind_key = |binder: &mut Self, key: &'a ast::OrderByExpr| {
                 let value = binder.bind_output_reference(&key.expr, &table.columns)?;
+                if matches!(body, SetExpr::SetOperation { .. }) && value.as_column().is_none() {
+                    bail!(
+                        Unsupported,
+                        "ORDER BY after a set operation takes only result columns, not {}",
+                        key.expr
+                    );
+                }
                 to_sort_key(key, value)
             };
             let keys = self.enter_scope(table.columns.clone(), |binder| {
@@ -179,9 +196,13 @@ impl<'a> Binder<'a> {
             Some(clause) => bail!(Unsupported, "{clause} is not supported"),
         };
         let mut bind_count = |count: Option<&'a ast::Expr>, default| match count {
-            Some(count) => self
-                .bind_expression(count)
-                .and_then(|count| self.convert(count, SqlType::BigInt)),
+            Some(count) => self.bind_expression(count).and_then(|count| {
+                if count.sql_type.is_number() {
+                    self.convert(count, SqlType::BigInt)
+                } else {
+                    self.coerce(count, SqlType::BigInt)
+                }
+            }),
             None => Ok(Scalar::from_datum(default, SqlType::BigInt)),
         };
         let limit = match &query.fetch {
@@ -203,38 +224,98 @@ impl<'a> Binder<'a> {
         syntax: &'a ast::Expr,
         outputs: &[ScopeColumn],
     ) -> Result<Scalar> {
-        let value = match syntax {
-            ast::Expr::Value(ast::ValueWithSpan {
-                value: ast::Value::Number(text, _),
-                ..
-            }) => {
-                match text
-                    .parse::<usize>()
-                    .ok()
-                    .and_then(|position| outputs.get(position.checked_sub(1)?))
-                {
-                    Some(output) => output.value.clone(),
-                    None => bail!(UndefinedColumn, "position {text} is not in the select list"),
-                }
-            }
-            ast::Expr::Identifier(identifier) => {
-                let name = normalize_identifier(identifier);
-                let mut matches = outputs.iter().filter(|output| output.name == name);
-                match matches.next() {
-                    Some(first) if matches.all(|other| other.value == first.value) => {
-                        first.value.clone()
-                    }
-                    Some(_) => bail!(
-                        AmbiguousColumn,
-                        "the output column name {name:?} is ambiguous"
-                    ),
-                    None => self.bind_expression(syntax)?,
-                }
-            }
-            _ => self.bind_expression(syntax)?,
+        let value = match find_output_index(syntax, outputs)? {
+            Some(index) => outputs[index].value.clone(),
+            None => self.bind_expression(syntax)?,
         };
         self.resolve_type(value)
     }
+}
+
+/// Returns the index of the output column that `syntax` refers to by position or by name.
+pub(super) fn find_output_index(
+    syntax: &ast::Expr,
+    outputs: &[ScopeColumn],
+) -> Result<Option<usize>> {
+    match strip_parentheses(syntax) {
+        _ if let Some(text) = find_signed_number(syntax) => match text.parse::<usize>() {
+            Ok(position) if (1..=outputs.len()).contains(&position) => Ok(Some(position - 1)),
+            _ => bail!(UndefinedColumn, "position {text} is not in the select list"),
+        },
+        ast::Expr::Value(constant) if !matches!(constant.value, ast::Value::Placeholder(_)) => {
+            bail!(
+                Syntax,
+                "the constant {constant} is not the position of a column"
+            )
+        }
+        ast::Expr::Identifier(identifier) => {
+            let name = normalize_identifier(identifier);
+            let mut matches = (0..outputs.len()).filter(|index| outputs[*index].name == name);
+            let first = matches.next();
+            if first.is_some_and(|first| {
+                matches.any(|other| outputs[other].value != outputs[first].value)
+            }) {
+                bail!(
+                    AmbiguousColumn,
+                    "the output column name {name:?} is ambiguous"
+                );
+            }
+            Ok(first)
+        }
+        _ => Ok(None),
+    }
+}
+
+/// Checks what must hold even of common table expressions that nothing reads.
+fn check_common_tables(with: &ast::With) -> Result<()> {
+    if with.recursive {
+        bail!(Unsupported, "WITH RECURSIVE is not supported");
+    }
+    let mut names = HashSet::new();
+    for table in &with.cte_tables {
+        let name = normalize_identifier(&table.alias.name);
+        let is_query = matches!(
+            *table.query.body,
+            SetExpr::Select(_)
+                | SetExpr::Query(_)
+                | SetExpr::Values(_)
+                | SetExpr::SetOperation { .. }
+        );
+        if !is_query || table.from.is_some() {
+            bail!(
+                Unsupported,
+                "the WITH query {name:?} is not a SELECT or VALUES"
+            );
+        }
+        if let Some(name) = names.replace(name) {
+            bail!(
+                Syntax,
+                "the WITH query name {name:?} is specified more than once"
+            );
+        }
+    }
+    Ok(())
+}
+
+/// PostgreSQL merges the clauses inside and after a parenthesized query: in `(... LIMIT 1) ORDER BY
+/// x` it sorts first. This refuses the combinations for which that matters.
+fn check_parenthesized_clauses(query: &ast::Query) -> Result<()> {
+    let has_limit = |query: &ast::Query| query.limit_clause.is_some() || query.fetch.is_some();
+    let mut body = &*query.body;
+    while let SetExpr::Query(inner) = body {
+        body = &inner.body;
+        let has_distinct_on = matches!(body, SetExpr::Select(select) if matches!(select.distinct, Some(ast::Distinct::On(_))));
+        if has_limit(query) && has_limit(inner)
+            || query.order_by.is_some()
+                && (inner.order_by.is_some() || has_limit(inner) || has_distinct_on)
+        {
+            bail!(
+                Unsupported,
+                "ORDER BY or LIMIT after a parenthesized query that orders or limits its rows is not supported; use SELECT * FROM (...)"
+            );
+        }
+    }
+    Ok(())
 }
 
 pub(super) fn to_sort_key(syntax: &ast::OrderByExpr, value: Scalar) -> Result<SortKey> {

@@ -1,24 +1,14 @@
-//! One `SELECT`: its select list, grouping and `DISTINCT`.
+//! One `SELECT`: its select list and `DISTINCT`.
 
-use std::collections::BTreeMap;
+use sqlparser::ast::{self, Distinct, Expr, SelectItem, SelectItemQualifiedWildcardKind};
 
-use sqlparser::ast::{
-    self, Distinct, Expr, GroupByExpr, SelectItem, SelectItemQualifiedWildcardKind,
-};
-
-use super::{Binder, ScopeColumn, Table, function::parse_call, intern, query::to_sort_key};
+use super::{Binder, ScopeColumn, Table, grouping::GroupingSets, intern, query::to_sort_key};
 use crate::{
     SqlType,
     error::{Result, bail},
-    logical::{
-        ColumnId, ColumnSet, Comparison, Grouping, Node, Operator, Relation, Scalar, SortKey,
-    },
+    logical::{ColumnId, Grouping, Node, Relation, Scalar, SortKey},
     statement::{normalize_identifier, parse_table_name},
 };
-
-const MAX_GROUPING_SETS: usize = 64;
-
-type GroupingSets = Vec<Vec<Scalar>>;
 
 impl<'a> Binder<'a> {
     pub(super) fn bind_select(
@@ -67,6 +57,7 @@ impl<'a> Binder<'a> {
             .transpose()?;
         self.get_scope().allows_windows = true;
         let mut columns = self.bind_select_list(&select.projection)?;
+        let sets = self.bind_group_by(&select.group_by, &mut columns)?;
         let bind_key = |key: &'a ast::OrderByExpr| {
             to_sort_key(key, self.bind_output_reference(&key.expr, &columns)?)
         };
@@ -78,7 +69,7 @@ impl<'a> Binder<'a> {
                 .collect::<Result<_>>()?,
             _ => Vec::new(),
         };
-        let sets = self.bind_group_by(&select.group_by, &columns)?;
+        check_distinct_order(&distinct_keys, &sort_keys)?;
 
         // Untyped literals stay out of the projection, so that a set operation can still type them.
         let mut outputs = Vec::new();
@@ -114,8 +105,11 @@ impl<'a> Binder<'a> {
         }
         nodes.push(Node::Project(outputs));
         if is_grouped {
-            let grouping =
-                self.build_grouping(sets.unwrap_or(vec![Vec::new()]), &relation, &mut nodes)?;
+            let grouping = self.build_grouping(
+                sets.unwrap_or_else(|| GroupingSets::from([Vec::new()])),
+                &relation,
+                &mut nodes,
+            )?;
             nodes.insert(0, Node::Aggregate(grouping));
         }
         if select.distinct == Some(Distinct::Distinct) {
@@ -163,18 +157,18 @@ impl<'a> Binder<'a> {
                     ));
                     continue;
                 }
-                SelectItem::ExprWithAlias { expr, alias } => {
+                SelectItem::ExprWithAlias { expr, alias } if alias.quote_style != Some('\'') => {
                     outputs.push(ScopeColumn::new(
                         normalize_identifier(alias),
                         self.bind_expression(expr)?,
                     ));
                     continue;
                 }
-                SelectItem::Wildcard(_) => None,
+                SelectItem::Wildcard(options) if *options == Default::default() => None,
                 SelectItem::QualifiedWildcard(
                     SelectItemQualifiedWildcardKind::ObjectName(name),
-                    _,
-                ) => Some(parse_table_name(name)?.name),
+                    options,
+                ) if *options == Default::default() => Some(parse_table_name(name)?.name),
                 _ => bail!(Unsupported, "the select item {item} is not supported"),
             };
             let is_selected = |column: &&ScopeColumn| {
@@ -205,216 +199,23 @@ impl<'a> Binder<'a> {
         }
         Ok(outputs)
     }
-
-    fn bind_group_by(
-        &mut self,
-        syntax: &'a GroupByExpr,
-        outputs: &[ScopeColumn],
-    ) -> Result<Option<GroupingSets>> {
-        let items = match syntax {
-            GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => items,
-            _ => bail!(Unsupported, "{syntax} is not supported"),
-        };
-        let mut sets = vec![Vec::new()];
-        for item in items {
-            let factor = self.bind_grouping_item(item, outputs)?;
-            check_set_count(sets.len() * factor.len())?;
-            sets = sets
-                .iter()
-                .flat_map(|set| {
-                    factor
-                        .iter()
-                        .map(move |more| [set.as_slice(), more].concat())
-                })
-                .collect();
-        }
-        let scope = self.get_scope();
-        let ids = scope
-            .aggregates
-            .iter()
-            .map(|entry| entry.0)
-            .chain(scope.windows.iter().map(|entry| entry.0));
-        let computed =
-            ColumnSet::from_iter(ids.chain(scope.grouping_calls.iter().map(|entry| entry.0)));
-        if sets
-            .iter()
-            .flatten()
-            .any(|key| !key.list_columns().is_disjoint(&computed))
-        {
-            bail!(
-                Grouping,
-                "aggregate and window functions are not allowed in GROUP BY"
-            );
-        }
-        Ok((!items.is_empty()).then_some(sets))
-    }
-
-    fn bind_grouping_item(
-        &mut self,
-        item: &'a Expr,
-        outputs: &[ScopeColumn],
-    ) -> Result<GroupingSets> {
-        let mut bind_list = |keys: &'a [Expr]| {
-            keys.iter()
-                .map(|key| self.bind_group_key(key, outputs))
-                .collect::<Result<Vec<_>>>()
-        };
-        let list_keys = |item: &'a Expr| {
-            if let Expr::Tuple(keys) = item {
-                keys
-            } else {
-                std::slice::from_ref(item)
-            }
-        };
-        match item {
-            Expr::GroupingSets(lists) => {
-                check_set_count(lists.len())?;
-                lists.iter().map(|keys| bind_list(keys)).collect()
-            }
-            Expr::Function(function)
-                if let call = parse_call(function)?
-                    && matches!(call.name.as_str(), "rollup" | "cube") =>
-            {
-                let count = call.arguments.len();
-                check_set_count(if call.name == "cube" {
-                    2usize.saturating_pow(count as u32)
-                } else {
-                    count + 1
-                })?;
-                let lists = call
-                    .arguments
-                    .iter()
-                    .map(|item| bind_list(list_keys(item)))
-                    .collect::<Result<Vec<_>>>()?;
-                if call.name == "rollup" {
-                    return Ok((0..=count)
-                        .rev()
-                        .map(|length| lists[..length].concat())
-                        .collect());
-                }
-                let select = |mask: usize| (0..count).filter(move |index| mask >> index & 1 == 0);
-                Ok((0..1 << count)
-                    .map(|mask| {
-                        select(mask)
-                            .flat_map(|index| lists[index].clone())
-                            .collect()
-                    })
-                    .collect())
-            }
-            _ => Ok(vec![bind_list(list_keys(item))?]),
-        }
-    }
-
-    /// Unlike in `ORDER BY`, an input column takes precedence over an output column.
-    fn bind_group_key(&mut self, key: &'a Expr, outputs: &[ScopeColumn]) -> Result<Scalar> {
-        let is_input = matches!(key, Expr::Identifier(name) if self.get_scope().columns.iter().any(|column| column.name == normalize_identifier(name)));
-        self.bind_output_reference(key, if is_input { &[] } else { outputs })
-    }
-
-    /// Builds the aggregation, and makes `later_nodes` read its output instead of its input.
-    fn build_grouping(
-        &mut self,
-        sets: GroupingSets,
-        input: &Relation,
-        later_nodes: &mut [Node],
-    ) -> Result<Grouping> {
-        let mut ungrouped = ColumnSet::from_iter(input.list_columns());
-        let mut keys = Vec::new();
-        for key in sets.iter().flatten() {
-            // A key that is a column keeps its identifier, which correlated subqueries refer to.
-            match key.as_column() {
-                Some(column) if ungrouped.remove(&column) => keys.push((column, key.clone())),
-                _ => drop(intern(&mut keys, key.clone(), &mut self.allocator)?),
-            }
-        }
-        let set_column = self.allocator.allocate();
-        let scope = self.get_scope();
-        let define_call = |(column, arguments): &(ColumnId, Vec<Scalar>)| {
-            Ok((*column, define_grouping_call(arguments, &sets, set_column)?))
-        };
-        let grouping_calls: BTreeMap<_, _> = scope
-            .grouping_calls
-            .iter()
-            .map(define_call)
-            .collect::<Result<_>>()?;
-        for scalar in later_nodes.iter_mut().flat_map(Node::list_scalars_mut) {
-            replace_keys(scalar, &keys);
-            scalar.substitute(&grouping_calls)?;
-            if let Some(id) = scalar.list_columns().intersection(&ungrouped).next() {
-                let name = scope
-                    .columns
-                    .iter()
-                    .find(|column| column.value.as_column() == Some(*id))
-                    .map_or("", |column| &column.name);
-                bail!(
-                    Grouping,
-                    "column {name:?} must appear in the GROUP BY clause or be used in an aggregate function"
-                );
-            }
-        }
-        let sets = sets
-            .iter()
-            .map(|set| keys.iter().map(|(_, key)| set.contains(key)).collect())
-            .collect();
-        Ok(Grouping {
-            keys,
-            sets,
-            set_column,
-            calls: std::mem::take(&mut scope.aggregates),
-        })
-    }
 }
 
-fn check_set_count(count: usize) -> Result<()> {
-    if count > MAX_GROUPING_SETS {
+/// `DISTINCT ON` keeps the first row of each key, so the rows must be sorted by the keys first.
+fn check_distinct_order(distinct_keys: &[Scalar], sort_keys: &[SortKey]) -> Result<()> {
+    let leading = Vec::from_iter(
+        sort_keys
+            .iter()
+            .map(|key| &key.value)
+            .take_while(|value| distinct_keys.contains(value)),
+    );
+    if leading.len() < sort_keys.len() && !distinct_keys.iter().all(|key| leading.contains(&key)) {
         bail!(
-            LimitExceeded,
-            "GROUP BY has more than {MAX_GROUPING_SETS} grouping sets"
+            Syntax,
+            "the expressions of DISTINCT ON must match the first expressions of ORDER BY"
         );
     }
     Ok(())
-}
-
-fn replace_keys(scalar: &mut Scalar, keys: &[(ColumnId, Scalar)]) {
-    match keys
-        .iter()
-        .find(|(_, key)| key == scalar && key.as_literal().is_none())
-    {
-        Some((column, key)) => *scalar = Scalar::from_column(*column, key.sql_type),
-        None => scalar
-            .operands
-            .iter_mut()
-            .for_each(|operand| replace_keys(operand, keys)),
-    }
-}
-
-/// Returns `GROUPING(arguments)` as a function of the index of the grouping set.
-fn define_grouping_call(
-    arguments: &[Scalar],
-    sets: &GroupingSets,
-    set_column: ColumnId,
-) -> Result<Scalar> {
-    if arguments.len() > 31
-        || !arguments
-            .iter()
-            .all(|argument| sets.iter().any(|set| set.contains(argument)))
-    {
-        bail!(
-            Grouping,
-            "GROUPING takes at most 31 arguments, and each must be a grouping expression"
-        );
-    }
-    let mut operands = Vec::new();
-    for (index, set) in (0..).zip(sets) {
-        let mask = arguments.iter().fold(0, |mask, argument| {
-            2 * mask + i64::from(!set.contains(argument))
-        });
-        let is_set = Scalar::from_column(set_column, SqlType::Integer)
-            .compare(Comparison::EQUAL, Scalar::from_integer(index));
-        operands.extend([is_set, Scalar::from_integer(mask)]);
-    }
-    operands.push(Scalar::from_integer(0));
-    Ok(Scalar::new(Operator::Case, operands, SqlType::Integer))
 }
 
 /// Returns the name that PostgreSQL gives to a column without an alias.

@@ -24,7 +24,13 @@ pub fn bind_type(syntax: &DataType) -> Result<TypeName> {
         SmallInt(None) | Int2(None) => SqlType::SmallInt,
         Int(None) | Integer(None) | Int4(None) => SqlType::Integer,
         BigInt(None) | Int8(None) => SqlType::BigInt,
-        Float(_) | Float4 | Float8 | Real | Double(_) | DoublePrecision => SqlType::Double,
+        Float(ExactNumberInfo::None | ExactNumberInfo::Precision(25..=53))
+        | Float8
+        | DoublePrecision => SqlType::Double,
+        _ if is_real(syntax) => bail!(
+            Unsupported,
+            "the type {syntax} is not supported here; use DOUBLE PRECISION in an expression, or DECIMAL(p,s) for a column"
+        ),
         Numeric(modifiers) | Decimal(modifiers) | Dec(modifiers) => {
             (length, scale) = match *modifiers {
                 ExactNumberInfo::None => (None, 0),
@@ -34,8 +40,14 @@ pub fn bind_type(syntax: &DataType) -> Result<TypeName> {
             SqlType::Numeric
         }
         Text | Varchar(None) | CharacterVarying(None) => SqlType::Text,
-        Varchar(Some(CharacterLength::IntegerLength { length: limit, .. }))
-        | CharacterVarying(Some(CharacterLength::IntegerLength { length: limit, .. })) => {
+        Varchar(Some(CharacterLength::IntegerLength {
+            length: limit,
+            unit: None,
+        }))
+        | CharacterVarying(Some(CharacterLength::IntegerLength {
+            length: limit,
+            unit: None,
+        })) => {
             length = Some(*limit);
             SqlType::Text
         }
@@ -54,7 +66,12 @@ pub fn bind_type(syntax: &DataType) -> Result<TypeName> {
         ),
         _ => bail!(Unsupported, "the type {syntax} is not supported"),
     };
-    if length.is_some_and(|length| length == 0 || length > i32::MAX as u64)
+    let max_length = if sql_type == SqlType::Text {
+        i32::MAX as u64
+    } else {
+        MAX_DIGITS as u64
+    };
+    if length.is_some_and(|length| length == 0 || length > max_length)
         || !(0..=MAX_DIGITS).contains(&scale)
     {
         bail!(
@@ -67,6 +84,14 @@ pub fn bind_type(syntax: &DataType) -> Result<TypeName> {
         length: length.map(|length| length as u32),
         scale: scale as u32,
     })
+}
+
+/// Returns whether `syntax` is the 4-byte floating-point type.
+pub fn is_real(syntax: &DataType) -> bool {
+    matches!(
+        syntax,
+        DataType::Real | DataType::Float4 | DataType::Float(ExactNumberInfo::Precision(1..=24))
+    )
 }
 
 /// Returns the name of the type in PostgreSQL's catalog.

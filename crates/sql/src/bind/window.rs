@@ -9,7 +9,7 @@ use super::{Binder, intern, query::to_sort_key};
 use crate::{
     Datum, SqlType,
     error::{Result, bail},
-    logical::{FrameBound, Scalar, SortKey, Window, WindowCall, WindowFunction},
+    logical::{FrameBound, Function, Scalar, SortKey, Window, WindowCall, WindowFunction},
     statement::normalize_identifier,
 };
 
@@ -111,15 +111,8 @@ impl<'a> Binder<'a> {
         name: &ast::Ident,
         named: &'a [NamedWindowDefinition],
     ) -> Result<Window> {
-        let index = named.iter().position(|definition| {
-            normalize_identifier(&definition.0) == normalize_identifier(name)
-        });
-        match index.map(|index| (&named[index].1, &named[..index])) {
-            Some((NamedWindowExpr::WindowSpec(specification), earlier)) => {
-                self.descend(|binder| binder.bind_specification(specification, earlier))
-            }
-            _ => bail!(Syntax, "window {name} does not exist"),
-        }
+        let (specification, earlier) = find_named_window(name, named)?;
+        self.descend(|binder| binder.bind_specification(specification, earlier))
     }
 
     fn bind_specification(
@@ -127,6 +120,15 @@ impl<'a> Binder<'a> {
         syntax: &'a WindowSpec,
         named: &'a [NamedWindowDefinition],
     ) -> Result<Window> {
+        if let Some(name) = &syntax.window_name {
+            let (base, _) = find_named_window(name, named)?;
+            if base.window_frame.is_some() || !syntax.partition_by.is_empty() {
+                bail!(
+                    Syntax,
+                    "a copy of window {name} cannot have PARTITION BY, and {name} cannot have a frame"
+                );
+            }
+        }
         let base = syntax
             .window_name
             .as_ref()
@@ -135,6 +137,12 @@ impl<'a> Binder<'a> {
         let (mut partition, mut order) = base
             .map(|base| (base.partition, base.order))
             .unwrap_or_default();
+        if !order.is_empty() && !syntax.order_by.is_empty() {
+            bail!(
+                Syntax,
+                "a window cannot override the ORDER BY of the window that it copies"
+            );
+        }
         partition.extend(self.bind_expressions(&syntax.partition_by)?);
         for key in &syntax.order_by {
             order.push(to_sort_key(key, self.bind_expression(&key.expr)?)?);
@@ -147,6 +155,21 @@ impl<'a> Binder<'a> {
                 bounds: [FrameBound::Unbounded, FrameBound::Current],
             });
         };
+        let get_direction = |bound: &WindowFrameBound| match bound {
+            WindowFrameBound::Preceding(_) => -1,
+            WindowFrameBound::CurrentRow => 0,
+            WindowFrameBound::Following(_) => 1,
+        };
+        if get_direction(&frame.start_bound) > frame.end_bound.as_ref().map_or(0, get_direction) {
+            bail!(
+                Syntax,
+                "a frame that starts with {} cannot end before that",
+                frame.start_bound
+            );
+        }
+        if frame.units == WindowFrameUnits::Groups && order.is_empty() {
+            bail!(Syntax, "a GROUPS frame needs ORDER BY");
+        }
         let start = self.bind_bound(&frame.start_bound, -1, frame.units, &order)?;
         let end = frame
             .end_bound
@@ -183,13 +206,20 @@ impl<'a> Binder<'a> {
                 "a frame cannot start with UNBOUNDED FOLLOWING or end with UNBOUNDED PRECEDING"
             ),
         };
+        if !offset.list_columns().is_empty() {
+            bail!(Syntax, "the offset of a frame must be a constant");
+        }
         match (units, order) {
             (WindowFrameUnits::Range, [key]) => {
-                let offset = if key.value.sql_type.is_datetime() {
-                    self.coerce(offset, SqlType::Interval)?
-                } else {
-                    offset
+                let offset_type = match key.value.sql_type {
+                    sql_type if sql_type.is_number() => sql_type.max(SqlType::BigInt),
+                    _ => SqlType::Interval,
                 };
+                let offset = Scalar::call(
+                    Function::CheckFrameOffset,
+                    [self.coerce(offset, offset_type)?],
+                    offset_type,
+                );
                 // Integers are widened so that the boundary cannot overflow.
                 let value = key
                     .value
@@ -213,5 +243,21 @@ impl<'a> Binder<'a> {
                 direction,
             )),
         }
+    }
+}
+
+/// Returns the definition of `name`, and the definitions before it.
+fn find_named_window<'a>(
+    name: &ast::Ident,
+    named: &'a [NamedWindowDefinition],
+) -> Result<(&'a WindowSpec, &'a [NamedWindowDefinition])> {
+    let mut matches = (0..named.len())
+        .filter(|index| normalize_identifier(&named[*index].0) == normalize_identifier(name));
+    match (matches.next(), matches.next()) {
+        (Some(index), None) if let NamedWindowExpr::WindowSpec(specification) = &named[index].1 => {
+            Ok((specification, &named[..index]))
+        }
+        (_, Some(_)) => bail!(Syntax, "window {name} is defined more than once"),
+        _ => bail!(Syntax, "window {name} does not exist"),
     }
 }

@@ -169,6 +169,12 @@ impl Evaluator<'_> {
         };
         let denominator = (1..=1000).find(is_exact).unwrap_or(DENOMINATOR);
         let numerator = (value * f64::from(denominator)).round() as u32;
+        if (f64::from(numerator) / f64::from(denominator) - value).abs() > f64::EPSILON {
+            bail!(
+                Unsupported,
+                "the percentile fraction {value} has more than nine decimal digits"
+            );
+        }
         let divisor = num_integer::gcd(numerator, denominator);
         Ok(Some(Fraction {
             numerator: numerator / divisor,

@@ -40,12 +40,12 @@ pub fn apply_operator(
             Divide => numeric::divide(left, right),
             _ => numeric::combine_aligned(left, right, |left, right| left % right),
         })?)),
-        (Double(left), Double(right)) => Datum::from_double(match function {
-            Add => left + right,
-            Subtract => left - right,
-            Multiply => left * right,
-            _ => left / right,
-        }),
+        (Double(left), Double(right)) => match function {
+            Add => Datum::from_double(left + right),
+            Subtract => Datum::from_double(left - right),
+            Multiply => Datum::from_rounded_double(left * right, *left != 0.0 && *right != 0.0),
+            _ => Datum::from_rounded_double(left / right, *left != 0.0),
+        },
         (Date(day), Integer(days)) | (Integer(days), Date(day)) => {
             calendar::create_date(i64::from(*day) + i64::from(sign) * days)
         }
@@ -91,12 +91,33 @@ pub fn call_math_function(
 ) -> Result<Datum> {
     use {Datum::*, Function::*};
     let number = match (function, arguments) {
+        (CheckFrameOffset, [offset]) => {
+            if *offset < Datum::from("0").into_cast(sql_type)? {
+                bail!(
+                    InvalidParameter,
+                    "a frame offset must not be negative, but is {offset}"
+                );
+            }
+            return Ok(offset.clone());
+        }
         (Abs, [Integer(integer)]) => return Datum::from_integer(integer.checked_abs(), sql_type),
         (Power, [Double(base), Double(exponent)]) => {
-            return convert_double(base.powf(*exponent), function);
+            return convert_double(base.powf(*exponent), *base != 0.0, function);
+        }
+        (RoundToReal, [Double(number)]) => {
+            return convert_double((*number as f32).into(), *number != 0.0, function);
+        }
+        // Going through `f64` would round twice.
+        (RoundToReal, [Numeric(number)]) => {
+            let rounded = number.to_scientific_notation().parse().unwrap_or(f32::NAN);
+            return convert_double(rounded.into(), !number.is_zero(), function);
         }
         (_, [Double(number)]) => {
-            return convert_double(call_double_function(function, *number), function);
+            return convert_double(
+                call_double_function(function, *number),
+                function == Exponential,
+                function,
+            );
         }
         (Abs, [Numeric(number)]) => number.abs(),
         (Sign, [Numeric(number)]) => number.signum(),
@@ -165,12 +186,12 @@ fn call_double_function(function: Function, number: f64) -> f64 {
     }
 }
 
-fn convert_double(result: f64, function: Function) -> Result<Datum> {
+fn convert_double(result: f64, is_nonzero: bool, function: Function) -> Result<Datum> {
     if result.is_nan() {
         bail!(
             InvalidParameter,
             "an argument of {function:?} is outside its domain"
         );
     }
-    Datum::from_double(result)
+    Datum::from_rounded_double(result, is_nonzero)
 }

@@ -3,9 +3,11 @@
 mod aggregate;
 mod arithmetic;
 mod join;
+mod regex_syntax;
 mod relation;
 mod scalar;
 mod text;
+mod time;
 mod window;
 mod withheld;
 

@@ -1,11 +1,10 @@
 //! Evaluation of expressions.
 
-use super::{Context, Evaluator, Row, arithmetic, refuse_withheld_input};
+use super::{Context, Evaluator, Row, arithmetic, refuse_withheld_input, time};
 use crate::{
     Datum, SqlType,
     error::{Result, bail},
     logical::{Function, Operator, Relation, Scalar, SubqueryKind},
-    value::calendar,
 };
 
 impl Evaluator<'_> {
@@ -205,31 +204,9 @@ impl Evaluator<'_> {
             (Add | Subtract | Multiply | Divide | Modulo, [left, right]) => {
                 arithmetic::apply_operator(function, left, right, sql_type)
             }
-            (TruncateByName, [Text(name), time]) => self.call_strictly(
-                Truncate(calendar::Field::parse(name)?),
-                std::slice::from_ref(time),
-                sql_type,
-            ),
-            (ExtractByName, [Text(name), source]) => {
-                calendar::extract_field(source, calendar::Field::parse(name)?)
+            _ if function.is_calendar_function() => {
+                time::call_time_function(function, arguments, sql_type)
             }
-            (Truncate(unit), [Timestamp(time) | TimestampTz(time)]) => calendar::create_timestamp(
-                calendar::truncate_timestamp(*time, unit)?.into(),
-                sql_type,
-            ),
-            (Extract(field), [source]) => calendar::extract_field(source, field),
-            (AtTimeZone, [Text(zone), Timestamp(local)]) => calendar::create_timestamp(
-                calendar::convert_to_utc(*local, calendar::parse_zone(zone)?).into(),
-                sql_type,
-            ),
-            (AtTimeZone, [Text(zone), TimestampTz(utc)]) => calendar::create_timestamp(
-                calendar::convert_to_local(*utc, calendar::parse_zone(zone)?).into(),
-                sql_type,
-            ),
-            (FormatTime, [TimestampTz(time), Text(template)]) => Ok(calendar::to_datetime(*time)
-                .format(&calendar::translate_template(template)?.0)
-                .to_string()
-                .into()),
             (_, [Text(text), rest @ ..]) => self.call_text_function(function, text, rest),
             _ => arithmetic::call_math_function(function, arguments, sql_type),
         }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use regex::RegexBuilder;
 
-use super::Evaluator;
+use super::{Evaluator, regex_syntax::translate_regex};
 use crate::{
     Datum,
     error::{Result, bail},
@@ -165,11 +165,10 @@ impl Pattern {
     fn compile(&self) -> Result<regex::Regex> {
         let source = match &self.escape {
             Some(escape) => self.translate_like(escape)?,
-            None => self.text.to_string(),
+            None => translate_regex(&self.text, self.ignores_case)?,
         };
         match RegexBuilder::new(&source)
             .dot_matches_new_line(true)
-            .case_insensitive(self.ignores_case && self.escape.is_none())
             .build()
         {
             Ok(regex) => Ok(regex),

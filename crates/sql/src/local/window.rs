@@ -209,6 +209,9 @@ impl Partition<'_> {
             FrameBound::Unbounded => return Ok(if is_end { row_count } else { 0 }),
             FrameBound::Key(boundary) => {
                 let value = [self.evaluator.evaluate(boundary, context)?];
+                if value[0] == Datum::Null && !self.sort_keys[index][0].is_null() {
+                    bail!(InvalidParameter, "a frame offset must not be NULL");
+                }
                 let is_before = |key: &Row| {
                     let key = [key[0].cast(boundary.sql_type).unwrap_or(Datum::Null)];
                     let ordering = compare_keys(&self.window.order, &key, &value);

@@ -7,7 +7,7 @@ use crate::{
     Bindings, Datum, SqlType,
     error::{Result, bail},
     local::Evaluator,
-    value::calendar::{self, Field},
+    value::{calendar::Field, template::Template},
 };
 
 /// Replaces parameters and `now()` by literals, also inside subqueries. Without `bindings`, both
@@ -92,7 +92,33 @@ fn normalize_root(scalar: &mut Scalar) -> Result<()> {
         Some((Function::FormatTime, [source, template]))
             if let Some(Datum::Text(template)) = template.as_literal() =>
         {
-            scalar.operands[0] = truncate_time(source, calendar::translate_template(template)?.1);
+            let field = Template::parse(template)?.find_finest_field();
+            if template.is_empty() {
+                *scalar = Scalar::from_datum(Datum::Null, SqlType::Text);
+            } else if field != Field::Epoch {
+                scalar.operands[0] = truncate_time(source, field);
+            }
+        }
+        Some((Function::TruncateInZone, [unit, source, zone]))
+            if let Some(Datum::Text(name)) = unit.as_literal()
+                && Field::parse(name)? >= Field::Day =>
+        {
+            let local = Scalar::call(
+                Function::AtTimeZone,
+                [zone.clone(), source.clone()],
+                SqlType::Timestamp,
+            );
+            let mut start = Scalar::call(
+                Function::TruncateByName,
+                [unit.clone(), local],
+                SqlType::Timestamp,
+            );
+            normalize_root(&mut start)?;
+            *scalar = Scalar::call(
+                Function::AtTimeZone,
+                [zone.clone(), start],
+                SqlType::TimestampTz,
+            );
         }
         None if scalar.operator == Operator::Or => {
             if let Some(set) = convert_to_set(&scalar.operands) {

@@ -25,7 +25,7 @@ pub struct ColumnId(u32);
 pub type ColumnSet = BTreeSet<ColumnId>;
 
 /// An operator applied to operands that already have the types that it needs.
-#[derive(Debug, Clone, PartialEq)]
+#[derive(Debug, Clone)]
 pub struct Scalar {
     pub operator: Operator,
     pub operands: Vec<Scalar>,
@@ -77,8 +77,9 @@ pub enum Function {
     Modulo,
     Abs,
     Sign,
+    /// Returns the offset of a `RANGE` frame, and fails if it is negative.
+    CheckFrameOffset,
     /// `greatest` or `least` of two operands. Only plans evaluate it.
-    #[allow(dead_code)]
     StrictExtreme(Ordering),
     /// The optional second operand is the number of fractional digits.
     Round(RoundingMode),
@@ -87,6 +88,8 @@ pub enum Function {
         precision: u32,
         scale: u32,
     },
+    /// Rounds to a `real`, and returns that as a `double precision`.
+    RoundToReal,
     SquareRoot,
     Power,
     Exponential,
@@ -104,7 +107,15 @@ pub enum Function {
     Extract(Field),
     /// Takes the zone and the time.
     AtTimeZone,
+    /// Takes the name of the unit, the time and the zone.
+    TruncateInZone,
+    /// Takes the stride, the time and the origin.
+    DateBin,
+    /// `to_timestamp` of a number of seconds.
+    FromEpoch,
     FormatTime,
+    /// `to_timestamp` of a text and a template.
+    ParseTime,
     Concatenate,
     Lower,
     Upper,
@@ -156,6 +167,23 @@ impl Comparison {
 }
 
 impl Function {
+    pub fn is_calendar_function(self) -> bool {
+        use Function::*;
+        matches!(
+            self,
+            TruncateByName
+                | ExtractByName
+                | Truncate(_)
+                | Extract(_)
+                | AtTimeZone
+                | TruncateInZone
+                | DateBin
+                | FromEpoch
+                | FormatTime
+                | ParseTime
+        )
+    }
+
     /// Returns the name of the function's family, for error messages.
     pub fn describe(self) -> &'static str {
         use Function::*;
@@ -164,17 +192,15 @@ impl Function {
             Cast => "a cast",
             Add | Subtract | Multiply | Abs | Sign | StrictExtreme(_) => "arithmetic",
             Divide | Modulo => "a division",
-            Round(_) | FitNumeric { .. } => "rounding",
+            Round(_) | FitNumeric { .. } | RoundToReal => "rounding",
             SquareRoot
             | Power
             | Exponential
             | NaturalLogarithm
             | DecimalLogarithm
             | Variance { .. } => "a mathematical function",
-            TruncateByName | ExtractByName | Truncate(_) | Extract(_) | FormatTime => {
-                "a calendar function"
-            }
-            AtTimeZone => "a time zone conversion",
+            AtTimeZone | TruncateInZone => "a time zone conversion",
+            _ if self.is_calendar_function() => "a calendar function",
             Like { .. } | MatchRegex { .. } => "pattern matching",
             _ => "a string function",
         }
@@ -186,6 +212,17 @@ impl ColumnId {
     pub fn allocate(&mut self) -> Self {
         self.0 += 1;
         Self(self.0 - 1)
+    }
+}
+
+/// Equal expressions can replace each other.
+impl PartialEq for Scalar {
+    fn eq(&self, other: &Self) -> bool {
+        self.sql_type == other.sql_type
+            && match (&self.operator, &other.operator) {
+                (Operator::Literal(left), Operator::Literal(right)) => left.is_identical(right),
+                (left, right) => left == right && self.operands == other.operands,
+            }
     }
 }
 

@@ -261,8 +261,20 @@ impl Lowerer<'_> {
             {
                 self.lower_rounding(operand, *digits, mode)?
             }
-            (Function::FitNumeric { scale, .. }, [operand]) => {
-                self.lower_rounding(operand, scale.into(), RoundingMode::HalfUp)?
+            (Function::FitNumeric { precision, scale }, [operand]) => {
+                let number = self.lower_rounding(operand, scale.into(), RoundingMode::HalfUp)?;
+                // A plan cannot fail on one row, so a cast that can overflow is left to the client.
+                if self.table.format_version > 1 {
+                    let range = self.bounds.bound_expression(&number.value)?;
+                    let digit_count = numeric::from_scaled(range.max.max(-range.min), 0).digits();
+                    if digit_count > precision.into() {
+                        bail!(
+                            Unsupported,
+                            "a cast to numeric({precision},{scale}), which unlike numeric({digit_count},{scale}) or round(x, {scale}) can overflow, cannot be proved"
+                        );
+                    }
+                }
+                number
             }
             (Function::Truncate(unit), [operand]) if unit <= Field::Day => {
                 let resolution = unit.get_resolution().into();

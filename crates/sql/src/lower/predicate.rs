@@ -68,6 +68,10 @@ impl Lowerer<'_> {
             Operator::Call(Function::Cast) if scalar.operands[0].sql_type == SqlType::Text => {
                 Err(self.refuse(scalar))
             }
+            Operator::Call(Function::ParseTime) => Err(self.refuse(scalar)),
+            Operator::Call(Function::FitNumeric { .. }) if self.table.format_version > 1 => {
+                Ok(self.lower_number(scalar)?.validity)
+            }
             Operator::Call(_) => Ok(Expr::all(lower_operands()?)),
             Operator::Coalesce | Operator::Extreme(_) => Ok(build_disjunction(lower_operands()?)),
             Operator::Case => {

@@ -8,7 +8,10 @@ use tallyhouse_schema::MICROSECONDS_PER_DAY;
 use crate::{
     Datum, SqlType,
     logical::{ColumnId, Comparison, Function, Operator, Scalar},
-    value::calendar,
+    value::{
+        calendar::Field,
+        zone::{find_offset, parse_zone},
+    },
 };
 
 pub struct TimeColumn {
@@ -25,6 +28,13 @@ impl TimeColumn {
             Some((Function::Truncate(unit), [operand])) => self
                 .find_shift(operand)
                 .map(|shift| gcd(shift, unit.get_resolution())),
+            Some((Function::TruncateInZone, [unit, operand, zone]))
+                if let Some(Datum::Text(unit)) = unit.as_literal()
+                    && let Ok(unit) = Field::parse(unit) =>
+            {
+                self.find_zoned_shift(operand, zone)
+                    .map(|shift| gcd(shift, unit.get_resolution()))
+            }
             Some((Function::Cast, [operand])) if scalar.sql_type == SqlType::Date => {
                 self.find_shift(operand)
             }
@@ -69,25 +79,28 @@ impl TimeColumn {
                     interval.microseconds % MICROSECONDS_PER_DAY,
                 ))
             }
-            // After an interval is added, zone rules outside `days` could apply.
-            (Function::AtTimeZone, [zone, operand])
-                if !adds_interval(operand)
-                    && let Datum::Text(zone) = zone.as_literal()? =>
-            {
-                Some(gcd(
-                    self.find_shift(operand)?,
-                    self.find_zone_resolution(calendar::parse_zone(zone).ok()?)?,
-                ))
-            }
+            (Function::AtTimeZone, [zone, operand]) => self.find_zoned_shift(operand, zone),
             _ => None,
         }
     }
 
+    /// Returns [`Self::find_shift`] of `operand AT TIME ZONE zone`.
+    fn find_zoned_shift(&self, operand: &Scalar, zone: &Scalar) -> Option<i64> {
+        // After an interval is added, zone rules outside `days` could apply.
+        let (Datum::Text(zone), false) = (zone.as_literal()?, adds_interval(operand)) else {
+            return None;
+        };
+        Some(gcd(
+            self.find_shift(operand)?,
+            self.find_zone_resolution(parse_zone(zone).ok()?)?,
+        ))
+    }
+
     /// Returns the greatest common divisor of a day, the zone's offsets and its transition times.
-    fn find_zone_resolution(&self, zone: chrono_tz::Tz) -> Option<i64> {
+    fn find_zone_resolution(&self, zone: jiff::tz::TimeZone) -> Option<i64> {
         const MARGIN_DAYS: i64 = 31;
         const MAX_DAYS: i64 = 40_000;
-        let get_offset = |time| calendar::convert_to_local(time, zone) - time;
+        let get_offset = |time| find_offset(time, &zone);
         let mut resolution = MICROSECONDS_PER_DAY;
         if self.days.end - self.days.start > MAX_DAYS {
             return None;

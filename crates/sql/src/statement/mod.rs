@@ -1,6 +1,7 @@
 //! Parsing of statements.
 
 mod create_table;
+mod dialect;
 mod grant;
 mod index;
 mod insert;

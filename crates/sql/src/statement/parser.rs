@@ -10,7 +10,11 @@ use sqlparser::{
 use tallyhouse_plan::ViewKind;
 use tallyhouse_schema::validate_name;
 
-use super::{Insert, Query, Statement, create_table, grant};
+use super::{
+    Insert, Query, Statement, create_table,
+    dialect::{StrictDialect, correct_tokens},
+    grant,
+};
 use crate::{
     SqlState, TableName,
     error::{Result, bail},
@@ -68,18 +72,9 @@ pub fn split_statements(script: &str) -> Result<Vec<&str>> {
 
 /// Runs `parse` on `sql` within the size limits, and checks that it consumes every token.
 pub(super) fn parse_fully<T>(sql: &str, parse: impl FnOnce(&mut Parser) -> Result<T>) -> Result<T> {
-    let mut tokens = tokenize(sql)?;
+    let tokens = correct_tokens(sql, tokenize(sql)?)?;
     check_chain_length(&tokens)?;
-    // The parser takes a leading parenthesis in `ROLLUP ((a + b) * c)` for the start of a list. As
-    // ordinary words, `ROLLUP` and `CUBE` are parsed as function calls instead.
-    for token in &mut tokens {
-        if let Token::Word(word) = &mut token.token
-            && matches!(word.keyword, Keyword::ROLLUP | Keyword::CUBE)
-        {
-            word.keyword = Keyword::NoKeyword;
-        }
-    }
-    let mut parser = Parser::new(&PostgreSqlDialect {})
+    let mut parser = Parser::new(&StrictDialect)
         .with_recursion_limit(MAX_PARSER_DEPTH)
         .with_tokens_with_locations(tokens);
     let parsed = parse(&mut parser)?;
@@ -105,7 +100,6 @@ fn check_chain_length(tokens: &[TokenWithSpan]) -> Result<()> {
     let (mut level, mut enclosing) = (NestingLevel::default(), Vec::new());
     for token in tokens {
         match &token.token {
-            Token::Whitespace(_) => {}
             Token::LParen | Token::LBracket => enclosing.push(std::mem::take(&mut level)),
             Token::RParen | Token::RBracket => {
                 let inner_depth = level.get_depth();
@@ -263,6 +257,9 @@ pub(crate) fn parse_table_name(name: &ObjectName) -> Result<TableName> {
             .map(normalize_identifier),
     );
     let (namespace, name) = match parts.as_slice() {
+        _ if name.to_string().ends_with('\'') => {
+            bail!(Syntax, "expected a table name, not the string {name}")
+        }
         [name] => (None, name),
         [namespace, name] if namespace == "public" => (None, name),
         [namespace, name] if let Ok(identity) = namespace.parse() => (Some(identity), name),

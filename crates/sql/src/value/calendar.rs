@@ -1,13 +1,12 @@
-//! Dates, timestamps and time zones. The years 1 to 9999 are supported.
+//! Dates and timestamps. The years 1 to 9999 are supported.
 
-use chrono::{
-    DateTime, Datelike, LocalResult, Months, NaiveDate, NaiveDateTime, NaiveTime, Offset,
-    TimeDelta, TimeZone,
-};
-use chrono_tz::{TZ_VARIANTS, Tz};
+use std::sync::LazyLock;
+
+use chrono::{DateTime, Datelike, Months, NaiveDate, NaiveDateTime};
+use regex::Regex;
 use tallyhouse_schema::{DataType, MICROSECONDS_PER_DAY};
 
-use super::{Datum, SqlType, TimeInterval, numeric};
+use super::{Datum, SqlType, TimeInterval, numeric, zone};
 use crate::error::{Result, bail};
 
 pub const MICROSECONDS_PER_SECOND: i64 = 1_000_000;
@@ -33,21 +32,21 @@ pub enum Field {
 
 impl Field {
     pub fn parse(name: &str) -> Result<Self> {
-        Ok(match name.to_ascii_lowercase().trim_end_matches('s') {
+        Ok(match name.to_ascii_lowercase().as_str() {
             "epoch" => Self::Epoch,
-            "second" => Self::Second,
-            "minute" => Self::Minute,
-            "hour" => Self::Hour,
-            "day" => Self::Day,
+            "second" | "seconds" => Self::Second,
+            "minute" | "minutes" => Self::Minute,
+            "hour" | "hours" => Self::Hour,
+            "day" | "days" => Self::Day,
             "dow" => Self::DayOfWeek,
             "isodow" => Self::IsoDayOfWeek,
             "doy" => Self::DayOfYear,
-            "week" => Self::Week,
-            "month" => Self::Month,
+            "week" | "weeks" => Self::Week,
+            "month" | "months" => Self::Month,
             "quarter" => Self::Quarter,
             "isoyear" => Self::IsoYear,
-            "year" => Self::Year,
-            "decade" => Self::Decade,
+            "year" | "years" => Self::Year,
+            "decade" | "decades" => Self::Decade,
             _ => bail!(
                 InvalidParameter,
                 "the date or time unit {name:?} is not supported"
@@ -120,62 +119,53 @@ pub fn format_fraction(microseconds: u64) -> String {
         .to_owned()
 }
 
-/// Parses `yyyy-mm-dd[ hh:mm[:ss[.f]]][zone]`. The zone is ignored unless `applies_zone`.
-pub fn parse_timestamp(text: &str, applies_zone: bool) -> Option<i64> {
-    // Without this check, "01-02-03" would be read as a date in the year 1.
-    text.get(..4)
-        .filter(|year| year.bytes().all(|byte| byte.is_ascii_digit()))?;
-    let (date, rest) = NaiveDate::parse_and_remainder(text, "%Y-%m-%d").ok()?;
-    let rest = rest.trim_start_matches([' ', 'T', 't']);
-    let (time, zone) = NaiveTime::parse_and_remainder(rest, "%H:%M:%S%.f")
-        .or_else(|_| NaiveTime::parse_and_remainder(rest, "%H:%M"))
-        .unwrap_or((NaiveTime::MIN, rest));
-    let local = to_microseconds(date.and_time(time) + TimeDelta::nanoseconds(500));
-    let utc = match zone.trim() {
-        "" | "Z" | "z" => local,
-        offset if offset.starts_with(['+', '-']) => {
-            let midnight =
-                DateTime::parse_from_str(&format!("1970-01-01 00:00 {offset}"), "%F %R %#z")
-                    .ok()?;
-            local + midnight.timestamp_micros()
-        }
-        name => convert_to_utc(local, parse_zone(name).ok()?),
+static TIMESTAMP: LazyLock<Regex> = LazyLock::new(|| {
+    Regex::new(
+        r"(?x-u) ^ (?<year>\d{4}) - (?<month>\d\d?) - (?<day>\d\d?)
+        (?: (?:\s+|[Tt]) (?<hour>\d\d?) : (?<minute>\d\d?) (?: : (?<second>\d\d?) (?<fraction>\.\d+)? )? )?
+        \s* (?: (?<sign>[+-]) (?<zone_hour>\d\d) (?: :? (?<zone_minute>\d\d) )? | (?<zone>[A-Za-z][\w/+-]*) )? $",
+    )
+    .expect("the pattern is valid")
+});
+
+/// Parses `yyyy-mm-dd[ hh:mm[:ss[.f]]][zone]` to microseconds. A `timestamp` ignores the zone, and
+/// a `date` also the time.
+pub fn parse_timestamp(text: &str, target: SqlType) -> Option<i64> {
+    let fields = TIMESTAMP.captures(text)?;
+    let get_text = |name| fields.name(name).map(|field| field.as_str());
+    let get_number = |name, max: i64| {
+        let number = get_text(name).unwrap_or("0").parse::<i64>().ok();
+        number.filter(|number| *number <= max)
     };
-    Some(if applies_zone { utc } else { local })
-}
-
-pub fn parse_zone(name: &str) -> Result<Tz> {
-    let find_ignoring_case = || {
-        TZ_VARIANTS
-            .into_iter()
-            .find(|zone| zone.name().eq_ignore_ascii_case(name))
+    let date = NaiveDate::from_ymd_opt(
+        fields["year"].parse().ok().filter(|year| *year > 0)?,
+        fields["month"].parse().ok()?,
+        fields["day"].parse().ok()?,
+    )?;
+    let seconds =
+        (get_number("hour", 24)? * 60 + get_number("minute", 59)?) * 60 + get_number("second", 60)?;
+    let time =
+        seconds * MICROSECONDS_PER_SECOND + parse_fraction(get_text("fraction").unwrap_or("0"))?;
+    let midnight = to_microseconds(date.into());
+    let local = (time <= MICROSECONDS_PER_DAY).then_some(midnight + time)?;
+    let offset = (get_number("zone_hour", 15)? * 60 + get_number("zone_minute", 59)?)
+        * Field::Minute.get_resolution();
+    let utc = match (get_text("sign"), get_text("zone")) {
+        (Some("-"), _) if get_text("hour").is_none() => return None,
+        (Some("-"), _) => local + offset,
+        (_, None | Some("Z" | "z")) => local - offset,
+        (_, Some(name)) => zone::convert_to_utc(local, &zone::parse_zone(name).ok()?),
     };
-    match name.parse().ok().or_else(find_ignoring_case) {
-        Some(zone) => Ok(zone),
-        None => bail!(
-            InvalidParameter,
-            "the time zone {name:?} is not an IANA name such as 'Europe/Amsterdam'"
-        ),
-    }
+    Some(match target {
+        SqlType::Date => midnight,
+        SqlType::Timestamp => local,
+        _ => utc,
+    })
 }
 
-pub fn convert_to_local(utc: i64, zone: Tz) -> i64 {
-    utc + i64::from(
-        zone.offset_from_utc_datetime(&to_datetime(utc))
-            .fix()
-            .local_minus_utc(),
-    ) * MICROSECONDS_PER_SECOND
-}
-
-/// A repeated local time is the later instant; a skipped one uses the offset before the gap.
-pub fn convert_to_utc(local: i64, zone: Tz) -> i64 {
-    match zone.from_local_datetime(&to_datetime(local)) {
-        LocalResult::Single(time) | LocalResult::Ambiguous(_, time) => time.timestamp_micros(),
-        LocalResult::None => {
-            let earlier = local - MICROSECONDS_PER_DAY;
-            local - (convert_to_local(earlier, zone) - earlier)
-        }
-    }
+/// Rounds the fraction of a second, such as `.25`, to microseconds.
+pub fn parse_fraction(text: &str) -> Option<i64> {
+    Some((text.parse::<f64>().ok()? * 1e6).round_ties_even() as i64)
 }
 
 pub fn add_interval(time: i64, interval: TimeInterval) -> i128 {
@@ -275,61 +265,4 @@ fn extract_from_timestamp(time: i64, field: Field) -> (i128, u32) {
         Field::Decade => (date.year() / 10).into(),
     };
     (value.into(), 0)
-}
-
-/// The supported patterns of `to_char`, longest first, with their `strftime` equivalents. Those
-/// before `HH24` depend only on the day.
-const PATTERNS: [(&str, &str); 17] = [
-    ("FMMonth", "%B"),
-    ("FMDay", "%A"),
-    ("YYYY", "%Y"),
-    ("IYYY", "%G"),
-    ("DDD", "%j"),
-    ("Mon", "%b"),
-    ("YY", "%y"),
-    ("MM", "%m"),
-    ("DD", "%d"),
-    ("IW", "%V"),
-    ("ID", "%u"),
-    ("Dy", "%a"),
-    ("Q", "%q"),
-    ("HH24", "%H"),
-    ("HH12", "%I"),
-    ("MI", "%M"),
-    ("SS", "%S"),
-];
-
-/// Translates a `to_char` template to a `strftime` format, and returns the finest field in it.
-pub fn translate_template(mut template: &str) -> Result<(String, Field)> {
-    let (mut format, mut finest) = (String::new(), Field::Day);
-    while let Some(character) = template.chars().next() {
-        if let Some((pattern, specifier)) = PATTERNS
-            .iter()
-            .find(|(pattern, _)| template.starts_with(pattern))
-        {
-            format.push_str(specifier);
-            finest = finest.min(match *pattern {
-                "SS" => Field::Second,
-                "MI" => Field::Minute,
-                "HH24" | "HH12" => Field::Hour,
-                _ => Field::Day,
-            });
-            template = &template[pattern.len()..];
-        } else if let Some((quoted, rest)) = template
-            .strip_prefix('"')
-            .and_then(|rest| rest.split_once('"'))
-        {
-            format.push_str(&quoted.replace('%', "%%"));
-            template = rest;
-        } else if " -/:.,_0123456789".contains(character) {
-            format.push(character);
-            template = &template[1..];
-        } else {
-            bail!(
-                Unsupported,
-                "the to_char pattern at {template:?} is not supported"
-            );
-        }
-    }
-    Ok((format, finest))
 }

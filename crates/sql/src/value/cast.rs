@@ -1,10 +1,21 @@
 //! Conversions between types, and parsing of PostgreSQL's text format.
 
-use bigdecimal::{BigDecimal, ToPrimitive};
+use std::sync::LazyLock;
+
+use bigdecimal::{BigDecimal, ToPrimitive, Zero};
+use regex::Regex;
 use tallyhouse_schema::MICROSECONDS_PER_DAY;
 
 use super::{Datum, SqlType, TimeInterval, calendar, numeric};
 use crate::error::{Result, bail};
+
+static DECIMAL: LazyLock<Regex> = LazyLock::new(|| {
+    const DIGITS: &str = "[0-9](_?[0-9])*";
+    Regex::new(&format!(
+        r"^[+-]?({DIGITS}\.?|({DIGITS})?\.{DIGITS})([eE][+-]?{DIGITS})?$"
+    ))
+    .expect("the pattern is valid")
+});
 
 impl Datum {
     /// Converts to `target` as `CAST` does. Text is parsed, and NULL stays NULL.
@@ -23,7 +34,7 @@ impl Datum {
             (Self::Numeric(number), Numeric) => Self::Numeric(numeric::check_size(number)?),
             (Self::Double(number), Double) => Self::from_double(number)?,
             (Self::Date(day), Date) => calendar::create_date(day.into())?,
-            (Self::Text(text), _) => parse_text(text.trim(), target)?,
+            (Self::Text(text), _) => parse_text(text.trim_ascii(), target)?,
             (Self::Boolean(boolean), Text) => boolean.to_string().into(),
             (datum, Text) => datum.to_string().into(),
             (Self::Boolean(boolean), Integer) => Self::Integer(boolean.into()),
@@ -39,7 +50,9 @@ impl Datum {
             (Self::Double(number), SmallInt | Integer | BigInt) => {
                 Self::from_integer(number.round_ties_even().to_i64(), target)?
             }
-            (Self::Numeric(number), Double) => Self::from_double(numeric::to_double(&number))?,
+            (Self::Numeric(number), Double) => {
+                Self::from_rounded_double(numeric::to_double(&number), !number.is_zero())?
+            }
             // PostgreSQL keeps 15 significant digits.
             (Self::Double(number), Numeric) => match format!("{number:.14e}").parse::<BigDecimal>()
             {
@@ -88,23 +101,29 @@ fn parse_text(text: &str, target: SqlType) -> Result<Datum> {
             "f" | "false" | "n" | "no" | "off" | "0" => Some(Datum::Boolean(false)),
             _ => None,
         },
+        SqlType::Numeric | SqlType::Double if !DECIMAL.is_match(text) => None,
         SqlType::Numeric => text
             .parse()
             .ok()
             .map(numeric::check_size)
             .transpose()?
             .map(Datum::Numeric),
-        SqlType::Double => text.parse().ok().map(Datum::from_double).transpose()?,
-        SqlType::Interval => TimeInterval::parse(text).map(Datum::Interval),
-        _ if target.is_datetime() => {
-            match calendar::parse_timestamp(text, target == SqlType::TimestampTz) {
-                Some(time) => Some(Datum::Timestamp(time)),
-                None => bail!(
-                    InvalidDatetime,
-                    "invalid input syntax for type {target}: {text:?}; expected yyyy-mm-dd[ hh:mm:ss]"
-                ),
-            }
+        SqlType::Double => {
+            let is_nonzero = text
+                .split(['e', 'E'])
+                .next()
+                .is_some_and(|mantissa| mantissa.contains(|digit| ('1'..='9').contains(&digit)));
+            let convert = |number| Datum::from_rounded_double(number, is_nonzero);
+            text.parse().ok().map(convert).transpose()?
         }
+        SqlType::Interval => TimeInterval::parse(text).map(Datum::Interval),
+        _ if target.is_datetime() => match calendar::parse_timestamp(text, target) {
+            Some(time) => Some(Datum::Timestamp(time)),
+            None => bail!(
+                InvalidDatetime,
+                "invalid input syntax for type {target}: {text:?}; expected yyyy-mm-dd[ hh:mm:ss]"
+            ),
+        },
         _ => text
             .parse::<i128>()
             .ok()

@@ -133,8 +133,28 @@ impl Datum {
         if !number.is_finite() {
             bail!(OutOfRange, "double precision value out of range");
         }
-        // Adding zero turns a negative zero into zero.
-        Ok(Self::Double(number + 0.0))
+        Ok(Self::Double(number))
+    }
+
+    /// Also fails if `number` is zero although the exact result `is_nonzero`.
+    pub(crate) fn from_rounded_double(number: f64, is_nonzero: bool) -> Result<Self> {
+        if is_nonzero && number == 0.0 {
+            bail!(OutOfRange, "double precision value out of range: underflow");
+        }
+        Self::from_double(number)
+    }
+
+    /// Returns whether no function can tell the two apart, unlike the equal values `1.0` and
+    /// `1.00`, or `1 month` and `30 days`.
+    pub(crate) fn is_identical(&self, other: &Self) -> bool {
+        self == other
+            && match (self, other) {
+                (Self::Interval(left), Self::Interval(right)) => {
+                    (left.months, left.days) == (right.months, right.days)
+                }
+                (Self::Double(left), Self::Double(right)) => left.to_bits() == right.to_bits(),
+                _ => self.get_scale() == other.get_scale(),
+            }
     }
 
     fn get_variant_rank(&self) -> u8 {
@@ -174,7 +194,8 @@ impl Ord for Datum {
             | (Self::Timestamp(left), Self::Timestamp(right))
             | (Self::TimestampTz(left), Self::TimestampTz(right)) => left.cmp(right),
             (Self::Numeric(left), Self::Numeric(right)) => left.cmp(right),
-            (Self::Double(left), Self::Double(right)) => left.total_cmp(right),
+            // Adding zero turns a negative zero into zero.
+            (Self::Double(left), Self::Double(right)) => (left + 0.0).total_cmp(&(right + 0.0)),
             (Self::Text(left), Self::Text(right)) => left.cmp(right),
             (Self::Date(left), Self::Date(right)) => left.cmp(right),
             (Self::Interval(left), Self::Interval(right)) => {
@@ -203,7 +224,7 @@ impl Hash for Datum {
     fn hash<H: Hasher>(&self, state: &mut H) {
         match self {
             Self::Numeric(number) => number.hash(state),
-            Self::Double(number) => number.to_bits().hash(state),
+            Self::Double(number) => (number + 0.0).to_bits().hash(state),
             Self::Text(text) => text.hash(state),
             _ => self.to_scaled(0).hash(state),
         }

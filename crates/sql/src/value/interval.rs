@@ -2,13 +2,12 @@
 
 use std::fmt;
 
-use arrow::compute::kernels::cast_utils::parse_interval_month_day_nano;
 use serde::{Deserialize, Serialize};
 use tallyhouse_schema::MICROSECONDS_PER_DAY;
 
 use crate::error::{Result, bail};
 
-const DAYS_PER_MONTH: i64 = 30;
+pub const DAYS_PER_MONTH: i64 = 30;
 
 /// A duration. In comparisons, a month is 30 days and a day is 24 hours.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -32,35 +31,6 @@ impl TimeInterval {
     pub(crate) fn to_microseconds(self) -> i128 {
         let days = i64::from(self.months) * DAYS_PER_MONTH + i64::from(self.days);
         i128::from(days) * i128::from(MICROSECONDS_PER_DAY) + i128::from(self.microseconds)
-    }
-
-    /// Parses amounts with units, such as `1 year 2 days`, optionally followed by `hh:mm[:ss]`.
-    pub(crate) fn parse(text: &str) -> Option<Self> {
-        let expand_word = |word: &str| {
-            if !word.contains(':') {
-                return vec![word.to_owned()];
-            }
-            let sign = if word.starts_with('-') { "-" } else { "" };
-            let parts = word
-                .trim_start_matches(['-', '+'])
-                .splitn(3, ':')
-                .zip(["hours", "minutes", "seconds"]);
-            parts
-                .map(|(amount, unit)| format!("{sign}{amount} {unit}"))
-                .collect()
-        };
-        let mut text = Vec::from_iter(text.split_whitespace().flat_map(expand_word)).join(" ");
-        if text.ends_with(|character: char| character.is_ascii_digit()) {
-            text.push_str(" seconds");
-        }
-        let parsed = parse_interval_month_day_nano(&text)
-            .ok()
-            .filter(|_| !text.is_empty())?;
-        Some(Self {
-            months: parsed.months,
-            days: parsed.days,
-            microseconds: parsed.nanoseconds / 1000,
-        })
     }
 
     /// Returns `self + sign * other`.

@@ -4,8 +4,11 @@ pub(crate) mod calendar;
 mod cast;
 mod datum;
 mod interval;
+mod interval_input;
 pub(crate) mod numeric;
 mod sql_type;
+pub(crate) mod template;
+pub(crate) mod zone;
 
 pub use datum::Datum;
 pub use interval::TimeInterval;

@@ -12,12 +12,15 @@ const BOOLEAN: &[&str] = &[
     "(<T> <|NOT> IN (<#T>, <#T>, <#T>))", "(<T> <|NOT> IN (<#T>, NULL))", "(<T> IN (<T>, <#T>))", "(<T> IS <|NOT> NULL)",
     "(<T> IS <|NOT> DISTINCT FROM <T>)", "(<bool> AND <bool>)", "(<bool> OR <bool>)", "(<bool> OR <bool>)", "(NOT <bool>)",
     "(<bool> IS <|NOT> <TRUE|FALSE>)", "(<text> <|NOT> <LIKE|ILIKE> '<a%|%b%|_|b\\%|%_c|%ó%>')", "starts_with(<text>, 'a')",
-    "(<text> <~|!~|~*> '^[ab]+$')",
+    "(<text> <~|!~|~*> '^[ab]+$')", "(<text> ~* '<\\w\\W|Ż|^.\\y|[[:upper:]]{2}>')",
+    "(<|NOT> <int> <+|-|*> <int> <cmp> - <int> <|IS NULL|ISNULL|IS NOT TRUE> <AND|OR> <|NOT> <bool> <AND|OR> <bool>)",
+    "(<bool> = <text> <concat> <text> <~|LIKE> 'a')", "(<int> BETWEEN <#int> - 3 AND <int> + 1 AND <bool> = <int> IN (1, 2))",
 ];
 #[rustfmt::skip]
 const INTEGER: &[&str] = &[
     "(<int> <+|-|*> <int>)", "(<int> <+|-|*> <#int>)", "(<int> </|%> <2|7|(-3)|60>)", "(<int> / nullif(<int>, 0))", "abs(<int>)",
-    "(-<int>)", "(<dec>)::bigint", "(<bool>)::int", "length(<text>)", "strpos(<text>, 'b')", "(<date> - <date>)",
+    "(-<int>)", "(<|-> <int> <+|-|*> <|-> <int> </|%|*> <2|7> <+|-|*> <int>)", "(- <2|3> ^ 2 * <int>)::bigint",
+    "(<dec>)::bigint", "(<bool>)::int", "length(<text>)", "strpos(<text>, 'b')", "(<date> - <date>)",
     "extract(<year|month|day|dow|isodow|doy|week|quarter|isoyear> FROM <<date>|<time>>)::int", "extract(<hour|minute> FROM <time>)::int",
 ];
 #[rustfmt::skip]
@@ -30,7 +33,7 @@ const DECIMAL: &[&str] = &[
 const TEXT: &[&str] = &[
     "<lower|upper|reverse|trim>(<text>)", "<left|right>(<text>, <1|2|-1>)", "substr(<text>, <0|1|2>, 2)", "(<text> <concat> <<text>|<int>|<date>>)",
     "replace(<text>, 'a', 'xy')", "split_part(<text>, ' ', <1|2|-1>)", "concat(<text>, '-', <int>)", "(<<int>|<date>|<bool>>)::text",
-    "to_char(<time>, '<YYYY-MM|IYYY-IW|HH24:MI|Dy DD Mon>')", "CASE WHEN <int> <cmp> <#int> THEN 'low' WHEN <bool> THEN 'mid' <|ELSE 'high'> END",
+    "to_char(<time>, '<YYYY-MM|IYYY-IW|HH24:MI|Dy DD Mon|SSSS|FMDay, Month W|HH12 am|yyyy\"q\"Q|SS.US>')", "CASE WHEN <int> <cmp> <#int> THEN 'low' WHEN <bool> THEN 'mid' <|ELSE 'high'> END",
 ];
 #[rustfmt::skip]
 const DATE: &[&str] = &["(<time>)::date", "(<time>)::date", "(<date> <+|-> <1|30>)", "date_trunc('<week|month|year>', <date>)::date"];
@@ -38,7 +41,8 @@ const DATE: &[&str] = &["(<time>)::date", "(<time>)::date", "(<date> <+|-> <1|30
 const TIMESTAMP: &[&str] = &[
     "date_trunc('<day|day|hour|minute|week|month|month|quarter|year>', <time>)", "(<time> <+|-> INTERVAL '<1 day|90 minutes|1 month|1 year 2 days>')",
     "(<date> + INTERVAL '<12 hours|1 month>')", "(<date>)::timestamp", "(<time> AT TIME ZONE '<zone>')",
-    "date_trunc('<day|month>', <time> AT TIME ZONE '<zone>')",
+    "date_trunc('<day|month>', <time> AT TIME ZONE '<zone>')", "date_trunc('<hour|hour|day|week>', <time>, '<zone>')",
+    "date_bin('<15 minutes|7 days>', <time>, <#time>)",
 ];
 #[rustfmt::skip]
 const ANY_KIND: &[&str] = &[
@@ -148,7 +152,14 @@ impl Workload {
             "concat" => return "||".into(),
             "zone" => {
                 return self
-                    .pick(&["Europe/Amsterdam", "America/New_York", "UTC"])
+                    .pick(&[
+                        "Europe/Amsterdam",
+                        "America/New_York",
+                        "UTC",
+                        "CET",
+                        "Asia/Kathmandu",
+                        "Australia/Lord_Howe",
+                    ])
                     .into();
             }
             "T" => template_kind,

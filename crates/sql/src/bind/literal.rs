@@ -1,0 +1,201 @@
+//! Literals and casts.
+
+use sqlparser::ast::{self, CastKind, DateTimeField, Expr, UnaryOperator};
+
+use super::{
+    Binder, bind_type,
+    expression::strip_parentheses,
+    type_name::{TypeName, is_real},
+};
+use crate::{
+    Datum, SqlType,
+    error::{Result, bail},
+    logical::{Function, Operator, Scalar},
+};
+
+const MAX_PARAMETERS: usize = 65_535;
+
+impl<'a> Binder<'a> {
+    pub(super) fn bind_literal(&mut self, literal: &ast::Value) -> Result<Scalar> {
+        use ast::Value::*;
+        match literal {
+            Null => Ok(Scalar::from_datum(Datum::Null, SqlType::Unknown)),
+            Boolean(boolean) => Ok(Scalar::from_boolean(*boolean)),
+            Number(text, _) => parse_number(text),
+            SingleQuotedString(text)
+            | EscapedStringLiteral(text)
+            | UnicodeStringLiteral(text)
+            | DollarQuotedString(ast::DollarQuotedString { value: text, .. }) => {
+                Ok(Scalar::from_datum(text.as_str().into(), SqlType::Unknown))
+            }
+            Placeholder(name) => {
+                let Some(number @ 1..=MAX_PARAMETERS) = name
+                    .strip_prefix('$')
+                    .and_then(|number| number.parse().ok())
+                else {
+                    bail!(
+                        UndefinedParameter,
+                        "there is no parameter {name}; expected $1 to ${MAX_PARAMETERS}"
+                    );
+                };
+                self.parameter_types
+                    .resize(self.parameter_types.len().max(number), SqlType::Unknown);
+                Ok(Scalar::new(
+                    Operator::Parameter(number - 1),
+                    [],
+                    self.parameter_types[number - 1],
+                ))
+            }
+            _ => bail!(Unsupported, "the literal {literal} is not supported"),
+        }
+    }
+
+    pub(super) fn bind_typed_string(&mut self, syntax: &ast::TypedString) -> Result<Scalar> {
+        let value = self.bind_literal(&syntax.value.value)?;
+        if !matches!(value.as_literal(), Some(Datum::Text(_))) {
+            bail!(
+                Syntax,
+                "syntax error: expected a string after the type in {syntax}"
+            );
+        }
+        self.apply_cast(value, bind_type(&syntax.data_type)?)
+    }
+
+    pub(super) fn bind_interval(&mut self, interval: &'a ast::Interval) -> Result<Scalar> {
+        use DateTimeField::{Day, Hour, Minute, Month, Second, Year};
+        let mut value = self.bind_expression(&interval.value)?;
+        match (
+            &interval.leading_field,
+            interval.leading_precision,
+            &interval.last_field,
+            &mut value.operator,
+        ) {
+            (None, None, None, _) => {}
+            (
+                Some(unit @ (Year | Month | Day | Hour | Minute | Second)),
+                None,
+                None,
+                Operator::Literal(amount),
+            ) if amount.cast(SqlType::BigInt).is_ok() => {
+                *amount = format!("{amount} {unit}").into()
+            }
+            _ => bail!(
+                Unsupported,
+                "{interval} is not supported; write the units inside the string"
+            ),
+        }
+        self.coerce(value, SqlType::Interval)
+    }
+
+    pub(super) fn bind_cast(
+        &mut self,
+        operand: &'a Expr,
+        syntax: &ast::DataType,
+    ) -> Result<Scalar> {
+        let target = bind_type(syntax)?;
+        let value = match find_real_operand(operand) {
+            Some(inner) if target.sql_type.is_integer() || target.sql_type == SqlType::Double => {
+                self.bind_real(inner)?
+            }
+            _ => self.bind_expression(operand)?,
+        };
+        self.apply_cast(value, target)
+    }
+
+    fn apply_cast(&mut self, value: Scalar, target: TypeName) -> Result<Scalar> {
+        let value = self.convert(value, target.sql_type)?;
+        Ok(match target.length {
+            None => value,
+            Some(length) if target.sql_type == SqlType::Text => {
+                value.combine(Function::Left, Scalar::from_integer(length.into()))
+            }
+            Some(precision) => Scalar::call(
+                Function::FitNumeric {
+                    precision,
+                    scale: target.scale,
+                },
+                [value],
+                SqlType::Numeric,
+            ),
+        })
+    }
+
+    /// One operand may be a cast to `real` if the other has another type: PostgreSQL then
+    /// computes in `double precision`.
+    pub(super) fn bind_arithmetic_operands(
+        &mut self,
+        operands: [&'a Expr; 2],
+    ) -> Result<Vec<Scalar>> {
+        let (index, inner) = match operands.map(find_real_operand) {
+            [Some(inner), None] => (0, inner),
+            [None, Some(inner)] => (1, inner),
+            _ => return self.bind_expressions(operands),
+        };
+        let mut values = vec![self.bind_expression(operands[1 - index])?];
+        if values[0].sql_type == SqlType::Unknown {
+            bail!(
+                Unsupported,
+                "arithmetic in the type REAL is not supported; use DOUBLE PRECISION"
+            );
+        }
+        values.insert(index, self.bind_real(inner)?);
+        Ok(values)
+    }
+
+    /// Binds `operand::real::double precision`.
+    fn bind_real(&mut self, operand: &'a Expr) -> Result<Scalar> {
+        let mut value = self.bind_expression(operand)?;
+        if value.sql_type != SqlType::Double {
+            value = self.convert(value, SqlType::Numeric)?;
+        }
+        Ok(Scalar::call(
+            Function::RoundToReal,
+            [value],
+            SqlType::Double,
+        ))
+    }
+}
+
+/// Returns the operand of `syntax` if that is a cast to `real`.
+fn find_real_operand(syntax: &Expr) -> Option<&Expr> {
+    match strip_parentheses(syntax) {
+        Expr::Cast {
+            kind: CastKind::Cast | CastKind::DoubleColon,
+            expr,
+            data_type,
+            format: None,
+        } if is_real(data_type) => Some(expr),
+        _ => None,
+    }
+}
+
+/// Returns the text of a numeric constant. Minus signs and parentheses are part of one.
+pub(super) fn find_signed_number(syntax: &Expr) -> Option<String> {
+    match strip_parentheses(syntax) {
+        Expr::Value(ast::ValueWithSpan {
+            value: ast::Value::Number(text, _),
+            ..
+        }) => Some(text.clone()),
+        Expr::UnaryOp {
+            op: UnaryOperator::Minus,
+            expr,
+        } => {
+            let text = find_signed_number(expr)?;
+            Some(
+                text.strip_prefix('-')
+                    .map_or_else(|| format!("-{text}"), str::to_owned),
+            )
+        }
+        _ => None,
+    }
+}
+
+pub(super) fn parse_number(text: &str) -> Result<Scalar> {
+    match text.replace('_', "").parse() {
+        Ok(integer) => Ok(Scalar::from_integer(integer)),
+        Err(_) => Ok(Scalar::from_datum(
+            Datum::from(text).into_cast(SqlType::Numeric)?,
+            SqlType::Numeric,
+        )),
+    }
+}

@@ -1,0 +1,256 @@
+//! Corrections to `sqlparser`'s PostgreSQL dialect, where it reads a statement differently from
+//! PostgreSQL.
+
+use std::{any::TypeId, cell::LazyCell};
+
+use sqlparser::{
+    ast::{BinaryOperator, Expr, UnaryOperator},
+    dialect::{Dialect, PostgreSqlDialect, Precedence},
+    keywords::Keyword,
+    parser::{Parser, ParserError},
+    tokenizer::{Token, TokenWithSpan, Whitespace},
+};
+
+use crate::error::{Result, bail};
+
+const BASE: PostgreSqlDialect = PostgreSqlDialect {};
+
+type Parsed<T> = Option<std::result::Result<T, ParserError>>;
+
+#[derive(Debug)]
+pub struct StrictDialect;
+
+macro_rules! enable_features {
+    ($($name:ident),* $(,)?) => {
+        $(fn $name(&self) -> bool { true })*
+    };
+}
+
+impl Dialect for StrictDialect {
+    enable_features!(
+        allow_extract_custom,
+        allow_extract_single_quotes,
+        supports_array_typedef_with_brackets,
+        supports_bitwise_shift_operators,
+        supports_comment_on,
+        supports_empty_projections,
+        supports_filter_during_aggregation,
+        supports_group_by_expr,
+        supports_interval_options,
+        supports_listen_notify,
+        supports_notnull_operator,
+        supports_order_by_using_operator,
+    );
+
+    fn dialect(&self) -> TypeId {
+        BASE.dialect()
+    }
+
+    fn is_identifier_start(&self, character: char) -> bool {
+        BASE.is_identifier_start(character)
+    }
+
+    fn is_identifier_part(&self, character: char) -> bool {
+        BASE.is_identifier_part(character)
+    }
+
+    fn is_reserved_for_identifier(&self, keyword: Keyword) -> bool {
+        BASE.is_reserved_for_identifier(keyword)
+    }
+
+    fn is_table_alias(&self, keyword: &Keyword, parser: &mut Parser) -> bool {
+        BASE.is_table_alias(keyword, parser)
+    }
+
+    fn prec_value(&self, precedence: Precedence) -> u8 {
+        BASE.prec_value(precedence)
+    }
+
+    fn get_next_precedence(&self, parser: &Parser) -> Parsed<u8> {
+        use Token::*;
+        let precedence = match &parser.peek_token_ref().token {
+            Tilde | TildeAsterisk | ExclamationMarkTilde | ExclamationMarkTildeAsterisk => {
+                Precedence::PgOther
+            }
+            token if is_word(token, "isnull") => Precedence::Is,
+            _ => return BASE.get_next_precedence(parser),
+        };
+        Some(Ok(self.prec_value(precedence)))
+    }
+
+    fn parse_prefix(&self, parser: &mut Parser) -> Parsed<Expr> {
+        let [first, second] = parser.peek_tokens_ref().map(|token| &token.token);
+        let operator = match first {
+            Token::Minus => UnaryOperator::Minus,
+            Token::Plus => UnaryOperator::Plus,
+            Token::LBracket | Token::LBrace => {
+                return Some(parser.expected("an expression", parser.peek_token()));
+            }
+            // Without a string after it, the word is a column name.
+            _ if is_word(first, "interval") && !is_string(second) => {
+                return Some(match second {
+                    Token::LParen => parse_typed_string(parser),
+                    _ => parser.parse_identifier().map(Expr::Identifier),
+                });
+            }
+            _ if is_word(first, "trim") && *second == Token::LParen => {
+                return Some(parse_trim(parser));
+            }
+            _ => return None,
+        };
+        parser.advance_token();
+        // Only casts bind tighter than a sign.
+        let operand = parser.parse_subexpr(self.prec_value(Precedence::DoubleColon) - 1);
+        Some(operand.map(|operand| Expr::UnaryOp {
+            op: operator,
+            expr: operand.into(),
+        }))
+    }
+
+    fn parse_infix(&self, parser: &mut Parser, left: &Expr, precedence: u8) -> Parsed<Expr> {
+        let [first, second] = parser.peek_tokens_ref().map(|token| &token.token);
+        let is_chained = find_nonassociative_level(left)
+            .is_some_and(|level| self.prec_value(level) == precedence);
+        if is_chained
+            || *first == Token::DoubleEq
+            || is_word(first, "not") && is_word(second, "null")
+        {
+            return Some(parser.expected("the end of the expression", parser.peek_token()));
+        }
+        is_word(first, "isnull").then(|| {
+            parser.advance_token();
+            Ok(Expr::IsNull(left.clone().into()))
+        })
+    }
+}
+
+/// Parses `trim([side] [[characters] FROM] text [, characters])`.
+fn parse_trim(parser: &mut Parser) -> std::result::Result<Expr, ParserError> {
+    parser.expect_keyword(Keyword::TRIM)?;
+    parser.expect_token(&Token::LParen)?;
+    let trim_where = parser.maybe_parse(|parser| parser.parse_trim_where())?;
+    let is_text_next = parser.parse_keyword(Keyword::FROM);
+    let (mut expr, mut trim_what) = (Box::new(parser.parse_expr()?), None);
+    if !is_text_next && parser.parse_keyword(Keyword::FROM) {
+        trim_what = Some(std::mem::replace(&mut expr, parser.parse_expr()?.into()));
+    } else if parser.consume_token(&Token::Comma) {
+        trim_what = Some(parser.parse_expr()?.into());
+    }
+    parser.expect_token(&Token::RParen)?;
+    Ok(Expr::Trim {
+        expr,
+        trim_where,
+        trim_what,
+        trim_characters: None,
+    })
+}
+
+fn parse_typed_string(parser: &mut Parser) -> std::result::Result<Expr, ParserError> {
+    Ok(Expr::TypedString(sqlparser::ast::TypedString {
+        data_type: parser.parse_data_type()?,
+        value: parser.parse_value()?,
+        uses_odbc_syntax: false,
+    }))
+}
+
+/// Returns the precedence of the operator at the root of `syntax`, if it cannot be chained.
+fn find_nonassociative_level(syntax: &Expr) -> Option<Precedence> {
+    use BinaryOperator::*;
+    match syntax {
+        Expr::BinaryOp {
+            op: Eq | NotEq | Lt | LtEq | Gt | GtEq,
+            ..
+        } => Some(Precedence::Eq),
+        Expr::Between { .. } | Expr::Like { .. } | Expr::ILike { .. } => Some(Precedence::Like),
+        Expr::IsDistinctFrom(..) | Expr::IsNotDistinctFrom(..) => Some(Precedence::Is),
+        _ => None,
+    }
+}
+
+fn is_word(token: &Token, expected: &str) -> bool {
+    matches!(token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(expected))
+}
+
+fn is_string(token: &Token) -> bool {
+    use Token::*;
+    matches!(
+        token,
+        SingleQuotedString(_)
+            | EscapedStringLiteral(_)
+            | UnicodeStringLiteral(_)
+            | DollarQuotedString(_)
+    )
+}
+
+/// Joins strings that continue on the next line, removes whitespace, and rejects the token
+/// sequences that `sqlparser` would take for a value and an alias.
+pub fn correct_tokens(sql: &str, tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
+    use Token::*;
+    let mut corrected = Vec::<TokenWithSpan>::with_capacity(tokens.len());
+    let mut follows_block_comment = false;
+    let has_vertical_tab = LazyCell::new(|| sql.replace(r"\\", "").contains(r"\v"));
+    for mut next in tokens {
+        if let Token::Whitespace(space) = &next.token {
+            follows_block_comment |= matches!(space, self::Whitespace::MultiLineComment(_));
+            continue;
+        }
+        let can_continue = !std::mem::take(&mut follows_block_comment);
+        if let Some(previous) = corrected.last_mut() {
+            match (&mut previous.token, &next.token) {
+                (SingleQuotedString(text), SingleQuotedString(more))
+                    if can_continue && previous.span.end.line < next.span.start.line =>
+                {
+                    text.push_str(more);
+                    previous.span.end = next.span.end;
+                    continue;
+                }
+                (first, second)
+                    if is_string(second) && (is_string(first) || is_word(first, "as")) =>
+                {
+                    bail!(
+                        Syntax,
+                        "syntax error: unexpected string {second} after {first}"
+                    )
+                }
+                (number @ (Number(..) | Placeholder(_)), Word(word))
+                    if word.quote_style.is_none() && previous.span.end == next.span.start =>
+                {
+                    bail!(
+                        Syntax,
+                        "syntax error: {number}{word} is not a decimal number"
+                    )
+                }
+                _ => {}
+            }
+        }
+        match &mut next.token {
+            EscapedStringLiteral(text) if text.contains('v') && *has_vertical_tab => {
+                bail!(Unsupported, r"the escape \v is not supported; write \x0B")
+            }
+            SingleQuotedString(text) | UnicodeStringLiteral(text) if text.contains('\0') => {
+                bail!(Syntax, "a string cannot contain the character U+0000")
+            }
+            Word(word) if word.value.is_empty() => bail!(Syntax, "an identifier cannot be empty"),
+            number @ Number(_, true) => {
+                bail!(Syntax, "syntax error: {number} is not a decimal number")
+            }
+            // The parser takes a leading parenthesis in `ROLLUP ((a + b) * c)` for the start of a
+            // list. As ordinary words, `ROLLUP` and `CUBE` are parsed as function calls instead.
+            Word(word) if matches!(word.keyword, Keyword::ROLLUP | Keyword::CUBE) => {
+                word.keyword = Keyword::NoKeyword
+            }
+            // These start clauses only in other dialects.
+            Word(word)
+                if matches!(
+                    word.keyword,
+                    Keyword::MINUS | Keyword::TOP | Keyword::GLOBAL
+                ) =>
+            {
+                word.keyword = Keyword::NoKeyword
+            }
+            _ => {}
+        }
+        corrected.push(next);
+    }
+    Ok(corrected)
+}
