@@ -112,7 +112,7 @@ impl Client {
         if_not_exists: bool,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
-        let operation = Operation::CreateTable {
+        let operation = Operation::CreateIndexedTable {
             name: self.resolve_own_name(name)?,
             schema,
         };

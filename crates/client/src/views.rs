@@ -168,7 +168,8 @@ impl Client {
             let decided_columns = (query.check_layout(&layout))
                 .filter(|_| layout.get_rollup().is_some() || !keys.is_empty())?;
             let is_served = |unit: &&ManifestUnit| {
-                let facts = (query.filter()).describe_unit(&query.list_column_days(unit.info.days));
+                let facts = (query.filter())
+                    .describe_unit(&query.list_column_days(unit.info.days, &unit.column_days));
                 decided_columns
                     .iter()
                     .all(|x| facts.outcomes.contains_key(x))

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use moka::sync::Cache;
 use parking_lot::Mutex;
+use tallyhouse_circuit::Rollup;
 use tallyhouse_ledger::{State, StateReader, Table, TableId, Unit, ViewAttestation, ViewId};
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::{Layout, TableSchema, VectorIndex};
@@ -59,6 +60,11 @@ impl PreparedView {
             root: tree.compute_root(self.layout_digest),
             page_count: tree.count_pages() as u32,
         }
+    }
+
+    /// Returns the rollup, if that of a segment follows from those of its blocks.
+    pub(crate) fn find_mergeable_rollup(&self) -> Option<&Rollup> {
+        (self.layout.get_rollup()).filter(|rollup| rollup.extreme_columns.is_empty())
     }
 
     /// Views in demand are derived first.

@@ -118,7 +118,7 @@ impl LoadedPart {
         Some(Self { id, block, pages })
     }
 
-    pub fn open_vectors(
+    pub(crate) fn open_vectors(
         &self,
         view: &PreparedView,
         is_read: impl Fn(VectorIndex) -> bool,
@@ -132,7 +132,7 @@ impl LoadedPart {
     /// # Panics
     ///
     /// If the part was not derived from `unit` and `view`, or lacks one of `vectors`.
-    pub fn read_inputs(
+    pub(crate) fn read_inputs(
         &self,
         key: &ProverKey,
         unit: &UnitReader,

@@ -42,7 +42,7 @@ impl Derivation<'_> {
     /// Returns the same as [`Self::derive_view`] for a segment. For a materialized view, it reads only
     /// the rows of those `blocks` that come without their own data.
     pub fn merge_blocks(&self, blocks: &[BlockView<'_>]) -> Result<ViewData, StorageError> {
-        let Some(rollup) = self.view.layout.get_rollup() else {
+        let Some(rollup) = self.view.find_mergeable_rollup() else {
             return self.derive_view(None);
         };
         let read_groups = |(block, data): &BlockView<'_>| {

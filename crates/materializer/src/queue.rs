@@ -4,7 +4,7 @@ use std::{cmp::Reverse, collections::BTreeMap};
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
-use tallyhouse_ledger::{TableId, Unit, UnitId};
+use tallyhouse_ledger::{TableId, Unit, UnitId, ViewId};
 use tallyhouse_primitives::Level;
 use tokio::sync::Notify;
 
@@ -16,6 +16,8 @@ use crate::Demand;
 pub(crate) struct UnitJob {
     pub min_demand: Reverse<Demand>,
     level: Level,
+    /// Other nodes wait for a holder, and none for a read replica.
+    pub is_replica: bool,
     last_day: Reverse<i32>,
     pub unit: Reverse<UnitId>,
     pub table: TableId,
@@ -29,14 +31,22 @@ pub(crate) struct JobQueue {
 }
 
 impl UnitJob {
-    pub fn new(table: TableId, unit: &Unit, min_demand: Demand) -> Self {
+    pub fn new(table: TableId, unit: &Unit, min_demand: Demand, is_replica: bool) -> Self {
         Self {
+            is_replica,
             min_demand: Reverse(min_demand),
             level: unit.id.level,
             last_day: Reverse(unit.days.last),
             unit: Reverse(unit.id),
             table,
         }
+    }
+
+    /// Returns whether the job includes `view`. A read replica only checks commitments, so it waits
+    /// for their attestation unless queries wait too.
+    pub fn includes_view(&self, unit: &Unit, view: ViewId, demand: Demand) -> bool {
+        demand >= self.min_demand.0
+            && (!self.is_replica || self.is_urgent() || unit.views.iter().any(|x| x.view == view))
     }
 
     /// Every query scans a streamed block in full until its views are attested, so deriving those

@@ -1,14 +1,18 @@
 //! The groups of a unit's rows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rayon::prelude::*;
 use tallyhouse_circuit::Rollup;
 use tallyhouse_plan::Expr;
 use tallyhouse_primitives::{I256, IntSlice, IntVector, match_int_slice};
-use tallyhouse_schema::{Layout, VectorIndex};
+use tallyhouse_schema::{ColumnIndex, Layout, VectorIndex};
 use tallyhouse_storage::{StorageError, UnitReader, concatenate_vectors, find_bounds};
 
+use crate::evaluation::{ColumnValues, evaluate_rows};
+
+/// The intermediate values of this many rows stay in the processor's cache.
+const BATCH_ROW_COUNT: usize = 512;
 /// The widest range of values that is sorted by counting.
 pub(crate) const MAX_COUNTED_SPAN: u32 = 1 << 20;
 
@@ -57,42 +61,56 @@ pub(crate) fn select_rows(values: IntSlice<'_>, rows: &[u32], length: usize) -> 
     IntVector::collect_in_range(padded, min.min(I256::ZERO), max.max(I256::ZERO))
 }
 
-/// Returns the key vectors and then the sums of the groups, in order of their key vectors.
+/// Returns the rollup's vectors of the table and then its sums, in order of its key vectors.
 pub(crate) fn group_rows(
     unit: &UnitReader,
     table: &Layout,
     rollup: &Rollup,
 ) -> Result<Vec<IntVector>, StorageError> {
-    let mut vectors = rollup.key_vectors.clone();
-    for summand in &rollup.summands {
-        summand.visit_nodes(&mut |node| {
-            if let Expr::Value(column) | Expr::IsValid(column) = node {
-                vectors.extend(table.columns()[usize::from(*column)].list_vectors());
-            }
-        });
-    }
-    vectors.sort_unstable();
-    vectors.dedup();
+    let get_column = |column: &ColumnIndex| &table.columns()[usize::from(*column)];
+    let summed_columns = BTreeSet::from_iter(rollup.summands.iter().flat_map(Expr::list_columns));
+    let copied_vectors = rollup.list_table_vectors(table);
+    let summed_vectors = summed_columns
+        .iter()
+        .flat_map(|x| get_column(x).list_vectors());
+    let vectors = BTreeSet::from_iter(summed_vectors.chain(copied_vectors.iter().copied()));
     let read_vector = |vector: &VectorIndex| Ok((*vector, unit.read_dense_vector(*vector)?));
     let vectors: BTreeMap<_, _> =
         (vectors.par_iter().map(read_vector)).collect::<Result<_, StorageError>>()?;
-    let slices = Vec::from_iter((0..table.vector_count() as VectorIndex).map(|vector| {
-        vectors
-            .get(&vector)
-            .map_or(IntSlice::U8(&[]), IntVector::as_slice)
-    }));
-    let get_vector = |vector: VectorIndex| slices[usize::from(vector)];
+    let get_vector = |vector: VectorIndex| vectors[&vector].as_slice();
 
-    let keys = Vec::from_iter(rollup.key_vectors.iter().copied().map(get_vector));
-    let compute_summand = |index: usize, row| {
-        let read_column = |column| table.get_column(column)?.read_row(get_vector, row);
-        rollup.summands[index].evaluate(&read_column)
+    let row_count = unit.info().row_count as usize;
+    let copied = Vec::from_iter(copied_vectors.into_iter().map(get_vector));
+    let read_extreme =
+        |column| ColumnValues::new(get_column(column), get_vector, 0..row_count).values;
+    let extremes = rollup.extreme_columns.iter().map(read_extreme);
+    let groups = Groups::new(row_count, &copied[..rollup.key_vectors.len()], extremes);
+    let compute_sums = |summand: &Expr| {
+        let evaluate_batch = |start: usize| {
+            let rows = start..row_count.min(start + BATCH_ROW_COUNT);
+            let read_column = |x| {
+                (
+                    x,
+                    ColumnValues::new(get_column(&x), get_vector, rows.clone()),
+                )
+            };
+            let columns = BTreeMap::from_iter(summand.list_columns().into_iter().map(read_column));
+            evaluate_rows(summand, &columns, rows.len())
+        };
+        groups.sum_rows(
+            (0..row_count)
+                .step_by(BATCH_ROW_COUNT)
+                .flat_map(evaluate_batch),
+        )
     };
-    let (row_count, sum_count) = (unit.info().row_count, rollup.summands.len());
-    Ok(sum_groups(row_count, &keys, sum_count, compute_summand))
+    let copies = copied.par_iter().map(|values| groups.copy_rows(*values));
+    Ok(copies
+        .chain(rollup.summands.par_iter().map(compute_sums))
+        .collect())
 }
 
-/// Returns what [`group_rows`] does for the union of the rows of which `parts` are its results.
+/// Returns what [`group_rows`] does for the union of the rows of which `parts` are its results, for a
+/// rollup without extreme columns.
 pub(crate) fn merge_groups(parts: &[Vec<IntVector>], key_count: usize) -> Vec<IntVector> {
     let join_vector = |index: usize| {
         concatenate_vectors(&Vec::from_iter(parts.iter().map(|x| x[index].as_slice())))
@@ -100,36 +118,80 @@ pub(crate) fn merge_groups(parts: &[Vec<IntVector>], key_count: usize) -> Vec<In
     let vectors = Vec::from_iter((0..parts[0].len()).map(join_vector));
     let slices = Vec::from_iter(vectors.iter().map(IntVector::as_slice));
     let (keys, sums) = slices.split_at(key_count);
-    let get_sum = |index: usize, row| sums[index].get_padded(row);
-    sum_groups(slices[0].len() as u32, keys, sums.len(), get_sum)
+    let groups = Groups::new(slices[0].len(), keys, std::iter::empty());
+    let copies = keys.par_iter().map(|key| groups.copy_rows(*key));
+    (copies.chain(sums.par_iter().map(|x| groups.sum_rows(x.iter())))).collect()
 }
 
-/// `get_summand` takes the index of a sum and a row.
-fn sum_groups(
-    row_count: u32,
-    keys: &[IntSlice<'_>],
-    sum_count: usize,
-    get_summand: impl Fn(usize, usize) -> I256 + Sync,
-) -> Vec<IntVector> {
-    let mut rows = Vec::from_iter(0..row_count);
-    keys.iter().rev().for_each(|key| sort_rows(&mut rows, *key));
-    let is_same_group = |left: &u32, right: &u32| {
-        (keys.iter())
-            .all(|key| match_int_slice!(*key, x => x[*left as usize] == x[*right as usize]))
-    };
-    let (mut first_rows, mut group_indexes) = (Vec::new(), vec![0; rows.len()]);
-    for group in rows.chunk_by(is_same_group) {
-        (group.iter()).for_each(|row| group_indexes[*row as usize] = first_rows.len() as u32);
-        first_rows.push(group[0]);
-    }
-    let select_key = |key: &IntSlice| select_rows(*key, &first_rows, first_rows.len());
-    let compute_sums = |index| {
-        let mut sums = vec![I256::ZERO; first_rows.len()];
-        for (row, group) in group_indexes.iter().enumerate() {
-            sums[*group as usize] += get_summand(index, row);
+/// A partition of rows into sets that agree on some keys.
+struct Groups {
+    /// One row of each set, in order of the keys.
+    sample_rows: Vec<u32>,
+    /// The index of each row's set.
+    set_indexes: Vec<u32>,
+}
+
+impl Groups {
+    /// Among the rows with equal keys, one with the least and one with the greatest value in each of
+    /// `extremes` are samples. The first sample's set has all other rows too.
+    fn new(
+        row_count: usize,
+        keys: &[IntSlice<'_>],
+        extremes: impl Iterator<Item = Vec<I256>>,
+    ) -> Self {
+        let mut rows = Vec::from_iter(0..row_count as u32);
+        keys.iter().rev().for_each(|key| sort_rows(&mut rows, *key));
+        let mut is_first = vec![false; row_count];
+        for key in keys {
+            match_int_slice!(*key, key => for (flag, pair) in is_first[1..].iter_mut().zip(rows.windows(2)) {
+                *flag |= key[pair[0] as usize] != key[pair[1] as usize];
+            });
         }
+        let ends = Vec::from_iter((0..=row_count).filter(|x| x % row_count == 0 || is_first[*x]));
+        let list_groups = || ends.windows(2).map(|pair| &rows[pair[0]..pair[1]]);
+        let mut is_extreme = Vec::new();
+        for values in extremes {
+            is_extreme.resize(row_count, false);
+            for group in list_groups() {
+                let get_value = |row: &&u32| values[**row as usize];
+                let found = [
+                    group.iter().min_by_key(get_value),
+                    group.iter().max_by_key(get_value),
+                ];
+                found
+                    .into_iter()
+                    .flatten()
+                    .for_each(|row| is_extreme[*row as usize] = true);
+            }
+        }
+        let (mut sample_rows, mut set_indexes) = (Vec::new(), vec![0; row_count]);
+        for group in list_groups() {
+            let first_set = sample_rows.len() as u32;
+            sample_rows.extend(is_extreme.is_empty().then_some(group[0]));
+            for row in group {
+                set_indexes[*row as usize] = first_set;
+                if is_extreme.get(*row as usize) == Some(&true) {
+                    set_indexes[*row as usize] = sample_rows.len() as u32;
+                    sample_rows.push(*row);
+                }
+            }
+        }
+        Self {
+            sample_rows,
+            set_indexes,
+        }
+    }
+
+    fn copy_rows(&self, values: IntSlice<'_>) -> IntVector {
+        select_rows(values, &self.sample_rows, self.sample_rows.len())
+    }
+
+    fn sum_rows(&self, values: impl Iterator<Item = I256>) -> IntVector {
+        let mut sums = vec![I256::ZERO; self.sample_rows.len()];
+        values.enumerate().for_each(|(row, value)| {
+            let sum = &mut sums[self.set_indexes[row] as usize];
+            *sum = sum.wrapping_add(value);
+        });
         IntVector::from_values(&sums)
-    };
-    let sums = (0..sum_count).into_par_iter().map(compute_sums);
-    keys.par_iter().map(select_key).chain(sums).collect()
+    }
 }

@@ -2,7 +2,7 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
-use tallyhouse_ledger::Access;
+use tallyhouse_ledger::{Access, Unit, ViewAttestation};
 use tallyhouse_plan::{Aggregate, DimensionUse, Expr, QueryPlan, RowFacts};
 use tallyhouse_schema::ColumnIndex;
 use tallyhouse_verifier::CompiledQuery;
@@ -23,6 +23,13 @@ pub struct UsableView {
 impl UsableView {
     pub fn serves_unit(&self, facts: &RowFacts) -> bool {
         (self.decided_columns.iter()).all(|column| facts.outcomes.contains_key(column))
+    }
+
+    /// Returns the unit's own attestation of the view, or else an inherited one, if it has pages.
+    pub fn find_attestation(&self, unit: &Unit) -> Option<ViewAttestation> {
+        let ids = [self.view.id, self.view.id.to_inherited()];
+        let attestation = ids.into_iter().find_map(|id| unit.find_attestation(id));
+        attestation.filter(|attestation| attestation.page_count > 0)
     }
 
     pub fn get_keys(&self) -> &[SortKey] {

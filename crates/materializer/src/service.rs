@@ -64,7 +64,7 @@ pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<A
         registry.register("derive_seconds", help, service.derive_seconds.clone());
     }
     let geometry = service.context.prover_key.geometry();
-    service.units.set_insertion_listener(move |origin| {
+    service.units.add_change_listener(move |origin| {
         if (origin.end_row).is_multiple_of(geometry.row_capacity(Level::Block) as u64) {
             changes.report_segment(origin.get_segment(geometry));
         }

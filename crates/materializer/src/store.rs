@@ -19,6 +19,7 @@ use moka::sync::Cache;
 use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tallyhouse_commit::Commitment;
 use tallyhouse_primitives::{Digest, Geometry, codec};
 use tallyhouse_runtime::{Consumer, MemoryPool};
 use tallyhouse_views::{PartId, PartTree};
@@ -33,7 +34,16 @@ pub struct ViewStore {
     directory: PathBuf,
     files: Mutex<HashMap<Digest, FileEntry>>,
     cache: Cache<Digest, Arc<ViewFile>>,
+    /// For the segments with inherited attestations that queries have read, by content.
+    pub(crate) blocks: Cache<Digest, Arc<SegmentBlocks>>,
     pub(crate) stored_bytes: Gauge,
+}
+
+pub(crate) struct SegmentBlocks {
+    pub contents: Arc<[Digest]>,
+    pub commitments: Vec<Vec<Commitment>>,
+    /// The hash chain over `commitments`.
+    pub chain: Digest,
 }
 
 struct FileEntry {
@@ -50,7 +60,7 @@ pub struct ViewFile {
 }
 
 /// Names the file of one view of one unit. Views with equal layouts share it.
-pub(crate) fn compute_file_id(unit_content: Digest, view: &PreparedView) -> Digest {
+pub fn compute_file_id(unit_content: Digest, view: &PreparedView) -> Digest {
     Digest::hash_value(
         "tallyhouse/view-file-id/v1",
         &(unit_content, view.layout_digest),
@@ -84,7 +94,7 @@ impl ViewFile {
 }
 
 impl ViewStore {
-    pub(crate) fn open(directory: PathBuf, memory: &MemoryPool) -> io::Result<Self> {
+    pub fn open(directory: PathBuf, memory: &MemoryPool) -> io::Result<Self> {
         fs::create_dir_all(&directory)?;
         let count_bytes = |_: &Digest, file: &Arc<ViewFile>| {
             CACHED_BYTES_PER_FILE + CACHED_BYTES_PER_PART * file.sections.len()
@@ -92,7 +102,12 @@ impl ViewStore {
         let store = Self {
             directory,
             files: Mutex::default(),
-            cache: memory.build_cache(Consumer::ViewCache, count_bytes),
+            cache: memory.build_partial_cache(Consumer::ViewCache, 90, count_bytes),
+            blocks: memory.build_partial_cache(
+                Consumer::ViewCache,
+                10,
+                |_, x: &Arc<SegmentBlocks>| x.commitments.iter().map(|x| size_of_val(&x[..])).sum(),
+            ),
             stored_bytes: Gauge::default(),
         };
         for entry in fs::read_dir(&store.directory)? {
@@ -104,6 +119,10 @@ impl ViewStore {
             }
         }
         Ok(store)
+    }
+
+    pub fn has_view(&self, unit_content: Digest, view: &PreparedView) -> bool {
+        self.has_file(compute_file_id(unit_content, view))
     }
 
     pub(crate) fn has_file(&self, id: Digest) -> bool {
@@ -136,7 +155,7 @@ impl ViewStore {
         })
     }
 
-    pub fn read_parts(
+    pub(crate) fn read_parts(
         &self,
         geometry: Geometry,
         view: &ViewFile,
@@ -149,7 +168,7 @@ impl ViewStore {
         })
     }
 
-    pub(crate) fn read_view(&self, id: Digest) -> Option<ViewData> {
+    pub fn read_view(&self, id: Digest) -> Option<ViewData> {
         let view = self.open_file(id)?;
         let parts = self.read_file(id, |file| {
             let read_part = |part: &PartId| Some((*part, view.read_part(file, *part)?));
@@ -159,11 +178,7 @@ impl ViewStore {
         Some(ViewData { tree, parts })
     }
 
-    pub(crate) fn write_view(
-        &self,
-        id: Digest,
-        ViewData { tree, parts }: ViewData,
-    ) -> io::Result<()> {
+    pub fn write_view(&self, id: Digest, ViewData { tree, parts }: ViewData) -> io::Result<()> {
         let mut bytes = Vec::new();
         let sections = (parts.iter()).map(|(part, x)| (*part, append_section(&mut bytes, id, x)));
         let sections = sections.collect();

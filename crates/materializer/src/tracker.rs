@@ -49,9 +49,20 @@ pub(crate) struct Tracker {
 struct TrackedTable {
     views: Vec<(Arc<PreparedView>, Demand)>,
     row_count: Option<u64>,
+    version: Option<u64>,
     lane_row_counts: BTreeMap<LaneId, u64>,
     /// The last segments of the bulk lanes that grew recently, and when they are due.
     unsettled: Option<(BTreeSet<SegmentId>, Instant)>,
+}
+
+/// What a node does about the views of a unit whose rows it has.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Duty {
+    /// It is a holder, or may become one.
+    Attest,
+    Replicate,
+    /// It will delete the rows.
+    Keep,
 }
 
 impl Changes {
@@ -116,6 +127,14 @@ impl Tracker {
                 let views = self.service.list_views(state, &table);
                 tracked.add_changed_segments(state, &table, views, &mut segments);
             }
+            // A read replica follows attestations, which add no rows.
+            let version = state.get_table_head(id).map(|head| head.version);
+            if is_rotation_due
+                && std::mem::replace(&mut tracked.version, version) != version
+                && state.is_coordinator(id, self.service.context.node) == Ok(true)
+            {
+                segments.extend(state.list_replicated_segments(id).into_iter().flatten());
+            }
             self.tables.insert(id, tracked);
         }
         let rotation_count = ROTATION_SEGMENT_COUNT * usize::from(is_rotation_due);
@@ -160,13 +179,13 @@ impl Tracker {
         if units.is_empty() {
             return;
         }
-        // A read replica signs nothing, and a node that may delete the rows only keeps its files.
-        let min_demand = match state.list_assigned_nodes(segment).contains(&node) {
-            true => Some(Demand::None),
-            false => (state.is_read_replica(segment, node)).then_some(Demand::Usable),
+        let duty = match state.list_assigned_nodes(segment).contains(&node) {
+            true => Duty::Attest,
+            false if state.is_read_replica(segment, node) => Duty::Replicate,
+            false => Duty::Keep,
         };
         for unit in &units {
-            service.visit_unit(segment.table, unit, &table.views, min_demand);
+            service.visit_unit(segment.table, unit, &table.views, duty);
         }
     }
 }
@@ -206,35 +225,47 @@ impl TrackedTable {
 }
 
 impl Materializer {
-    /// Keeps the files of `unit`, and queues the missing ones of at least `min_demand`.
+    /// Keeps the files of `unit`, and queues what `duty` requires.
     fn visit_unit(
         &self,
         table: TableId,
         unit: &Arc<Unit>,
         views: &[(Arc<PreparedView>, Demand)],
-        min_demand: Option<Demand>,
+        duty: Duty,
     ) {
-        // Each is indexed by whether queries read the view.
+        let is_replica = duty == Duty::Replicate;
+        // A streamed block is soon replaced, so a replica skips its views that no query could use.
+        let is_transient = unit.id.level == Level::Block && unit.id.lane.get_stream_set().is_some();
+        let min_demand = match is_replica && is_transient {
+            true => Demand::Usable,
+            false => Demand::None,
+        };
+        // Each of these is indexed by whether queries read the view.
+        let jobs = [min_demand, Demand::Read].map(|x| UnitJob::new(table, unit, x, is_replica));
         let (mut missing_counts, mut lacks_attestation) = ([0; 2], [false; 2]);
         for (view, demand) in views {
             let index = usize::from(*demand == Demand::Read);
+            let inherited = unit.find_attestation(view.id.to_inherited());
+            if let Some(segment) = inherited.and_then(|_| self.units.get_summary(unit.content)) {
+                for block in segment.children.iter() {
+                    self.files.mark_needed(compute_file_id(*block, view));
+                }
+            }
             if self.files.mark_needed(compute_file_id(unit.content, view)) {
                 view.offer_sample(unit);
                 lacks_attestation[index] |= unit.views.iter().all(|x| x.view != view.id);
-            } else if min_demand.is_some_and(|min_demand| *demand >= min_demand) {
+            } else if duty != Duty::Keep && jobs[index].includes_view(unit, view.id, *demand) {
                 missing_counts[index] += 1;
             }
         }
-        let Some(min_demand) = min_demand else { return };
-        for (index, demand) in [min_demand, Demand::Read].into_iter().enumerate() {
-            let job = UnitJob::new(table, unit, demand);
+        for (index, job) in jobs.into_iter().enumerate() {
             if missing_counts[index] > 0 {
                 (self.get_queue(job.is_urgent())).insert_job(job, missing_counts[index]);
-            } else if lacks_attestation[index] && min_demand == Demand::None {
-                (self.unattested).insert_batch((table, unit.id, demand == Demand::Read));
+            } else if lacks_attestation[index] && duty == Duty::Attest {
+                self.unattested.insert_batch((table, unit.id, index == 1));
             }
         }
-        if missing_counts == [0; 2] && min_demand == Demand::None {
+        if missing_counts == [0; 2] && duty == Duty::Attest {
             self.units.mark_views_derived(unit.content);
         }
     }

@@ -97,7 +97,7 @@ impl Worker {
             return;
         };
         let mut views = self.service.list_views(state, &table);
-        views.retain(|view| view.get_demand() >= job.min_demand.0);
+        views.retain(|view| job.includes_view(unit, view.id, view.get_demand()));
         // Materialized views are the cheapest.
         views.sort_by_key(|view| view.layout.get_rollup().is_none());
         for view in views {
@@ -153,7 +153,7 @@ impl Materializer {
     /// Returns the blocks of a segment with this node's copies of a materialized view.
     fn list_block_views(&self, task: &ViewTask) -> Result<Vec<BlockView<'_>>, StorageError> {
         let is_mergeable =
-            task.unit.id.level == Level::Segment && task.view.layout.get_rollup().is_some();
+            task.unit.id.level == Level::Segment && task.view.find_mergeable_rollup().is_some();
         let segment = (self.units.get_summary(task.unit.content)).filter(|_| is_mergeable);
         let open_block = |block: &Digest| {
             let data = self.files.read_view(compute_file_id(*block, &task.view));
@@ -183,6 +183,7 @@ impl Materializer {
             true => derivation.merge_blocks(&blocks)?,
             false => derivation.derive_view(claims)?,
         };
+        derivation.unit.check_readable()?;
         self.files.write_view(id, data)?;
         let (elapsed, unit) = (start.elapsed(), task.unit.id);
         self.derive_seconds.inc_by(elapsed.as_secs_f64());

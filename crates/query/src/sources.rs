@@ -8,15 +8,14 @@ use std::{collections::BTreeMap, sync::Arc};
 use tallyhouse_circuit::{InputData, PieceStatement, prove_piece};
 use tallyhouse_ledger::{State, StateReader, Unit, ViewAttestation, ViewId};
 use tallyhouse_materializer::{
-    Demand, LoadedPart, Materializer, UsableView, ViewFile, ViewStore, list_usable_views,
+    Demand, Materializer, Selection, UsableView, ViewReader, ViewStore, list_usable_views,
 };
 use tallyhouse_plan::{ColumnDays, RowFacts};
 use tallyhouse_primitives::{Digest, Geometry, Identity, Level};
 use tallyhouse_rpc::RpcError;
 use tallyhouse_schema::VectorIndex;
-use tallyhouse_storage::StorageError;
 use tallyhouse_verifier::{AnswerError, BoundView, CompiledQuery, Source};
-use tallyhouse_views::{Cover, PartId};
+use tallyhouse_views::Cover;
 
 use crate::{
     messages::ProvedPiece,
@@ -45,20 +44,15 @@ pub struct PieceSources {
 }
 
 struct ChosenView {
-    usable: UsableView,
+    selection: Selection,
     days: ColumnDays,
-    file: Arc<ViewFile>,
-    /// In row order.
-    parts: Vec<LoadedPart>,
 }
 
 /// Each part also counts as half a page, for its commitments in the answer.
-fn compute_read_cost(geometry: Geometry, parts: &[PartId]) -> usize {
-    count_part_rows(geometry, parts) + parts.len() * geometry.row_capacity(Level::Page) / 2
-}
-
-fn count_part_rows(geometry: Geometry, parts: &[PartId]) -> usize {
-    parts.iter().map(|x| geometry.row_capacity(x.level)).sum()
+fn compute_read_cost(geometry: Geometry, selection: &Selection) -> usize {
+    let compute_cost =
+        |level| geometry.row_capacity(level) + geometry.row_capacity(Level::Page) / 2;
+    selection.list_levels().map(compute_cost).sum()
 }
 
 impl UsableViews {
@@ -88,18 +82,26 @@ impl UsableViews {
     }
 
     fn describe_unit(&self, unit: &Unit) -> RowFacts {
-        (self.query.filter()).describe_unit(&self.query.list_column_days(unit.days))
+        (self.query.filter())
+            .describe_unit(&self.query.list_column_days(unit.days, &unit.column_days))
     }
 
     fn list_candidates<'a>(
         &'a self,
         unit: &'a Unit,
         facts: &'a RowFacts,
-    ) -> impl Iterator<Item = (&'a UsableView, &'a ViewAttestation)> {
+    ) -> impl Iterator<Item = (&'a UsableView, ViewAttestation)> {
         let views = self.views.iter().filter(|view| view.serves_unit(facts));
-        views.filter_map(|usable| {
-            let attestation = unit.views.iter().find(|x| x.view == usable.view.id)?;
-            (attestation.page_count > 0).then_some((usable, attestation))
+        views.filter_map(|usable| Some((usable, usable.find_attestation(unit)?)))
+    }
+
+    /// Returns whether this node has every view of `unit` that a worker may choose. Otherwise it may
+    /// prove far more rows than another node would.
+    #[allow(dead_code, reason = "the choice of workers is about to call it")]
+    pub fn has_local_views(&self, unit: &Unit) -> bool {
+        (self.list_candidates(unit, &self.describe_unit(unit))).all(|(usable, attestation)| {
+            // Only nodes that had the blocks of a segment have its rows this early.
+            attestation.view != usable.view.id || self.files.has_view(unit.content, &usable.view)
         })
     }
 
@@ -107,8 +109,9 @@ impl UsableViews {
     /// separators that the grant does not cover, or be invalid for the next query with its cache key.
     pub fn are_candidates(&self, piece: &PieceUnits, covers: &[Option<Cover>]) -> bool {
         let is_candidate = |unit: &Unit, cover: &Cover| {
-            (self.list_candidates(unit, &self.describe_unit(unit)))
-                .any(|(x, _)| x.view.id == cover.view && cover.count_keys() <= x.key_count)
+            (self.list_candidates(unit, &self.describe_unit(unit))).any(|(x, attestation)| {
+                attestation.view == cover.get_attested_view() && cover.count_keys() <= x.key_count
+            })
         };
         (piece.units.iter().zip(covers))
             .all(|(unit, cover)| cover.as_ref().is_none_or(|x| is_candidate(&unit.unit, x)))
@@ -147,7 +150,10 @@ impl UsableViews {
             for (usable, attestation) in self.list_candidates(unit, &facts) {
                 let page_count = f64::from(attestation.page_count);
                 let share = self.estimate_share(usable, unit, &facts, least_count / page_count);
-                least_count = least_count.min((share * page_count).ceil());
+                // An inherited view has a partial page in each block, and a block of raw rows.
+                let extra_count =
+                    2 * geometry.fanout() * usize::from(attestation.view != usable.view.id);
+                least_count = least_count.min((share * page_count).ceil() + extra_count as f64);
             }
             least_count * page_rows
         };
@@ -167,7 +173,7 @@ impl UsableViews {
         let mut filter = (self.query.filter()).for_view(view.layout.get_keys(), &facts.days);
         let mut file = self.files.open_view(unit.content, view);
         if let (None, Some(sample)) = (&file, view.get_sample()) {
-            filter = filter.for_sample(&self.query.list_column_days(sample.days));
+            filter = filter.for_sample(&self.describe_unit(&sample).days);
             file = self.files.open_view(sample.content, view);
         }
         let Some(file) = file.filter(|file| file.tree.count_pages() > 0) else {
@@ -181,58 +187,51 @@ impl UsableViews {
         let max_page_count = (max_share * page_count) as usize;
         let parts = (file.tree).select_parts(&filter, usable.key_count, max_page_count);
         parts.map_or(1.0, |parts| {
-            (count_part_rows(geometry, &parts) >> geometry.page_bits) as f64 / page_count
+            parts.iter().flat_map(|x| x.list_pages(geometry)).count() as f64 / page_count
         })
     }
 
     /// Returns the view that costs the least to read, if that saves a quarter of the unit's rows.
-    fn choose_view(&self, unit: &Unit) -> Option<ChosenView> {
+    fn choose_view(&self, reader: ViewReader, unit: &Unit) -> Option<ChosenView> {
         let (geometry, facts) = (self.query.circuit().geometry(), self.describe_unit(unit));
         let (mut best, mut cost_limit) = (None, unit.row_count as usize / 4 * 3 + 1);
-        for (usable, attestation) in self.list_candidates(unit, &facts) {
-            let view = &usable.view;
-            let filter = (self.query.filter()).for_view(view.layout.get_keys(), &facts.days);
+        for (usable, _) in self.list_candidates(unit, &facts) {
+            let filter = (self.query.filter()).for_view(usable.view.layout.get_keys(), &facts.days);
             let max_page_count = cost_limit >> geometry.page_bits;
             if self.query.filter().selects_unit(&facts.days)
-                && let Some(file) = self.files.open_view(unit.content, view)
-                && view.build_attestation(&file.tree) == *attestation
-                && let Some(parts) =
-                    file.tree
-                        .select_parts(&filter, usable.key_count, max_page_count)
-                && compute_read_cost(geometry, &parts) < cost_limit
+                && let Some(selection) = reader.select_parts(unit, usable, &filter, max_page_count)
+                && compute_read_cost(geometry, &selection) < cost_limit
             {
-                cost_limit = compute_read_cost(geometry, &parts);
-                best = Some((usable.clone(), file, parts));
+                cost_limit = compute_read_cost(geometry, &selection);
+                best = Some(selection);
             }
         }
-        let (usable, file, parts) = best?;
-        usable.view.record_demand(Demand::Read);
-        Some(ChosenView {
-            usable,
-            days: facts.days,
-            parts: self.files.read_parts(geometry, &file, &parts)?,
-            file,
-        })
+        let selection = reader.load_parts(best?)?;
+        selection.usable.view.record_demand(Demand::Read);
+        let days = facts.days;
+        Some(ChosenView { selection, days })
     }
 
     /// `is_read` receives an index into the parts of `chosen`, and selects the vectors to open.
     fn prove_cover(
         &self,
-        chosen: &ChosenView,
+        ChosenView { selection, days }: &ChosenView,
         is_read: impl Fn(usize, VectorIndex) -> bool,
     ) -> Cover {
-        let (view, key_count) = (&chosen.usable.view, chosen.usable.key_count);
-        let filter = (self.query.filter()).for_view(view.layout.get_keys(), &chosen.days);
-        let mut parts = chosen.parts.iter().enumerate().peekable();
-        let proof = chosen.file.tree.prove_parts(&filter, key_count, |id| {
-            let (index, part) = parts.next_if(|(_, part)| part.id == id)?;
-            Some(part.open_vectors(view, |vector| is_read(index, vector)))
-        });
-        Cover::new(view.id, proof)
+        let keys = selection.usable.view.layout.get_keys();
+        selection.prove_cover(&self.query.filter().for_view(keys, days), is_read)
     }
 }
 
 impl QueryService {
+    fn get_view_reader(&self) -> ViewReader<'_> {
+        ViewReader {
+            key: &self.prover_key,
+            units: &self.store,
+            files: &self.materializer.files,
+        }
+    }
+
     /// Chooses the cheapest source of each unit. Blocks on the disk.
     pub(crate) fn choose_sources(&self, task: &PieceTask) -> Result<PieceSources, RpcError> {
         let usable = &task.query.views;
@@ -248,12 +247,17 @@ impl QueryService {
             })
         };
         let units = task.piece.units.iter();
-        build_sources(units.clone().map(|x| usable.choose_view(&x.unit)).collect())
-            .or_else(|error: AnswerError| {
-                tracing::warn!(%error, "proving a piece without its views");
-                build_sources(units.map(|_| None).collect())
-            })
-            .map_err(RpcError::invalid)
+        build_sources(
+            units
+                .clone()
+                .map(|x| usable.choose_view(self.get_view_reader(), &x.unit))
+                .collect(),
+        )
+        .or_else(|error: AnswerError| {
+            tracing::warn!(%error, "proving a piece without its views");
+            build_sources(units.map(|_| None).collect())
+        })
+        .map_err(RpcError::invalid)
     }
 
     /// Reads the inputs of a piece and proves it, on the current Rayon pool.
@@ -288,22 +292,15 @@ impl QueryService {
             vectors.push(input.vector);
         }
         let mut stored = BTreeMap::new();
-        let read_unit = |(index, view): (usize, &Option<ChosenView>)| {
-            let unit = self.store.open_unit(task.piece.units[index].unit.content)?;
-            for (&(_, part), vectors) in reads.range((index, 0)..(index + 1, 0)) {
-                let inputs: &mut Vec<_> = stored.entry((index, part)).or_default();
-                let Some(ChosenView { usable, parts, .. }) = view else {
-                    for vector in vectors {
-                        inputs.push((unit.read_vector(*vector)?, unit.read_hint(*vector)?));
-                    }
-                    continue;
-                };
-                let read = parts[part].read_inputs(&self.prover_key, &unit, &usable.view, vectors);
-                inputs.extend(read?.into_iter().map(|(x, hint)| (x.into(), hint)));
-            }
-            Ok::<_, StorageError>(())
-        };
-        (chosen.views.iter().enumerate().try_for_each(read_unit)).map_err(RpcError::unavailable)?;
+        for (&(unit, part), vectors) in &reads {
+            let source = chosen.views[unit]
+                .as_ref()
+                .map(|view| (&view.selection, part));
+            let inputs =
+                self.get_view_reader()
+                    .read_inputs(&task.piece.units[unit].unit, source, vectors);
+            stored.insert((unit, part), inputs.map_err(RpcError::unavailable)?);
+        }
         let inputs = Vec::from_iter(positions.iter().map(|(source, index)| {
             let (vector, hint) = &stored[source][*index];
             InputData {

@@ -4,9 +4,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 use indexmap::IndexSet;
-use tallyhouse_plan::{
-    Aggregate, AggregateFunction, Cell, Expr, QueryPlan, ViewDefinition, ViewKind,
-};
+use tallyhouse_plan::{Aggregate, Cell, Expr, QueryPlan, ViewDefinition, ViewKind};
 
 use crate::{
     Access, Bindings, Catalog, Datum, Description, Explanation, NamedRelation, PlanOutput, Query,
@@ -308,17 +306,6 @@ fn check_view_plan(plan: &QueryPlan) -> Result<(), SqlError> {
         bail!(
             Unsupported,
             "the keys of a materialized view must be columns, or date_trunc of a timestamp to a day or less"
-        );
-    }
-    if !plan.aggregates.iter().all(|aggregate| {
-        matches!(
-            aggregate.function,
-            AggregateFunction::Count | AggregateFunction::Sum
-        )
-    }) {
-        bail!(
-            Unsupported,
-            "a materialized view supports COUNT, SUM, AVG and variances; for MIN, MAX, percentiles or distinct counts, group it by that column"
         );
     }
     Ok(())

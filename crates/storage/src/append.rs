@@ -7,8 +7,10 @@ use std::{
 };
 
 use rayon::prelude::*;
-use tallyhouse_commit::{ProverKey, RowRun, UnblindedCommitment, derive_blinder};
-use tallyhouse_ledger::{LaneId, TableId, Unit, UnitId, list_changed_units};
+use tallyhouse_commit::{Commitment, ProverKey, RowRun, UnblindedCommitment, derive_blinder};
+use tallyhouse_ledger::{
+    LaneId, TableId, Unit, UnitId, ViewAttestation, extend_block_chain, list_changed_units,
+};
 use tallyhouse_primitives::{Digest, I256, Identity, IntSlice, IntVector, Level, codec};
 use tallyhouse_schema::{
     ColumnDays, DayBounder, DayRange, EncodedRows, Layout, UnitInfo, VectorIndex, encode_text,
@@ -90,6 +92,36 @@ pub fn build_units(
     })
 }
 
+/// Returns the commitments that a stored `block` has, or would have, as a unit of its own.
+pub fn compute_block_commitments(
+    key: &ProverKey,
+    store: &Store,
+    block: Digest,
+    vector_count: usize,
+) -> Result<Vec<Commitment>, StorageError> {
+    store.record_corruption(blind_block(key, &*store.get_object(block)?, vector_count))
+}
+
+fn blind_block(
+    key: &ProverKey,
+    block: &Object,
+    vector_count: usize,
+) -> Result<Vec<Commitment>, StorageError> {
+    let read_point = |vector| Ok(block.read_hints(vector)?.block.unwrap_or_default()[0]);
+    let points = (0..vector_count as VectorIndex).map(read_point);
+    let points = points.collect::<Result<_, StorageError>>()?;
+    Ok(blind_commitments(key, block, points))
+}
+
+fn blind_commitments(
+    key: &ProverKey,
+    object: &Object,
+    points: Vec<UnblindedCommitment>,
+) -> Vec<Commitment> {
+    let blinders = (0..).map(|vector: VectorIndex| derive_blinder(&object.metadata.seed, &vector));
+    key.blind_commitments(&Vec::from_iter(points.into_iter().zip(blinders)))
+}
+
 struct Builder<'a> {
     key: &'a ProverKey,
     store: &'a Store,
@@ -113,26 +145,22 @@ type CommittedObject = (Object, Vec<UnblindedCommitment>, ColumnDays);
 
 impl<'a> Builder<'a> {
     fn build_unit(&mut self, id: UnitId, row_count: u32) -> Result<Unit, StorageError> {
-        let (object, unblinded, column_days) = match id.level {
+        let ((object, unblinded, column_days), block_chain) = match id.level {
             Level::Segment => self.build_segment(id)?,
-            _ => self.build_rows(id, row_count)?,
+            _ => (self.build_rows(id, row_count)?, None),
         };
         let days = match &object.metadata.kind {
             Kind::Segment { info } => info.days,
             _ => object.get_info()?.days,
         };
-        let add_blinder = |(vector, point): (VectorIndex, _)| {
-            (point, derive_blinder(&object.metadata.seed, &vector))
-        };
-        let pairs = Vec::from_iter((0..).zip(unblinded).map(add_blinder));
         let unit = Unit {
             id,
             row_count,
             column_days,
             days,
             content: object.digest(),
-            commitments: self.key.blind_commitments(&pairs),
-            views: Vec::new(),
+            commitments: blind_commitments(self.key, &object, unblinded),
+            views: Vec::from_iter(block_chain.map(ViewAttestation::from_block_chain)),
         };
         self.objects.push(object);
         Ok(unit)
@@ -191,7 +219,11 @@ impl<'a> Builder<'a> {
         slices
     }
 
-    fn build_segment(&mut self, id: UnitId) -> Result<CommittedObject, StorageError> {
+    /// Also returns the hash chain over its blocks, if it may inherit views from saved ones.
+    fn build_segment(
+        &mut self,
+        id: UnitId,
+    ) -> Result<(CommittedObject, Option<Digest>), StorageError> {
         let geometry = self.key.geometry();
         let block_rows = geometry.row_capacity(Level::Block);
         let stored_blocks = self.load_prefix(id, Level::Block)?;
@@ -228,14 +260,23 @@ impl<'a> Builder<'a> {
         };
         let mut metadata = self.build_metadata(id, row_count, Kind::Segment { info });
         metadata.children = blocks.iter().map(|block| block.digest()).collect();
+        let compute_chain = || {
+            blocks.iter().try_fold(Digest::default(), |chain, block| {
+                let commitments = blind_block(self.key, block, self.append.layout.vector_count());
+                commitments.map(|commitments| extend_block_chain(chain, [&commitments]))
+            })
+        };
+        let block_chain = (!stored_blocks.is_empty())
+            .then(compute_chain)
+            .transpose()?;
         self.objects.extend(new_blocks);
         let column_days = block_days
             .into_iter()
             .reduce(|left, right| left.union(&right));
+        let object = Object::build(metadata, &[]);
         Ok((
-            Object::build(metadata, &[]),
-            unblinded,
-            column_days.unwrap_or_default(),
+            (object, unblinded, column_days.unwrap_or_default()),
+            block_chain,
         ))
     }
 

@@ -23,7 +23,7 @@ mod store;
 #[cfg(test)]
 mod tests;
 
-pub use append::{Append, BuiltUnits, build_units};
+pub use append::{Append, BuiltUnits, build_units, compute_block_commitments};
 pub use batch::{MAX_BATCH_BYTES, get_max_batch_rows, pack_rows, unpack_rows};
 pub use disk::{Disk, Durability, FileContent, LocalDisk};
 pub use error::StorageError;

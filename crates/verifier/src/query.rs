@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyhouse_circuit::{CircuitError, QueryCircuit};
-use tallyhouse_ledger::{Genesis, ManifestQuery, Table};
+use tallyhouse_ledger::{Genesis, MAX_DEFAULT_INDEXES, ManifestQuery, Table};
 use tallyhouse_plan::{Expr, QueryPlan, QueryResult};
 use tallyhouse_primitives::{Digest, I256};
 use tallyhouse_schema::{Dictionaries, Encoding, Layout, VectorIndex, decode_short_text};
@@ -45,7 +45,7 @@ impl CompiledQuery {
         Ok(Self {
             table: table.clone(),
             filter: RowFilter::new(table, &Dictionaries::new(), &plan.filter).into(),
-            max_view_count: genesis.parameters().max_views_per_table as usize,
+            max_view_count: genesis.parameters().max_views_per_table as usize + MAX_DEFAULT_INDEXES,
             manifest_query: ManifestQuery {
                 table: table.id,
                 days: plan.compute_day_range(schema),

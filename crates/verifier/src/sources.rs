@@ -7,7 +7,7 @@ use tallyhouse_ledger::{ManifestUnit, ViewId};
 use tallyhouse_plan::{ColumnDays, RowFacts, RowSet};
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::{ColumnIndex, DayRange, UnitInfo, VectorIndex};
-use tallyhouse_views::{Cover, CoverError, OpenedVectors, SortOrder, ViewLayout, format1};
+use tallyhouse_views::{Cover, CoverError, PartVectors, SortOrder, ViewLayout, format1};
 
 use crate::{AnswerError, CompiledQuery};
 
@@ -30,7 +30,7 @@ pub struct Source {
 }
 
 /// A source, with its rollup and its commitments if it is a part of a view.
-type Origin<'a> = (Source, Option<(Option<&'a Rollup>, &'a OpenedVectors)>);
+type Origin<'a> = (Source, Option<(Option<&'a Rollup>, PartVectors<'a>)>);
 
 impl BoundView {
     pub fn layout(&self) -> &ViewLayout {
@@ -53,10 +53,17 @@ impl CompiledQuery {
         }
     }
 
-    /// Returns the days of each column in rows whose time column is within `days`.
-    pub fn list_column_days(&self, days: DayRange) -> ColumnDays {
+    /// Combines the `days` of the time column with those of the other columns.
+    pub fn list_column_days(
+        &self,
+        days: DayRange,
+        other_days: &tallyhouse_schema::ColumnDays,
+    ) -> ColumnDays {
         let time_column = self.table().definition.schema.find_time_column();
-        ColumnDays::from_iter(time_column.map(|(index, _)| (index, days)))
+        (other_days
+            .iter()
+            .chain(time_column.map(|(index, _)| (index, days))))
+        .collect()
     }
 
     /// Returns `None` unless a trusted `layout` can answer the query. Otherwise returns the columns
@@ -64,7 +71,7 @@ impl CompiledQuery {
     /// still serves the units that lie wholly inside it.
     pub fn check_layout(&self, layout: &ViewLayout) -> Option<Vec<ColumnIndex>> {
         let mut facts = RowFacts {
-            days: self.list_column_days(self.table().head.days),
+            days: self.list_column_days(self.table().head.days, &self.table().head.column_days),
             outcomes: BTreeMap::new(),
         };
         if !layout.can_answer(self.circuit(), &facts) {
@@ -101,15 +108,15 @@ impl CompiledQuery {
                 actual: covers.len(),
             });
         }
-        let is_format1 = covers
-            .iter()
-            .flatten()
-            .all(|x| x.count_keys() == usize::MAX);
+        let is_format1 = self.table().head.get_format_version() == 1;
         let (circuit, geometry) = (self.circuit(), self.circuit().geometry());
         // Format 1 describes each origin in `infos`, and later formats in `row_sets`.
         let (mut infos, mut row_sets, mut origins) = (Vec::new(), Vec::new(), Vec::<Origin>::new());
         for (index, (unit, cover)) in units.iter().zip(covers).enumerate() {
-            let (days, first_origin) = (self.list_column_days(unit.info.days), origins.len());
+            let (days, first_origin) = (
+                self.list_column_days(unit.info.days, &unit.column_days),
+                origins.len(),
+            );
             let mut add_origin = |view| {
                 let (unit, part) = (index, origins.len() - first_origin);
                 origins.push((Source { unit, part }, view));
@@ -138,7 +145,7 @@ impl CompiledQuery {
                         row_count: geometry.row_capacity(part.level) as u32,
                         days: part.bounds.days,
                     });
-                    add_origin(Some((rollup, &part.vectors)));
+                    add_origin(Some((rollup, PartVectors::View(&part.vectors))));
                 }
                 continue;
             }
@@ -149,7 +156,8 @@ impl CompiledQuery {
                     row_count: geometry.row_capacity(part.level),
                     facts: filter.describe_part(&part.range),
                 });
-                add_origin(Some((rollup, part.vectors)));
+                let is_view = matches!(part.vectors, PartVectors::View(_));
+                add_origin(Some((rollup.filter(|_| is_view), part.vectors)));
             }
         }
         let vectors = Vec::from_iter(vectors.iter().copied());

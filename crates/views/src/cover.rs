@@ -4,32 +4,44 @@
 //! verifier that descends it knows the key range of every subtree, and so why one was left out.
 //! There is one such tree for each number of keys, and the attested root commits to them all.
 
-use std::fmt;
-
-use serde::{
-    Deserialize, Deserializer, Serialize, Serializer,
-    de::{Error, SeqAccess, Visitor},
+use serde::{Deserialize, Serialize};
+use tallyhouse_ledger::{
+    CompressedPoint, ViewAttestation, ViewId, compute_inherited_root, extend_block_chain,
 };
-use tallyhouse_ledger::{ViewAttestation, ViewId};
-use tallyhouse_primitives::{Digest, Level};
+use tallyhouse_primitives::{Digest, Level, codec::Extension};
+use tallyhouse_schema::VectorIndex;
 
-use crate::{KeyRange, OpenedVectors, PartFilter, Separator, format1};
+use crate::{KeyRange, OpenedVectors, PartFilter, Separator, format1, merkle::PrunedTree};
 
 /// These bound the memory and the stack for a forged cover. A segment has at most 2^10 pages.
 const MAX_PART_COUNT: usize = 1 << 12;
 const MAX_TREE_DEPTH: usize = 16;
 
 /// A proof of the parts of one view that stand in for one unit.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cover {
     pub view: ViewId,
+    #[serde(with = "Extension::<2>")]
     body: Body,
+    format1_tree: format1::Tree,
 }
 
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 enum Body {
-    Format1(format1::Tree),
+    #[default]
+    Format1,
     Tree(TreeProof),
+    Inherited(InheritedProof),
+}
+
+/// The views of a segment's leading blocks, and the rows of its other blocks.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct InheritedProof {
+    pub trees: Vec<TreeProof>,
+    /// The hash chain over the commitments of the leading blocks.
+    pub chain: Digest,
+    /// The commitment to every vector of each other block.
+    pub other_blocks: Vec<Vec<CompressedPoint>>,
 }
 
 /// The nodes that a query needs of one search tree.
@@ -65,7 +77,14 @@ pub struct CoveredPart<'a> {
     pub level: Level,
     /// Contains the keys of all its rows.
     pub range: KeyRange,
-    pub vectors: &'a OpenedVectors,
+    pub vectors: PartVectors<'a>,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum PartVectors<'a> {
+    View(&'a OpenedVectors),
+    /// A block of the table's own rows, with every vector.
+    Table(&'a [CompressedPoint]),
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -104,16 +123,47 @@ pub(crate) fn hash_root(layout_digest: Digest, trees: Digest) -> Digest {
     Digest::hash_value("tallyhouse/view-root/v2", &(layout_digest, trees))
 }
 
+impl PartVectors<'_> {
+    pub fn find_commitment(self, vector: VectorIndex) -> Option<CompressedPoint> {
+        match self {
+            Self::View(vectors) => vectors.find_commitment(vector),
+            Self::Table(commitments) => commitments.get(usize::from(vector)).copied(),
+        }
+    }
+}
+
 impl Cover {
     pub fn new(view: ViewId, proof: TreeProof) -> Self {
-        let body = Body::Tree(proof);
-        Self { view, body }
+        Self::from_body(view, Body::Tree(proof))
+    }
+
+    pub fn from_blocks(view: ViewId, proof: InheritedProof) -> Self {
+        Self::from_body(view, Body::Inherited(proof))
+    }
+
+    fn from_body(view: ViewId, body: Body) -> Self {
+        Self {
+            view,
+            body,
+            format1_tree: PrunedTree(Vec::new()),
+        }
+    }
+
+    /// Returns the id of the attestation that the cover opens.
+    pub fn get_attested_view(&self) -> ViewId {
+        match self.body {
+            Body::Inherited(_) => self.view.to_inherited(),
+            _ => self.view,
+        }
     }
 
     /// Returns the number of sort keys whose separators the cover may show.
     pub fn count_keys(&self) -> usize {
         match &self.body {
-            Body::Format1(_) => usize::MAX,
+            Body::Format1 => usize::MAX,
+            Body::Inherited(proof) => {
+                (proof.trees.iter()).fold(0, |max, x| max.max(x.key_count.into()))
+            }
             Body::Tree(proof) => proof.key_count.into(),
         }
     }
@@ -137,11 +187,13 @@ impl Cover {
             parts: Vec::new(),
             is_complete: true,
         };
-        let (view, actual) = match &self.body {
-            Body::Format1(_) => (self.view, None),
-            Body::Tree(proof) => (self.view, walker.walk_tree(proof)),
+        let actual = match &self.body {
+            _ if !self.format1_tree.0.is_empty() => None,
+            Body::Format1 => None,
+            Body::Tree(proof) => walker.walk_tree(proof),
+            Body::Inherited(proof) => walker.walk_blocks(proof),
         };
-        let expected = find_root(attestations, view)?;
+        let expected = find_root(attestations, self.get_attested_view())?;
         match actual.ok_or(CoverError::Malformed)? {
             actual if actual != expected => Err(CoverError::WrongRoot { expected, actual }),
             _ if walker.is_complete => Ok(walker.parts),
@@ -156,11 +208,11 @@ impl Cover {
         layout_digest: Digest,
         filter: &format1::PartFilter,
     ) -> Result<Vec<&format1::OpenedPart>, CoverError> {
-        let Body::Format1(tree) = &self.body else {
+        if self.body != Body::Format1 {
             return Err(CoverError::Malformed);
-        };
+        }
         let expected = find_root(attestations, self.view)?;
-        format1::verify_tree(tree, expected, layout_digest, filter)
+        format1::verify_tree(&self.format1_tree, expected, layout_digest, filter)
     }
 }
 
@@ -178,6 +230,22 @@ struct Walker<'a, 'f> {
 }
 
 impl<'a> Walker<'a, '_> {
+    fn walk_blocks(&mut self, proof: &'a InheritedProof) -> Option<Digest> {
+        let block_count = proof.trees.len() + proof.other_blocks.len();
+        let roots = proof.trees.iter().map(|tree| self.walk_tree(tree));
+        let roots: Vec<_> = roots
+            .collect::<Option<_>>()
+            .filter(|_| block_count <= MAX_PART_COUNT)?;
+        self.parts
+            .extend(proof.other_blocks.iter().map(|commitments| CoveredPart {
+                level: Level::Block,
+                range: KeyRange::FULL,
+                vectors: PartVectors::Table(commitments),
+            }));
+        let chain = extend_block_chain(proof.chain, &proof.other_blocks);
+        Some(compute_inherited_root(chain, block_count, &roots))
+    }
+
     fn walk_tree(&mut self, proof: &'a TreeProof) -> Option<Digest> {
         let mut nodes = proof.nodes.iter();
         let top = self.walk_subtree(&mut nodes, KeyRange::FULL, MAX_TREE_DEPTH)?;
@@ -224,46 +292,8 @@ impl<'a> Walker<'a, '_> {
         self.parts.push(CoveredPart {
             level,
             range,
-            vectors,
+            vectors: PartVectors::View(vectors),
         });
         (self.parts.len() <= MAX_PART_COUNT).then_some(root)
-    }
-}
-
-/// A cover of format 1 is its view and a list of nodes, which is never empty. Later covers have an
-/// empty list there, and then their body.
-impl Serialize for Cover {
-    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match &self.body {
-            Body::Format1(tree) if !tree.0.is_empty() => (self.view, tree).serialize(serializer),
-            body => (self.view, Vec::<()>::new(), body).serialize(serializer),
-        }
-    }
-}
-
-impl<'de> Deserialize<'de> for Cover {
-    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
-        struct CoverVisitor;
-
-        impl<'de> Visitor<'de> for CoverVisitor {
-            type Value = Cover;
-
-            fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-                formatter.write_str("a cover")
-            }
-
-            fn visit_seq<A: SeqAccess<'de>>(self, mut fields: A) -> Result<Cover, A::Error> {
-                let report_missing = || A::Error::custom("a cover lacks a field");
-                let view = fields.next_element()?.ok_or_else(report_missing)?;
-                let tree: format1::Tree = fields.next_element()?.ok_or_else(report_missing)?;
-                let body = match tree.0.is_empty() {
-                    true => fields.next_element()?.ok_or_else(report_missing)?,
-                    false => Body::Format1(tree),
-                };
-                Ok(Cover { view, body })
-            }
-        }
-
-        deserializer.deserialize_tuple(3, CoverVisitor)
     }
 }

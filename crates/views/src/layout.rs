@@ -103,7 +103,9 @@ impl ViewLayout {
             ViewRows::Permuted(vectors) => vectors.clone(),
             ViewRows::Grouped(rollup) => {
                 let sums = (table.vector_count() as VectorIndex..).take(rollup.summands.len());
-                rollup.key_vectors.iter().copied().chain(sums).collect()
+                (rollup.list_table_vectors(table).into_iter())
+                    .chain(sums)
+                    .collect()
             }
         }
     }

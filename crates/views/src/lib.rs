@@ -30,7 +30,7 @@ mod tests;
 mod tree;
 mod vectors;
 
-pub use cover::{Cover, CoverError, CoveredPart, TreeProof};
+pub use cover::{Cover, CoverError, CoveredPart, InheritedProof, PartVectors, TreeProof};
 pub use filter::{PartFilter, RowFilter};
 pub use layout::{LayoutError, SortOrder, ViewLayout, ViewRows, is_attestable};
 pub use sort_key::{KeyRange, NULL_KEY, Separator, SortKey};

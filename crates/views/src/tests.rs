@@ -1,7 +1,8 @@
 //! Covers of a view with the keys (port, day), over made-up commitments.
 
 use tallyhouse_ledger::{
-    CompressedPoint, StateReader, ViewAttestation, ViewId,
+    CompressedPoint, StateReader, ViewAttestation, ViewId, compute_inherited_root,
+    extend_block_chain,
     testing::{TestChain, derive_user_key},
 };
 use tallyhouse_plan::{ColumnDays, Expr, FilterOutcome, StepFunction};
@@ -241,5 +242,47 @@ fn every_change_to_a_cover_is_rejected() {
             Node::Pruned(_) => replace(&[Node::Pruned(LAYOUT)]),
             Node::SkippedBlock(_) => replace(&[Node::SkippedBlock(LAYOUT)]),
         };
+    }
+}
+
+#[test]
+fn an_inherited_cover_has_every_block_exactly_once() {
+    let filter = build_filter([0, 0], [11, 19]);
+    let filter = filter.for_view(&KEYS, &NO_DAYS);
+    let trees = [1, 2].map(|seed| build_tree(3, 0, seed));
+    let blocks = [0, 1, 2, 3].map(|byte| vec![CompressedPoint([byte; 48])]);
+    let roots = trees.each_ref().map(|tree| tree.compute_root(LAYOUT));
+    let compute_chain = |count: usize| extend_block_chain(Digest::default(), &blocks[..count]);
+    let attestation = ViewAttestation {
+        view: ViewId(0).to_inherited(),
+        root: compute_inherited_root(compute_chain(4), 4, &roots),
+        page_count: 6,
+    };
+    let count_parts = |tree_indexes: &[usize], chain_length, first_other_block: usize| {
+        let proof = InheritedProof {
+            trees: Vec::from_iter(
+                tree_indexes
+                    .iter()
+                    .map(|x| prove_parts(&trees[*x], &filter, 2)),
+            ),
+            chain: compute_chain(chain_length),
+            other_blocks: blocks[first_other_block..].to_vec(),
+        };
+        let cover = Cover::from_blocks(ViewId(0), proof);
+        Some(cover.verify(&[attestation], LAYOUT, &filter).ok()?.len())
+    };
+    assert_eq!(count_parts(&[0, 1], 2, 2), Some(4));
+    for (tree_indexes, chain_length, first_other_block) in [
+        (&[0, 1][..], 3, 3),
+        (&[0, 1], 1, 1),
+        (&[0, 1], 2, 3),
+        (&[0, 0], 2, 2),
+        (&[0], 2, 2),
+        (&[0, 1, 1], 3, 3),
+    ] {
+        assert_eq!(
+            count_parts(tree_indexes, chain_length, first_other_block),
+            None
+        );
     }
 }

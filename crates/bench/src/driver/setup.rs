@@ -174,7 +174,8 @@ fn describe_view(sql: &str) -> anyhow::Result<(Option<String>, Definition)> {
     })
 }
 
-/// Makes the table's views exactly those of `script`, and keeps those that are unchanged.
+/// Makes the table's views exactly those of `script`, and keeps those that are unchanged. Only an
+/// empty script drops the default indexes.
 async fn replace_views(owner: &Client, table: Option<Table>, script: &str) -> anyhow::Result<()> {
     let mut missing = Vec::new();
     for sql in split_statements(script)? {
@@ -193,7 +194,10 @@ async fn replace_views(owner: &Client, table: Option<Table>, script: &str) -> an
         }
         None => Vec::new(),
     };
-    for view in existing {
+    for view in existing
+        .iter()
+        .filter(|x| script.is_empty() || !x.id.is_default_index())
+    {
         let (_, definition) = describe_view(&view.definition.sql)?;
         match missing
             .iter()

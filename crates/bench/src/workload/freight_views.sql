@@ -19,9 +19,7 @@ CREATE MATERIALIZED VIEW container_days AS
          count(*) AS row_count, count(dwell_minutes) AS dwell_count, sum(dwell_minutes) AS dwell_sum
   FROM shipments GROUP BY 1, 2, 3, 4;
 
-CREATE INDEX ON shipments (port);
-CREATE INDEX ON shipments (firm);
-CREATE INDEX ON shipments (commodity);
-CREATE INDEX ON shipments (origin_port);
-CREATE INDEX ON shipments (container_type);
-CREATE INDEX ON shipments (customs_hold);
+CREATE INDEX ON shipments (port, origin_port);
+CREATE INDEX ON shipments (port, firm);
+CREATE INDEX ON shipments (port, commodity);
+CREATE INDEX ON shipments (port, customs_hold, container_type);

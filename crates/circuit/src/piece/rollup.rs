@@ -2,8 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::{Expr, Interval, RowFacts};
-use tallyhouse_primitives::{I256, Level};
-use tallyhouse_schema::{DayRange, VectorIndex};
+use tallyhouse_primitives::{I256, Level, codec::Extension};
+use tallyhouse_schema::{ColumnIndex, DayRange, Layout, VectorIndex};
 
 use super::scan::RowTerms;
 use crate::{
@@ -22,11 +22,48 @@ const MAX_SUM_BITS: u32 = 160;
 pub struct Rollup {
     /// Vectors of the table, in the order of the plan's keys and most significant digit first.
     pub key_vectors: Vec<VectorIndex>,
+    /// A pre-aggregated row has the values of these columns of one row of its set. Those with equal
+    /// key vectors together have the least and the greatest value of each.
+    #[serde(with = "Extension::<2>")]
+    pub extreme_columns: Vec<ColumnIndex>,
     /// The sum of `summands[i]` over the set is in vector `i` after the table's last vector.
     pub summands: Vec<Expr>,
 }
 
+impl Rollup {
+    /// Returns the key vectors, and then the other vectors of the extreme columns.
+    pub fn list_table_vectors(&self, layout: &Layout) -> Vec<VectorIndex> {
+        let columns = self
+            .extreme_columns
+            .iter()
+            .filter_map(|x| layout.get_column(*x));
+        let others =
+            (columns.flat_map(|x| x.list_vectors())).filter(|x| !self.key_vectors.contains(x));
+        self.key_vectors.iter().copied().chain(others).collect()
+    }
+}
+
 impl QueryCircuit {
+    /// Returns the column that is the key at `index`, if only MIN and MAX read that key, and
+    /// `accepts_count` accepts the index of the sum that counts each one's rows.
+    fn find_extreme_column(
+        &self,
+        index: usize,
+        accepts_count: impl Fn(usize) -> bool,
+    ) -> Option<ColumnIndex> {
+        let (Some(Expr::Value(column)), partials) = (self.keys.get(index), &self.partials) else {
+            return None;
+        };
+        let mut extremes = partials
+            .extremes
+            .iter()
+            .filter(|(_, x)| x.argument == index);
+        let is_extreme = index >= partials.group_key_count
+            && partials.histograms.iter().all(|x| x.argument != index)
+            && extremes.all(|(_, sample)| accepts_count(sample.count));
+        is_extreme.then_some(*column)
+    }
+
     /// Returns the coarsest rollup from which this query can be answered for any days.
     pub fn derive_rollup(&self) -> Rollup {
         let facts = self.describe_days(DayRange {
@@ -34,15 +71,29 @@ impl QueryCircuit {
             last: i32::MAX,
         });
         let lowering = self.lower_for_days(&facts.days);
-        let mut key_vectors = Vec::new();
-        for key in &self.keys {
+        let (mut key_vectors, mut extreme_columns) = (Vec::new(), Vec::new());
+        for (index, key) in self.keys.iter().enumerate() {
+            let is_unfiltered = |count: usize| match self.sums[count] {
+                Expr::IsValid(column) => *key == Expr::Value(column),
+                ref sum => *sum == Expr::TRUE,
+            };
+            if let Some(column) = self.find_extreme_column(index, is_unfiltered)
+                && self.plan.filter == Expr::TRUE
+                && !self.has_dictionary(column)
+            {
+                extreme_columns.push(column);
+                continue;
+            }
             let term = lowering.lower_expression(key);
             key_vectors.extend(term.variables().iter().rev().map(|x| x.vector));
         }
         // Scans read the validity of the time column to tell which days a row has.
         for (index, column) in (0..).zip(self.layout.columns()) {
             let is_time = (self.schema.find_time_column()).is_some_and(|(time, _)| time == index);
-            if is_time || (column.list_vectors().iter()).any(|x| key_vectors.contains(x)) {
+            if is_time
+                || extreme_columns.contains(&index)
+                || (column.list_vectors().iter()).any(|x| key_vectors.contains(x))
+            {
                 key_vectors.extend(column.validity);
             }
         }
@@ -51,6 +102,7 @@ impl QueryCircuit {
         let apply_filter = |sum: &Expr| self.plan.filter.clone() * sum.clone();
         Rollup {
             key_vectors,
+            extreme_columns,
             summands: self.sums.iter().map(apply_filter).collect(),
         }
     }
@@ -74,12 +126,21 @@ impl QueryCircuit {
         let is_key =
             |term: &Term| (term.variables().iter()).all(|x| rollup.key_vectors.contains(&x.vector));
         let filter_factors = terms.filter.list_factors();
-        if !terms.keys.iter().all(is_key) || !filter_factors.iter().all(|x| x.bounds().is_boolean())
-        {
+        if !filter_factors.iter().all(|x| x.bounds().is_boolean()) {
             return None;
         }
         let (key_filters, row_filters): (Vec<_>, Vec<_>) =
             filter_factors.into_iter().partition(is_key);
+        // A stored extreme is right only if all or none of the rows with equal key vectors count.
+        let is_stored_extreme = |index: usize| {
+            let column = self.find_extreme_column(index, |count| is_key(&terms.sums[count]));
+            row_filters.is_empty() && column.is_some_and(|x| rollup.extreme_columns.contains(&x))
+        };
+        if !(terms.keys.iter().enumerate())
+            .all(|(index, key)| is_key(key) || is_stored_extreme(index))
+        {
+            return None;
+        }
         let row_counts = Interval::new(
             I256::ZERO,
             self.geometry.row_capacity(Level::Segment) as u64,

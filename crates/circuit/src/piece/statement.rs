@@ -222,7 +222,7 @@ impl QueryCircuit {
         conjuncts.into_iter().filter_map(find_code).collect()
     }
 
-    fn has_dictionary(&self, column: ColumnIndex) -> bool {
+    pub(super) fn has_dictionary(&self, column: ColumnIndex) -> bool {
         (self.schema.get_column(column)).is_some_and(|column| column.has_dictionary())
     }
 

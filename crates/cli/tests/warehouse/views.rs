@@ -42,7 +42,7 @@ pub async fn wait_for_views(fixture: &Fixture) {
             .read_view_progress(table.table.id, deadline)
             .await
             .unwrap();
-        assert!(views.len() == 2 && views[0].unit_count > 0, "{views:?}");
+        assert!(views.len() == 4 && views[0].unit_count > 0, "{views:?}");
         if views
             .iter()
             .all(|view| view.attested_unit_count == view.unit_count)
@@ -98,6 +98,38 @@ async fn views_are_backfilled_and_read_without_changing_answers() {
         assert!(explanation.contains(line), "{explanation}");
     }
 
+    let statements = [
+        "CREATE INDEX ON calls (date_trunc('hour', arrived_at), port)",
+        "CREATE MATERIALIZED VIEW extremes AS SELECT port, min(dwell), max(arrived_at) FROM calls GROUP BY 1",
+        "CREATE MATERIALIZED VIEW medians AS SELECT count(DISTINCT port), percentile_disc(0.5) WITHIN GROUP (ORDER BY dwell) FROM calls",
+    ];
+    for statement in statements {
+        run_sql(owner, statement).await.unwrap();
+    }
+    let listing = query_lines(owner, "SHOW VIEWS ON calls").await;
+    let expected_starts = [
+        "calls_port_idx,index,port, arrived_at::date,5,5,4608",
+        "daily,materialized view,port, arrived_at::date,5,5,",
+        "calls_arrived_at_port_idx,index,date_trunc('hour', arrived_at), port,",
+        "extremes,materialized view,port,",
+        "medians,materialized view,port,",
+        "calls_arrived_at_default_idx,index,arrived_at::date,5,5,4608",
+        "calls_port_default_idx,index,port, arrived_at::date,5,5,4608",
+    ];
+    assert_eq!(listing.len(), expected_starts.len());
+    for (line, start) in listing.iter().zip(expected_starts) {
+        assert!(line.starts_with(start), "{line}");
+    }
+    let explanation = query_lines(
+        owner,
+        "EXPLAIN SELECT max(dwell), min(arrived_at) FROM calls",
+    )
+    .await;
+    assert!(
+        explanation.join("\n").contains("view extremes for"),
+        "{explanation:?}"
+    );
+
     let select_from = |source: &str| {
         format!("SELECT daily.day, total FROM {source} WHERE port = 'AAA' ORDER BY 1")
     };
@@ -118,6 +150,8 @@ async fn views_are_backfilled_and_read_without_changing_answers() {
         "CREATE INDEX ON calls (dwell)",
         "CREATE INDEX ON calls (port, dwell)",
         "CREATE INDEX ON calls (port)",
+        "CREATE INDEX ON calls (port, port)",
+        "CREATE INDEX ON calls (id)",
     ] {
         assert_eq!(
             run_sql(owner, statement).await.unwrap_err().kind,
@@ -150,7 +184,12 @@ async fn views_follow_the_stream_while_a_holder_is_down_or_wiped() {
     fixture.network.wipe_nodes(&[holder]).unwrap();
     fixture.network.start_and_wait(TIMEOUT).await.unwrap();
     assert_eq!(run_queries(&fixture.owner).await, with_views);
-    for statement in ["DROP INDEX calls_port_idx", "DROP MATERIALIZED VIEW daily"] {
+    for statement in [
+        "DROP INDEX calls_port_idx",
+        "DROP MATERIALIZED VIEW daily",
+        "DROP INDEX calls_port_default_idx",
+        "DROP INDEX calls_arrived_at_default_idx",
+    ] {
         run_sql(&fixture.owner, statement).await.unwrap();
     }
     assert_eq!(run_queries(&fixture.owner).await, with_views);

@@ -1,7 +1,5 @@
 //! Append certificates and view backfills.
 
-use std::sync::Arc;
-
 use tallyhouse_primitives::NodeId;
 
 use super::Executor;
@@ -136,17 +134,6 @@ impl Executor {
             .collect()
     }
 
-    /// Stores `unit` without its attestations of views that do not exist.
-    fn save_unit(&mut self, table: TableId, mut unit: Unit) -> Result<(), Rejection> {
-        if !unit.views.is_empty() {
-            let view_ids = self.list_view_ids(table);
-            unit.views
-                .retain(|attestation| view_ids.contains(&attestation.view));
-        }
-        self.edit_content(table)?.insert_unit(Arc::new(unit));
-        Ok(())
-    }
-
     pub(super) fn apply_view_backfill(
         &mut self,
         certificate: &Certificate<ViewBackfill>,
@@ -191,7 +178,6 @@ impl Executor {
         if unit.views.len() == saved.views.len() {
             return Err(Rejection::NoEffect);
         }
-        unit.views.sort_by_key(|attestation| attestation.view);
         self.save_unit(table, unit)
     }
 }

@@ -57,7 +57,11 @@ impl Executor {
     }
 
     /// Checks that `name` is valid, and that no table or view of `namespace` has it.
-    fn check_new_name(&self, namespace: Identity, name: &String) -> Result<(), Rejection> {
+    pub(super) fn check_new_name(
+        &self,
+        namespace: Identity,
+        name: &String,
+    ) -> Result<(), Rejection> {
         validate_name(name).map_err(reject_input)?;
         if self.state.get::<TableNames>(&namespace, name).is_some() {
             return Err(Rejection::TableExists(name.clone()));
@@ -173,7 +177,8 @@ impl Executor {
     ) -> Result<(), Rejection> {
         let schema = &self.check_owner(signer, table)?.schema;
         self.check_new_name(signer, name)?;
-        let view_count = self.state.list_views(table).len() + 1;
+        let views = self.state.list_views(table);
+        let view_count = views.iter().filter(|x| !x.id.is_default_index()).count() + 1;
         check_limit(
             "the table's view count",
             view_count,
@@ -187,7 +192,7 @@ impl Executor {
             .get_table_usage(table)
             .unwrap_or_default()
             .created_view_count;
-        check_limit("the view id", id, u32::MAX - 1)?;
+        check_limit("the view id", id, ViewId::FIRST_DEFAULT.0 - 1)?;
         self.state
             .update::<TableUsages>((), table, |usage| usage.created_view_count += 1);
         let view = View {
@@ -213,7 +218,9 @@ impl Executor {
             .state
             .get::<Views>(&table, name)
             .ok_or_else(|| Rejection::UnknownView(name.clone()))?;
-        self.resize_metadata(table, count_bytes(view), 0)?;
+        if !view.id.is_default_index() {
+            self.resize_metadata(table, count_bytes(view), 0)?;
+        }
         self.state.remove::<Views>(&table, name);
         self.state.remove::<ViewNames>(&signer, name);
         Ok(())

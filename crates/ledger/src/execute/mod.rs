@@ -7,6 +7,7 @@ mod repair;
 mod reservation;
 mod transaction;
 mod upgrade;
+mod views;
 
 use std::sync::Arc;
 

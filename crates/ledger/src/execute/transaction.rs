@@ -4,7 +4,7 @@ use tallyhouse_primitives::{Identity, Signed};
 
 use super::Executor;
 use crate::{
-    MAX_TRANSACTION_LIFETIME_MS, Operation, Outcome, Rejection, StateReader, Transaction,
+    MAX_TRANSACTION_LIFETIME_MS, Operation, Outcome, Rejection, StateReader, TableId, Transaction,
     TransactionId,
     rejection::check_limit,
     state::{
@@ -79,6 +79,15 @@ impl Executor {
                 ref name,
                 ref schema,
             } => self.create_table(signer, name, schema),
+            Operation::CreateIndexedTable {
+                ref name,
+                ref schema,
+            } => {
+                let table = TableId(self.state.get_totals().created_table_count);
+                self.create_table(signer, name, schema)?;
+                self.create_default_indexes(table);
+                Ok(())
+            }
             Operation::DropTable { table } => self.drop_table(signer, table),
             Operation::AddDeposit { table, amount } => self.add_deposit(signer, table, amount),
             Operation::CreateView {

@@ -78,6 +78,7 @@ impl Executor {
         (self.state).update::<Upgrades>((), self.version, |x| x.first_height = height);
         for (table, mut content) in self.state.tables.clone() {
             if self.version == 2 {
+                self.create_default_indexes(table);
                 // The definitions stay, and holders attest the views again in their new layout.
                 for unit in content
                     .units

@@ -98,7 +98,8 @@ impl Signable for ChunkHeader {
 }
 
 impl Signable for ViewBackfill {
-    const NAMESPACE: &'static str = "tallyhouse/view-backfill/v1";
+    /// Not that of format 1, whose certificates would bring back the roots of its covers.
+    const NAMESPACE: &'static str = "tallyhouse/view-backfill/v2";
 }
 
 impl Unit {
@@ -108,6 +109,10 @@ impl Unit {
             row_count: self.row_count,
             days: self.days,
         }
+    }
+
+    pub fn find_attestation(&self, view: ViewId) -> Option<ViewAttestation> {
+        self.views.iter().copied().find(|x| x.view == view)
     }
 
     /// Checks that `views` can be attested for this unit.

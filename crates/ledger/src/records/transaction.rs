@@ -115,6 +115,12 @@ pub enum Operation {
     /// Assigns bulk lanes to rows of a load, unless the signer has a reservation with the same id.
     /// Needs INSERT.
     ReserveRows(#[serde(serialize_with = "Extension::<2>::serialize_variant")] ReservationRequest),
+    /// As [`Self::CreateTable`], with an index on each date, timestamp and dimension.
+    CreateIndexedTable {
+        #[serde(serialize_with = "Extension::<2>::serialize_variant")]
+        name: String,
+        schema: TableSchema,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -92,8 +92,7 @@ fn generate_plan(rng: &mut StdRng) -> QueryPlan {
 fn random_plans_match_the_reference() {
     let seed_count =
         std::env::var("TALLYHOUSE_VIEW_SEEDS").map_or(150, |count| count.parse().unwrap());
-    for is_nullable in [false, true] {
-        let fixture = Fixture::new(is_nullable);
+    for fixture in [Fixture::new(false), Fixture::with_inherited_views()] {
         let check_seed = |seed: u64| {
             let mut rng = StdRng::seed_from_u64(seed);
             let plan = generate_plan(&mut rng);
@@ -129,10 +128,11 @@ fn a_view_is_useful_exactly_if_it_has_the_keys_and_sums() {
     let [sum, max] =
         [AggregateFunction::Sum, AggregateFunction::Max].map(|x| Aggregate::from_column(x, DWELL));
     let at_port = || test_codes(PORT, [3]);
-    assert_eq!(list_useful(Expr::TRUE, &[], &sum), [2, 3, 4, 8]);
+    assert_eq!(list_useful(Expr::TRUE, &[], &sum), [2, 3, 4, 8, 9]);
     assert_eq!(list_useful(at_port(), &[get_day()], &sum), [0, 2]);
-    assert_eq!(list_useful(Expr::Value(HOLD), &[], &sum), [1, 3]);
-    assert_eq!(list_useful(Expr::TRUE, &[Expr::Value(FIRM)], &max), [4]);
+    assert_eq!(list_useful(Expr::Value(HOLD), &[], &sum), [1, 3, 9]);
+    assert_eq!(list_useful(Expr::TRUE, &[Expr::Value(FIRM)], &max), [4, 9]);
+    assert_eq!(list_useful(!test_minimum(DWELL, 40), &[], &max), [4]);
     assert_eq!(list_useful(test_minimum(DWELL, 40), &[], &sum), [4, 5]);
     assert_eq!(
         list_useful(test_minimum(DWELL, 40), &[], &Aggregate::COUNT_ROWS),

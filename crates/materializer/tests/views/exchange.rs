@@ -19,8 +19,8 @@ fn change_first_row(claims: &mut ViewCommitments, index: usize, level: Level) {
 fn shortcuts_give_the_same_view_and_wrong_commitments_are_refused() {
     let fixture = Fixture::new(true);
     let mut block_view_count = 0;
-    for (view, units) in &fixture.views {
-        let expected = units[0].as_ref().unwrap();
+    for view in &fixture.views {
+        let expected = &fixture.read_view(view);
         let claims = expected.list_commitments();
         let actual = fixture.check_view(view, claims.clone()).unwrap();
         assert!(codec::encode(&actual) == codec::encode(expected));

@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeMap,
+    ops::Range,
     sync::{Arc, LazyLock},
 };
 
@@ -12,26 +13,29 @@ use tallyhouse_circuit::{
 use tallyhouse_commit::{BatchVerifier, ProverKey};
 use tallyhouse_ledger::{
     Access, BatchInfo, LaneId, Operation, Record, SessionId, StateReader, Table, Unit,
-    ViewBackfill, ViewId,
+    ViewAttestation, ViewBackfill, ViewId,
     testing::{TestChain, build_genesis_config, derive_user_key},
 };
 use tallyhouse_materializer::{
-    Derivation, PreparedView, UsableView, ViewCommitments, ViewData, list_usable_views,
+    Derivation, PreparedView, UsableView, ViewCommitments, ViewData, ViewReader, ViewStore,
+    compute_file_id, list_usable_views,
 };
 use tallyhouse_plan::{
     Aggregate, AggregateFunction, Expr, QueryPlan, QueryResult, StepFunction, ViewDefinition,
     ViewKind,
 };
 use tallyhouse_primitives::{Digest, Geometry, I256, codec};
+use tallyhouse_runtime::MemoryPool;
 use tallyhouse_schema::{
     Column, ColumnIndex, DataType, DayBounder, EncodedRows, Layout, MICROSECONDS_PER_DAY, Role,
     RowBatch, TableSchema, Value,
 };
-use tallyhouse_storage::{Append, StorageError, Store, UnitReader, UnitVector, build_units};
+use tallyhouse_storage::{Append, StorageError, Store, UnitReader, build_units};
 use tallyhouse_verifier::{
-    ANSWER_FORMAT_VERSION, Answer, AnswerError, CompiledQuery, NoCache, Piece, verify_answer,
+    ANSWER_FORMAT_VERSION, Answer, AnswerError, CompiledQuery, NoCache, Piece, Source,
+    verify_answer,
 };
-use tallyhouse_views::{Cover, ViewLayout, is_attestable};
+use tallyhouse_views::{ViewLayout, is_attestable};
 
 pub const PORT: ColumnIndex = 0;
 pub const FIRM: ColumnIndex = 1;
@@ -43,8 +47,8 @@ pub const ID: ColumnIndex = 5;
 pub const LEFT: ColumnIndex = 6;
 pub const DUE: ColumnIndex = 7;
 pub const DUE_DAY_COUNT: i64 = 31;
-/// The upper digit of a day that is not the time column's changes ten days later.
-pub const FIRST_DAY: i64 = 20_470;
+/// The upper digit of a day that is not the time column's changes 14 days later.
+pub const FIRST_DAY: i64 = 20_466;
 pub const PORT_COUNT: i64 = 40;
 
 /// Pages of 256 rows, blocks of 1,024 and segments of 4,096.
@@ -61,11 +65,11 @@ pub struct Fixture {
     pub table: Table,
     /// The requester's, which is the owner's at first.
     pub access: Access,
-    rows: EncodedRows,
+    batches: Vec<EncodedRows>,
+    files: ViewStore,
     store: Store,
-    units: Vec<Unit>,
-    /// Each view, with its data for each unit.
-    pub views: Vec<(Arc<PreparedView>, Vec<Option<ViewData>>)>,
+    pub units: Vec<Arc<Unit>>,
+    pub views: Vec<Arc<PreparedView>>,
     _directory: tempfile::TempDir,
 }
 
@@ -83,7 +87,7 @@ pub fn decode_due_day(code: i64) -> i64 {
     FIRST_DAY + code * 12 % DUE_DAY_COUNT
 }
 
-pub fn test_due_days(days: std::ops::Range<i64>) -> Expr {
+pub fn test_due_days(days: Range<i64>) -> Expr {
     let codes =
         (1..=DUE_DAY_COUNT).filter(|code| days.contains(&(decode_due_day(*code) - FIRST_DAY)));
     test_codes(DUE, codes)
@@ -154,6 +158,15 @@ fn list_definitions() -> Vec<ViewDefinition> {
             &[Expr::Value(DUE), truncate_time(LEFT, 24), Expr::Value(PORT)],
             &sums,
         ),
+        define(
+            Expr::TRUE,
+            &[Expr::Value(FIRM), Expr::Value(HOLD), get_day()],
+            &[
+                sums[0].clone(),
+                Aggregate::from_column(AggregateFunction::Max, DWELL),
+                Aggregate::from_column(AggregateFunction::Min, LEFT),
+            ],
+        ),
     ]
 }
 
@@ -175,7 +188,7 @@ fn build_schema(is_nullable: bool) -> TableSchema {
     TableSchema::new(columns.map(to_column).into()).unwrap()
 }
 
-fn generate_rows(rng: &mut StdRng, is_nullable: bool) -> RowBatch {
+fn generate_rows(rng: &mut StdRng, is_nullable: bool, rows: Range<i64>) -> RowBatch {
     let mut generate_value = |column, row: i64| {
         let value = match column {
             // A whole block of NULL ports is stored as an omitted run.
@@ -199,7 +212,7 @@ fn generate_rows(rng: &mut StdRng, is_nullable: bool) -> RowBatch {
         Value::Integer(value.into())
     };
     let columns = (0..=DUE).map(|column| {
-        (0..ROW_COUNT)
+        rows.clone()
             .map(|row| generate_value(column, row))
             .collect()
     });
@@ -210,14 +223,29 @@ fn generate_rows(rng: &mut StdRng, is_nullable: bool) -> RowBatch {
 
 impl Fixture {
     pub fn new(is_nullable: bool) -> Self {
+        let mut fixture = Self::create_table(is_nullable);
+        fixture.append_rows(0..ROW_COUNT);
+        fixture.attest_views(0..3);
+        fixture
+    }
+
+    /// The second segment inherits the views of its first two blocks.
+    pub fn with_inherited_views() -> Self {
+        let mut fixture = Self::create_table(true);
+        fixture.append_rows(0..7_200);
+        fixture.attest_views(0..3);
+        fixture.derive_views(&fixture.units[3]);
+        fixture.append_rows(7_200..ROW_COUNT);
+        fixture.attest_views(2..3);
+        fixture
+    }
+
+    fn create_table(is_nullable: bool) -> Self {
         let mut config = build_genesis_config(4, 1);
         config.geometry = GEOMETRY;
         let (mut chain, owner) = (TestChain::from_config(config), derive_user_key(0));
         let schema = build_schema(is_nullable);
-        let (table, layout) = (
-            chain.create_table(&owner, "calls", schema.clone()),
-            Layout::new(&schema),
-        );
+        let table = chain.create_table(&owner, "calls", schema.clone());
         for (column, values) in [
             (PORT, Vec::from_iter(0..PORT_COUNT)),
             (FIRM, Vec::from_iter(0..4)),
@@ -231,96 +259,113 @@ impl Fixture {
             };
             chain.execute_operation(&owner, operation).unwrap();
         }
-        let batch = generate_rows(&mut StdRng::seed_from_u64(1), is_nullable);
-        let rows = batch
-            .encode(&schema, chain.state.get_dictionaries(table).unwrap())
-            .unwrap();
-
-        let directory = tempfile::tempdir().unwrap();
-        let store = Store::open(directory.path()).unwrap();
-        let mut lane = chain.state.get_lane(table, LaneId::Stream(0)).unwrap();
-        let append = Append {
-            table,
-            lane: lane.id,
-            epoch: 0,
-            first_row: 0,
-            open_units: &[],
-            layout: &layout,
-            bounder: DayBounder {
-                schema: &schema,
-                dictionaries: chain.state.get_dictionaries(table).unwrap(),
-                anchor_day: 0,
-            },
-            seed: [7; 32],
-            batches: &[(owner.identity(), rows.clone())],
-            block_hints: &[],
-        };
-        let built = build_units(&KEY, &store, &append).unwrap();
-        store.insert_objects(&built.objects).unwrap();
-        let batch = BatchInfo {
-            writer: owner.identity(),
-            session: SessionId {
-                expires_at_ms: SessionId::NEVER_EXPIRES,
-                nonce: [0; 16],
-            },
-            sequence: 0,
-            content_digest: Digest::default(),
-            row_count: ROW_COUNT as u32,
-        };
-        let mut chunk =
-            chain.build_synthetic_chunk(&mut lane, vec![batch], |_| built.units[0].days);
-        chunk.units.clone_from(&built.units);
-        chain.commit_record(chain.certify_chunk(chunk)).unwrap();
-
         let mut views = Vec::new();
         for (id, definition) in (0..).zip(list_definitions()) {
-            let view_layout = ViewLayout::new(GEOMETRY, &schema, &definition).unwrap();
-            let view = PreparedView::new(ViewId(id), view_layout, &schema);
+            let layout = ViewLayout::new(GEOMETRY, &schema, &definition).unwrap();
+            views.push(Arc::new(PreparedView::new(ViewId(id), layout, &schema)));
             let operation = Operation::CreateView {
                 table,
                 name: format!("view_{id}"),
                 definition,
             };
             chain.execute_operation(&owner, operation).unwrap();
-            let mut attest_unit = |unit: &Unit| {
-                let derivation = Derivation {
-                    key: &KEY,
-                    unit: &store.open_unit(unit.content).unwrap(),
-                    view: &view,
-                    dictionaries: chain.state.get_dictionaries(table).unwrap(),
-                };
-                let data = derivation.derive_view(None).unwrap();
-                let views = vec![view.build_attestation(&data.tree)];
-                let message = ViewBackfill {
-                    table,
-                    unit: unit.id,
-                    views,
-                };
-                let certificate = chain.sign_certificate(&lane.candidates, message);
-                chain
-                    .commit_record(Record::ViewBackfill(certificate))
-                    .unwrap();
-                codec::decode(&codec::encode(&data)).unwrap()
-            };
-            let data = (built.units.iter())
-                .map(|unit| is_attestable(unit.id.level).then(|| attest_unit(unit)));
-            let data = data.collect();
-            views.push((Arc::new(view), data));
         }
-        let units = chain.state.list_units(table, None).unwrap();
+        let directory = tempfile::tempdir().unwrap();
         Self {
-            units: units
-                .iter()
-                .map(|stored| Unit::clone(stored.unit))
-                .collect(),
             table: chain.state.get_table(table).unwrap(),
             access: chain.state.get_access(table, owner.identity()).unwrap(),
             chain,
-            rows,
-            store,
+            batches: Vec::new(),
+            store: Store::open(&directory.path().join("units")).unwrap(),
+            files: ViewStore::open(directory.path().join("views"), &MemoryPool::new(1 << 30))
+                .unwrap(),
+            units: Vec::new(),
             views,
             _directory: directory,
         }
+    }
+
+    fn append_rows(&mut self, rows: Range<i64>) {
+        let (state, table) = (&self.chain.state, self.table.id);
+        let (schema, writer) = (&self.table.definition.schema, derive_user_key(0).identity());
+        let dictionaries = state.get_dictionaries(table).unwrap();
+        let is_nullable = schema.columns()[0].is_nullable;
+        let batch = generate_rows(&mut StdRng::seed_from_u64(1), is_nullable, rows);
+        let rows = batch.encode(schema, dictionaries).unwrap();
+        let mut lane = state.get_lane(table, LaneId::Stream(0)).unwrap();
+        let append = Append {
+            table,
+            lane: lane.id,
+            epoch: 0,
+            first_row: lane.row_count,
+            open_units: &state.list_segment_units(lane.get_open_segment(GEOMETRY)),
+            layout: &Layout::new(schema),
+            bounder: DayBounder {
+                schema,
+                dictionaries,
+                anchor_day: FIRST_DAY as i32,
+            },
+            seed: [7; 32],
+            batches: &[(writer, rows.clone())],
+            block_hints: &[],
+        };
+        let built = build_units(&KEY, &self.store, &append).unwrap();
+        self.store.insert_objects(&built.objects).unwrap();
+        let batch = BatchInfo {
+            writer,
+            session: SessionId {
+                expires_at_ms: SessionId::NEVER_EXPIRES,
+                nonce: [0; 16],
+            },
+            sequence: self.batches.len() as u64,
+            content_digest: Digest::default(),
+            row_count: rows.row_count as u32,
+        };
+        let mut chunk =
+            (self.chain).build_synthetic_chunk(&mut lane, vec![batch], |_| built.units[0].days);
+        chunk.units = built.units;
+        self.batches.push(rows);
+        self.commit_record(self.chain.certify_chunk(chunk));
+    }
+
+    fn commit_record(&mut self, record: Record) {
+        self.chain.commit_record(record).unwrap();
+        self.table = self.chain.state.get_table(self.table.id).unwrap();
+        let units = self.chain.state.list_units(self.table.id, None).unwrap();
+        self.units = units.iter().map(|stored| stored.unit.clone()).collect();
+    }
+
+    /// Derives and stores every view of `unit`.
+    fn derive_views(&self, unit: &Unit) -> Vec<ViewAttestation> {
+        let reader = self.store.open_unit(unit.content).unwrap();
+        Vec::from_iter(self.views.iter().map(|view| {
+            let data = self
+                .prepare_derivation(&reader, view)
+                .derive_view(None)
+                .unwrap();
+            let attestation = view.build_attestation(&data.tree);
+            let id = compute_file_id(unit.content, view);
+            self.files.write_view(id, data).unwrap();
+            attestation
+        }))
+    }
+
+    pub fn attest_views(&mut self, unit_indexes: Range<usize>) {
+        let (table, lane) = (self.table.id, LaneId::Stream(0));
+        let signers = self.chain.state.get_lane(table, lane).unwrap().candidates;
+        for index in unit_indexes {
+            let (unit, views) = (self.units[index].id, self.derive_views(&self.units[index]));
+            let message = ViewBackfill { table, unit, views };
+            self.commit_record(Record::ViewBackfill(
+                self.chain.sign_certificate(&signers, message),
+            ));
+        }
+    }
+
+    /// Returns the stored `view` of the first segment.
+    pub fn read_view(&self, view: &PreparedView) -> ViewData {
+        let id = compute_file_id(self.units[0].content, view);
+        self.files.read_view(id).unwrap()
     }
 
     fn prepare_derivation<'a>(
@@ -380,11 +425,13 @@ impl Fixture {
             layout.get_column(column).unwrap(),
             0..self.units[0].row_count,
         );
-        Vec::from_iter(rows.map(|row| layout.read_row(|x| self.rows.get_vector(x), row as usize)))
+        Vec::from_iter(
+            rows.map(|row| layout.read_row(|x| self.batches[0].get_vector(x), row as usize)),
+        )
     }
 
     pub fn list_usable_views(&self, plan: &QueryPlan) -> Vec<UsableView> {
-        let views = self.views.iter().map(|(view, _)| view.clone()).collect();
+        let views = self.views.clone();
         list_usable_views(views, &self.compile_query(plan), Some(&self.access))
     }
 
@@ -396,7 +443,7 @@ impl Fixture {
 
     pub fn execute_reference(&self, plan: &QueryPlan) -> QueryResult {
         let layout = Layout::new(&self.table.definition.schema);
-        tallyhouse_plan::reference::execute_plan(plan, &layout, std::slice::from_ref(&self.rows))
+        tallyhouse_plan::reference::execute_plan(plan, &layout, &self.batches)
     }
 
     /// Proves `plan` in one piece. `choose_view` receives the views that are useful for a unit.
@@ -420,67 +467,46 @@ impl Fixture {
         let usable = self.list_usable_views(plan);
         let (mut units, mut choices, mut covers, mut views) =
             (Vec::new(), Vec::new(), Vec::new(), BTreeMap::new());
-        for (index, unit) in self.units.iter().enumerate() {
+        let reader = ViewReader {
+            key: &KEY,
+            units: &self.store,
+            files: &self.files,
+        };
+        for unit in &self.units {
             if manifest_query
                 .days
                 .is_some_and(|days| !days.overlaps(unit.days))
             {
                 continue;
             }
-            let facts = (query.filter()).describe_unit(&query.list_column_days(unit.days));
+            let facts = (query.filter())
+                .describe_unit(&query.list_column_days(unit.days, &unit.column_days));
             let candidates =
                 (usable.iter()).filter(|x| x.serves_unit(&facts) && is_attestable(unit.id.level));
             let mut candidates = Vec::from_iter(candidates.map(|x| x.view.id.0 as usize));
             candidates.sort_unstable();
-            let (choice, cover) = choose_view(&candidates)
-                .map(|view| {
-                    let (view, data) = &self.views[view];
-                    let data = data[index].as_ref().unwrap();
-                    let key_count = usable
-                        .iter()
-                        .find(|x| x.view.id == view.id)
-                        .unwrap()
-                        .key_count;
-                    views.insert(view.id, query.bind_view(view.layout.clone()));
-                    let filter = query.filter().for_view(view.layout.get_keys(), &facts.days);
-                    let ids = data
-                        .tree
-                        .select_parts(&filter, key_count, usize::MAX)
-                        .unwrap();
-                    let parts =
-                        Vec::from_iter(ids.iter().map(|id| data.read_part(GEOMETRY, *id).unwrap()));
-                    let open_part = |id| {
-                        Some(
-                            parts
-                                .iter()
-                                .find(|x| x.id == id)?
-                                .open_vectors(view, |_| true),
-                        )
-                    };
-                    let cover = Cover::new(
-                        view.id,
-                        data.tree.prove_parts(&filter, key_count, open_part),
-                    );
-                    ((view, parts), cover)
-                })
-                .unzip();
+            let select_parts = |view: usize| {
+                let usable = usable.iter().find(|x| x.view.id.0 == view as u32).unwrap();
+                let PreparedView { id, layout, .. } = &*usable.view;
+                views.insert(*id, query.bind_view(layout.clone()));
+                let filter = query.filter().for_view(layout.get_keys(), &facts.days);
+                let selection = reader.select_parts(unit, usable, &filter, usize::MAX);
+                let selection = reader.load_parts(selection.unwrap()).unwrap();
+                (selection.prove_cover(&filter, |_, _| true), selection)
+            };
+            let (cover, choice) = choose_view(&candidates).map(select_parts).unzip();
             covers.push(cover);
             units.push(manifest_query.project_unit(unit));
-            choices.push((self.store.open_unit(unit.content).unwrap(), choice));
+            choices.push((unit, choice));
         }
         let (statement, sources) =
             (query.build_covered_statement(&Vec::from_iter(&units), vectors, &covers, &views))
                 .unwrap();
-        let read_input = |&InputId { unit, vector }| match &choices[sources[unit].unit] {
-            (reader, None) => (
-                reader.read_vector(vector).unwrap(),
-                reader.read_hint(vector).unwrap(),
-            ),
-            (reader, Some((view, parts))) => {
-                let inputs = parts[sources[unit].part].read_inputs(&KEY, reader, view, &[vector]);
-                let (values, hint) = inputs.unwrap().remove(0);
-                (UnitVector::from(values), hint)
-            }
+        let read_input = |&InputId { unit, vector }| {
+            let Source { unit, part } = sources[unit];
+            let (unit, selection) = &choices[unit];
+            let part = selection.as_ref().map(|selection| (selection, part));
+            reader.read_inputs(unit, part, &[vector]).unwrap().remove(0)
         };
         let stored = Vec::from_iter(statement.list_inputs().iter().map(read_input));
         let inputs = Vec::from_iter(stored.iter().map(|(vector, hint)| InputData {

@@ -25,9 +25,9 @@ fn every_separator_is_shared_by_many_rows() {
         }))
     };
     let mut separator_count = 0;
-    for (view, units) in &fixture.views {
+    for view in &fixture.views {
         let keys = Vec::from_iter(view.layout.get_keys().iter().map(read_key));
-        for separator in units[0].as_ref().unwrap().tree.separators() {
+        for separator in fixture.read_view(view).tree.separators() {
             let range = separator.to_range();
             let has_prefix = |row: &usize| {
                 let mut keys = keys.iter().enumerate();
@@ -153,5 +153,57 @@ fn parts_inside_a_range_do_not_read_its_column() {
     assert!(
         port_count + 3 <= dwell_count,
         "{port_count} of {dwell_count} parts"
+    );
+}
+
+#[test]
+fn a_segment_that_fills_is_read_through_its_blocks_until_its_own_views_are_attested() {
+    let mut fixture = Fixture::with_inherited_views();
+    let plan = build_plan(
+        test_codes(PORT, [20]),
+        Vec::new(),
+        vec![Aggregate::COUNT_ROWS],
+    );
+    let count_rows = |fixture: &Fixture| {
+        let (answer, statement) = fixture.prove_statement(&plan, |views| views.first().copied());
+        assert_eq!(
+            fixture.verify_answer(&plan, &answer).unwrap(),
+            fixture.execute_reference(&plan)
+        );
+        assert_eq!(fixture.units[1].views.len(), fixture.views.len());
+        statement.count_rows()
+    };
+    let inherited_count = count_rows(&fixture);
+    fixture.attest_views(1..2);
+    // In place of one page, it reads a page of each of two blocks, and the rows of the other two.
+    assert_eq!(inherited_count, count_rows(&fixture) + 256 + 2 * 1_024);
+}
+
+#[test]
+fn every_timestamp_is_narrowed_to_the_days_of_its_units() {
+    let fixture = Fixture::new(false);
+    let layout = Layout::new(&fixture.table.definition.schema);
+    let vectors = layout.get_column(LEFT).unwrap().list_vectors();
+    let count_vectors = |first_day: i64, keys| {
+        // Only the first segment has such rows, and its days share their upper digit.
+        let is_early = !test_minimum(TIME, (FIRST_DAY + 2) * MICROSECONDS_PER_DAY);
+        let filter = Expr::all([
+            is_early,
+            test_minimum(LEFT, first_day * MICROSECONDS_PER_DAY),
+        ]);
+        let plan = build_plan(filter, keys, vec![Aggregate::COUNT_ROWS]);
+        let (answer, statement) = fixture.prove_statement(&plan, |_| None);
+        assert_eq!(
+            fixture.verify_answer(&plan, &answer).unwrap(),
+            fixture.execute_reference(&plan)
+        );
+        (statement.list_inputs().iter())
+            .filter(|x| vectors.contains(&x.vector))
+            .count()
+    };
+    assert_eq!(count_vectors(FIRST_DAY - 30, vec![]), 0);
+    assert_eq!(
+        count_vectors(FIRST_DAY + 2, vec![truncate_time(LEFT, 7 * 24)]),
+        1
     );
 }

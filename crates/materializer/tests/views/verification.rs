@@ -93,8 +93,8 @@ fn every_part_of_an_answer_is_checked_even_if_its_pieces_are_cached() {
 fn the_number_of_views_in_an_answer_is_limited() {
     let (fixture, plan) = (Fixture::new(false), count_port(3));
     let mut answer = fixture.prove_answer(&plan, |views| views.first().copied());
-    let layout = &fixture.views[0].0.layout;
-    (answer.views).extend((100..116).map(|id| (ViewId(id), layout.clone())));
+    let layout = &fixture.views[0].layout;
+    (answer.views).extend((100..132).map(|id| (ViewId(id), layout.clone())));
     let error = fixture.verify_answer(&plan, &answer).unwrap_err();
     assert!(matches!(error, AnswerError::TooManyViews { .. }), "{error}");
 

@@ -1,0 +1,90 @@
+//! Default indexes, and the attestations that a saved unit keeps.
+
+use std::sync::Arc;
+
+use tallyhouse_plan::{Expr, ViewDefinition};
+use tallyhouse_primitives::Level;
+use tallyhouse_schema::Role;
+
+use super::Executor;
+use crate::{
+    MAX_DEFAULT_INDEXES, Rejection, StateReader, TableId, Unit, View, ViewAttestation, ViewId,
+    compute_inherited_root,
+    state::entry::{ViewNames, Views},
+};
+
+fn quote_identifier(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+impl Executor {
+    /// Creates an index on each date and timestamp, and then on each dimension. Their ids are fixed,
+    /// so it must run at most once for a table.
+    pub(super) fn create_default_indexes(&mut self, table: TableId) {
+        let Some(definition) = self.state.get_table(table).map(|table| table.definition) else {
+            return;
+        };
+        let (owner, table_name) = (definition.name.namespace, &definition.name.name);
+        let mut columns = Vec::from_iter(definition.schema.iter_columns());
+        columns.retain(|(_, column)| match column.role {
+            Role::Identifier => false,
+            role => role == Role::Dimension || column.data_type.ticks_per_day().is_some(),
+        });
+        columns.sort_by_key(|(_, column)| column.data_type.ticks_per_day().is_none());
+        columns.truncate(MAX_DEFAULT_INDEXES);
+        // The last ids share their columns of the manifest with the fewest declared views.
+        let first_id = ViewId::FIRST_DEFAULT.0 + (MAX_DEFAULT_INDEXES - columns.len()) as u32;
+        for (id, (index, column)) in (first_id..).zip(columns) {
+            let names = [
+                format!("{table_name}_{}_default_idx", column.name),
+                format!("table_{table}_column_{index}_default_idx"),
+            ];
+            let Some(name) = (names.into_iter()).find(|x| self.check_new_name(owner, x).is_ok())
+            else {
+                continue;
+            };
+            let [index_name, table_name, column_name] =
+                [&name, table_name, &column.name].map(|name| quote_identifier(name));
+            let sql = format!("CREATE INDEX {index_name} ON {table_name} ({column_name})");
+            let view = View {
+                id: ViewId(id),
+                name: name.clone(),
+                definition: ViewDefinition::for_index(sql, vec![Expr::Value(index)]),
+            };
+            self.state.put::<Views>(table, name.clone(), Arc::new(view));
+            self.state.put::<ViewNames>(owner, name, table);
+        }
+    }
+
+    /// Stores `unit`. Of each existing view it keeps its own attestation, or else an inherited one.
+    pub(super) fn save_unit(&mut self, table: TableId, mut unit: Unit) -> Result<(), Rejection> {
+        if !unit.views.is_empty() {
+            let content = self.state.get_content(table)?;
+            let replaced = content.list_units_from(unit.id, unit.row_count.into());
+            let blocks = Vec::from_iter(replaced.take_while(|x| x.id.level == Level::Block));
+            let chain = (unit.find_attestation(ViewId::BLOCK_CHAIN))
+                .filter(|_| self.version >= 2 && unit.id.level == Level::Segment);
+            let inherit = |view: ViewId| {
+                let attestations = (blocks.iter())
+                    .map_while(|block| block.find_attestation(view).filter(|x| x.page_count > 0));
+                let roots = Vec::from_iter(attestations.clone().map(|x| x.root));
+                let block_count = self.genesis.geometry().fanout();
+                (!roots.is_empty()).then_some(ViewAttestation {
+                    view: view.to_inherited(),
+                    root: compute_inherited_root(chain?.root, block_count, &roots),
+                    page_count: attestations.fold(0, |sum, x| x.page_count.saturating_add(sum)),
+                })
+            };
+            let find_attestation = |view: &Arc<View>| {
+                (unit.find_attestation(view.id))
+                    .or(unit.find_attestation(view.id.to_inherited()))
+                    .or_else(|| inherit(view.id))
+            };
+            let views = self.state.list_views(table);
+            unit.views = views.iter().filter_map(find_attestation).collect();
+            unit.views.sort_by_key(|attestation| attestation.view);
+        }
+        self.edit_content(table)?.insert_unit(Arc::new(unit));
+        Ok(())
+    }
+}

@@ -1,0 +1,55 @@
+//! The attestations that a segment inherits from its blocks, until its own views are attested.
+//!
+//! The chunk that fills a segment carries a hash chain over the commitments of all its blocks. For
+//! each view, the ledger combines that with the roots of the leading blocks that have the view. A
+//! query can then read those blocks' views, and only the rows of the other blocks.
+
+use tallyhouse_primitives::Digest;
+
+use crate::{CompressedPoint, ViewAttestation, ViewId};
+
+/// The limit on a table's default indexes, which do not count towards `max_views_per_table`.
+pub const MAX_DEFAULT_INDEXES: usize = 16;
+
+impl ViewId {
+    /// The views that an owner creates have smaller ids.
+    pub(crate) const FIRST_DEFAULT: Self = Self(1 << 27);
+    const INHERITED_BIT: u32 = 1 << 31;
+    /// Names the hash chain in a chunk's segment. The state does not keep it.
+    pub(crate) const BLOCK_CHAIN: Self = Self(u32::MAX);
+
+    pub fn is_default_index(self) -> bool {
+        self >= Self::FIRST_DEFAULT
+    }
+
+    /// Returns the id under which a segment has its inherited attestation of this view.
+    pub fn to_inherited(self) -> Self {
+        Self(self.0 | Self::INHERITED_BIT)
+    }
+}
+
+impl ViewAttestation {
+    /// Returns the entry by which a chunk lets a segment inherit. `chain` is over all its blocks.
+    pub fn from_block_chain(chain: Digest) -> Self {
+        Self {
+            view: ViewId::BLOCK_CHAIN,
+            root: chain,
+            page_count: 0,
+        }
+    }
+}
+
+/// Appends the commitments of each of `blocks` to `chain`, which starts as the default digest.
+pub fn extend_block_chain<'a>(
+    chain: Digest,
+    blocks: impl IntoIterator<Item = &'a Vec<CompressedPoint>>,
+) -> Digest {
+    let append = |chain, block| Digest::hash_value("tallyhouse/block-chain/v2", &(chain, block));
+    blocks.into_iter().fold(chain, append)
+}
+
+/// `view_roots` are those of the first blocks of a segment of `block_count` blocks.
+pub fn compute_inherited_root(chain: Digest, block_count: usize, view_roots: &[Digest]) -> Digest {
+    let content = (chain, block_count, view_roots);
+    Digest::hash_value("tallyhouse/inherited-view/v2", &content)
+}

@@ -1,0 +1,181 @@
+//! The parts of one view that a query reads in place of one unit.
+
+use std::sync::Arc;
+
+use tallyhouse_commit::{ProverKey, UnitHint};
+use tallyhouse_ledger::{Unit, compute_inherited_root, extend_block_chain};
+use tallyhouse_primitives::{Digest, Level};
+use tallyhouse_schema::VectorIndex;
+use tallyhouse_storage::{StorageError, Store, UnitVector, compute_block_commitments};
+use tallyhouse_views::{Cover, InheritedProof, PartFilter, PartId};
+
+use crate::{LoadedPart, PreparedView, UsableView, ViewFile, ViewStore, store::SegmentBlocks};
+
+/// Reads a node's views for queries. Its methods block on the disk, and return `None` if the node
+/// lacks an intact copy of what the state attests.
+#[derive(Clone, Copy)]
+pub struct ViewReader<'a> {
+    pub key: &'a ProverKey,
+    pub units: &'a Store,
+    pub files: &'a ViewStore,
+}
+
+/// Its parts are those of each run, and then the blocks that have no run.
+pub struct Selection {
+    pub usable: UsableView,
+    /// One for the unit, or one for each leading block if the attestation is inherited.
+    runs: Vec<Run>,
+    /// Set if the attestation is inherited.
+    blocks: Option<Arc<SegmentBlocks>>,
+    /// The runs' parts, each with the index of its run. Empty until they are loaded.
+    parts: Vec<(usize, LoadedPart)>,
+}
+
+struct Run {
+    content: Digest,
+    file: Arc<ViewFile>,
+    parts: Vec<PartId>,
+}
+
+impl ViewReader<'_> {
+    /// Selects the parts that can pass `filter`. Also returns `None` if a run has more than
+    /// `max_page_count` such pages.
+    pub fn select_parts(
+        &self,
+        unit: &Unit,
+        usable: &UsableView,
+        filter: &PartFilter,
+        max_page_count: usize,
+    ) -> Option<Selection> {
+        let (view, attestation) = (&usable.view, usable.find_attestation(unit)?);
+        let (mut runs, blocks) = if attestation.view == view.id {
+            let run = self.open_run(unit.content, view)?;
+            (view.build_attestation(&run.file.tree) == attestation).then(|| (vec![run], None))?
+        } else {
+            let blocks = self.read_blocks(unit)?;
+            let runs = (blocks.contents.iter()).map_while(|block| self.open_run(*block, view));
+            let mut runs = Vec::from_iter(runs);
+            let roots = Vec::from_iter(
+                runs.iter()
+                    .map(|x| view.build_attestation(&x.file.tree).root),
+            );
+            // The node may have derived blocks that were not attested before the segment filled.
+            runs.truncate((1..=roots.len()).rfind(|count| {
+                compute_inherited_root(blocks.chain, blocks.contents.len(), &roots[..*count])
+                    == attestation.root
+            })?);
+            (runs, Some(blocks))
+        };
+        for run in &mut runs {
+            run.parts = (run.file.tree).select_parts(filter, usable.key_count, max_page_count)?;
+        }
+        Some(Selection {
+            usable: usable.clone(),
+            runs,
+            blocks,
+            parts: Vec::new(),
+        })
+    }
+
+    pub fn load_parts(&self, mut selection: Selection) -> Option<Selection> {
+        for (index, run) in selection.runs.iter().enumerate() {
+            let parts = (self.files).read_parts(self.key.geometry(), &run.file, &run.parts)?;
+            (selection.parts).extend(parts.into_iter().map(|part| (index, part)));
+        }
+        Some(selection)
+    }
+
+    /// Returns the values and the hint of each of `vectors` in one part of a loaded selection, or
+    /// else in `unit` itself.
+    pub fn read_inputs(
+        &self,
+        unit: &Unit,
+        part: Option<(&Selection, usize)>,
+        vectors: &[VectorIndex],
+    ) -> Result<Vec<(UnitVector, UnitHint)>, StorageError> {
+        let mut content = unit.content;
+        if let Some((
+            Selection {
+                usable,
+                runs,
+                blocks,
+                parts,
+            },
+            index,
+        )) = part
+        {
+            if let Some((run, part)) = parts.get(index) {
+                let rows = self.units.open_unit(runs[*run].content)?;
+                let inputs = part.read_inputs(self.key, &rows, &usable.view, vectors)?;
+                return Ok(Vec::from_iter(
+                    inputs.into_iter().map(|(x, hint)| (x.into(), hint)),
+                ));
+            }
+            let blocks = blocks.as_ref().expect("the other parts are blocks");
+            content = blocks.contents[runs.len() + index - parts.len()];
+        }
+        let rows = self.units.open_unit(content)?;
+        let read_input = |x: &VectorIndex| Ok((rows.read_vector(*x)?, rows.read_hint(*x)?));
+        vectors.iter().map(read_input).collect()
+    }
+
+    fn open_run(&self, content: Digest, view: &PreparedView) -> Option<Run> {
+        Some(Run {
+            content,
+            file: self.files.open_view(content, view)?,
+            parts: Vec::new(),
+        })
+    }
+
+    fn read_blocks(&self, segment: &Unit) -> Option<Arc<SegmentBlocks>> {
+        self.files.blocks.optionally_get_with(segment.content, || {
+            let contents = self.units.get_summary(segment.content)?.children;
+            let read_block = |block: &Digest| {
+                compute_block_commitments(self.key, self.units, *block, segment.commitments.len())
+                    .ok()
+            };
+            let commitments: Vec<_> = contents.iter().map(read_block).collect::<Option<_>>()?;
+            Some(Arc::new(SegmentBlocks {
+                contents,
+                chain: extend_block_chain(Digest::default(), &commitments),
+                commitments,
+            }))
+        })
+    }
+}
+
+impl Selection {
+    /// Returns the level of each part.
+    pub fn list_levels(&self) -> impl Iterator<Item = Level> {
+        let block_count = (self.blocks.as_ref()).map_or(0, |x| x.contents.len() - self.runs.len());
+        let parts = self.runs.iter().flat_map(|run| &run.parts);
+        (parts.map(|part| part.level)).chain(std::iter::repeat_n(Level::Block, block_count))
+    }
+
+    /// Proves a loaded selection. `is_read` receives the index of a part, and selects its vectors.
+    pub fn prove_cover(
+        &self,
+        filter: &PartFilter,
+        is_read: impl Fn(usize, VectorIndex) -> bool,
+    ) -> Cover {
+        let (view, key_count) = (&self.usable.view, self.usable.key_count);
+        let mut parts = self.parts.iter().enumerate().peekable();
+        let mut trees = Vec::from_iter(self.runs.iter().enumerate().map(|(run_index, run)| {
+            run.file.tree.prove_parts(filter, key_count, |id| {
+                let (index, (_, part)) =
+                    parts.next_if(|(_, x)| (x.0, x.1.id) == (run_index, id))?;
+                Some(part.open_vectors(view, |vector| is_read(index, vector)))
+            })
+        }));
+        let Some(blocks) = &self.blocks else {
+            return Cover::new(view.id, trees.remove(0));
+        };
+        let (leading_blocks, other_blocks) = blocks.commitments.split_at(trees.len());
+        let proof = InheritedProof {
+            trees,
+            chain: extend_block_chain(Digest::default(), leading_blocks),
+            other_blocks: other_blocks.to_vec(),
+        };
+        Cover::from_blocks(view.id, proof)
+    }
+}
