@@ -15,7 +15,26 @@ pub(crate) enum Executor {
     Threads { stream_pool: ThreadPool },
     /// Runs all work on the calling thread, with seeded randomness.
     #[cfg(feature = "testing")]
-    Inline(Box<parking_lot::Mutex<rand::rngs::StdRng>>),
+    Inline(Box<InlineExecutor>),
+}
+
+#[cfg(feature = "testing")]
+pub(crate) struct InlineExecutor {
+    pub rng: parking_lot::Mutex<rand::rngs::StdRng>,
+    /// Each job first waits for a random time up to this, as on a saturated machine.
+    pub max_delay: std::sync::Arc<parking_lot::Mutex<std::time::Duration>>,
+}
+
+#[cfg(feature = "testing")]
+impl InlineExecutor {
+    async fn run_job<T>(&self, work: impl FnOnce() -> T) -> T {
+        let max_delay = *self.max_delay.lock();
+        if !max_delay.is_zero() {
+            let share = self.rng.lock().random();
+            tokio::time::sleep(max_delay.mul_f64(share)).await;
+        }
+        work()
+    }
 }
 
 impl Executor {
@@ -32,7 +51,7 @@ impl Executor {
         match self {
             Self::Threads { .. } => UnwrapErr(SysRng).random(),
             #[cfg(feature = "testing")]
-            Self::Inline(rng) => rng.lock().random(),
+            Self::Inline(inline) => inline.rng.lock().random(),
         }
     }
 
@@ -54,7 +73,7 @@ impl Executor {
                 outcome.unwrap_or_else(|panic| resume_unwind(panic))
             }
             #[cfg(feature = "testing")]
-            Self::Inline(_) => work(),
+            Self::Inline(inline) => inline.run_job(work).await,
         }
     }
 
@@ -71,7 +90,7 @@ impl Executor {
                 Err(_) => std::future::pending().await,
             },
             #[cfg(feature = "testing")]
-            Self::Inline(_) => work(),
+            Self::Inline(inline) => inline.run_job(work).await,
         }
     }
 }

@@ -15,17 +15,14 @@ use tallyhouse_primitives::Signable;
 use tallyhouse_rpc::{
     Finalized, Misbehavior, RpcError, ServiceContext, messages::health::GetStorageHealth,
 };
-use tallyhouse_storage::{Durability, MAX_BATCH_BYTES, Object, StorageError, Store};
-use tokio::{
-    sync::{Notify, OwnedSemaphorePermit, Semaphore},
-    task::JoinSet,
-    time::Instant,
-};
+use tallyhouse_runtime::{Consumer, Reservation};
+use tallyhouse_storage::{Durability, Object, StorageError, Store};
+use tokio::{sync::Notify, task::JoinSet, time::Instant};
 
 use crate::{
     executor::Executor,
     lane,
-    lane::ActiveLane,
+    lane::{ActiveLane, Observations},
     metrics::Metrics,
     receipt,
     repair::{self, Repair},
@@ -45,48 +42,13 @@ pub(crate) struct Node {
     pub metrics: Metrics,
     pub repair: Repair,
     pub lanes: Mutex<BTreeMap<(TableId, LaneId), Arc<ActiveLane>>>,
-    pub queue_budget: MemoryBudget,
-    pub proposal_budget: MemoryBudget,
+    pub observations: Observations,
     /// Notified after every new block.
     pub block_arrival: Notify,
     progress_ms: AtomicU64,
     write_failure: Mutex<Option<(Instant, RpcError)>>,
     /// `None` once the node is stopped.
     tasks: Mutex<Option<JoinSet<()>>>,
-}
-
-/// Bounds the bytes of buffered batches. Bulk lanes have their own share, so that a load cannot
-/// starve streams.
-pub(crate) struct MemoryBudget {
-    stream: Arc<Semaphore>,
-    bulk: Arc<Semaphore>,
-}
-
-impl MemoryBudget {
-    fn new(node_budget_bytes: u64) -> Self {
-        let share = (node_budget_bytes as usize / 10).max(2 * MAX_BATCH_BYTES);
-        Self {
-            stream: Arc::new(Semaphore::new(share)),
-            bulk: Arc::new(Semaphore::new(share)),
-        }
-    }
-
-    pub fn reserve_bytes(
-        &self,
-        lane: LaneId,
-        byte_count: usize,
-    ) -> Result<OwnedSemaphorePermit, RpcError> {
-        let semaphore = match lane {
-            LaneId::Bulk(_) => &self.bulk,
-            _ => &self.stream,
-        };
-        let permit = semaphore.clone().try_acquire_many_owned(byte_count as u32);
-        permit.map_err(|_| {
-            RpcError::overloaded(format!(
-                "the node has no room for {byte_count} more bytes of batches"
-            ))
-        })
-    }
 }
 
 /// Evaluates `check` now and after each `notify_waiters`, until it returns a value or `timeout`.
@@ -123,8 +85,7 @@ impl Node {
             metrics,
             repair: Repair::new(&context.genesis),
             lanes: Mutex::default(),
-            queue_budget: MemoryBudget::new(context.memory_budget_bytes),
-            proposal_budget: MemoryBudget::new(context.memory_budget_bytes),
+            observations: Observations::default(),
             block_arrival: Notify::new(),
             progress_ms: AtomicU64::new(0),
             write_failure: Mutex::new(None),
@@ -197,6 +158,17 @@ impl Node {
                 chain.get_latest().height()
             ))),
         }
+    }
+
+    /// Fails as overloaded. A request above the consumer's limit is admitted alone, since the
+    /// largest batch does not depend on a node's budget.
+    pub fn reserve_memory(
+        &self,
+        consumer: Consumer,
+        byte_count: usize,
+    ) -> Result<Reservation, RpcError> {
+        let memory = &self.context.memory;
+        Ok(memory.try_reserve(consumer, memory.get_limit(consumer).min(byte_count as u64))?)
     }
 
     pub fn is_misbehaving(&self, mode: Misbehavior) -> bool {

@@ -12,7 +12,10 @@ use tallyhouse_ledger::{BatchInfo, LaneId, SessionId, TableId};
 use tallyhouse_primitives::{ClusterId, Digest, NodeId};
 use tallyhouse_rpc::{
     ErrorKind, RpcError,
-    messages::ingest::{Batch, GetReceipt, SubmitBatches},
+    messages::{
+        chain::GetHeader,
+        ingest::{Batch, GetReceipt, SubmitBatches},
+    },
 };
 use tallyhouse_storage::MAX_BATCH_BYTES;
 use tokio::{
@@ -34,11 +37,16 @@ const MAX_WINDOW_BYTES: usize = 12 << 20;
 /// Enough to keep a lane's replicas busy while the previous batch is being finalized.
 const MAX_LOAD_WINDOW_BATCHES: usize = 2;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A sequencer whose header is older is probably cut off from the validators.
+const MAX_SEQUENCER_LAG_MS: u64 = 3_000;
 
 /// The timing of a session's calls.
 struct Pacing {
     /// The time after which an unsaved batch is sent again, to all candidates.
     resend_interval: Duration,
+    /// The interval between probes of the sequencer while no batch is saved.
+    probe_interval: Duration,
     call_timeout: Duration,
     /// The consecutive failures of the sequencer that cause such a resend at once.
     max_failure_count: u32,
@@ -50,6 +58,7 @@ struct Pacing {
 
 const STREAM_PACING: Pacing = Pacing {
     resend_interval: Duration::from_secs(1),
+    probe_interval: Duration::from_millis(450),
     call_timeout: Duration::from_secs(2),
     max_failure_count: 1,
     backoff: Duration::from_millis(100),
@@ -61,6 +70,7 @@ const STREAM_PACING: Pacing = Pacing {
 /// load's window keeps the latency under 8 s.
 const BULK_PACING: Pacing = Pacing {
     resend_interval: Duration::from_secs(12),
+    probe_interval: Duration::from_secs(1),
     call_timeout: Duration::from_secs(90),
     max_failure_count: 4,
     backoff: Duration::from_secs(1),
@@ -141,6 +151,11 @@ enum Event {
     /// The congestion window has room for the `waiting` request.
     Slot(WindowSlot),
     Receipt(Result<Box<ProvenSession>, ClientError>),
+    /// Whether the sequencer of `epoch` has answered with a recent header.
+    Probe {
+        epoch: u64,
+        is_current: bool,
+    },
     /// The result of sending `sequences` to a node. `epoch` is set if it was that epoch's sequencer
     /// in the normal path, and unset for a broadcast.
     Submission {
@@ -175,6 +190,7 @@ struct SessionTask {
     is_submitting: bool,
     next_submission_time: Instant,
     next_broadcast_time: Instant,
+    next_probe_time: Instant,
     last_broadcast_time: Option<Instant>,
     deadline: Instant,
     /// The refusals of the first unsaved batch.
@@ -202,6 +218,7 @@ impl SessionTask {
             is_submitting: false,
             next_submission_time: now,
             next_broadcast_time: now,
+            next_probe_time: now,
             last_broadcast_time: None,
             deadline: now,
             refusals: BTreeMap::new(),
@@ -288,7 +305,23 @@ impl SessionTask {
 
     fn restart_timers(&mut self) {
         self.deadline = Instant::now() + self.config.timeout;
-        self.next_broadcast_time = Instant::now() + self.get_pacing().resend_interval;
+        self.restart_sequencer_timers();
+    }
+
+    fn restart_sequencer_timers(&mut self) {
+        let (now, pacing) = (Instant::now(), self.get_pacing());
+        self.next_broadcast_time = now + pacing.resend_interval;
+        self.next_probe_time = now + pacing.probe_interval;
+        self.apply_resend_delay();
+    }
+
+    /// A load resends sooner once the sequencer has the batch, when its uplink cannot be the cause.
+    fn apply_resend_delay(&mut self) {
+        if let Some(window) = &self.config.window
+            && self.accepted_end > self.mark.next_sequence
+        {
+            self.request_broadcast(window.get_resend_delay());
+        }
     }
 
     fn admit_request(&mut self, request: Request) {
@@ -415,7 +448,11 @@ impl SessionTask {
                 self.start_submission(*candidate, None, saved_count, 1);
             }
         }
-        let mut wake_time = self.deadline.min(self.next_broadcast_time);
+        if now >= self.next_probe_time {
+            self.next_probe_time = now + self.get_pacing().probe_interval;
+            self.start_probe(lane.get_sequencer(), lane.epoch);
+        }
+        let mut wake_time = (self.deadline.min(self.next_broadcast_time)).min(self.next_probe_time);
         let start = self.accepted_end.max(saved_count);
         if !self.is_submitting && start < saved_count + self.unsaved.len() as u64 {
             if now < self.next_submission_time {
@@ -431,6 +468,22 @@ impl SessionTask {
             }
         }
         Ok(wake_time)
+    }
+
+    fn start_probe(&mut self, sequencer: NodeId, epoch: u64) {
+        // The probe shares its connection with the batches that are being sent.
+        let batches = self.unsaved.iter().map(|entry| &entry.batch);
+        let timeout = PROBE_TIMEOUT + estimate_transfer_time(batches);
+        let client = self.config.client.clone();
+        self.calls.push(Box::pin(async move {
+            let min_timestamp_ms = client.clock().now_ms().saturating_sub(MAX_SEQUENCER_LAG_MS);
+            let result = client
+                .pool()
+                .call(sequencer, &GetHeader::default(), timeout)
+                .await;
+            let is_current = result.is_ok_and(|x| x.header.timestamp_ms >= min_timestamp_ms);
+            Event::Probe { epoch, is_current }
+        }));
     }
 
     fn start_fetch(&mut self) {
@@ -491,13 +544,8 @@ impl SessionTask {
         };
         let sequences = start..start + request.batches.len() as u64;
         self.sent_end = self.sent_end.max(sequences.end);
-        // A timeout grows with the size, so that a slow link still makes progress.
-        let transfer_ms: usize = request
-            .batches
-            .iter()
-            .map(|batch| batch.rows.len() >> 8)
-            .sum();
-        let timeout = self.get_pacing().call_timeout + Duration::from_millis(transfer_ms as u64);
+        let timeout =
+            self.get_pacing().call_timeout + estimate_transfer_time(request.batches.iter());
         let client = self.config.client.clone();
         self.calls.push(Box::pin(async move {
             let result = client.pool().call(node, &request, timeout).await;
@@ -518,6 +566,11 @@ impl SessionTask {
                     self.sign_batch(request, Some(slot));
                 }
             }
+            Event::Probe { epoch, is_current } => {
+                if !is_current && Some(epoch) == current_epoch {
+                    self.request_broadcast(Duration::ZERO);
+                }
+            }
             Event::Receipt(Err(error)) if !error.is_retryable() => return Err(error),
             Event::Receipt(Err(error)) => {
                 (self.is_fetching, self.last_receipt_error) = (false, Some(error))
@@ -531,7 +584,9 @@ impl SessionTask {
                         self.sequencer_failure_count,
                     ) = (0, false, 0);
                     (self.next_submission_time, self.last_broadcast_time) = (Instant::now(), None);
-                    self.next_broadcast_time = Instant::now() + self.get_pacing().resend_interval;
+                    self.restart_sequencer_timers();
+                    let slots = self.unsaved.iter_mut().flat_map(|entry| &mut entry.slot);
+                    slots.for_each(WindowSlot::restart_timer);
                 }
                 self.min_height = self.min_height.max(proven.header.height);
                 (self.is_fetching, self.proven) = (false, Some(proven));
@@ -565,17 +620,25 @@ impl SessionTask {
         self.is_submitting = false;
         let Err(error) = result else {
             (self.accepted_end, self.sequencer_failure_count) = (sequences.end, 0);
-            return;
+            return self.apply_resend_delay();
         };
         self.accepted_end = 0;
         self.next_submission_time = now + self.get_pacing().backoff;
         self.sequencer_failure_count += u32::from(error.kind != ErrorKind::Overloaded);
-        let is_broadcast_allowed = self
-            .last_broadcast_time
-            .is_none_or(|time| now >= time + self.get_pacing().resend_interval);
         let is_failing = self.sequencer_failure_count >= self.get_pacing().max_failure_count;
-        if is_broadcast_allowed && (is_failing || !error.is_retryable()) {
-            self.next_broadcast_time = now;
+        if is_failing || !error.is_retryable() {
+            self.request_broadcast(Duration::ZERO);
+        }
+    }
+
+    /// Makes a resend to all candidates due within `delay`, unless there was one in this interval.
+    fn request_broadcast(&mut self, delay: Duration) {
+        let (now, interval) = (Instant::now(), self.get_pacing().resend_interval);
+        if self
+            .last_broadcast_time
+            .is_none_or(|time| now >= time + interval)
+        {
+            self.next_broadcast_time = self.next_broadcast_time.min(now + delay);
         }
     }
 
@@ -609,6 +672,11 @@ impl SessionTask {
             "no batch was saved within {timeout:?}; the last error was: {last_error}"
         ))
     }
+}
+
+/// Assumes 2 Mbit/s, so that a slow link still makes progress.
+fn estimate_transfer_time<'a>(batches: impl Iterator<Item = &'a Batch>) -> Duration {
+    Duration::from_millis(batches.map(|batch| batch.rows.len() as u64 >> 8).sum())
 }
 
 fn report_different_input() -> ClientError {

@@ -15,6 +15,9 @@ const INCREASE_LATENCY: Duration = Duration::from_secs(4);
 /// A batch that takes longer halves it. This is far below the timeouts of bulk lanes, so loads
 /// slow down before any resend or rotation adds traffic.
 const DECREASE_LATENCY: Duration = Duration::from_secs(8);
+const MIN_RESEND_DELAY: Duration = Duration::from_millis(1_500);
+/// Latency can double while the window does.
+const RESEND_LATENCY_FACTOR: u32 = 3;
 
 /// Limits the batches that are sent and not yet saved, over all lanes of one load.
 pub(super) struct CongestionWindow {
@@ -27,6 +30,8 @@ struct WindowState {
     /// The slots in use beyond `size`. They are not returned.
     excess_count: usize,
     last_decrease: Option<Instant>,
+    /// Rises at once with a slower batch, and falls by an eighth with each faster one.
+    peak_latency: Duration,
 }
 
 /// The right to have one batch in flight. Dropping it leaves the window's size unchanged.
@@ -44,8 +49,14 @@ impl CongestionWindow {
                 size: INITIAL_SIZE,
                 excess_count: 0,
                 last_decrease: None,
+                peak_latency: MIN_RESEND_DELAY,
             }),
         })
+    }
+
+    /// Returns the time after which a batch is much later than the load's recent ones.
+    pub fn get_resend_delay(&self) -> Duration {
+        MIN_RESEND_DELAY.max(RESEND_LATENCY_FACTOR * self.state.lock().peak_latency)
     }
 
     pub async fn acquire_slot(self: Arc<Self>) -> WindowSlot {
@@ -59,9 +70,15 @@ impl CongestionWindow {
 }
 
 impl WindowSlot {
+    /// Excludes the time until now from the batch's latency. A faulty sequencer is no congestion.
+    pub fn restart_timer(&mut self) {
+        self.start = Instant::now();
+    }
+
     /// Adapts the window to the latency of this slot's batch, which has just been saved.
     pub fn record_latency(self) {
         let (mut state, latency) = (self.window.state.lock(), self.start.elapsed());
+        state.peak_latency = latency.max(state.peak_latency * 7 / 8);
         // Batches from before the last decrease describe a window that no longer exists.
         if state.last_decrease.is_some_and(|time| self.start < time) {
             return;

@@ -7,7 +7,7 @@ use tallyhouse_primitives::{NodeId, Signature};
 use tallyhouse_rpc::{ErrorKind, Misbehavior, RpcError, messages::ingest::ProposeChunk};
 use tokio::{sync::mpsc, time::Instant};
 
-use super::{ActiveLane, get_proposal_timeout, replica::SignedChunk};
+use super::{ActiveLane, get_proposal_timeout, replica::SignedChunk, watchdog::check_responsive};
 use crate::node::{Node, wait_until};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -15,6 +15,8 @@ const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// A replica is replaced when it has failed for this long, because its substitute has to download
 /// the open segment. One that reports overload gets the whole proposal timeout.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(3);
+/// The interval between probes of a replica that has not yet signed a bulk chunk.
+const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const RESUBMIT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A replica's signature, or its final refusal.
@@ -26,6 +28,18 @@ impl ActiveLane {
         failed_replicas.retain(|failed| *failed != replica);
         failed_replicas.push(replica);
         self.change.notify_waiters();
+    }
+
+    /// Gives the turn of `replica` to another whenever it fails two probes in a row.
+    async fn probe_replica(&self, node: &Node, replica: NodeId) -> ! {
+        loop {
+            tokio::time::sleep(PROBE_INTERVAL).await;
+            if check_responsive(node, replica).await.is_err()
+                && check_responsive(node, replica).await.is_err()
+            {
+                self.record_failure(replica);
+            }
+        }
     }
 
     /// Returns whether `replica` is among the `count` of `replicas` that failed least recently.
@@ -55,7 +69,13 @@ pub(super) fn request_signatures(
     // The holders of the open segment come first, because they need no download.
     let state = node.get_state();
     let holders = state.get_holders(lane.get_open_segment(state.genesis().geometry()));
-    replicas.sort_by_key(|replica| !holders.is_some_and(|holders| holders.nodes.contains(replica)));
+    replicas.sort_by_cached_key(|replica| {
+        let is_holder = holders.is_some_and(|holders| holders.nodes.contains(replica));
+        (
+            !is_holder,
+            node.observations.silent_peers.contains(*replica),
+        )
+    });
     let target_count = match lane.id {
         LaneId::Bulk(_) => node.context.genesis.append_quorum() - 1,
         _ => replicas.len(),
@@ -85,7 +105,12 @@ pub(super) fn request_signatures(
                     continue;
                 }
                 let start = *first_attempt.get_or_insert_with(Instant::now);
-                match owner.context.pool.call(replica, &*proposal, timeout).await {
+                let reply = tokio::select! {
+                    biased;
+                    reply = owner.context.pool.call(replica, &*proposal, timeout) => reply,
+                    never = active.probe_replica(&owner, replica), if target_count < replicas.len() => never,
+                };
+                match reply {
                     Err(error) if error.is_retryable() => {
                         tracing::debug!(%replica, %error, "a replica did not sign a chunk");
                         let is_overloaded = error.kind == ErrorKind::Overloaded;

@@ -4,6 +4,7 @@ mod certificate;
 mod queue;
 mod replica;
 mod sequencer;
+mod watchdog;
 
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
@@ -12,44 +13,31 @@ pub(crate) use replica::handle_proposal;
 use tallyhouse_ledger::{Complaint, Lane, LaneId, Record, State, TableId};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{ErrorKind, Misbehavior, RpcError, messages::ingest::SubmitBatches};
+use tallyhouse_runtime::Consumer;
 use tokio::{sync::Notify, time::Instant};
+pub(crate) use watchdog::Observations;
 
 use self::{
     queue::{BatchQueue, count_saved_batches, get_session_key},
     replica::SignedChunk,
     sequencer::Sequencer,
+    watchdog::{Watchdog, check_responsive},
 };
 use crate::{
     batch::{ChunkCapacity, count_buffered_bytes, verify_batch},
     node::Node,
 };
 
-const COMPLAINT_LIFETIME_BLOCKS: u64 = 50;
+/// Short, so that complaints about different moments do not add up to a rotation.
+const COMPLAINT_LIFETIME_BLOCKS: u64 = 12;
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
-/// Each epoch without a saved chunk adds this share to the timeout, up to the limit below, so
-/// that an overloaded lane stops rotating.
-const BACKOFF_DIVISOR: u32 = 4;
-const MAX_BACKOFF_STEPS: u32 = 12;
 /// The lane's clock slows by this factor while this node builds a chunk. If the machines are
 /// overloaded, a rotation would only discard work.
 const BUSY_CLOCK_DIVISOR: u64 = 8;
 /// The longest sleep of a lane's task.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
-
-/// The time in which an honest sequencer is expected to get a batch saved.
-fn get_timeout(lane: LaneId) -> Duration {
-    match lane {
-        // Loads keep their latency near 8 s, so a busy network stays far below this.
-        LaneId::Bulk(_) => Duration::from_secs(60),
-        _ => Duration::from_secs(2),
-    }
-}
-
-/// The time in which an honest sequencer is expected to propose a chunk while none is undecided.
-/// It is shorter for a bulk lane, because a rotation then discards no signed chunk.
-fn get_idle_timeout(lane: LaneId) -> Duration {
-    get_timeout(lane).min(Duration::from_secs(12))
-}
+/// A lane that has stalled for this long probes its sequencer, and repeats that at this interval.
+const PROBE_INTERVAL_MS: u64 = 350;
 
 /// The time for which a sequencer waits for one replica before it tries again, or another one.
 /// The transport reports a dead replica sooner.
@@ -83,7 +71,10 @@ struct LaneState {
     failed_replicas: Vec<NodeId>,
     /// The last complaint's epoch and time.
     complaint: Option<(u64, Instant)>,
-    is_forwarding: bool,
+    /// The epoch whose sequencer is being sent batches.
+    forwarding_epoch: Option<u64>,
+    /// The earliest `clock_ms` of the next probe of the sequencer. `u64::MAX` during a probe.
+    probe_at_ms: u64,
 }
 
 /// Returns the lane's state if this node is one of its candidates.
@@ -145,11 +136,14 @@ pub(crate) async fn handle_submission(
         let saved_count = count_saved_batches(&state, table, key);
         batch.info.sequence >= lane.shared.lock().queue.get_next_sequence(key, saved_count)
     });
+    let consumer = match id {
+        LaneId::Bulk(_) => Consumer::BulkIngest,
+        _ => Consumer::StreamIngest,
+    };
     let mut reserved = Vec::new();
     for batch in batches {
         reserved.push((
-            node.queue_budget
-                .reserve_bytes(id, count_buffered_bytes(&batch))?,
+            node.reserve_memory(consumer, count_buffered_bytes(&batch))?,
             batch,
         ));
     }
@@ -158,7 +152,9 @@ pub(crate) async fn handle_submission(
             verify_batch(&state, table, id, &batch).map(|_| (permit, batch))
         }))
     };
+    let start = Instant::now();
     let verified = node.executor.run_compute(id, verify_batches).await;
+    node.observations.raise_build_time(id, start.elapsed());
     let state = node.get_state();
     // A forwarded request mixes writers, so one bad batch must not keep the others out.
     let mut result = Ok(());
@@ -203,8 +199,10 @@ impl ActiveLane {
     /// Sends waiting batches to the sequencer, so that a writer cannot frame it as a censor.
     fn forward_batches(self: &Arc<Self>, node: &Arc<Node>, state: &State, lane: &Lane) {
         let mut shared = self.shared.lock();
-        let (Ok(capacity), false) = (ChunkCapacity::new(state, self.table), shared.is_forwarding)
-        else {
+        let (Ok(capacity), false) = (
+            ChunkCapacity::new(state, self.table),
+            shared.forwarding_epoch == Some(lane.epoch),
+        ) else {
             return;
         };
         let request = SubmitBatches {
@@ -216,76 +214,40 @@ impl ActiveLane {
         if request.batches.is_empty() {
             return;
         }
-        shared.is_forwarding = true;
+        shared.forwarding_epoch = Some(lane.epoch);
         let (sequencer, epoch) = (lane.get_sequencer(), lane.epoch);
         let (active, owner) = (self.clone(), node.clone());
         node.spawn_task(async move {
-            let result = owner
-                .context
-                .pool
-                .call(sequencer, &request, get_timeout(active.id))
-                .await;
-            if let Err(RpcError {
-                kind: ErrorKind::Unavailable,
-                message,
-            }) = result
+            let (start, timeout) = (Instant::now(), get_proposal_timeout(active.id));
+            let result = owner.context.pool.call(sequencer, &request, timeout).await;
+            // A late error may mean only that the sequencer is busy.
+            if let Err(error) = result
+                && error.kind == ErrorKind::Unavailable
+                && start.elapsed() < COMPLAINT_INTERVAL
             {
-                active.complain(&owner, epoch, &message);
+                active.complain(&owner, epoch, &error.message);
             }
-            active.shared.lock().is_forwarding = false;
+            (active.shared.lock().forwarding_epoch).take_if(|current| *current == epoch);
             active.change.notify_waiters();
         });
     }
-}
 
-/// Detects a dead, slow or censoring sequencer, and a withheld certificate.
-struct Watchdog {
-    epoch: u64,
-    row_count: u64,
-    epoch_start_ms: u64,
-    /// When the epoch or the row count last changed.
-    last_change_ms: u64,
-    backoff_steps: u32,
-}
-
-impl Watchdog {
-    fn new(lane: &Lane) -> Self {
-        Self {
-            epoch: lane.epoch,
-            row_count: lane.row_count,
-            epoch_start_ms: 0,
-            last_change_ms: 0,
-            backoff_steps: 0,
+    /// Complains if the sequencer is down or partitioned.
+    fn probe_sequencer(self: &Arc<Self>, node: &Arc<Node>, lane: &Lane) {
+        let mut shared = self.shared.lock();
+        if shared.clock_ms < shared.probe_at_ms {
+            return;
         }
-    }
-
-    /// Returns the reason to complain, if there is one.
-    fn check_progress(
-        &mut self,
-        lane: &Lane,
-        shared: &mut LaneState,
-        now_ms: u64,
-    ) -> Option<&'static str> {
-        if lane.epoch != self.epoch {
-            (self.epoch, self.epoch_start_ms, self.last_change_ms) = (lane.epoch, now_ms, now_ms);
-            self.backoff_steps = (self.backoff_steps + 1).min(MAX_BACKOFF_STEPS);
-        }
-        if lane.row_count != self.row_count {
-            (self.row_count, self.last_change_ms) = (lane.row_count, now_ms);
-            self.backoff_steps = self.backoff_steps.saturating_sub(1);
-        }
-        let timeout = match shared.chunks.is_empty() {
-            true => get_idle_timeout(lane.id),
-            false => get_timeout(lane.id),
-        };
-        let timeout = timeout * (BACKOFF_DIVISOR + self.backoff_steps) / BACKOFF_DIVISOR;
-        let is_overdue = |since_ms: u64| now_ms >= since_ms + timeout.as_millis() as u64;
-        let chunk_ms = shared.chunks.values().map(|chunk| chunk.signed_at_ms).min();
-        if chunk_ms.is_some_and(|since_ms| is_overdue(since_ms.max(self.last_change_ms))) {
-            return Some("a signed chunk was not saved in time");
-        }
-        let batch_ms = shared.queue.find_waiting_since_ms()?;
-        is_overdue(batch_ms.max(self.epoch_start_ms)).then_some("a batch was not saved in time")
+        shared.probe_at_ms = u64::MAX;
+        let (sequencer, epoch) = (lane.get_sequencer(), lane.epoch);
+        let (active, owner) = (self.clone(), node.clone());
+        node.spawn_task(async move {
+            if let Err(error) = check_responsive(&owner, sequencer).await {
+                active.complain(&owner, epoch, &error.message);
+            }
+            let mut shared = active.shared.lock();
+            shared.probe_at_ms = shared.clock_ms + PROBE_INTERVAL_MS;
+        });
     }
 }
 
@@ -313,7 +275,7 @@ async fn run_lane(node: Arc<Node>, active: Arc<ActiveLane>, mut watchdog: Watchd
         let mut wake_time = Instant::now() + IDLE_INTERVAL;
         match get_assigned_lane(&node, &state, active.table, active.id) {
             Ok(lane) => {
-                let complaint = {
+                let (complaint, stall_ms) = {
                     let mut shared = active.shared.lock();
                     if std::mem::replace(&mut pruned_height, state.header().height)
                         != state.header().height
@@ -321,7 +283,8 @@ async fn run_lane(node: Arc<Node>, active: Arc<ActiveLane>, mut watchdog: Watchd
                         shared.queue.prune(&state, active.table, now_ms);
                     }
                     shared.chunks.retain(|_, chunk| chunk.is_undecided(&lane));
-                    watchdog.check_progress(&lane, &mut shared, now_ms)
+                    let complaint = watchdog.check_progress(&node, &lane, &mut shared);
+                    (complaint, watchdog.get_stall_ms(&mut shared))
                 };
                 let is_sequencer = lane.get_sequencer() == node.context.node;
                 // A Byzantine sequencer would not resign.
@@ -331,6 +294,9 @@ async fn run_lane(node: Arc<Node>, active: Arc<ActiveLane>, mut watchdog: Watchd
                 }
                 if !is_sequencer {
                     active.forward_batches(&node, &state, &lane);
+                    if stall_ms >= PROBE_INTERVAL_MS {
+                        active.probe_sequencer(&node, &lane);
+                    }
                 } else if let Some(time) =
                     sequencer.propose_chunk(&node, &active, &state, &lane).await
                 {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tallyhouse_ledger::{SessionId, State, StateReader, TableId};
 use tallyhouse_primitives::Identity;
 use tallyhouse_rpc::{RpcError, messages::ingest::Batch};
-use tokio::sync::OwnedSemaphorePermit;
+use tallyhouse_runtime::Reservation;
 
 use crate::batch::{ChunkCapacity, count_buffered_bytes};
 
@@ -37,7 +37,7 @@ pub(super) fn count_saved_batches(
 
 struct QueuedSession {
     /// Non-empty, with consecutive sequences.
-    batches: VecDeque<(Batch, OwnedSemaphorePermit)>,
+    batches: VecDeque<(Batch, Reservation)>,
     /// Since when the first batch has been the next one to save.
     waiting_since_ms: u64,
     /// The epoch whose sequencer has received the first batch from this node.
@@ -85,7 +85,7 @@ impl BatchQueue {
     pub fn insert_batch(
         &mut self,
         batch: Batch,
-        permit: OwnedSemaphorePermit,
+        permit: Reservation,
         saved_count: u64,
         now_ms: u64,
     ) -> Result<(), RpcError> {

@@ -3,12 +3,13 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tallyhouse_ledger::{ChunkHeader, Lane, Rejection, State, StateReader, Unit};
+use tallyhouse_ledger::{ChunkHeader, Lane, LaneId, Rejection, State, StateReader, Unit};
 use tallyhouse_primitives::{Digest, Level, NodeId, Signature};
 use tallyhouse_rpc::{Misbehavior, RpcError, messages::ingest::ProposeChunk};
+use tallyhouse_runtime::Consumer;
 use tallyhouse_schema::{DayBounder, Layout, MICROSECONDS_PER_DAY};
 use tallyhouse_storage::{Append, BuiltUnits, Durability, build_units};
-use tokio::sync::oneshot;
+use tokio::{sync::oneshot, time::Instant};
 
 use super::{
     ActiveLane, activate_lane, get_assigned_lane, get_proposal_timeout,
@@ -78,9 +79,11 @@ pub(crate) async fn handle_proposal(
         .map(count_buffered_bytes)
         .sum::<usize>()
         + proposal.block_hints.len();
-    let permit = node
-        .proposal_budget
-        .reserve_bytes(proposal.lane, byte_count)?;
+    let consumer = match lane.id {
+        LaneId::Bulk(_) => Consumer::BulkProposals,
+        _ => Consumer::StreamProposals,
+    };
+    let permit = node.reserve_memory(consumer, byte_count)?;
     let (active, owner) = (activate_lane(&node, &lane), node.clone());
     let (sender, receiver) = oneshot::channel();
     // The work continues if the call times out, so that the sequencer's retry finds it done.
@@ -190,7 +193,7 @@ pub(super) async fn sign_chunk(
     let sequences = advance_sequences(&state, &proposal, parent.sequences)?;
     download_units(node, table, &parent.open_units, Purpose::Append).await?;
 
-    let mut open_units = parent.open_units;
+    let (mut open_units, start) = (parent.open_units, Instant::now());
     let (owner, prefix) = (node.clone(), open_units.clone());
     let parent_digest = proposal.parent;
     let build = move || build_chunk(&owner, &state, &proposal, &prefix);
@@ -202,6 +205,7 @@ pub(super) async fn sign_chunk(
     if !node.is_misbehaving(Misbehavior::DropData) {
         node.write_objects(objects, Durability::Synced).await?;
     }
+    node.observations.record_build_time(lane, start.elapsed());
 
     open_units.retain(|unit| unit.id.first_row < units[0].id.first_row);
     open_units.extend(units.iter().cloned().map(Arc::new));

@@ -15,7 +15,7 @@ use std::{sync::Arc, time::Duration};
 use parking_lot::Mutex;
 use tallyhouse_ledger::{Genesis, MAX_BLOCK_RECORDS};
 use tallyhouse_rpc::Failover;
-pub(crate) use transfer::{Purpose, download_units, handle_fetch};
+pub(crate) use transfer::{Purpose, download_units, handle_fetch, probe_peer};
 
 use self::{downloads::DownloadQueue, duties::Duties};
 use crate::node::Node;

@@ -26,7 +26,10 @@ use tallyhouse_rpc::{
 use tallyhouse_storage::{MemoryDisk, Store};
 
 use self::links::{Endpoint, Links};
-use crate::{executor::Executor, node::Node};
+use crate::{
+    executor::{Executor, InlineExecutor},
+    node::Node,
+};
 
 pub const BLOCK_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -64,6 +67,7 @@ pub struct TestNetwork {
     latest: Arc<Finalized>,
     links: Arc<Mutex<Links>>,
     run_count: u64,
+    max_job_delay: Arc<Mutex<Duration>>,
 }
 
 fn open_store(disk: &MemoryDisk) -> Arc<Store> {
@@ -91,6 +95,7 @@ impl TestNetwork {
                 records: Vec::new(),
             })),
             run_count: 0,
+            max_job_delay: Arc::default(),
             ledger,
         };
         for (id, _) in network.genesis().list_nodes() {
@@ -116,6 +121,11 @@ impl TestNetwork {
 
     pub fn lock_faults(&self) -> MappedMutexGuard<'_, LinkFaults> {
         MutexGuard::map(self.links.lock(), |links| &mut links.faults)
+    }
+
+    /// Delays each computation and each disk access of every node by a random time up to `delay`.
+    pub fn set_max_job_delay(&self, delay: Duration) {
+        *self.max_job_delay.lock() = delay;
     }
 
     /// Returns the value of the ingest metric `name` of a running `node`.
@@ -185,7 +195,10 @@ impl TestNetwork {
         links
             .routers
             .insert(id, (self.run_count, context.router.clone()));
-        let executor = Executor::Inline(Box::new(Mutex::new(StdRng::from_rng(&mut links.rng))));
+        let executor = Executor::Inline(Box::new(InlineExecutor {
+            rng: Mutex::new(StdRng::from_rng(&mut links.rng)),
+            max_delay: self.max_job_delay.clone(),
+        }));
         node.process = Some((
             Node::start(context, node.store.clone(), executor),
             publisher,

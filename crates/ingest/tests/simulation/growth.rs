@@ -12,7 +12,7 @@ const LANE_COUNT: usize = 100;
 
 impl Fixture {
     /// Fills segments with zeros, which cost little to commit to.
-    async fn load_segments(&mut self, segment_count: usize) {
+    pub async fn load_segments(&mut self, segment_count: usize) {
         let create_writer = |index| Writer::new(0, LaneId::Bulk(index as u16), 0);
         let writers = Vec::from_iter((0..LANE_COUNT).map(create_writer));
         for sequence in 0..segment_count / LANE_COUNT {

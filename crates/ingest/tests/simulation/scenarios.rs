@@ -419,3 +419,24 @@ fn corrupt_and_withheld_copies_are_replaced() {
         assert!(honest_copies.count() >= 3);
     });
 }
+
+#[test]
+fn a_node_is_no_longer_accused_soon_after_a_restart() {
+    run_simulated(async {
+        let mut fixture = Fixture::start(4, 1, 1, 0).await;
+        let nodes = Vec::from_iter(fixture.network.nodes.keys().copied());
+        fixture.load_segments(1_000).await;
+        fixture.network.crash_node(nodes[0]);
+        for (seconds, expected) in [(20, &nodes[..1]), (5, &[])] {
+            fixture.wait_for_seconds(seconds).await;
+            for auditor in &nodes[1..] {
+                assert_eq!(fixture.get_health(*auditor).await.failing_peers, expected);
+                assert_eq!(
+                    fixture.network.read_metric(*auditor, "loss_reports_total"),
+                    0
+                );
+            }
+            fixture.network.start_node(nodes[0]);
+        }
+    });
+}

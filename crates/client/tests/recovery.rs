@@ -1,0 +1,163 @@
+//! The time that faults add to loads and streams, on a simulated network of real ingest nodes.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::future::join_all;
+use tallyhouse_client::{Load, LoadOptions, Session, TableWriter};
+use tallyhouse_ingest::testing::TestNetwork;
+use tallyhouse_ledger::{
+    Lane, LaneId, StateReader, TableId, TableName,
+    testing::{build_genesis_config, derive_user_key},
+};
+use tallyhouse_rpc::Misbehavior;
+use tallyhouse_schema::{Column, DataType, Role, RowBatch, TableSchema, Value};
+use tempfile::TempDir;
+use tokio::{
+    task::JoinHandle,
+    time::{Instant, sleep},
+};
+
+const SEGMENT_ROWS: u64 = 1_024;
+
+struct Fixture {
+    network: TestNetwork,
+    session: Arc<Session>,
+    table: TableId,
+    name: TableName,
+    _state_directory: TempDir,
+}
+
+fn build_rows(row_count: u64) -> RowBatch {
+    let columns = vec![vec![Value::Integer(0); row_count as usize]];
+    RowBatch { columns }
+}
+
+impl Fixture {
+    async fn start(cluster_count: u16, max_faulty_clusters: u16) -> Self {
+        let mut config = build_genesis_config(cluster_count, 1);
+        config.max_faulty_clusters = max_faulty_clusters;
+        let (mut network, owner) = (TestNetwork::start(config, 0), derive_user_key(0));
+        let schema = TableSchema::new(vec![Column::new("id", DataType::Integer, Role::Identifier)]);
+        let table = network.ledger.create_table(&owner, "rows", schema.unwrap());
+        network.advance_block().await;
+        let name = TableName {
+            namespace: owner.identity(),
+            name: "rows".into(),
+        };
+        let directory = TempDir::new().unwrap();
+        let session = Session::new(
+            network.genesis(),
+            network.create_pool(None),
+            owner,
+            directory.path(),
+        );
+        Self {
+            session: Arc::new(session.with_clock(network.clock.clone())),
+            network,
+            table,
+            name,
+            _state_directory: directory,
+        }
+    }
+
+    fn get_lane(&self, lane: LaneId) -> Lane {
+        self.network
+            .ledger
+            .state
+            .get_lane(self.table, lane)
+            .unwrap()
+    }
+
+    fn count_rows(&self) -> u64 {
+        self.network
+            .ledger
+            .state
+            .get_table_head(self.table)
+            .unwrap()
+            .row_count
+    }
+
+    /// Returns the duration of a load of 24 segments.
+    async fn time_load(&mut self) -> Duration {
+        let (start, row_count) = (Instant::now(), 24 * SEGMENT_ROWS);
+        let load_rows = async {
+            let mut load = Load::start(&self.session, &self.name, LoadOptions::default()).await?;
+            load.write_rows(build_rows(row_count)).await?;
+            load.finish().await
+        };
+        self.network.run_until(load_rows).await.unwrap();
+        assert_eq!(self.count_rows(), row_count);
+        start.elapsed()
+    }
+
+    /// Starts one write of 10 rows every 100 ms. The task returns the highest latency.
+    async fn start_stream(&mut self, write_count: u32) -> JoinHandle<Duration> {
+        let writer = TableWriter::open(&self.session, &self.name, Duration::from_secs(600));
+        let writer = self.network.run_until(writer).await.unwrap();
+        tokio::spawn(async move {
+            let writer = &writer;
+            let writes = (0..write_count).map(|index| async move {
+                sleep(index * Duration::from_millis(100)).await;
+                let start = Instant::now();
+                writer.write_rows(build_rows(10)).await.unwrap();
+                start.elapsed()
+            });
+            join_all(writes).await.into_iter().max().unwrap()
+        })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_partitioned_cluster_delays_a_load_by_seconds() {
+    for index in 0..3 {
+        let mut fixture = Fixture::start(4, 1).await;
+        let node = fixture.get_lane(LaneId::Bulk(0)).candidates[index];
+        fixture.network.lock_faults().isolated_nodes.insert(node);
+        let elapsed = fixture.time_load().await;
+        println!("node {node}: {elapsed:?}");
+        assert!(
+            elapsed < Duration::from_secs(12),
+            "node {node}: {elapsed:?}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_consecutive_faulty_sequencers_delay_a_load_by_seconds() {
+    for mode in [Misbehavior::WithholdCertificate, Misbehavior::Censor] {
+        let mut fixture = Fixture::start(7, 2).await;
+        for node in fixture.network.nodes.values().take(2) {
+            node.misbehavior.set_mode(Some(mode));
+        }
+        let elapsed = fixture.time_load().await;
+        println!("{mode:?}: {elapsed:?}");
+        assert!(elapsed < Duration::from_secs(20), "{mode:?}: {elapsed:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_that_a_sequencer_accepts_before_it_is_killed_takes_about_a_second() {
+    let mut fixture = Fixture::start(4, 1).await;
+    let stream = fixture.start_stream(1).await;
+    let sequencer = fixture.get_lane(LaneId::Stream(0)).get_sequencer();
+    while fixture.network.read_metric(sequencer, "signed_rows_total") == 0 {
+        sleep(Duration::from_millis(1)).await;
+    }
+    fixture.network.crash_node(sequencer);
+    let latency = fixture.network.run_until(stream).await.unwrap();
+    println!("{latency:?}");
+    assert_eq!(fixture.get_lane(LaneId::Stream(0)).epoch, 1);
+    assert!(latency < Duration::from_millis(1_100), "{latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn saturated_machines_keep_their_sequencer() {
+    let mut fixture = Fixture::start(4, 1).await;
+    fixture.network.set_max_job_delay(Duration::from_secs(3));
+    let stream = fixture.start_stream(600).await;
+    let max_latency = fixture.network.run_until(stream).await.unwrap();
+    let epoch = fixture.get_lane(LaneId::Stream(0)).epoch;
+    println!("{epoch} rotations, {max_latency:?}");
+    assert_eq!((fixture.count_rows(), epoch), (6_000, 0));
+    assert!(max_latency < Duration::from_secs(25), "{max_latency:?}");
+}
