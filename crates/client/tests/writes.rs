@@ -133,6 +133,13 @@ impl Fixture {
         lanes
     }
 
+    /// Returns the row count of each lane, in ascending order.
+    fn count_lane_rows(&self) -> Vec<usize> {
+        let mut row_counts = Vec::from_iter(self.read_lanes().values().map(Vec::len));
+        row_counts.sort_unstable();
+        row_counts
+    }
+
     fn read_ids(&self) -> Vec<i128> {
         let mut ids = Vec::from_iter(self.read_lanes().into_values().flatten());
         ids.sort_unstable();
@@ -349,7 +356,52 @@ async fn a_load_fills_whole_segments_in_input_order() {
             .await
             .unwrap();
     }
-    assert_eq!(fixture.read_lanes()[&LaneId::Bulk(0)].len(), 20);
+    assert_eq!(fixture.count_lane_rows(), [448, 1_024, 1_024, 1_024]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_loads_of_any_length_leave_one_open_segment() {
+    let mut fixture = Fixture::start().await;
+    let (session, name) = (fixture.open_session(0), fixture.name.clone());
+    let cuts = [1, 196, 391, 900, 2_400, 2_401, 3_425, 4_400, 5_201];
+    for expected_skipped_count in [0, 5_200] {
+        let loads = (0..)
+            .zip(cuts.windows(2))
+            .map(|(id, ends)| load_rows(&session, &name, id, vec![build_rows(ends[0]..ends[1])]));
+        let reports = fixture.network.run_until(join_all(loads)).await;
+        let skipped_counts = reports.into_iter().map(|x| x.unwrap().skipped_row_count);
+        assert_eq!(skipped_counts.sum::<u64>(), expected_skipped_count);
+        assert_eq!(fixture.read_ids(), Vec::from_iter(1..5_201));
+        assert_eq!(
+            fixture.count_lane_rows(),
+            [80, 1_024, 1_024, 1_024, 1_024, 1_024]
+        );
+    }
+    let state = &fixture.network.ledger.state;
+    let candidates = state
+        .get_lane(fixture.table, LaneId::Bulk(0))
+        .unwrap()
+        .candidates;
+    for (segment, _) in state.list_segments(fixture.table) {
+        assert_eq!(state.list_replica_set(segment).unwrap(), candidates);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_of_mostly_late_rows_fills_one_stream_lane() {
+    let mut fixture = Fixture::start().await;
+    let writer = fixture.open_writer(0).await.unwrap();
+    let mut rows = build_rows(0..600);
+    rows.columns[1] = (0..600).map(|id| Value::Integer(TODAY - id % 5)).collect();
+    fixture
+        .network
+        .run_until(writer.write_rows(rows))
+        .await
+        .unwrap();
+    assert_eq!(
+        fixture.read_lanes(),
+        [(LaneId::Stream(1), Vec::from_iter(0..600))].into()
+    );
 }
 
 #[tokio::test(start_paused = true)]

@@ -10,9 +10,9 @@ use tallyhouse_ledger::{
 };
 use tallyhouse_primitives::codec;
 use tallyhouse_schema::{
-    BatchError, Encoding, Layout, MAX_COLUMNS, Role, RowBatch, TableSchema, Value,
+    BatchError, EncodedRows, Encoding, Layout, MAX_COLUMNS, Role, RowBatch, TableSchema, Value,
 };
-use tallyhouse_storage::{MAX_BATCH_BYTES, get_max_batch_rows, pack_rows};
+use tallyhouse_storage::{MAX_BATCH_BYTES, get_max_batch_rows, pack_rows, unpack_rows};
 use tokio::time::Instant;
 
 use super::{DimensionValues, sender::SenderConfig};
@@ -133,6 +133,32 @@ impl TableEncoder {
                 }
             }
         }
+    }
+
+    /// Returns the first `row_count` rows of `batch`, and the rest.
+    pub fn split_batch(
+        &self,
+        batch: &PackedBatch,
+        row_count: usize,
+    ) -> Result<[PackedBatch; 2], ClientError> {
+        let (end, snapshot) = (batch.row_count as usize, self.get_snapshot());
+        let all_rows = unpack_rows(&batch.rows, end, self.schema(), &snapshot.dictionaries)
+            .map_err(ClientError::invalid)?;
+        Ok([0..row_count, row_count..end].map(|range| {
+            let vectors = all_rows.vectors.iter();
+            let rows = EncodedRows {
+                row_count: range.len(),
+                vectors: vectors
+                    .map(|x| x.as_slice().slice(range.clone()).to_vector())
+                    .collect(),
+                long_texts: all_rows.long_texts.clone(),
+            };
+            PackedBatch {
+                rows: pack_rows(&rows),
+                row_count: range.len() as u32,
+                min_height: batch.min_height,
+            }
+        }))
     }
 
     /// Replaces the NULLs of the writer column, if there is one, with this client's identity.

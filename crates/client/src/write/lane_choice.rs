@@ -2,6 +2,9 @@
 //!
 //! Every lane in use adds an open tail to queries, so writers start in the first one. They move on
 //! only from a lane that other writers keep busy, and return after a while.
+//!
+//! A writer of many late rows gains no pruning from splitting them off. It sends all of its rows to
+//! the stream lanes from the second on, which leaves the bounds of the first one narrow.
 
 use rand::{Rng, RngExt};
 use tallyhouse_ledger::LaneId;
@@ -15,8 +18,18 @@ const TARGET_LANE_ROWS_PER_SECOND: f64 = 50_000.0;
 /// A sample starts at a receipt, so it includes both a stall and the backlog that follows it.
 const SAMPLE_MS: u64 = 4_000;
 const RETURN_DELAY_MS: u64 = 600_000;
+/// A writer becomes unordered above this share of late rows, and ordered again below half of it.
+const UNORDERED_PERCENT: usize = 25;
+/// Fewer late rows than this, such as those of a few corrections, go to the late lane.
+const MIN_UNORDERED_ROWS: usize = 256;
+/// The share of late rows is that of about this many recent rows.
+const LATENESS_WINDOW_ROWS: usize = 1 << 16;
 
+#[derive(Default)]
 pub(super) struct LaneChoice {
+    is_unordered: bool,
+    recent_row_count: usize,
+    recent_late_count: usize,
     lane_count: u8,
     index: u8,
     /// The timestamp of the header after which the writer last moved.
@@ -36,10 +49,30 @@ impl LaneChoice {
     pub fn new(lane_count: u8) -> Self {
         Self {
             lane_count,
-            index: 0,
-            moved_at_ms: 0,
-            sample: None,
+            ..Self::default()
         }
+    }
+
+    /// Counts a write of `row_count` rows, and returns whether its late rows go to the late lane.
+    pub fn record_lateness(&mut self, late_count: usize, row_count: usize) -> bool {
+        self.recent_late_count += late_count;
+        self.recent_row_count += row_count;
+        while self.recent_row_count > LATENESS_WINDOW_ROWS {
+            self.recent_late_count /= 2;
+            self.recent_row_count /= 2;
+        }
+        let min_percent = UNORDERED_PERCENT >> u8::from(self.is_unordered);
+        let min_count = MIN_UNORDERED_ROWS.max(self.recent_row_count * min_percent / 100);
+        let is_unordered = self.lane_count > 1 && self.recent_late_count >= min_count;
+        if is_unordered != self.is_unordered {
+            self.is_unordered = is_unordered;
+            (self.index, self.sample) = (self.get_first_index(), None);
+        }
+        !is_unordered
+    }
+
+    fn get_first_index(&self) -> u8 {
+        self.is_unordered.into()
     }
 
     pub fn get_lane(&self) -> LaneId {
@@ -78,10 +111,12 @@ impl LaneChoice {
         if is_busy && !rng.random_bool(TARGET_LANE_ROWS_PER_SECOND / rate) {
             let further_count = (rate / TARGET_LANE_ROWS_PER_SECOND).min(64.0) as u32;
             let index = u32::from(self.index) + rng.random_range(1..=further_count);
-            self.index = (index % u32::from(self.lane_count)) as u8;
+            self.index = self
+                .get_first_index()
+                .max((index % u32::from(self.lane_count)) as u8);
             self.moved_at_ms = timestamp_ms;
-        } else if self.index > 0 && timestamp_ms > self.moved_at_ms + RETURN_DELAY_MS {
-            *self = Self::new(self.lane_count);
+        } else if timestamp_ms > self.moved_at_ms + RETURN_DELAY_MS {
+            self.index = self.get_first_index();
         }
     }
 }
@@ -110,6 +145,20 @@ mod tests {
             }
         }
         lane_rates
+    }
+
+    #[test]
+    fn only_a_minority_of_late_rows_is_split_off() {
+        let mut choice = LaneChoice::new(16);
+        assert!(choice.record_lateness(3, 3));
+        for (late_percent, expected) in [(2, 0), (20, 0), (41, 1), (20, 1), (100, 1), (2, 0)] {
+            let splits = [(); 300].map(|()| choice.record_lateness(10 * late_percent, 1_000));
+            assert_eq!(
+                (splits[299], choice.get_lane()),
+                (expected == 0, LaneId::Stream(expected))
+            );
+        }
+        assert!(LaneChoice::new(1).record_lateness(1_000, 1_000));
     }
 
     #[test]

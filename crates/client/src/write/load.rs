@@ -1,7 +1,7 @@
 //! Parallel, resumable loads.
 //!
-//! The input is cut into runs of one segment. Each run goes to its own bulk lane in its own
-//! session, so segments keep the input's time order and are committed in parallel.
+//! The input is cut into segments. For each, the ledger reserves a bulk lane, or for a shorter
+//! remainder rows of segments that loads share. They are committed in parallel.
 //! Sessions, batches and salts are functions of the load's id and rows. A repeated load therefore
 //! signs identical batches, and the ledger's high-water marks say which are saved.
 
@@ -14,24 +14,23 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
-use tallyhouse_ledger::{LaneId, SessionId, Table, TableHead, TableName};
+use tallyhouse_ledger::{Table, TableHead, TableName};
 use tallyhouse_primitives::{Digest, Level};
-use tallyhouse_rpc::messages::ingest::build_session_id;
-use tallyhouse_schema::RowBatch;
+use tallyhouse_schema::{DayRange, RowBatch};
 use tokio::{sync::Semaphore, task::JoinHandle};
 
 use super::{
     DimensionValues,
     encoder::{BatchCutter, PackedBatch, TableEncoder},
     outcome::{BatchOutcome, WriteError, insert_range},
+    placement::{DaySample, LoadPart, LoadPlacer},
     sender::{BatchSender, SenderConfig},
     window::CongestionWindow,
 };
 use crate::{ClientError, Session};
 
-/// The most that is held back to find out whether the input fills a segment.
+/// The limit on the batches that wait for a reservation. A segment of more bytes is taken to be full.
 const MAX_HELD_BYTES: usize = 256 << 20;
-const SESSION_LIFETIME_MS: u64 = 86_400_000;
 const MAX_ENCODING_TASKS: usize = 16;
 
 #[derive(Debug, Clone)]
@@ -75,19 +74,27 @@ pub struct LoadReport {
 
 /// One input on its way into a table. End it with [`Load::finish`] or [`Load::abort`].
 ///
-/// An input that is shorter than a segment is sent only by `finish`, so an error in it saves nothing.
+/// The rows after the input's last full segment are sent only by `finish`, so an error in an input
+/// that is shorter than a segment saves nothing.
 pub struct Load {
     encoder: Arc<TableEncoder>,
     options: LoadOptions,
-    id: Digest,
+    placer: LoadPlacer,
+    segment_rows: u64,
     cutter: BatchCutter,
     /// Each batch that is being encoded, with the index of its first row. In input order.
     encodings: VecDeque<(u64, JoinHandle<Result<PackedBatch, ClientError>>)>,
-    /// The first batches, until it is known whether the input fills a segment.
-    held: Option<Vec<(u64, PackedBatch)>>,
-    /// The index and the session of the run that receives batches.
-    run: Option<(u64, BatchSender)>,
-    /// The number of unsaved batches of each run that has any.
+    /// By the index of each segment whose placement has not started.
+    day_samples: BTreeMap<u64, DaySample>,
+    /// The encoded batches that wait for their segment's placement. In input order.
+    held: VecDeque<(u64, PackedBatch)>,
+    /// By the index of each segment of which no row has been sent.
+    placements: BTreeMap<u64, JoinHandle<Result<Vec<LoadPart>, ClientError>>>,
+    /// The number of segments whose placement has started.
+    placed_count: u64,
+    /// The sessions of the segment that is being sent, each with the end of its rows in the input.
+    senders: VecDeque<(u64, BatchSender)>,
+    /// The number of unsaved batches of each segment that has any.
     unsaved_counts: BTreeMap<u64, usize>,
     outcomes: FuturesUnordered<BoxFuture<'static, (Range<u64>, BatchOutcome)>>,
     buffer: Arc<Semaphore>,
@@ -109,11 +116,15 @@ impl Load {
             .max_buffered_bytes
             .clamp(2 * MAX_HELD_BYTES, Semaphore::MAX_PERMITS);
         Ok(Self {
-            id: options.id.unwrap_or_else(|| Digest(rand::random())),
+            placer: LoadPlacer::new(encoder.clone(), options.id),
+            segment_rows: session.genesis().geometry().row_capacity(Level::Segment) as u64,
             cutter: BatchCutter::new(&encoder),
             encodings: VecDeque::new(),
-            held: (options.first_segment == 0).then(Vec::new),
-            run: None,
+            day_samples: BTreeMap::new(),
+            held: VecDeque::new(),
+            placements: BTreeMap::new(),
+            placed_count: 0,
+            senders: VecDeque::new(),
             unsaved_counts: BTreeMap::new(),
             outcomes: FuturesUnordered::new(),
             buffer: Arc::new(Semaphore::new(buffer_bytes)),
@@ -179,7 +190,8 @@ impl Load {
     /// Ends the load because of `cause`, such as a parse error, and returns exactly what is saved.
     pub async fn abort(&mut self, cause: ClientError) -> WriteError {
         let cause = self.first_error.get_or_insert(cause).clone();
-        self.held = None;
+        self.held.clear();
+        self.placements.values().for_each(JoinHandle::abort);
         self.encodings.drain(..).for_each(|(_, task)| task.abort());
         self.wait_for_outcomes().await;
         WriteError {
@@ -212,14 +224,15 @@ impl Load {
         while !self.encodings.is_empty() {
             self.forward_encoded_batch().await?;
         }
-        // Short loads share one lane, so that together they still fill blocks and segments.
-        if self.held.is_some() {
-            self.run = Some((0, self.start_sender(0, 0)));
+        if let Some((first_row, batch)) = self.held.back() {
+            self.start_placement(first_row + u64::from(batch.row_count));
         }
-        self.send_held_batches().await
+        self.send_placed_batches(0).await
     }
 
     fn start_encoding(&mut self, (first_row, rows): (u64, RowBatch)) {
+        let sample = self.day_samples.entry(first_row / self.segment_rows);
+        sample.or_default().add_rows(self.encoder.schema(), &rows);
         let encoder = self.encoder.clone();
         let task = tokio::spawn(async move { encoder.encode_batch(rows, first_row).await });
         self.encodings.push_back((first_row, task));
@@ -229,88 +242,97 @@ impl Load {
         let Some((first_row, task)) = self.encodings.pop_front() else {
             return Ok(());
         };
-        let batch = task.await.map_err(ClientError::unavailable)??;
-        let is_run_complete = self.get_run(first_row + u64::from(batch.row_count)) > 0;
-        let Some(held) = &mut self.held else {
-            return self.send_batch(first_row, batch).await;
-        };
-        held.push((first_row, batch));
-        let held_bytes: usize = held.iter().map(|(_, batch)| batch.rows.len()).sum();
-        if is_run_complete || held_bytes >= MAX_HELD_BYTES {
-            self.send_held_batches().await?;
+        let result = task.await.map_err(ClientError::unavailable)?;
+        if result.as_ref().is_err_and(|error| !error.is_retryable()) {
+            _ = self.send_placed_batches(0).await;
+        }
+        let batch = result?;
+        let end_row = first_row + u64::from(batch.row_count);
+        self.held.push_back((first_row, batch));
+        self.send_placed_batches(MAX_HELD_BYTES).await?;
+        if end_row.is_multiple_of(self.segment_rows) || self.count_held_bytes() > MAX_HELD_BYTES {
+            self.start_placement(end_row.next_multiple_of(self.segment_rows));
         }
         Ok(())
     }
 
-    async fn send_held_batches(&mut self) -> Result<(), ClientError> {
-        for (first_row, batch) in self.held.take().unwrap_or_default() {
-            self.send_batch(first_row, batch).await?;
+    fn count_held_bytes(&self) -> usize {
+        self.held.iter().map(|(_, batch)| batch.rows.len()).sum()
+    }
+
+    /// Starts to place the segment whose rows end at `end_row`, unless that has started.
+    fn start_placement(&mut self, end_row: u64) {
+        let segment = self.placed_count;
+        let row_count = end_row.saturating_sub(segment * self.segment_rows);
+        if row_count == 0 {
+            return;
+        }
+        // The days of a few rows must not become public.
+        let sample = self
+            .day_samples
+            .remove(&segment)
+            .filter(|_| row_count == self.segment_rows);
+        let task = tokio::spawn(self.placer.clone().place_segment(
+            self.options.first_segment.wrapping_add(segment),
+            row_count as u32,
+            sample.map_or(DayRange::EMPTY, DaySample::estimate_range),
+        ));
+        self.placements.insert(segment, task);
+        self.placed_count += 1;
+    }
+
+    /// Sends the held batches whose placement has finished. While more than `max_held_bytes` are
+    /// held, it also waits for the placements that have started.
+    async fn send_placed_batches(&mut self, max_held_bytes: usize) -> Result<(), ClientError> {
+        while let Some(&(first_row, _)) = self.held.front() {
+            self.senders.retain(|(end_row, _)| *end_row > first_row);
+            if self.senders.is_empty() {
+                let segment = first_row / self.segment_rows;
+                let must_wait = self.count_held_bytes() > max_held_bytes;
+                let entry = self.placements.first_entry();
+                let Some(entry) = entry.filter(|x| must_wait || x.get().is_finished()) else {
+                    break;
+                };
+                let parts = entry.remove().await.map_err(ClientError::unavailable)??;
+                self.start_senders(segment, parts).await;
+            }
+            self.send_first_batch().await?;
         }
         Ok(())
     }
 
-    fn get_run(&self, row: u64) -> u64 {
-        let segment_bits = self
-            .encoder
-            .client
-            .genesis()
-            .geometry()
-            .row_bits(Level::Segment);
-        self.options.first_segment.wrapping_add(row >> segment_bits)
-    }
-
-    /// Returns the index of the bulk lane of `run`. Consecutive runs fill a group of lanes that
-    /// share their replicas, so that queries prove them as one piece. Group 0 is for short loads.
-    fn choose_lane_index(&self, run: u64) -> u16 {
-        let client = &self.encoder.client;
-        let parameters = client.genesis().parameters();
-        let group_size = u64::from(parameters.run_length);
-        let group_count = u64::from(parameters.bulk_lane_count) / group_size;
-        let Digest([low, high, ..]) = Digest::hash_value(
-            "tallyhouse/load-lane/v1",
-            &(client.key().to_seed(), self.id),
-        );
-        let position = (run / group_size).wrapping_add(u16::from_le_bytes([low, high]).into());
-        let group = position.checked_rem(group_count.saturating_sub(1));
-        group.map_or(0, |group| {
-            ((group + 1) * group_size + run % group_size) as u16
-        })
-    }
-
-    fn start_sender(&self, run: u64, lane_index: u16) -> BatchSender {
-        let client = &self.encoder.client;
-        let lane = Some(LaneId::Bulk(lane_index)).filter(|lane| client.genesis().has_lane(*lane));
-        let lane = lane.unwrap_or(LaneId::Late);
-        // The key hides the id, which would let others test a guess about the input.
-        let digest = Digest::hash_value(
-            "tallyhouse/load-session/v1",
-            &(client.key().to_seed(), self.id, run),
-        );
-        let expires_at_ms = match self.options.id {
-            Some(_) => SessionId::NEVER_EXPIRES,
-            None => client.clock().now_ms() + SESSION_LIFETIME_MS,
-        };
-        let session = build_session_id(
-            lane,
-            expires_at_ms,
-            std::array::from_fn(|index| digest.0[index]),
-        );
-        BatchSender::start(SenderConfig {
-            window: Some(self.window.clone()),
-            ..self.encoder.build_sender_config(lane, session)
-        })
-    }
-
-    async fn send_batch(&mut self, first_row: u64, batch: PackedBatch) -> Result<(), ClientError> {
-        let run = self.get_run(first_row);
-        self.run.take_if(|(index, _)| *index != run);
-        while self.run.is_none()
-            && self.unsaved_counts.len() >= self.options.max_parallel_segments.get()
+    async fn start_senders(&mut self, segment: u64, parts: Vec<LoadPart>) {
+        while self.unsaved_counts.len() >= self.options.max_parallel_segments.get()
+            && let Some((rows, outcome)) = self.outcomes.next().await
         {
-            let Some((rows, outcome)) = self.outcomes.next().await else {
-                break;
-            };
             self.record_outcome(rows, outcome);
+        }
+        let mut end_row = segment * self.segment_rows;
+        for part in parts {
+            end_row += u64::from(part.row_count);
+            let sender = BatchSender::start(SenderConfig {
+                window: Some(self.window.clone()),
+                ..self.encoder.build_sender_config(part.lane, part.session)
+            });
+            self.senders.push_back((end_row, sender));
+        }
+        if let Some((end_row, _)) = self.senders.back_mut() {
+            *end_row = (segment + 1) * self.segment_rows;
+        }
+    }
+
+    /// Sends as much of the first held batch as the first session takes.
+    async fn send_first_batch(&mut self) -> Result<(), ClientError> {
+        let (first_row, mut batch) = self.held.pop_front().expect("a batch is held");
+        let rows = first_row
+            ..self.senders[0]
+                .0
+                .min(first_row + u64::from(batch.row_count));
+        let row_count = (rows.end - rows.start) as usize;
+        if row_count < batch.row_count as usize {
+            let [head, tail] = self.encoder.split_batch(&batch, row_count)?;
+            self.held.push_front((rows.end, tail));
+            batch = head;
         }
         let permit = self
             .buffer
@@ -323,21 +345,20 @@ impl Load {
         if let Some(error) = &self.first_error {
             return Err(error.clone());
         }
-        let (_, sender) = self
-            .run
-            .take()
-            .unwrap_or_else(|| (run, self.start_sender(run, self.choose_lane_index(run))));
-        let rows = first_row..first_row + u64::from(batch.row_count);
-        let outcome = sender.send_batch(batch, permit.map_err(ClientError::unavailable)?);
+        let outcome = self.senders[0]
+            .1
+            .send_batch(batch, permit.map_err(ClientError::unavailable)?);
         self.outcomes
             .push(outcome.map(|outcome| (rows, outcome)).boxed());
-        *self.unsaved_counts.entry(run).or_default() += 1;
-        self.run = Some((run, sender));
+        *self
+            .unsaved_counts
+            .entry(first_row / self.segment_rows)
+            .or_default() += 1;
         Ok(())
     }
 
     async fn wait_for_outcomes(&mut self) {
-        self.run = None;
+        self.senders.clear();
         while let Some((rows, outcome)) = self.outcomes.next().await {
             self.record_outcome(rows, outcome);
         }
@@ -346,7 +367,7 @@ impl Load {
     fn record_outcome(&mut self, rows: Range<u64>, outcome: BatchOutcome) {
         *self
             .unsaved_counts
-            .entry(self.get_run(rows.start))
+            .entry(rows.start / self.segment_rows)
             .or_insert(1) -= 1;
         self.unsaved_counts.retain(|_, count| *count > 0);
         match outcome {

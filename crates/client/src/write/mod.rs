@@ -7,6 +7,7 @@ mod encoder;
 mod lane_choice;
 mod load;
 mod outcome;
+mod placement;
 pub(crate) mod receipt;
 mod sender;
 mod stream;

@@ -191,7 +191,7 @@ impl TableWriter {
         self.lane_choice.lock().get_lane()
     }
 
-    /// Validates `rows`, and returns for each whether it would widen a stream lane's day bounds.
+    /// Validates `rows`, and returns for each whether it goes to the late lane.
     fn classify_rows(&self, rows: &RowBatch) -> Result<Vec<bool>, ClientError> {
         let schema = self.encoder.schema();
         rows.validate(schema)
@@ -213,10 +213,13 @@ impl TableWriter {
             .fetch_max(batch_day, Ordering::Relaxed)
             .max(batch_day);
         let current_days = newest_day.min(today) - CURRENT_DAY_SPAN..=today + CURRENT_DAY_SPAN;
-        Ok(days
-            .iter()
-            .map(|day| day.is_some_and(|day| !current_days.contains(&day)))
-            .collect())
+        let is_late = |day: &Option<i64>| day.is_some_and(|day| !current_days.contains(&day));
+        let late_count = days.iter().filter(|day| is_late(day)).count();
+        let is_split = self
+            .lane_choice
+            .lock()
+            .record_lateness(late_count, days.len());
+        Ok(days.iter().map(|day| is_split && is_late(day)).collect())
     }
 
     fn cut_batches(

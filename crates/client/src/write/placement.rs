@@ -1,0 +1,203 @@
+//! The lanes and sessions to which a load sends each segment of its input.
+
+use std::sync::Arc;
+
+use tallyhouse_ledger::{
+    LaneId, MAX_TRANSACTION_LIFETIME_MS, Operation, ProvenState, ReservationRequest, SessionId,
+    StateQuery, StateReader,
+};
+use tallyhouse_primitives::Digest;
+use tallyhouse_rpc::messages::ingest::build_session_id;
+use tallyhouse_schema::{DayRange, RowBatch, TableSchema, Value};
+use tokio::time::Instant;
+
+use super::encoder::TableEncoder;
+use crate::{ClientError, retry_until};
+
+const SESSION_LIFETIME_MS: u64 = 86_400_000;
+const DAY_SAMPLE_STRIDE: usize = 61;
+
+/// Consecutive rows of one segment of the input, which go to one lane.
+pub(super) struct LoadPart {
+    pub lane: LaneId,
+    pub session: SessionId,
+    /// The last part of a segment takes all of its remaining rows instead.
+    pub row_count: u32,
+}
+
+#[derive(Clone)]
+pub(super) struct LoadPlacer {
+    encoder: Arc<TableEncoder>,
+    id: Digest,
+    is_resumable: bool,
+}
+
+/// The days of some rows of one segment, in the time column or else the first other date.
+#[derive(Default)]
+pub(super) struct DaySample(Vec<i32>);
+
+impl DaySample {
+    pub fn add_rows(&mut self, schema: &TableSchema, rows: &RowBatch) {
+        let mut columns =
+            (schema.find_time_column().into_iter()).chain(schema.iter_bounded_columns());
+        let Some((index, column)) = columns.next() else {
+            return;
+        };
+        for value in rows.columns[usize::from(index)]
+            .iter()
+            .step_by(DAY_SAMPLE_STRIDE)
+        {
+            if let Value::Integer(ticks) = value {
+                self.0.extend(column.data_type.convert_to_day(*ticks));
+            }
+        }
+    }
+
+    /// Returns the range of evenly spread days that have the sample's quartiles, so that late rows
+    /// do not widen it.
+    pub fn estimate_range(mut self) -> DayRange {
+        self.0.sort_unstable();
+        let quartiles = [1, 3].map(|quarter| self.0.get(quarter * self.0.len() / 4));
+        let [Some(&lower), Some(&upper)] = quartiles else {
+            return DayRange::EMPTY;
+        };
+        let margin = upper.abs_diff(lower) / 2;
+        DayRange {
+            first: lower.saturating_sub_unsigned(margin),
+            last: upper.saturating_add_unsigned(margin),
+        }
+    }
+}
+
+impl LoadPlacer {
+    pub fn new(encoder: Arc<TableEncoder>, id: Option<Digest>) -> Self {
+        Self {
+            encoder,
+            id: id.unwrap_or_else(|| Digest(rand::random())),
+            is_resumable: id.is_some(),
+        }
+    }
+
+    /// Returns the parts of the input's segment with the index `segment`: those of an earlier load
+    /// with the same id, or else newly reserved ones. `days` becomes public.
+    pub async fn place_segment(
+        self,
+        segment: u64,
+        row_count: u32,
+        days: DayRange,
+    ) -> Result<Vec<LoadPart>, ClientError> {
+        let (client, deadline) = (&self.encoder.client, Instant::now() + self.encoder.timeout);
+        let id = SessionId {
+            expires_at_ms: self.compute_expiry_ms(MAX_TRANSACTION_LIFETIME_MS),
+            nonce: self.derive_nonce(segment),
+        };
+        let height = self.encoder.get_snapshot().header().height;
+        if self.is_resumable
+            && let Some(parts) =
+                retry_until(deadline, || self.read_parts(segment, id, height)).await?
+        {
+            return Ok(parts);
+        }
+        let request = ReservationRequest {
+            table: self.encoder.table.id,
+            id,
+            row_count,
+            days,
+        };
+        let operations = vec![Operation::ReserveRows(request)];
+        let height = client
+            .execute_transaction(operations, deadline)
+            .await?
+            .height;
+        let parts = retry_until(deadline, || self.read_parts(segment, id, height)).await?;
+        parts.ok_or_else(|| ClientError::invalid("the table was dropped during the load"))
+    }
+
+    async fn read_parts(
+        &self,
+        segment: u64,
+        id: SessionId,
+        min_height: u64,
+    ) -> Result<Option<Vec<LoadPart>>, ClientError> {
+        let client = &self.encoder.client;
+        let (table, writer) = (self.encoder.table.id, client.identity());
+        let build_session =
+            |lane| build_session_id(lane, self.compute_expiry_ms(SESSION_LIFETIME_MS), id.nonce);
+        let old_lanes = self.list_format_1_lanes(segment);
+        let mut queries = vec![StateQuery::Reservation { table, writer, id }];
+        queries.extend(old_lanes.iter().map(|lane| StateQuery::Session {
+            table,
+            writer,
+            session: build_session(*lane),
+        }));
+        let find_parts = |state: &ProvenState<'_>| {
+            let reserved = state.get_reservation(table, writer, id).map(|x| x.parts);
+            let is_used = |lane: &&LaneId| {
+                state
+                    .get_session(table, writer, build_session(**lane))
+                    .is_some()
+            };
+            reserved.or_else(|| Some(vec![(*old_lanes.iter().find(is_used)?, 0)]))
+        };
+        let header = client.choose_recent_header(false, min_height);
+        let read = client.read_state(header, queries, find_parts).await?;
+        if read.header().version == 1 {
+            return Err(ClientError::unavailable(
+                "the network has not migrated from format 1 yet",
+            ));
+        }
+        Ok(read.value.map(|mut parts| {
+            parts.dedup_by_key(|(lane, _)| *lane);
+            Vec::from_iter(parts.into_iter().map(|(lane, row_count)| LoadPart {
+                lane,
+                session: build_session(lane),
+                row_count,
+            }))
+        }))
+    }
+
+    fn compute_expiry_ms(&self, lifetime_ms: u64) -> u64 {
+        match self.is_resumable {
+            true => SessionId::NEVER_EXPIRES,
+            false => self.encoder.client.clock().now_ms() + lifetime_ms,
+        }
+    }
+
+    /// The key hides the id, which would let others test a guess about the input.
+    fn derive_nonce(&self, segment: u64) -> [u8; 16] {
+        let seed = self.encoder.client.key().to_seed();
+        let digest = Digest::hash_value("tallyhouse/load-session/v1", &(seed, self.id, segment));
+        std::array::from_fn(|index| digest.0[index])
+    }
+
+    /// Returns the lanes in which a load of format 1, which had no reservations, may have saved
+    /// rows of `segment`.
+    fn list_format_1_lanes(&self, segment: u64) -> Vec<LaneId> {
+        let (genesis, seed) = (
+            self.encoder.client.genesis(),
+            self.encoder.client.key().to_seed(),
+        );
+        if genesis.config().version > 1 || !self.is_resumable {
+            return Vec::new();
+        }
+        let group_size = u64::from(genesis.parameters().run_length);
+        let group_count = u64::from(genesis.parameters().bulk_lane_count) / group_size;
+        let Digest([low, high, ..]) =
+            Digest::hash_value("tallyhouse/load-lane/v1", &(seed, self.id));
+        let position = (segment / group_size).wrapping_add(u16::from_le_bytes([low, high]).into());
+        let group = position.checked_rem(group_count.saturating_sub(1));
+        let index = group.map_or(0, |group| (group + 1) * group_size + segment % group_size);
+        let short_input_index = (segment == 0).then_some(0);
+        let lanes = [index]
+            .into_iter()
+            .chain(short_input_index)
+            .map(|x| LaneId::Bulk(x as u16));
+        Vec::from_iter(lanes.map(|lane| {
+            if genesis.has_lane(lane) {
+                lane
+            } else {
+                LaneId::Late
+            }
+        }))
+    }
+}
