@@ -116,6 +116,53 @@ async fn nodes_deny_plans_that_reveal_rows() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn granting_again_keeps_the_options_and_nodes_enforce_all_of_them() {
+    use AggregateFunction::{CountDistinct, Max, Sum};
+    let fixture = Fixture::start_with_rows().await;
+    fixture.grant_aggregate("min_group_size = 1634").await;
+    let sql = "SELECT port, count(DISTINCT id), count(DISTINCT note) FROM calls GROUP BY 1";
+    let denial = run_sql(&fixture.buyer, sql).await.unwrap_err().message;
+    let (_, statement) = denial.split_once("can allow it with: ").unwrap();
+    run_sql(&fixture.owner, statement).await.unwrap();
+    assert_eq!(query_lines(&fixture.buyer, sql).await, ["AAA,1634,5"]);
+
+    fixture
+        .grant_aggregate("min_group_size = 10, all_options = true")
+        .await;
+    let sql =
+        "SELECT sum(dwell * CASE WHEN port = 'ZZZ' THEN 1e9 ELSE 1 END), max(dwell) FROM calls";
+    assert_eq!(query_lines(&fixture.buyer, sql).await, ["NULL,899"]);
+    let [id, port, time, dwell, note] = [0, 1, 2, 3, 4].map(|column| move || Expr::Value(column));
+    let test_at_least =
+        |input: Expr, threshold: i64| input.apply_step(StepFunction::at_least(threshold.into()));
+    for (function, argument) in [
+        (
+            Sum,
+            dwell() * (Expr::Constant(1) + Expr::Constant(1 << 30) * test_at_least(port(), 4)),
+        ),
+        (Sum, dwell() * test_at_least(time(), 1 << 50)),
+        (Sum, dwell() * time()),
+        (Sum, dwell() * dwell() * dwell()),
+        (Sum, dwell() + id()),
+        (Max, dwell() * Expr::Constant(1 << 60) + time()),
+        (Max, id()),
+        (CountDistinct, test_at_least(id(), 17)),
+        (CountDistinct, test_at_least(note(), 17)),
+    ] {
+        let mut plan = build_allowed_plan();
+        let is_valid = Expr::all(argument.list_columns().into_iter().map(Expr::IsValid));
+        plan.aggregates = vec![Aggregate {
+            function,
+            argument,
+            is_valid,
+            filter: Expr::TRUE,
+        }];
+        let error = fixture.send_plan(&fixture.buyer, &plan).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Denied, "{plan:?}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_writer_column_attributes_each_row_to_the_key_that_wrote_it() {
     let fixture = Fixture::start().await;
     let (owner, writer) = (&fixture.owner, &fixture.open_client("writer"));

@@ -274,13 +274,7 @@ impl<'a> PlanChecker<'a> {
                         self.check_classifier(&conjunct)?;
                     }
                 }
-                // The sums of `x + y` and `x - y` already give the sum of `x` where `y` is not NULL.
-                Expr::IsValid(index)
-                    if aggregate.function == AggregateFunction::Sum
-                        && self.get_column(index).role == Role::Measure =>
-                {
-                    self.require_arithmetic("a covariance or correlation")
-                }
+
                 _ => {
                     return Err(PolicyViolation::new(
                         "an aggregate argument that is NULL under a condition",

@@ -99,7 +99,6 @@ pub enum NullHandling {
     /// The filter also tests that both arguments of a covariance are not NULL.
     SkipPairs,
     /// NULL is one more distinct value, as in `GROUP BY`. Only plans evaluate such a call.
-    #[allow(dead_code)]
     CountAsValue,
 }
 

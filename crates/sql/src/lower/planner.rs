@@ -78,7 +78,8 @@ impl<'a> Planner<'a> {
             Node::Aggregate(grouping)
                 if grouping.sets.len() > 1 && is_source(&relation.inputs[0]) =>
             {
-                *relation = expand_grouping_sets(grouping, &relation.inputs[0]);
+                *relation =
+                    expand_grouping_sets(grouping, &relation.inputs[0], self.allocator.allocate());
             }
             _ => {}
         }
@@ -250,7 +251,7 @@ pub(super) fn has_aggregate_grant(relation: &Relation) -> bool {
 }
 
 /// Returns a union of one aggregation for each grouping set, so that suppression applies to each.
-fn expand_grouping_sets(grouping: &Grouping, input: &Relation) -> Relation {
+fn expand_grouping_sets(grouping: &Grouping, input: &Relation, constant_key: ColumnId) -> Relation {
     let expand_set = |(set_index, set): (i64, &Vec<bool>)| {
         let mut outputs = vec![(grouping.set_column, Scalar::from_integer(set_index))];
         let mut keys = Vec::new();
@@ -269,6 +270,10 @@ fn expand_grouping_sets(grouping: &Grouping, input: &Relation) -> Relation {
                 .iter()
                 .map(|(column, call)| (*column, Scalar::from_column(*column, call.get_type()))),
         );
+        if keys.is_empty() && has_aggregate_grant(input) {
+            // A grand total over too few rows is left out, like any other group.
+            keys.push((constant_key, Scalar::from_boolean(true)));
+        }
         let single = Grouping {
             sets: vec![vec![true; keys.len()]],
             keys,

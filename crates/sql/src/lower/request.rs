@@ -129,17 +129,20 @@ impl<'a> RequestBuilder<'a> {
         let schema = &self.lowerer.table.schema;
         let is_count = aggregate.function == AggregateFunction::Count;
         let columns = aggregate.argument.list_columns();
-        let is_null_test = |conjunct: &Expr| matches!(conjunct, Expr::IsValid(column) if is_count || columns.contains(column) || self.pair_validities.contains(conjunct));
-        let (mut tests, conditions): (Vec<_>, Vec<_>) = Expr::all(
-            self.pair_validities
-                .iter()
-                .cloned()
-                .chain([aggregate.is_valid]),
-        )
-        .into_conjuncts()
-        .into_iter()
-        .map(|conjunct| simplify(&conjunct, schema))
-        .partition(is_null_test);
+        let is_null_test = |conjunct: &Expr| matches!(conjunct, Expr::IsValid(column) if is_count || columns.contains(column) );
+        let (mut own_tests, other_tests): (Vec<_>, Vec<_>) =
+            self.pair_validities.iter().cloned().partition(is_null_test);
+        if !other_tests.is_empty() {
+            // The filter leaves out only the rows that have this argument and lack the other one.
+            let is_unpaired = Expr::all([Expr::all(own_tests.clone()), !Expr::all(other_tests)]);
+            aggregate.filter = Expr::all([aggregate.filter, !is_unpaired]);
+        }
+        own_tests.push(aggregate.is_valid);
+        let (mut tests, conditions): (Vec<_>, Vec<_>) = Expr::all(own_tests)
+            .into_conjuncts()
+            .into_iter()
+            .map(|conjunct| simplify(&conjunct, schema))
+            .partition(is_null_test);
         tests.sort_by_key(Expr::list_columns);
         aggregate.is_valid = Expr::all(tests);
         aggregate.filter = simplify(

@@ -299,7 +299,7 @@ impl GrantStatement {
 
 /// Returns the options of `policy` that differ from the defaults, besides `min_group_size`.
 pub fn describe_options(policy: &AggregatePolicy, schema: &TableSchema) -> String {
-    let (mut default, mut flags) = (create_default_terms().policy, policy.clone());
+    let (default, mut flags) = (AggregatePolicy::default(), policy.clone());
     let get_name = |index: &u16| schema.get_column(*index).map_or("?", |column| &column.name);
 
     let expressions = (policy.expressions.iter()).map(|x| describe_expression(x, schema));
@@ -328,8 +328,7 @@ pub fn describe_options(policy: &AggregatePolicy, schema: &TableSchema) -> Strin
         options.push(format!("max_cells = {}", policy.max_cells));
     }
     for (name, get_field, _) in FLAGS {
-        let value = *get_field(&mut flags);
-        options.extend((value != *get_field(&mut default)).then(|| format!("{name} = {value}")));
+        options.extend(get_field(&mut flags).then(|| format!("{name} = true")));
     }
     options.join(", ")
 }
