@@ -32,7 +32,7 @@ const LOSS_TIMEOUT: Duration = Duration::from_secs(3);
 /// attempt is late, and hedging them all would double the load.
 const HEDGE_COST: u32 = 10;
 const MAX_HEDGE_CREDITS: u32 = 16 * HEDGE_COST;
-/// Without credits, the hedge delay is this many times longer.
+/// The hedge delay is this many times longer without credits, or if the node completes other calls.
 const UNFUNDED_FACTOR: u32 = 6;
 
 /// What an error says about its node, and about the other nodes.
@@ -139,6 +139,10 @@ impl Failover {
         });
     }
 
+    fn has_succeeded_since(&self, node: NodeId, time: Instant) -> bool {
+        self.access_peer(node, |peer| peer.succeeded_at > Some(time))
+    }
+
     pub fn is_penalized(&self, node: NodeId) -> bool {
         self.access_peer(node, |peer| peer.get_penalty_end().is_some())
     }
@@ -170,8 +174,10 @@ impl Failover {
         let round_trip = (self.probe_pool.as_ref()).and_then(|pool| pool.get_round_trip(node?));
         let delay = delay + 2 * round_trip.unwrap_or_default().min(DEFAULT_ROUND_TRIP);
         let mut silence = pin!(self.wait_for_silence(node, PROBE_INTERVAL_RANGE, PROBE_MARGIN));
+        let start = Instant::now();
+        let is_busy = || node.is_some_and(|node| self.has_succeeded_since(node, start));
         timeout(delay, &mut silence).await.is_err()
-            && (self.try_spend_credits()
+            && (!is_busy() && self.try_spend_credits()
                 || (timeout((UNFUNDED_FACTOR - 1) * delay, silence).await).is_err())
     }
 
@@ -315,7 +321,7 @@ impl Failover {
         for (node, start, class) in attempts.iter().copied() {
             let Some(node) = node else { continue };
             let is_stalled = start.elapsed() > 2 * winning_start.elapsed()
-                && self.access_peer(node, |peer| peer.succeeded_at <= Some(start));
+                && !self.has_succeeded_since(node, start);
             match class {
                 _ if Some(node) == winning_node => self.report_success(node),
                 Some(ErrorClass::Refusal | ErrorClass::Failure) => self.report_failure(node),

@@ -30,6 +30,9 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 /// A shorter job costs less to run here than to transfer and verify.
 const MAX_LOCAL_SECONDS: f64 = 0.12;
 
+/// The time after which a client sends its first hedge.
+pub const CLIENT_HEDGE_DELAY: Duration = Duration::from_millis(700);
+
 pub struct PeerLoad {
     report: LoadReport,
     received_at: Instant,
@@ -73,7 +76,9 @@ impl Scheduler {
         let mut forecast = self.forecast_jobs(ticket, jobs, later_seconds).await;
         if !ticket.client_wait.is_zero() {
             // A client hedges without knowing the cost. The first coordinator is not late until then.
-            let delay = compute_hedge_delay(estimate_latency(&forecast));
+            // The client's delays grow with each hedge, and so must these.
+            let factor = ticket.client_wait.div_duration_f64(CLIENT_HEDGE_DELAY);
+            let delay = compute_hedge_delay(estimate_latency(&forecast)).mul_f64(factor.max(1.0));
             let start = ticket.arrival + delay.saturating_sub(ticket.client_wait);
             if start > Instant::now() {
                 sleep_until(start).await;

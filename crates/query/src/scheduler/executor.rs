@@ -149,3 +149,40 @@ impl Executor {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::sync::mpsc;
+
+    use tallyhouse_proof::pass_checkpoint;
+
+    use super::*;
+
+    #[test]
+    fn a_preempted_task_waits_at_its_checkpoint_and_a_cancelled_one_frees_its_pool() {
+        let (executor, gate) = (Executor::new(2), Arc::new(Gate::default()));
+        let kind = PoolKind {
+            size: 2,
+            is_scan: false,
+        };
+        let (count_sender, thread_counts) = mpsc::sync_channel(0);
+        let (result_sender, results) = mpsc::channel();
+        let work = move || while count_sender.send(pass_checkpoint()).is_ok() {};
+        let pool = executor.take_pool(kind).unwrap();
+        executor.spawn_task(&pool, gate.clone(), work, move |result, _| {
+            result_sender.send(result).unwrap();
+        });
+        assert!(
+            thread_counts
+                .recv_timeout(Duration::from_millis(50))
+                .is_err()
+        );
+        gate.set_thread_count(2);
+        assert_eq!(thread_counts.recv(), Ok(2));
+        gate.set_thread_count(0);
+        gate.cancel_task();
+        assert!(thread_counts.iter().count() <= 1);
+        assert_eq!(results.recv(), Ok(None));
+        assert!(Arc::ptr_eq(&pool, &executor.take_pool(kind).unwrap()));
+    }
+}

@@ -16,6 +16,8 @@ pub(crate) mod messages;
 mod metrics;
 mod placement;
 mod queue;
+#[cfg(test)]
+mod simulation;
 mod ticket;
 
 use std::{collections::HashMap, sync::Arc, time::Duration};

@@ -18,7 +18,7 @@ const WINDOW_SECONDS: f64 = 10.0;
 const REFRESH_INTERVAL: Duration = Duration::from_millis(20);
 /// A task takes a thread for each this much of its CPU time, even if others wait. More threads
 /// waste cores, so it gets those only if they are idle.
-pub const MAX_SECONDS_PER_THREAD: f64 = 0.4;
+pub const MAX_SECONDS_PER_THREAD: f64 = 0.8;
 /// A shorter task gains nothing from a second thread.
 const MIN_PARALLEL_SECONDS: f64 = 0.08;
 
@@ -276,7 +276,9 @@ impl RunQueue {
                 task.gate.set_thread_count(thread_count);
             }
             if thread_count > 0 && task.pool_size == 0 {
-                let is_serial = thread_count == 1 && task.cpu_seconds <= MAX_SECONDS_PER_THREAD;
+                // A pool of one thread is the most efficient, but cannot use cores that become idle.
+                let is_serial =
+                    thread_count == 1 && task.cpu_seconds <= MAX_SECONDS_PER_THREAD / 2.0;
                 task.pool_size = if is_serial { 1 } else { self.thread_count };
                 task.gate.signal_start(task.pool_size);
             }
