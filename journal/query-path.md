@@ -1,5 +1,7 @@
 # The query path
 
+The scheduling and the order of delivery below have been replaced: see [scheduler.md](scheduler.md) and [delivery-order.md](delivery-order.md).
+
 ## Who picks the state
 
 **Problem.** A plan has to be evaluated against dictionaries, and dictionaries grow while rows stream in. If the coordinator picks the header, the client's `LIKE` or join may not cover the newest codes, and nodes need a SQL engine to evaluate it themselves.

@@ -164,10 +164,6 @@ async fn start_tasks(
             memory: router.memory().clone(),
             router,
             prover_key: Arc::new(prover_key),
-            memory_budget_bytes: config.get_memory_budget_bytes()?,
-            query_cache_bytes: config
-                .query_cache_mib
-                .map(|mib| mib.saturating_mul(1 << 20)),
             data_dir: config.data_dir,
             misbehavior,
             metrics,

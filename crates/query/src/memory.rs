@@ -34,8 +34,7 @@ pub(crate) fn start_prefaulting(store: &Arc<Store>, memory: &MemoryPool) -> std:
 fn follow_store(store: &Weak<Store>, arena_bytes: usize) {
     _ = rustix::process::nice(NICENESS);
     let mut resident_bytes = 0;
-    while let Some(objects) = store.upgrade().map(|store| store.list_objects()) {
-        let stored_bytes: u64 = objects.iter().map(|(_, object)| object.byte_count).sum();
+    while let Some(stored_bytes) = store.upgrade().map(|store| store.stored_bytes()) {
         let needed_bytes = ARENA_BYTES_PER_STORED_BYTE * stored_bytes as usize;
         let size_bytes = arena_bytes.min(needed_bytes / STEP_BYTES * STEP_BYTES);
         if size_bytes > resident_bytes {

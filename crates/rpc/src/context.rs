@@ -30,8 +30,4 @@ pub struct ServiceContext {
     /// Served at `/metrics`, with the prefix `tallyhouse_`.
     pub metrics: Arc<Mutex<Registry>>,
     pub memory: MemoryPool,
-    /// The limit on the memory of the whole node.
-    pub memory_budget_bytes: u64,
-    /// The part of the budget for cached proofs, if it is configured.
-    pub query_cache_bytes: Option<u64>,
 }

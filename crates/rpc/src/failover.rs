@@ -67,6 +67,8 @@ struct Peer {
     penalized_until: Option<Instant>,
     /// The last penalty, or 0 if the node has succeeded since.
     penalty: Duration,
+    /// The start of the first penalty since its last success.
+    failing_since: Option<Instant>,
     succeeded_at: Option<Instant>,
     probed_at: Option<Instant>,
 }
@@ -120,6 +122,7 @@ impl Failover {
 
     pub fn report_failure(&self, node: NodeId) {
         self.access_peer(node, |peer| {
+            peer.failing_since.get_or_insert_with(Instant::now);
             if peer.get_penalty_end().is_none() {
                 peer.set_penalty((4 * peer.penalty).clamp(PENALTY_RANGE.0, PENALTY_RANGE.1));
             }
@@ -132,7 +135,7 @@ impl Failover {
 
     fn report_success(&self, node: NodeId) {
         self.access_peer(node, |peer| {
-            peer.succeeded_at = Some(Instant::now());
+            (peer.succeeded_at, peer.failing_since) = (Some(Instant::now()), None);
             if !peer.is_forger() {
                 peer.set_penalty(Duration::ZERO);
             }
@@ -147,11 +150,17 @@ impl Failover {
         self.access_peer(node, |peer| peer.get_penalty_end().is_some())
     }
 
-    /// Returns the nodes that are tried last for a forgery.
+    /// Returns the nodes that are tried last for a forgery, or after minutes of failures.
     pub fn list_avoided_nodes(&self) -> Vec<NodeId> {
         let peers = self.peers.lock();
-        let forgers = peers.iter().filter(|(_, peer)| peer.is_forger());
-        forgers.map(|(node, _)| *node).collect()
+        let keeps_failing = |peer: &Peer| {
+            let period = peer.failing_since.zip(peer.get_penalty_end());
+            period.is_some_and(|(start, end)| end - start > 4 * PENALTY_RANGE.1)
+        };
+        let avoided = peers
+            .iter()
+            .filter(|(_, peer)| peer.is_forger() || keeps_failing(peer));
+        avoided.map(|(node, _)| *node).collect()
     }
 
     /// Returns a refusal among the errors of one call, if an honest node has sent one.

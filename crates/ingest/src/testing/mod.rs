@@ -186,8 +186,6 @@ impl TestNetwork {
             data_dir: Default::default(),
             misbehavior: node.misbehavior.clone(),
             metrics: Arc::default(),
-            memory_budget_bytes: 1 << 30,
-            query_cache_bytes: None,
         };
         register_chain_handlers(&context.router, &context.chain);
         register_state_handlers(&context.router, &context.chain);

@@ -22,7 +22,7 @@ impl Rpc for GetStorageHealth {
     type Response = StorageHealth;
 }
 
-/// Asks for the workers that a coordinator avoids after an invalid proof.
+/// Asks for the workers that a coordinator avoids, after an invalid proof or repeated failures.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ListAvoidedWorkers;
 
