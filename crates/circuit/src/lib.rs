@@ -22,7 +22,7 @@ pub use cost::Cost;
 pub use error::CircuitError;
 pub use merge::{
     Cut, FinalProof, FinalStatement, KeyRanges, MAX_RANGE_COUNT, MergeSecret, MergeStatement,
-    estimate_final_cost, exceeds_row_count, prove_final, verify_final,
+    exceeds_row_count, prove_final, verify_final,
 };
 pub use piece::{
     InputData, InputId, PieceProof, PieceSecret, PieceStatement, Rollup, VerifiedPiece,

@@ -8,7 +8,7 @@ use tallyhouse_ledger::{
 };
 use tallyhouse_materializer::{GetViewCommitments, SignViews, ViewData};
 use tallyhouse_primitives::Signed;
-use tallyhouse_query::messages::{GetWorkerLoad, ProvePiece, ReadTexts};
+use tallyhouse_query::messages::{GetWorkerLoad, ProveMerge, ProvePiece, ReadTexts};
 use tallyhouse_rpc::{
     Rpc, RpcError,
     messages::{chain::*, health::*, ingest::*, payment::*, query::*, state::*, sync::*},
@@ -30,7 +30,7 @@ macro_rules! fuzz_calls {
 fuzz_calls! {
     chain_calls: SubmitRecord, GetHeader, GetStatus;
     ingest_calls: SubmitBatches, GetReceipt, ProposeChunk, FetchObject;
-    query_calls: AnswerQuery, FetchAnswer, ProvePiece, GetWorkerLoad, ReadTexts;
+    query_calls: AnswerQuery, FetchAnswer, ProvePiece, ProveMerge, GetWorkerLoad, ReadTexts;
     payment_calls: LockAccount, PayVoucher;
     health_calls: GetStorageHealth, ListAvoidedWorkers;
     state_calls: ReadState, ReadDictionary, ReadManifest;

@@ -1,15 +1,20 @@
 //! What a client keeps from earlier answers, and the verification of a reply with it.
 
 use std::{
+    hash::Hash,
     sync::Arc,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use moka::sync::Cache;
+use moka::{
+    policy::EvictionPolicy,
+    sync::{Cache, CacheBuilder},
+};
 use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_commit::VerifierKey;
 use tallyhouse_ledger::{Header, TableId, TableName};
+use tallyhouse_plan::QueryPlan;
 use tallyhouse_primitives::{Digest, NodeId, codec};
 use tallyhouse_sql::PlanOutput;
 use tallyhouse_verifier::{CompiledQuery, KnownPieces, PieceCache};
@@ -28,6 +33,9 @@ const MAX_CACHED_ANSWER_BYTES: u64 = 8 << 20;
 /// One plan of a statement, with what its replies are verified against.
 pub(crate) struct PlanRequest {
     pub query: CompiledQuery,
+    /// A finer plan of the same statement, whose pieces this one shares.
+    pub source_plan: Option<QueryPlan>,
+    /// That of `source_plan`, if there is one.
     pub plan_id: Digest,
     pub known_pieces: Arc<KnownPieces>,
 }
@@ -46,13 +54,22 @@ pub(crate) struct QueryCaches {
     pub release_tables: Cache<TableName, ()>,
 }
 
+/// Under moka's default policy, a full cache rejects keys that have not been requested often.
+fn build_lru_cache<K, V>(capacity: u64) -> CacheBuilder<K, V, Cache<K, V>>
+where
+    K: Hash + Eq + Send + Sync + 'static,
+    V: Clone + Send + Sync + 'static,
+{
+    CacheBuilder::new(capacity).eviction_policy(EvictionPolicy::lru())
+}
+
 impl QueryCaches {
     pub fn new(verifier_key: VerifierKey) -> Self {
-        let answers = Cache::builder().max_capacity(MAX_CACHED_ANSWER_BYTES);
+        let answers = build_lru_cache(MAX_CACHED_ANSWER_BYTES);
         Self {
             verifier_key,
-            pieces: Cache::new(MAX_CACHED_PIECES),
-            known_pieces: (Cache::builder().max_capacity(MAX_KNOWN_PIECE_BYTES))
+            pieces: build_lru_cache(MAX_CACHED_PIECES).build(),
+            known_pieces: build_lru_cache(MAX_KNOWN_PIECE_BYTES)
                 .weigher(|_, (_, byte_count)| *byte_count)
                 .build(),
             answers: answers
@@ -60,7 +77,7 @@ impl QueryCaches {
                     encoded.len().try_into().unwrap_or(u32::MAX)
                 })
                 .build(),
-            coordinators: (Cache::builder().max_capacity(MAX_CACHED_TABLES))
+            coordinators: build_lru_cache(MAX_CACHED_TABLES)
                 .time_to_live(COORDINATOR_LIST_LIFETIME)
                 .build(),
             release_tables: Cache::builder().time_to_idle(RELEASE_TABLE_TIMEOUT).build(),
@@ -79,12 +96,13 @@ impl QueryCaches {
         reply: &[u8],
     ) -> Result<PlanAnswer, ClientError> {
         let start = Instant::now();
-        let restored = request.known_pieces.restore_answer(reply);
+        let restored = request.known_pieces.restore_answer(&request.query, reply);
         let restored = restored.map_err(ClientError::verification)?;
         let encoded = codec::encode(&restored).into();
+        drop(restored.result);
+        let pieces = Arc::new(KnownPieces::new(restored.pieces, restored.merges));
         let answer = PlanAnswer::verify(&self.verifier_key, header, &request.query, encoded, self)?;
         let byte_count = answer.encoded.len().try_into().unwrap_or(u32::MAX);
-        let pieces = Arc::new(KnownPieces::new(restored.pieces));
         self.known_pieces
             .insert(request.plan_id, (pieces, byte_count));
         Ok(PlanAnswer {

@@ -166,7 +166,9 @@ impl Network {
             pieces: Vec::new(),
             result,
             long_texts: Vec::new(),
-            final_proof,
+            source_plan: None,
+            merges: Vec::new(),
+            final_step: final_proof.into(),
         };
         QueryReply {
             answer: codec::encode(&answer).into(),

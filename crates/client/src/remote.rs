@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tallyhouse_ledger::{Operation, StateProof, StateQuery, TableName};
+use tallyhouse_ledger::{Operation, StateProof, StateQuery, TableId, TableName};
 use tallyhouse_plan::QueryPlan;
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
@@ -77,6 +77,8 @@ pub(crate) struct RemoteSource<'a> {
     /// Read-locked by each plan that awaits its reply. No answer is fetched until all have one, since
     /// the statement can be overtaken until then.
     pending_replies: RwLock<()>,
+    /// The plans that the statement has requested.
+    plans: parking_lot::Mutex<Vec<(TableId, QueryPlan)>>,
 }
 
 fn check_not_overtaken(newer_height: Option<u64>) -> Result<(), ClientError> {
@@ -107,6 +109,7 @@ impl<'a> RemoteSource<'a> {
             start,
             header: Mutex::default(),
             pending_replies: RwLock::default(),
+            plans: Default::default(),
         }
     }
 
@@ -156,6 +159,16 @@ impl<'a> RemoteSource<'a> {
         Ok(header.await?.height)
     }
 
+    /// Records `plan`, and returns the first earlier plan from whose pieces it follows.
+    fn find_source_plan(&self, table: TableId, plan: &QueryPlan) -> Option<QueryPlan> {
+        let mut plans = self.plans.lock();
+        let source =
+            (plans.iter()).find(|(id, x)| *id == table && x != plan && x.refines_plan(plan));
+        let source = source.map(|(_, source)| source.clone());
+        plans.extend(source.is_none().then(|| (table, plan.clone())));
+        source
+    }
+
     async fn request_answer(
         &self,
         table: &TableSnapshot,
@@ -163,9 +176,11 @@ impl<'a> RemoteSource<'a> {
     ) -> Result<PlanAnswer, ClientError> {
         let mut pending_reply = Some(self.pending_replies.read().await);
         let table_id = table.table.id;
-        let plan_id = compute_plan_id(table, plan);
+        let source_plan = self.find_source_plan(table_id, plan);
+        let plan_id = compute_plan_id(table, source_plan.as_ref().unwrap_or(plan));
         let query = Arc::new(PlanRequest {
             query: compile_query(self.session.genesis(), table, plan)?,
+            source_plan,
             plan_id,
             known_pieces: self.caches.get_known_pieces(plan_id),
         });
@@ -179,7 +194,9 @@ impl<'a> RemoteSource<'a> {
                     .await?;
             }
         }
-        let claim_height = self.claim_dimension(table, plan).await?;
+        let claim_height = self
+            .claim_dimension(table, query.source_plan.as_ref().unwrap_or(plan))
+            .await?;
         let mut errors = Vec::new();
         while !coordinators.is_empty() {
             let start = Instant::now();
@@ -241,6 +258,7 @@ impl<'a> RemoteSource<'a> {
             claim_height,
             table: table_id,
             plan: plan.clone(),
+            source_plan: query.source_plan.clone(),
         };
         let voucher = terms.map(|_| self.wallet.sign_latest_voucher(table_id, coordinator));
         let call = AnswerQuery {

@@ -259,10 +259,10 @@ impl AnswerSource for SavedSource<'_> {
         let encoded = encoded.ok_or_else(|| {
             ClientError::verification("the file has no proof for the query's plan")
         })?;
-        // A cached answer was made at an earlier header, for the same version of the table.
-        let mut answer: Answer = codec::decode(encoded).map_err(ClientError::verification)?;
-        answer.manifest.replace_head(table.evidence.proof.clone());
         let query = compile_query(self.genesis, table, plan)?;
+        // A cached answer was made at an earlier header, for the same version of the table.
+        let mut answer = Answer::decode(&query, encoded).map_err(ClientError::verification)?;
+        answer.manifest.replace_head(table.evidence.proof.clone());
         PlanAnswer::verify(
             &self.verifier_key,
             table.header(),

@@ -1,15 +1,13 @@
 //! The checks that every node makes before it works on a request, cache hits included.
 
 use std::{
-    collections::HashMap,
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use bytes::Bytes;
-use parking_lot::Mutex;
 use tallyhouse_ledger::{AggregateTerms, Privilege, Rejection, State, StateReader, Table};
-use tallyhouse_primitives::Signed;
+use tallyhouse_primitives::{Digest, Signed};
 use tallyhouse_rpc::{Chain, Finalized, RpcError, messages::query::QueryRequest};
 use tallyhouse_verifier::{CompiledQuery, check_freshness};
 
@@ -31,8 +29,10 @@ pub struct AdmittedQuery {
     pub views: UsableViews,
     /// The requester's current aggregate grant, or `None` if it may read the rows.
     pub terms: Option<AggregateTerms>,
-    /// The estimated cost of a piece without views, by its row count.
-    pub scan_costs: Mutex<HashMap<u64, JobCost>>,
+    /// Names the table and the plan whose partial results the pieces hold.
+    pub plan_id: Digest,
+    /// That of `compiled`.
+    pub context: Digest,
     pub ticket: Arc<Ticket>,
     /// As it is sent to workers.
     pub encoded_request: OnceLock<Bytes>,
@@ -100,6 +100,11 @@ impl QueryService {
         let dictionaries = block.state.get_dictionaries(table.id);
         let compiled =
             compiled.with_dictionaries(dictionaries.ok_or(Rejection::UnknownTable(table.id))?);
+        let compiled = match &message.source_plan {
+            Some(source) => (compiled.with_source_plan(source)).map_err(RpcError::invalid)?,
+            None => compiled,
+        };
+        let piece_plan = message.source_plan.as_ref().unwrap_or(&message.plan);
         let terms = check_policy(&latest.state, &table, &request)?;
         if terms.is_some() && !block.header().is_release_point() {
             let reason = format!(
@@ -119,12 +124,13 @@ impl QueryService {
             view_ids,
         ));
         Ok(Arc::new(AdmittedQuery {
+            plan_id: Digest::hash_value("tallyhouse/plan-id/v1", &(table.id, piece_plan)),
+            context: compiled.context(),
             views,
             request,
             block,
             compiled,
             terms,
-            scan_costs: Mutex::default(),
             ticket,
             encoded_request: OnceLock::new(),
         }))
@@ -201,10 +207,15 @@ fn check_policy(
     if access.aggregate.is_none() {
         return Err(RpcError::denied("the requester has no grant on the table"));
     }
-    if let Some(requested) = access.find_missing_use(table, &request.message.plan)? {
-        return Err(RpcError::denied(format!(
-            "the aggregate grant has no record of {requested:?}; the buyer must first claim it with a transaction"
-        )));
+    for plan in [&request.message.plan]
+        .into_iter()
+        .chain(&request.message.source_plan)
+    {
+        if let Some(requested) = access.find_missing_use(table, plan)? {
+            return Err(RpcError::denied(format!(
+                "the aggregate grant has no record of {requested:?}; the buyer must first claim it with a transaction"
+            )));
+        }
     }
     Ok(access.aggregate)
 }

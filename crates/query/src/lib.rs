@@ -1,26 +1,26 @@
 //! Query coordination and piece proving.
 //!
 //! A client sends a signed plan to a coordinator. The coordinator checks the grant (`admission`),
-//! cuts the table's units into pieces (`partition`, `planning`), has each proved by a node that holds its rows
-//! (`dispatch`, `worker`) from the cheapest views (`sources`), and proves their merge (`coordinator`). All proving is queued by `scheduler`.
+//! and plans a tree of proofs over the table's units (`coordinator`). Nodes that hold the rows prove
+//! its pieces and merges (`worker`) from the cheapest views (`sources`). The `scheduler` decides where
+//! and when.
 
 mod admission;
 mod billing;
 mod cache;
 mod coordinator;
 mod credit_account;
-mod dispatch;
 mod forwarding;
 mod memory;
 pub mod messages;
 mod metrics;
 mod misbehavior;
-mod partition;
-mod planning;
+mod result;
 mod scheduler;
 mod service;
 mod sources;
-mod texts;
+mod statements;
+mod units;
 mod worker;
 
 pub use service::start_service;

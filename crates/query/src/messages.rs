@@ -1,21 +1,26 @@
 //! The calls from a coordinator to the nodes that hold the rows.
 
-use std::sync::Arc;
+use std::{marker::PhantomData, sync::Arc};
 
-use serde::{Deserialize, Serialize};
-use tallyhouse_circuit::{PieceProof, PieceSecret};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tallyhouse_circuit::{FinalProof, MergeSecret, MergeStatement, PieceProof, PieceSecret};
+use tallyhouse_ledger::UnitId;
+use tallyhouse_plan::QueryResult;
 use tallyhouse_primitives::codec;
+use tallyhouse_rpc::messages::query::MAX_REPLY_BYTES;
 use tallyhouse_views::Cover;
 
-pub use crate::{
-    partition::{PieceId, UnitGroup},
-    scheduler::messages::{GetWorkerLoad, JobId, RunJob},
-};
+pub use crate::scheduler::messages::{GetWorkerLoad, JobId, RunJob};
 
 pub type ProvePiece = RunJob<PieceId>;
+pub type ProveMerge = RunJob<Arc<MergeInput<ProvedPiece>>>;
 pub type ReadTexts = RunJob<TextsId>;
 
-/// A piece's proof with its hidden partial result.
+/// The units of a piece, in increasing order.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PieceId(pub Vec<UnitId>);
+
+/// The proof of a piece or a merge, with its hidden partial result.
 #[derive(Serialize, Deserialize)]
 pub struct ProvedPiece {
     /// One for each unit of the piece.
@@ -32,7 +37,51 @@ impl ProvedPiece {
 
 impl JobId for PieceId {
     const METHOD: &'static str = "/tallyhouse.v1.Query/ProvePiece";
+    const MAX_ENCODED_BYTES: usize = 1 << 20;
     type Output = ProvedPiece;
+}
+
+/// The partial tables that a job with the output `O` reads.
+#[derive(Serialize, Deserialize)]
+pub struct MergeInput<O> {
+    pub statement: MergeStatement,
+    pub secret: MergeSecret,
+    output: PhantomData<O>,
+}
+
+/// The final step of one key range.
+#[derive(Serialize, Deserialize)]
+pub struct ProvedRange {
+    pub result: QueryResult,
+    pub proof: FinalProof,
+}
+
+pub trait MergeOutput: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const METHOD: &'static str;
+}
+
+impl MergeOutput for ProvedPiece {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/ProveMerge";
+}
+
+impl MergeOutput for ProvedRange {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/ProveRange";
+}
+
+impl<O> MergeInput<O> {
+    pub fn new(statement: MergeStatement, secret: MergeSecret) -> Arc<Self> {
+        Arc::new(Self {
+            statement,
+            secret,
+            output: PhantomData,
+        })
+    }
+}
+
+impl<O: MergeOutput> JobId for Arc<MergeInput<O>> {
+    const METHOD: &'static str = O::METHOD;
+    const MAX_ENCODED_BYTES: usize = MAX_REPLY_BYTES;
+    type Output = O;
 }
 
 /// Those long texts of a piece's units whose little-endian encodings are in `digests`.

@@ -1,15 +1,17 @@
 //! The Byzantine modes of the query service. Without the Cargo feature `byzantine` no mode is ever
-//! active, and each function returns its argument.
+//! active, and no function changes anything.
 
 use std::{sync::Arc, time::Duration};
 
-use tallyhouse_ledger::StateReader;
+use tallyhouse_ledger::{StateReader, Unit};
 use tallyhouse_plan::Cell;
+use tallyhouse_primitives::codec;
 use tallyhouse_rpc::Misbehavior;
 use tallyhouse_verifier::{Answer, CompiledQuery};
 
 use crate::{
-    admission::AdmittedQuery, partition::PieceUnits, service::QueryService, sources::UsableViews,
+    admission::AdmittedQuery, result::EncodedResult, service::QueryService, sources::UsableViews,
+    units::PieceUnits,
 };
 
 const SLOW_DELAY: Duration = Duration::from_secs(3);
@@ -50,7 +52,8 @@ impl QueryService {
                 CompiledQuery::new(self.chain.genesis(), &table, &query.request.message.plan)
                     .ok()?;
             Some(Arc::new(AdmittedQuery {
-                scan_costs: Default::default(),
+                plan_id: query.plan_id,
+                context: compiled.context(),
                 encoded_request: Default::default(),
                 ticket: query.ticket.clone(),
                 views: UsableViews::for_requester(
@@ -69,27 +72,27 @@ impl QueryService {
         is_stale.then(build_stale_query).flatten().unwrap_or(query)
     }
 
-    /// Makes a coordinator prove a consistent answer over all pieces but one.
-    pub(crate) fn corrupt_partition(&self, mut pieces: Vec<PieceUnits>) -> Vec<PieceUnits> {
+    /// Makes a coordinator prove a consistent answer over all units but one.
+    pub(crate) fn corrupt_units(&self, mut units: Vec<Arc<Unit>>) -> Vec<Arc<Unit>> {
         if self.misbehavior.is_active(Misbehavior::OmitSegment) {
-            pieces.pop();
+            units.pop();
         }
-        pieces
+        units
     }
 
-    pub(crate) fn corrupt_answer(&self, mut answer: Answer) -> Answer {
-        if self.misbehavior.is_active(Misbehavior::WrongResult) {
-            match answer
-                .result
-                .rows
-                .iter_mut()
-                .flat_map(|row| &mut row.cells)
-                .next()
-            {
-                Some(Cell::Value(value)) => *value += 1,
-                _ => answer.result.has_suppressed_groups ^= true,
-            }
+    /// Returns a changed copy of `answer`, or `None` on an honest node.
+    pub(crate) fn corrupt_answer(
+        &self,
+        query: &AdmittedQuery,
+        answer: &Answer<&EncodedResult>,
+    ) -> Option<Answer> {
+        let is_wrong = self.misbehavior.is_active(Misbehavior::WrongResult);
+        let encoded = is_wrong.then(|| codec::encode(answer))?;
+        let mut answer = Answer::decode(&query.compiled, &encoded).ok()?;
+        match (answer.result.rows.iter_mut().flat_map(|row| &mut row.cells)).next() {
+            Some(Cell::Value(value)) => *value += 1,
+            _ => answer.result.has_suppressed_groups ^= true,
         }
-        answer
+        Some(answer)
     }
 }

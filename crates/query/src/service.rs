@@ -8,20 +8,19 @@ use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::{
     Chain, MisbehaviorSwitch, ServiceContext, messages::health::ListAvoidedWorkers,
 };
+use tallyhouse_runtime::{Consumer, MemoryPool};
 use tallyhouse_storage::Store;
 
 use crate::{
     billing::Billing,
     cache::ProofCache,
-    coordinator::ProvedResult,
-    dispatch::CheckedPiece,
+    coordinator::{PlanHistory, ProvedAnswer, Subtree},
     forwarding::ForwardedQueries,
     memory::start_prefaulting,
     messages::{GetWorkerLoad, ProvedPiece},
     metrics::Metrics,
     scheduler::{Scheduler, register_job},
-    texts::TextsJob,
-    worker::PieceTask,
+    worker::{CheckedPiece, MergeJob, PieceTask, RangeJob, TextsJob},
 };
 
 const MAX_REMEMBERED_REQUESTS: u64 = 1 << 20;
@@ -41,8 +40,13 @@ pub(crate) struct QueryService {
     pub proved_pieces: ProofCache<ProvedPiece>,
     /// The pieces that this node obtained and verified as a coordinator, by the same key.
     pub checked_pieces: ProofCache<CheckedPiece>,
-    /// Final steps, by the digest of their context and pieces.
-    pub results: ProofCache<ProvedResult>,
+    /// The pieces that this node is waiting for, by the same key. It stores nothing.
+    pub pending_pieces: ProofCache<Vec<Subtree>>,
+    /// By the digest of their plan and units.
+    pub answers: ProofCache<ProvedAnswer>,
+    /// By the id of the plan, and the digest of its usable views.
+    pub histories: moka::sync::Cache<(Digest, Digest), Arc<PlanHistory>>,
+    pub memory: MemoryPool,
     /// The requests that this node has coordinated and whose headers may still be fresh.
     pub served_requests: moka::sync::Cache<Digest, ()>,
 }
@@ -76,10 +80,18 @@ pub fn start_service(
         scheduler,
         forwarded_queries: ForwardedQueries::new(memory),
         metrics: Metrics::register(&mut context.metrics.lock()),
-        proved_pieces: ProofCache::new(memory, 35),
-        checked_pieces: ProofCache::new(memory, 50),
-        results: ProofCache::new(memory, 15),
+        proved_pieces: ProofCache::new(memory, 20),
+        checked_pieces: ProofCache::new(memory, 25),
+        pending_pieces: ProofCache::new(memory, 0),
+        answers: ProofCache::new(memory, 10),
+        histories: memory.build_partial_cache(
+            Consumer::QueryCaches,
+            45,
+            |_, x: &Arc<PlanHistory>| x.count_bytes(),
+        ),
+        memory: memory.clone(),
         served_requests: moka::sync::Cache::builder()
+            .eviction_policy(moka::policy::EvictionPolicy::lru())
             .max_capacity(MAX_REMEMBERED_REQUESTS)
             .time_to_live(request_lifetime)
             .build(),
@@ -88,6 +100,8 @@ pub fn start_service(
         .router
         .register_method(&service, QueryService::answer_query);
     register_job::<PieceTask>(&context.router, &service);
+    register_job::<MergeJob>(&context.router, &service);
+    register_job::<RangeJob>(&context.router, &service);
     register_job::<TextsJob>(&context.router, &service);
     context.router.register_method(
         &service,

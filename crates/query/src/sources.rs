@@ -3,9 +3,12 @@
 //! Only the nodes that store a unit know its separators, so the worker chooses. The coordinator
 //! knows which views it may choose from, and names the piece by them in caches.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use tallyhouse_circuit::{InputData, PieceStatement, prove_piece};
+use tallyhouse_circuit::{InputData, PieceStatement};
 use tallyhouse_ledger::{State, StateReader, Unit, ViewAttestation, ViewId};
 use tallyhouse_materializer::{
     Demand, Materializer, Selection, UsableView, ViewReader, ViewStore, list_usable_views,
@@ -18,10 +21,8 @@ use tallyhouse_verifier::{AnswerError, BoundView, CompiledQuery, Source};
 use tallyhouse_views::Cover;
 
 use crate::{
-    messages::ProvedPiece,
-    partition::{PieceUnit, PieceUnits},
-    service::QueryService,
-    worker::PieceTask,
+    admission::AdmittedQuery, service::QueryService, statements::list_unit_vectors,
+    units::PieceUnits,
 };
 
 /// The share of its pages that a filter is assumed to select of a view that the node has for no unit.
@@ -55,6 +56,13 @@ fn compute_read_cost(geometry: Geometry, selection: &Selection) -> usize {
     selection.list_levels().map(compute_cost).sum()
 }
 
+impl PieceSources {
+    /// Returns the vectors that are read from units without a view.
+    pub fn list_unit_vectors(&self) -> BTreeSet<VectorIndex> {
+        list_unit_vectors(&self.statement, &self.sources, |x| self.views[x].is_some())
+    }
+}
+
 impl UsableViews {
     pub fn for_requester(
         materializer: &Materializer,
@@ -81,6 +89,12 @@ impl UsableViews {
         }
     }
 
+    /// Equal for the requesters of one plan that may see the same covers.
+    pub fn compute_digest(&self) -> Digest {
+        let views = Vec::from_iter(self.views.iter().map(|x| (x.view.id, x.key_count)));
+        Digest::hash_value("tallyhouse/usable-views/v2", &views)
+    }
+
     fn describe_unit(&self, unit: &Unit) -> RowFacts {
         (self.query.filter())
             .describe_unit(&self.query.list_column_days(unit.days, &unit.column_days))
@@ -97,7 +111,6 @@ impl UsableViews {
 
     /// Returns whether this node has every view of `unit` that a worker may choose. Otherwise it may
     /// prove far more rows than another node would.
-    #[allow(dead_code, reason = "the choice of workers is about to call it")]
     pub fn has_local_views(&self, unit: &Unit) -> bool {
         (self.list_candidates(unit, &self.describe_unit(unit))).all(|(usable, attestation)| {
             // Only nodes that had the blocks of a segment have its rows this early.
@@ -114,16 +127,16 @@ impl UsableViews {
             })
         };
         (piece.units.iter().zip(covers))
-            .all(|(unit, cover)| cover.as_ref().is_none_or(|x| is_candidate(&unit.unit, x)))
+            .all(|(unit, cover)| cover.as_ref().is_none_or(|x| is_candidate(unit, x)))
     }
 
     /// Returns a digest of everything that the validity of a proved piece depends on, given the
     /// digest of its statement without views.
     pub fn compute_cache_key(&self, piece: &PieceUnits, statement_digest: Digest) -> Digest {
-        let facts = Vec::from_iter(piece.units.iter().map(|x| self.describe_unit(&x.unit)));
+        let facts = Vec::from_iter(piece.units.iter().map(|x| self.describe_unit(x)));
         let mut candidates = Vec::new();
         for (index, (unit, facts)) in piece.units.iter().zip(&facts).enumerate() {
-            let views = self.list_candidates(&unit.unit, facts);
+            let views = self.list_candidates(unit, facts);
             candidates.extend(views.map(|(view, root)| (index, root, view.key_count)));
         }
         // Parts of any of the units can share a scan, which then spans the days between them.
@@ -132,14 +145,14 @@ impl UsableViews {
             let terms = self.query.circuit().compute_terms_digest(&union);
             (terms, self.query.filter().compute_digest(&union.days))
         });
-        let unit_ids = Vec::from_iter(piece.units.iter().map(|unit| unit.unit.content));
+        let unit_ids = Vec::from_iter(piece.units.iter().map(|unit| unit.content));
         let content = (statement_digest, unit_ids, candidates, expressions);
         Digest::hash_value("tallyhouse/piece-cache-key/v2", &content)
     }
 
     /// Estimates the rows that a worker will prove for `units`. It depends on the views that this
     /// node has, and may block on the disk.
-    pub fn estimate_row_count(&self, geometry: Geometry, units: &[PieceUnit]) -> f64 {
+    pub fn estimate_row_count(&self, geometry: Geometry, units: &[Arc<Unit>]) -> f64 {
         let page_rows = geometry.row_capacity(Level::Page) as f64;
         let estimate_rows = |unit: &Unit| {
             let facts = self.describe_unit(unit);
@@ -157,7 +170,7 @@ impl UsableViews {
             }
             least_count * page_rows
         };
-        units.iter().map(|x| estimate_rows(&x.unit)).sum()
+        units.iter().map(|x| estimate_rows(x)).sum()
     }
 
     /// Returns the share of a view's pages that the filter selects in `unit`, or else in a sample.
@@ -233,24 +246,30 @@ impl QueryService {
     }
 
     /// Chooses the cheapest source of each unit. Blocks on the disk.
-    pub(crate) fn choose_sources(&self, task: &PieceTask) -> Result<PieceSources, RpcError> {
-        let usable = &task.query.views;
+    pub(crate) fn choose_sources(
+        &self,
+        query: &AdmittedQuery,
+        piece: &PieceUnits,
+    ) -> Result<PieceSources, RpcError> {
+        let usable = &query.views;
         let first_sum = usable.query.table().head.vector_count;
         let is_read = |_, x| x >= first_sum || usable.query.manifest_query().vectors.contains(&x);
+        let manifest_units = piece.project_units(query);
         let build_sources = |views: Vec<Option<ChosenView>>| {
             let covers = (views.iter()).map(|x| Some(usable.prove_cover(x.as_ref()?, is_read)));
-            let (statement, sources) = task.build_covered_statement(&Vec::from_iter(covers))?;
+            let (statement, sources) =
+                query.build_statement(&manifest_units, &Vec::from_iter(covers))?;
             Ok(PieceSources {
                 statement,
                 sources,
                 views,
             })
         };
-        let units = task.piece.units.iter();
+        let units = piece.units.iter();
         build_sources(
             units
                 .clone()
-                .map(|x| usable.choose_view(self.get_view_reader(), &x.unit))
+                .map(|x| usable.choose_view(self.get_view_reader(), x))
                 .collect(),
         )
         .or_else(|error: AnswerError| {
@@ -260,26 +279,11 @@ impl QueryService {
         .map_err(RpcError::invalid)
     }
 
-    /// Reads the inputs of a piece and proves it, on the current Rayon pool.
-    pub(crate) fn prove_sources(
-        &self,
-        task: &PieceTask,
-        chosen: &PieceSources,
-    ) -> Result<ProvedPiece, RpcError> {
-        let ((proof, secret), covers) = self.with_inputs(task, chosen, |inputs| {
-            prove_piece(&self.prover_key, &chosen.statement, inputs).map_err(RpcError::invalid)
-        })?;
-        Ok(ProvedPiece {
-            covers,
-            proof,
-            secret,
-        })
-    }
-
     /// Calls `prove` with the inputs of the chosen statement. Also returns the cover of each unit.
     pub(crate) fn with_inputs<T>(
         &self,
-        task: &PieceTask,
+        query: &AdmittedQuery,
+        piece: &PieceUnits,
         chosen: &PieceSources,
         prove: impl FnOnce(&[InputData]) -> Result<T, RpcError>,
     ) -> Result<(T, Vec<Option<Cover>>), RpcError> {
@@ -296,9 +300,9 @@ impl QueryService {
             let source = chosen.views[unit]
                 .as_ref()
                 .map(|view| (&view.selection, part));
-            let inputs =
-                self.get_view_reader()
-                    .read_inputs(&task.piece.units[unit].unit, source, vectors);
+            let inputs = self
+                .get_view_reader()
+                .read_inputs(&piece.units[unit], source, vectors);
             stored.insert((unit, part), inputs.map_err(RpcError::unavailable)?);
         }
         let inputs = Vec::from_iter(positions.iter().map(|(source, index)| {
@@ -310,7 +314,7 @@ impl QueryService {
         }));
         let prove_cover = |(unit, view): (usize, &Option<ChosenView>)| {
             let is_read = |part, x| reads.get(&(unit, part)).is_some_and(|all| all.contains(&x));
-            Some(task.query.views.prove_cover(view.as_ref()?, is_read))
+            Some(query.views.prove_cover(view.as_ref()?, is_read))
         };
         let covers = chosen.views.iter().enumerate().map(prove_cover).collect();
         Ok((prove(&inputs)?, covers))

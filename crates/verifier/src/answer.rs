@@ -1,20 +1,30 @@
-//! The format of an answer to one plan.
+//! The format of an answer to one plan: a tree of proofs whose leaves read the table's units.
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-use tallyhouse_circuit::{FinalProof, PieceProof};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tallyhouse_circuit::{Cut, FinalProof, PieceProof};
 use tallyhouse_ledger::{ManifestProof, ViewId};
-use tallyhouse_plan::QueryResult;
+use tallyhouse_plan::{Cell, QueryPlan, QueryResult, ResultRow};
+use tallyhouse_primitives::{I256, codec};
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_views::{Cover, ViewLayout};
 
-use crate::AnswerError;
+use crate::{AnswerError, CompiledQuery, format1::AnswerV1};
 
-pub const ANSWER_FORMAT_VERSION: u8 = 1;
+pub const ANSWER_FORMAT_VERSION: u8 = 2;
 
+/// The most groups of a result.
+const MAX_RESULT_ROWS: usize = 1 << 22;
+/// The most keys and cells of a result.
+const MAX_RESULT_VALUES: usize = 1 << 25;
+/// The heap memory that decoded proofs may take, beyond a multiple of their encoded size.
+const FIXED_PROOF_HEAP_BYTES: usize = 256 << 20;
+const PROOF_HEAP_RATIO: usize = 3;
+
+/// `R` is any type that serializes as a [`QueryResult`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Answer {
+pub struct Answer<R = QueryResult> {
     pub format_version: u8,
     /// The units that the plan reads, each with its commitments or the attestation of its cover.
     pub manifest: ManifestProof,
@@ -22,30 +32,114 @@ pub struct Answer {
     pub vectors: BTreeSet<VectorIndex>,
     /// The views that the pieces read. The manifest has attestations exactly if there are any.
     pub views: BTreeMap<ViewId, ViewLayout>,
+    /// A finer plan whose partial results the pieces hold, if not those of the query's own.
+    pub source_plan: Option<QueryPlan>,
     pub pieces: Vec<Piece>,
-    pub result: QueryResult,
+    pub merges: Vec<Merge>,
+    pub result: R,
     /// The strings whose digests are group keys of the result.
     pub long_texts: Vec<String>,
-    /// Proves that `result` merges the pieces' hidden partial results.
-    pub final_proof: FinalProof,
+    /// Proves `result` from the pieces and then the merges that are no merge's child.
+    pub final_step: FinalStep,
 }
 
-/// The proof of a hidden partial result over some units.
+/// A proof over some units. A [`PieceProof`] outputs a hidden partial result.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct Piece {
+pub struct Piece<P = PieceProof> {
     /// Indexes into the manifest's units.
     pub unit_indexes: Vec<u32>,
     /// For each unit, the parts of a view that are read in place of its rows.
     pub covers: Vec<Option<Cover>>,
+    pub proof: P,
+}
+
+/// The proof of a hidden partial result over others.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Merge {
+    /// Indexes into the answer's pieces, followed by its earlier merges.
+    pub children: Vec<u32>,
     pub proof: PieceProof,
 }
 
+/// The strategy by which the result is revealed.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub enum FinalStep {
+    /// One proof, which also reads the units that are in no piece.
+    Whole(Piece<FinalProof>),
+    /// One proof for each range of the group keys, in increasing order.
+    Ranges(Vec<RangeStep>),
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct RangeStep {
+    /// The end of the range.
+    pub cut: Cut,
+    /// The number of the result's rows that are in the range.
+    pub row_count: u32,
+    pub has_suppressed_groups: bool,
+    pub proof: FinalProof,
+}
+
+/// A step that reads no unit.
+impl From<FinalProof> for FinalStep {
+    fn from(proof: FinalProof) -> Self {
+        Self::Whole(Piece {
+            unit_indexes: Vec::new(),
+            covers: Vec::new(),
+            proof,
+        })
+    }
+}
+
 impl Answer {
+    /// Decodes an answer to `query` of any format version as one of the current version, and verifies nothing.
+    pub fn decode(query: &CompiledQuery, encoded: &[u8]) -> Result<Self, AnswerError> {
+        match encoded.first() {
+            Some(1) => query
+                .decode_with_result::<AnswerV1>(encoded)
+                .map(Self::from),
+            _ => Self::check_version(encoded).and_then(|()| query.decode_with_result(encoded)),
+        }
+    }
+
     /// Checks the first byte of an encoding, so that another version is not reported as damage.
     pub(crate) fn check_version(encoded: &[u8]) -> Result<(), AnswerError> {
         match encoded.first() {
             None | Some(&ANSWER_FORMAT_VERSION) => Ok(()),
             Some(version) => Err(AnswerError::UnsupportedVersion(*version)),
         }
+    }
+}
+
+impl CompiledQuery {
+    /// Returns the number of keys and cells in a row of the result.
+    pub fn count_result_columns(&self) -> usize {
+        let plan = self.circuit().plan();
+        plan.group_keys.len() + plan.aggregates.len()
+    }
+
+    /// Returns the most groups that an answer may have.
+    pub fn get_max_result_rows(&self) -> usize {
+        MAX_RESULT_ROWS.min(MAX_RESULT_VALUES / self.count_result_columns().max(1))
+    }
+
+    /// Returns the memory of one row of the result.
+    pub fn count_result_row_bytes(&self) -> usize {
+        let plan = self.circuit().plan();
+        size_of::<ResultRow>()
+            + plan.group_keys.len() * size_of::<I256>()
+            + plan.aggregates.len() * size_of::<Cell>()
+    }
+
+    /// Decodes proofs and one result, within the memory that the largest valid result needs.
+    pub(crate) fn decode_with_result<T: DeserializeOwned>(
+        &self,
+        encoded: &[u8],
+    ) -> Result<T, AnswerError> {
+        let row_count = (self.get_max_result_rows() as u64).min(self.table().head.row_count);
+        let max_heap_bytes = FIXED_PROOF_HEAP_BYTES
+            + PROOF_HEAP_RATIO * encoded.len()
+            + row_count as usize * self.count_result_row_bytes();
+        Ok(codec::decode_with_limit(encoded, max_heap_bytes)?.0)
     }
 }

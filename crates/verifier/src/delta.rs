@@ -1,28 +1,32 @@
-//! The transfer of an answer without the pieces that the client has from an earlier one.
+//! The transfer of an answer without the pieces and merges that the client has from an earlier one.
 //!
 //! This is compression only: the client restores the whole answer, and verifies that.
 
 use serde::{Deserialize, Serialize};
+use tallyhouse_plan::QueryResult;
 use tallyhouse_primitives::{Digest, codec};
 
-use crate::{Answer, AnswerError, Piece};
+use crate::{Answer, AnswerError, CompiledQuery, Merge, Piece};
 
-/// Pieces beyond this number are always sent.
+/// Pieces beyond this number are always sent, as are merges.
 const MAX_KNOWN_PIECES: usize = 1_024;
 
-/// The pieces of an earlier answer. The default has none.
+/// The pieces and merges of an earlier answer. The default has none.
 #[derive(Debug, Default)]
 pub struct KnownPieces {
     pieces: Vec<Piece>,
+    merges: Vec<Merge>,
+    /// Those of the pieces, then those of the merges.
     digests: Vec<Digest>,
 }
 
 #[derive(Serialize, Deserialize)]
-struct AnswerDelta {
-    /// With the pieces that are sent.
-    answer: Answer,
-    /// One for each piece of the whole answer.
-    origins: Vec<Origin>,
+struct AnswerDelta<R = QueryResult> {
+    /// With the pieces and merges that are sent.
+    answer: Answer<R>,
+    /// One for each merge of the whole answer.
+    merge_origins: Vec<Origin>,
+    piece_origins: Vec<Origin>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -31,83 +35,138 @@ enum Origin {
     Known {
         /// An index into the request's digests.
         index: u32,
-        /// They shift when units are added to the manifest.
-        unit_indexes: Vec<u32>,
+        /// They shift when units or pieces are added.
+        input_indexes: Vec<u32>,
     },
 }
 
-fn hash_piece(piece: &Piece) -> Digest {
-    Digest::hash_value("tallyhouse/known-piece/v1", &(&piece.covers, &piece.proof))
+/// A piece or a merge.
+trait Step: Clone {
+    /// Covers everything but the indexes of the inputs.
+    fn compute_digest(&self) -> Digest;
+    fn get_input_indexes(&mut self) -> &mut Vec<u32>;
+}
+
+impl Step for Piece {
+    fn compute_digest(&self) -> Digest {
+        Digest::hash_value("tallyhouse/known-piece/v1", &(&self.covers, &self.proof))
+    }
+
+    fn get_input_indexes(&mut self) -> &mut Vec<u32> {
+        &mut self.unit_indexes
+    }
+}
+
+impl Step for Merge {
+    fn compute_digest(&self) -> Digest {
+        Digest::hash_value("tallyhouse/known-merge/v2", &self.proof)
+    }
+
+    fn get_input_indexes(&mut self) -> &mut Vec<u32> {
+        &mut self.children
+    }
 }
 
 /// Encodes `answer` for a client that sent [`KnownPieces::digests`]. Without any, the result is the
 /// encoding of `answer`.
-pub fn encode_answer(mut answer: Answer, known_digests: &[Digest]) -> Vec<u8> {
+pub fn encode_answer(mut answer: Answer<impl Serialize>, known_digests: &[Digest]) -> Vec<u8> {
     if known_digests.is_empty() {
         return codec::encode(&answer);
     }
-    let mut unused = Vec::from_iter(known_digests.iter().take(MAX_KNOWN_PIECES).map(Some));
+    let mut unused = Vec::from_iter(known_digests.iter().take(2 * MAX_KNOWN_PIECES).map(Some));
+    codec::encode(&AnswerDelta {
+        merge_origins: remove_known_steps(&mut answer.merges, &mut unused),
+        piece_origins: remove_known_steps(&mut answer.pieces, &mut unused),
+        answer,
+    })
+}
+
+/// Returns the origin of each of `steps`, and keeps those that are sent.
+fn remove_known_steps<S: Step>(steps: &mut Vec<S>, unused: &mut [Option<&Digest>]) -> Vec<Origin> {
     let mut origins = Vec::new();
-    for piece in std::mem::take(&mut answer.pieces) {
-        let digest = hash_piece(&piece);
-        let mut entries = (0..).zip(&mut unused);
+    for mut step in std::mem::take(steps) {
+        let digest = step.compute_digest();
+        let mut entries = (0..).zip(unused.iter_mut());
         origins.push(match entries.find(|(_, known)| **known == Some(&digest)) {
             Some((index, known)) => {
                 *known = None;
-                let unit_indexes = piece.unit_indexes;
+                let input_indexes = std::mem::take(step.get_input_indexes());
                 Origin::Known {
                     index,
-                    unit_indexes,
+                    input_indexes,
                 }
             }
             None => {
-                answer.pieces.push(piece);
+                steps.push(step);
                 Origin::Sent
             }
         });
     }
-    codec::encode(&AnswerDelta { answer, origins })
+    origins
+}
+
+/// Reverses [`remove_known_steps`]. The digests of `known` start at `first_index`. Each is restored
+/// at most once, which bounds the size of the result.
+fn restore_steps<S: Step>(
+    steps: &mut Vec<S>,
+    origins: Vec<Origin>,
+    known: &[S],
+    first_index: usize,
+) -> Result<(), AnswerError> {
+    let mut sent = std::mem::take(steps).into_iter();
+    let mut unused = Vec::from_iter(known.iter().map(Some));
+    let restore_step = |origin| match origin {
+        Origin::Sent => sent.next(),
+        Origin::Known {
+            index,
+            input_indexes,
+        } => {
+            let index = (index as usize).checked_sub(first_index)?;
+            let mut step = unused.get_mut(index)?.take()?.clone();
+            *step.get_input_indexes() = input_indexes;
+            Some(step)
+        }
+    };
+    let restored: Option<_> = origins.into_iter().map(restore_step).collect();
+    *steps = (restored.filter(|_| sent.len() == 0)).ok_or(AnswerError::WrongDelta)?;
+    Ok(())
 }
 
 impl KnownPieces {
-    pub fn new(mut pieces: Vec<Piece>) -> Self {
+    pub fn new(mut pieces: Vec<Piece>, mut merges: Vec<Merge>) -> Self {
         pieces.truncate(MAX_KNOWN_PIECES);
+        merges.truncate(MAX_KNOWN_PIECES);
+        let digests = pieces.iter().map(Step::compute_digest);
         Self {
-            digests: pieces.iter().map(hash_piece).collect(),
+            digests: (digests.chain(merges.iter().map(Step::compute_digest))).collect(),
             pieces,
+            merges,
         }
     }
 
-    /// Names the pieces to a coordinator.
+    /// Names the pieces and merges to a coordinator.
     pub fn digests(&self) -> &[Digest] {
         &self.digests
     }
 
-    /// Reverses [`encode_answer`] for [`Self::digests`], and verifies nothing. Each known piece is
-    /// restored at most once, which bounds the size of the result.
-    pub fn restore_answer(&self, encoded: &[u8]) -> Result<Answer, AnswerError> {
+    /// Reverses [`encode_answer`] for [`Self::digests`], and verifies nothing.
+    pub fn restore_answer(
+        &self,
+        query: &CompiledQuery,
+        encoded: &[u8],
+    ) -> Result<Answer, AnswerError> {
         Answer::check_version(encoded)?;
-        if self.pieces.is_empty() {
-            return Ok(codec::decode(encoded)?);
+        if self.digests.is_empty() {
+            return query.decode_with_result(encoded);
         }
         let AnswerDelta {
             mut answer,
-            origins,
-        } = codec::decode(encoded)?;
-        let mut sent = std::mem::take(&mut answer.pieces).into_iter();
-        let mut unused = Vec::from_iter(self.pieces.iter().map(Some));
-        let restore_piece = |origin| match origin {
-            Origin::Sent => sent.next(),
-            Origin::Known {
-                index,
-                unit_indexes,
-            } => Some(Piece {
-                unit_indexes,
-                ..unused.get_mut(index as usize)?.take()?.clone()
-            }),
-        };
-        let pieces: Option<_> = origins.into_iter().map(restore_piece).collect();
-        answer.pieces = (pieces.filter(|_| sent.len() == 0)).ok_or(AnswerError::WrongDelta)?;
+            merge_origins,
+            piece_origins,
+        } = query.decode_with_result(encoded)?;
+        let piece_count = self.pieces.len();
+        restore_steps(&mut answer.pieces, piece_origins, &self.pieces, 0)?;
+        restore_steps(&mut answer.merges, merge_origins, &self.merges, piece_count)?;
         Ok(answer)
     }
 }

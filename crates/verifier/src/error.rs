@@ -12,7 +12,7 @@ use crate::ANSWER_FORMAT_VERSION;
 pub enum AnswerError {
     #[error(transparent)]
     Decode(#[from] DecodeError),
-    #[error("the answer has format version {0}, expected {ANSWER_FORMAT_VERSION}")]
+    #[error("the answer has format version {0}, expected 1 to {ANSWER_FORMAT_VERSION}")]
     UnsupportedVersion(u8),
     #[error(transparent)]
     Manifest(#[from] ProofError),
@@ -26,6 +26,12 @@ pub enum AnswerError {
     OmittedUnit(usize),
     #[error("a piece has no units")]
     EmptyPiece,
+    #[error("a merge names child {0}, which is not an earlier proof, or has another parent")]
+    WrongChild(u32),
+    #[error("a merge has fewer than two children")]
+    TrivialMerge,
+    #[error("the results of the key ranges do not form the answer's result in increasing order")]
+    WrongRanges,
     #[error("the answer refers to a piece that it lacks or the client does not have, or twice")]
     WrongDelta,
     #[error("a piece has {actual} covers, expected {expected}, one for each unit")]

@@ -4,7 +4,7 @@
 //!
 //! 1. Its header is final: [`CertifiedHeader::verify`](tallyhouse_ledger::CertifiedHeader::verify).
 //! 2. The table is that of the header's state: [`StateProof::verify`](tallyhouse_ledger::StateProof::verify).
-//! 3. Its pieces cover the table's units exactly once, and every proof holds: [`verify_answer`].
+//! 3. The leaves of its proof tree cover the table's units exactly once, and every proof holds: [`verify_answer`].
 //! 4. The header is recent when the answer is delivered: [`check_freshness`].
 
 #![cfg_attr(
@@ -20,12 +20,14 @@
 mod answer;
 mod delta;
 mod error;
+mod format1;
 mod freshness;
 mod query;
 mod sources;
+mod tree;
 mod verify;
 
-pub use answer::{ANSWER_FORMAT_VERSION, Answer, Piece};
+pub use answer::{ANSWER_FORMAT_VERSION, Answer, FinalStep, Merge, Piece, RangeStep};
 pub use delta::{KnownPieces, encode_answer};
 pub use error::AnswerError;
 pub use freshness::{FreshnessError, check_freshness};

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use tallyhouse_circuit::{CircuitError, QueryCircuit};
 use tallyhouse_ledger::{Genesis, MAX_DEFAULT_INDEXES, ManifestQuery, Table};
 use tallyhouse_plan::{Expr, QueryPlan, QueryResult};
-use tallyhouse_primitives::{Digest, I256};
+use tallyhouse_primitives::{Digest, Geometry, I256};
 use tallyhouse_schema::{Dictionaries, Encoding, Layout, VectorIndex, decode_short_text};
 use tallyhouse_views::RowFilter;
 
@@ -23,17 +23,20 @@ pub struct CompiledQuery {
     text_key_indexes: Vec<usize>,
 }
 
+fn build_circuit(
+    geometry: Geometry,
+    table: &Table,
+    plan: &QueryPlan,
+) -> Result<QueryCircuit, CircuitError> {
+    let (schema, head) = (&table.definition.schema, &table.head);
+    let get_max_code = |column| head.get_dictionary(column).length;
+    QueryCircuit::new(geometry, plan, schema, get_max_code, Some(head.days))
+}
+
 impl CompiledQuery {
     pub fn new(genesis: &Genesis, table: &Table, plan: &QueryPlan) -> Result<Self, CircuitError> {
         let (schema, head) = (&table.definition.schema, &table.head);
-        let get_max_code = |column| head.get_dictionary(column).length;
-        let circuit = QueryCircuit::new(
-            genesis.geometry(),
-            plan,
-            schema,
-            get_max_code,
-            Some(head.days),
-        )?;
+        let circuit = build_circuit(genesis.geometry(), table, plan)?;
         let layout = Layout::new(schema);
         let is_text = |key: &Expr| match key {
             Expr::Value(column) => layout
@@ -78,6 +81,18 @@ impl CompiledQuery {
             filter: RowFilter::new(&self.table, dictionaries, &self.circuit.plan().filter).into(),
             ..self
         }
+    }
+
+    /// Returns the same query, proved from the pieces of the finer plan `source`.
+    pub fn with_source_plan(self, source: &QueryPlan) -> Result<Self, CircuitError> {
+        let circuit = build_circuit(self.circuit.geometry(), &self.table, source)?
+            .coarsen_result(self.circuit.plan())?;
+        let vectors = circuit.list_vectors().into_iter().collect();
+        Ok(Self {
+            manifest_query: self.build_manifest_query(vectors, false),
+            circuit: circuit.into(),
+            ..self
+        })
     }
 
     pub fn filter(&self) -> &RowFilter {

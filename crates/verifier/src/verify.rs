@@ -2,14 +2,14 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallyhouse_circuit::{VerifiedPiece, verify_final, verify_piece};
-use tallyhouse_commit::{BatchVerifier, VerifierKey};
+use tallyhouse_circuit::VerifiedPiece;
+use tallyhouse_commit::VerifierKey;
 use tallyhouse_ledger::{Header, ManifestUnit};
 use tallyhouse_plan::QueryResult;
-use tallyhouse_primitives::{Digest, codec};
+use tallyhouse_primitives::Digest;
 use tallyhouse_schema::encode_text;
 
-use crate::{Answer, AnswerError, CompiledQuery, Piece};
+use crate::{Answer, AnswerError, CompiledQuery, FinalStep, tree::verify_tree};
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct VerifiedAnswer {
@@ -49,9 +49,12 @@ pub fn verify_answer(
     encoded_answer: &[u8],
     cache: &impl PieceCache,
 ) -> Result<VerifiedAnswer, AnswerError> {
-    Answer::check_version(encoded_answer)?;
-    let answer: Answer = codec::decode(encoded_answer)?;
-    let manifest_query = query.build_manifest_query(answer.vectors, !answer.views.is_empty());
+    let mut answer = Answer::decode(query, encoded_answer)?;
+    let refined = (answer.source_plan.as_ref()).map(|plan| query.clone().with_source_plan(plan));
+    let refined = refined.transpose()?;
+    let query = refined.as_ref().unwrap_or(query);
+    let vectors = std::mem::take(&mut answer.vectors);
+    let manifest_query = query.build_manifest_query(vectors, !answer.views.is_empty());
     let manifest = answer.manifest.verify_sparse(header, &manifest_query)?;
     let (expected, actual) = (query.head_digest(), manifest.head.compute_digest());
     if actual != expected {
@@ -62,45 +65,24 @@ pub fn verify_answer(
     if actual > limit {
         return Err(AnswerError::TooManyViews { limit, actual });
     }
-    let views = answer.views.into_iter();
+    let views = std::mem::take(&mut answer.views).into_iter();
     let views = BTreeMap::from_iter(views.map(|(id, layout)| (id, query.bind_view(layout))));
 
-    let mut batch = BatchVerifier::new(key);
-    let mut pieces = Vec::new();
-    for (piece, units) in answer
-        .pieces
-        .iter()
-        .zip(resolve_cover(&answer.pieces, &manifest.units)?)
-    {
-        let (statement, _) = query.build_covered_statement(
-            &units,
-            &manifest_query.vectors,
-            &piece.covers,
-            &views,
-        )?;
-        let cache_key = Digest::hash_value(
-            "tallyhouse/verified-piece/v1",
-            &(statement.digest(), &piece.proof),
-        );
-        let verified = match cache.get_piece(&cache_key) {
-            Some(verified) => verified,
-            None => verify_piece(&statement, &piece.proof, &mut batch)?,
-        };
-        pieces.push((cache_key, verified));
+    if answer.pieces.iter().any(|x| x.unit_indexes.is_empty()) {
+        return Err(AnswerError::EmptyPiece);
     }
-    let outputs = Vec::from_iter(pieces.iter().map(|(_, verified)| verified));
-    verify_final(
-        query.circuit(),
-        &query.context().0,
-        &outputs,
-        &answer.result,
-        &answer.final_proof,
-        &mut batch,
-    )?;
-    batch.verify()?;
-    for (cache_key, verified) in pieces {
-        cache.insert_piece(cache_key, verified);
+    let mut scans = Vec::from_iter(answer.pieces.iter().map(|x| (&x.unit_indexes, &x.covers)));
+    if let FinalStep::Whole(step) = &answer.final_step {
+        scans.push((&step.unit_indexes, &step.covers));
     }
+    let cover = resolve_cover(scans.iter().map(|(indexes, _)| *indexes), &manifest.units)?;
+    let mut statements = Vec::new();
+    for ((_, covers), units) in scans.into_iter().zip(cover) {
+        let (statement, _) =
+            query.build_covered_statement(&units, &manifest_query.vectors, covers, &views)?;
+        statements.push(statement);
+    }
+    verify_tree(key, query, &answer, &statements, cache)?;
 
     let text_digests = BTreeSet::from_iter(answer.long_texts.iter().map(|text| encode_text(text)));
     if text_digests != query.list_text_digests(&answer.result) {
@@ -112,9 +94,9 @@ pub fn verify_answer(
     })
 }
 
-/// Returns the units of each piece, if the pieces contain every unit exactly once.
+/// Returns the units of each scan, if the scans contain every unit exactly once.
 fn resolve_cover<'a>(
-    pieces: &[Piece],
+    scans: impl Iterator<Item = &'a Vec<u32>>,
     units: &'a [ManifestUnit],
 ) -> Result<Vec<Vec<&'a ManifestUnit>>, AnswerError> {
     let mut uncovered = Vec::from_iter(units.iter().map(Some));
@@ -129,11 +111,8 @@ fn resolve_cover<'a>(
             .take()
             .ok_or(AnswerError::RepeatedUnit(*index))
     };
-    let resolve_piece = |piece: &Piece| match piece.unit_indexes.as_slice() {
-        [] => Err(AnswerError::EmptyPiece),
-        indexes => indexes.iter().map(&mut take_unit).collect(),
-    };
-    let cover = pieces.iter().map(resolve_piece).collect::<Result<_, _>>()?;
+    let resolve_scan = |indexes: &Vec<u32>| indexes.iter().map(&mut take_unit).collect();
+    let cover = scans.map(resolve_scan).collect::<Result<_, _>>()?;
     match uncovered.iter().position(Option::is_some) {
         Some(index) => Err(AnswerError::OmittedUnit(index)),
         None => Ok(cover),

@@ -235,17 +235,3 @@ pub fn verify_final(
     };
     statement.verify_result(result, proof, batch)
 }
-
-/// Estimates the cost of [`prove_final`].
-pub fn estimate_final_cost(
-    query: &QueryCircuit,
-    pieces: &[&VerifiedPiece],
-) -> Result<Cost, CircuitError> {
-    let statement = FinalStatement {
-        query,
-        context: &[],
-        merged: &MergeStatement::new(pieces.iter().map(|x| Arc::new((*x).clone())).collect()),
-        scan: None,
-    };
-    statement.estimate_cost()
-}

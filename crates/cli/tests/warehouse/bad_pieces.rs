@@ -11,8 +11,8 @@ use tallyhouse_verifier::{Answer, CompiledQuery, NoCache, verify_answer};
 
 use crate::fixture::*;
 
-/// Four runs of eight segments, each on another replica set.
-const LOADED_ROW_COUNT: i64 = 32 << 10;
+/// Eight runs of eight segments, of which coordinators copy only the newest four.
+const LOADED_ROW_COUNT: i64 = 64 << 10;
 /// The faulty node must be a piece's first worker, and answer before a hedge does.
 const MAX_ATTEMPTS: usize = 48;
 

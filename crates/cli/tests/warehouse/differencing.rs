@@ -8,7 +8,7 @@ use tallyhouse_query::messages::ProvePiece;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::{endpoints::TAIL_PIECE, fixture::*, sharing::build_allowed_plan};
+use crate::{endpoints::find_tail_piece, fixture::*, sharing::build_allowed_plan};
 
 const DIMENSIONS: [&str; 3] = ["port", "firm", "hold"];
 const HISTORY_ROW_COUNT: i64 = 120;
@@ -129,7 +129,7 @@ async fn send_unclaimed_plan(fixture: &Fixture, plan: &QueryPlan) -> [Result<(),
         let table = fixture.read_table(&fixture.buyer).await;
         let nodes = fixture.list_coordinators(&table);
         let request = fixture.sign_request(&fixture.buyer, &table, plan).request;
-        let call = ProvePiece::new(&request, TAIL_PIECE);
+        let call = ProvePiece::new(&request, find_tail_piece(fixture, &table).await);
         let pool = fixture.open_node_pool(nodes[0]);
         Ok(pool.call(nodes[1], &call, TIMEOUT).await.map(drop)?)
     };
@@ -158,7 +158,7 @@ async fn nodes_allow_each_breakdown_until_the_table_changes() {
         assert_eq!(query_lines(buyer, &sql).await, [expected]);
     }
     let grants = query_lines(buyer, "SHOW GRANTS ON calls").await;
-    let expected = ",port,firm at 120 rows, hold at 120 rows,";
+    let expected = ",port,firm at 120 rows, hold at 120 rows,all_time_columns = true";
     assert!(grants[0].ends_with(expected), "{grants:?}");
     assert_eq!(send_unclaimed_plan(&fixture, &by_firm).await, [Ok(()); 2]);
     let without_null_firm = QueryPlan {

@@ -9,13 +9,13 @@ use std::{
 };
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_client::{HeaderChoice, retry_until};
+use tallyhouse_client::{HeaderChoice, TableSnapshot, retry_until};
 use tallyhouse_deploy::NetworkOptions;
 use tallyhouse_ledger::{LaneId, ManifestQuery, StateQuery};
 use tallyhouse_plan::{Expr, QueryPlan};
-use tallyhouse_primitives::{Digest, Level, NodeId, codec};
+use tallyhouse_primitives::{Digest, NodeId, codec};
 use tallyhouse_query::messages::{
-    GetWorkerLoad, PieceId, ProvePiece, ReadTexts, TextsId, UnitGroup,
+    GetWorkerLoad, PieceId, ProveMerge, ProvePiece, ReadTexts, TextsId,
 };
 use tallyhouse_rpc::{
     ErrorKind, Pool, Rpc, RpcError,
@@ -26,7 +26,7 @@ use tallyhouse_rpc::{
         sync::{ForwardRecord, GetBlocks, GetCandidate, GetSnapshot},
     },
 };
-use tallyhouse_verifier::Answer;
+use tallyhouse_verifier::{Answer, CompiledQuery};
 use tokio::time::Instant;
 
 use crate::{
@@ -40,7 +40,9 @@ const SECRET_ID: i64 = 7_777_777_777_123;
 const SECRET_DWELL: i64 = 1_987_654_321;
 const SECRET_NOTES: [&str; 2] = ["short secret", "longer than thirty bytes"];
 
-const NODE_METHODS: [&str; 10] = [
+const NODE_METHODS: [&str; 12] = [
+    ProveMerge::METHOD,
+    "/tallyhouse.v1.Query/ProveRange",
     ProvePiece::METHOD,
     ReadTexts::METHOD,
     FetchObject::METHOD,
@@ -52,13 +54,30 @@ const NODE_METHODS: [&str; 10] = [
     "/tallyhouse.v1.Views/Sign",
     "/tallyhouse.v1.Views/GetCommitments",
 ];
-pub const TAIL_PIECE: PieceId = PieceId {
-    group: UnitGroup::Tail {
-        set: 0,
-        level: Level::Page,
-    },
-    segment: None,
-};
+
+/// Returns the piece of one of the smallest units of `table`, which every stream candidate holds.
+pub async fn find_tail_piece(fixture: &Fixture, table: &TableSnapshot) -> PieceId {
+    let compiled = CompiledQuery::new(
+        fixture.network.genesis(),
+        &table.table,
+        &build_allowed_plan(),
+    );
+    let query = compiled.unwrap().manifest_query().clone();
+    let request = ReadManifest {
+        query,
+        height: table.header().height,
+    };
+    let (pool, node) = (
+        fixture.owner.session().pool(),
+        fixture.list_coordinators(table)[0],
+    );
+    let read_manifest = || async { Ok(pool.call(node, &request, TIMEOUT).await?) };
+    let proof = (retry_until(Instant::now() + TIMEOUT, read_manifest).await).unwrap();
+    let units = proof.verify(table.header(), &request.query).unwrap().units;
+    PieceId(Vec::from_iter(
+        units.iter().map(|unit| unit.id).min_by_key(|id| id.level),
+    ))
+}
 
 /// A call without a body to `NODE_METHODS[INDEX]`.
 #[derive(Serialize, Deserialize)]
@@ -159,7 +178,7 @@ async fn worker_and_repair_calls_are_denied_to_all_but_the_assigned_nodes() {
     let forward_once = async |pool: &Pool, worker, plan: &QueryPlan, reads_texts: bool| {
         let table = fixture.read_table(&fixture.buyer).await;
         let request = Arc::new(fixture.sign_request(&fixture.buyer, &table, plan).request);
-        let (piece, digests) = (TAIL_PIECE, Arc::default());
+        let (piece, digests) = (find_tail_piece(&fixture, &table).await, Arc::default());
         let outcome = if reads_texts {
             let call = ReadTexts::new(&request, TextsId { piece, digests });
             pool.call(worker, &call, TIMEOUT).await.map(drop)
@@ -298,7 +317,8 @@ async fn a_node_gets_partial_results_only_once_it_is_a_read_replica() {
         call
     };
     let forward_plan = async |coordinator: NodeId, plan: &QueryPlan| {
-        let call = ProvePiece::new(&sign_call(coordinator, plan).await.request, TAIL_PIECE);
+        let piece = find_tail_piece(&fixture, &*fixture.read_table(buyer).await).await;
+        let call = ProvePiece::new(&sign_call(coordinator, plan).await.request, piece);
         let pool = fixture.open_node_pool(coordinator);
         pool.call(worker, &call, TIMEOUT).await.map(drop)
     };

@@ -237,6 +237,7 @@ impl Fixture {
             claim_height: 0,
             table: table.table.id,
             plan: plan.clone(),
+            source_plan: None,
         };
         AnswerQuery {
             waited_ms: 0,

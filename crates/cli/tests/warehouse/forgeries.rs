@@ -28,8 +28,17 @@ fn build_plan(filter: Expr) -> QueryPlan {
 async fn changed_answers_are_rejected() {
     let fixture = Fixture::start_with_rows().await;
     let (genesis, plan) = (fixture.network.genesis(), build_plan(Expr::TRUE));
-    let (_, _, older_reply) = fixture.send_plan(&fixture.owner, &plan).await.unwrap();
-    fixture.append_rows(ROW_COUNT..ROW_COUNT + 1).await;
+    // Repetitions turn the tail into a second piece.
+    let mut next_id = ROW_COUNT;
+    let older_reply = loop {
+        let (_, _, reply) = fixture.send_plan(&fixture.owner, &plan).await.unwrap();
+        fixture.append_rows(next_id..next_id + 1).await;
+        next_id += 1;
+        if codec::decode::<Answer>(&reply.answer).unwrap().pieces.len() >= 2 {
+            break reply;
+        }
+        assert!(next_id < ROW_COUNT + 20, "the tail did not become a piece");
+    };
     let (table, _, reply) = fixture.send_plan(&fixture.owner, &plan).await.unwrap();
     let (_, _, other_reply) = fixture
         .send_plan(&fixture.owner, &build_plan(Expr::IsValid(3)))
@@ -52,13 +61,19 @@ async fn changed_answers_are_rejected() {
     assert!(honest.pieces.len() >= 2 && verified.result.rows.len() == 5);
 
     // A reply that omits known pieces is restored exactly, and a changed one is still rejected.
-    let known = KnownPieces::new(vec![other.pieces[0].clone(), honest.pieces[1].clone()]);
+    let known = KnownPieces::new(
+        vec![other.pieces[0].clone(), honest.pieces[1].clone()],
+        Vec::new(),
+    );
     let delta = encode_answer(honest.clone(), known.digests());
-    let restore =
-        |known: &KnownPieces, bytes: &[u8]| known.restore_answer(bytes).map(|x| codec::encode(&x));
+    let restore = |known: &KnownPieces, bytes: &[u8]| {
+        known
+            .restore_answer(&query, bytes)
+            .map(|x| codec::encode(&x))
+    };
     assert!(delta.len() < reply.answer.len() - codec::encode(&honest.pieces[1].proof).len() + 16);
     assert_eq!(restore(&known, &delta).unwrap(), reply.answer);
-    let fewer = KnownPieces::new(vec![honest.pieces[1].clone()]);
+    let fewer = KnownPieces::new(vec![honest.pieces[1].clone()], Vec::new());
     assert!(matches!(
         restore(&fewer, &delta),
         Err(AnswerError::WrongDelta)
@@ -96,8 +111,8 @@ async fn changed_answers_are_rejected() {
         AnswerError::WrongTexts
     ));
     assert!(matches!(
-        reject(&|answer| answer.format_version = 2),
-        AnswerError::UnsupportedVersion(2)
+        reject(&|answer| answer.format_version = 3),
+        AnswerError::UnsupportedVersion(3)
     ));
     assert!(matches!(
         reject(&|answer| *answer = older.clone()),
@@ -128,7 +143,7 @@ async fn changed_answers_are_rejected() {
         },
         &|answer| {
             answer.result = older.result.clone();
-            answer.final_proof = older.final_proof.clone();
+            answer.final_step = older.final_step.clone();
             for (piece, older_piece) in answer.pieces.iter_mut().zip(&older.pieces) {
                 piece.proof = older_piece.proof.clone();
             }

@@ -13,6 +13,7 @@ mod forgeries;
 mod mutations;
 mod outages;
 mod payments;
+mod proof_trees;
 mod queries;
 #[cfg(feature = "byzantine")]
 mod revocation;

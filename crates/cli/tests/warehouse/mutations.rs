@@ -13,7 +13,7 @@ use tallyhouse_ledger::{
 use tallyhouse_materializer::SignViews;
 use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, QueryPlan, StepFunction};
 use tallyhouse_primitives::{ClusterId, Digest, I256, Level, NodeId};
-use tallyhouse_query::messages::{PieceId, ProvePiece, ReadTexts, TextsId, UnitGroup};
+use tallyhouse_query::messages::{ProvePiece, ReadTexts, TextsId};
 use tallyhouse_rpc::{
     Pool, Rpc,
     credentials::decode_verifier_key,
@@ -81,15 +81,9 @@ async fn mutated_requests_leave_the_nodes_intact() {
     let id = build_session_id(lane, session.clock().now_ms() + 600_000, [0; 16]);
 
     let request = fixture.sign_request(&fixture.owner, &snapshot, &build_plan());
-    let piece = PieceId {
-        group: UnitGroup::Tail {
-            set: 0,
-            level: Level::Page,
-        },
-        segment: None,
-    };
+    let piece = crate::endpoints::find_tail_piece(&fixture, &snapshot).await;
     let (signed, digests) = (&request.request, [[1; 32]].into());
-    send_mutations(pool, node, ProvePiece::new(signed, piece)).await;
+    send_mutations(pool, node, ProvePiece::new(signed, piece.clone())).await;
     send_mutations(
         pool,
         node,

@@ -544,7 +544,9 @@ impl Fixture {
             }],
             result,
             long_texts: Vec::new(),
-            final_proof,
+            source_plan: None,
+            merges: Vec::new(),
+            final_step: final_proof.into(),
         };
         (answer, statement)
     }

@@ -66,7 +66,7 @@ fn every_part_of_an_answer_is_checked_even_if_its_pieces_are_cached() {
 
     for error in [
         reject(&|x| break_opening(&mut x.pieces[0].proof)),
-        reject(&|x| break_opening(&mut x.final_proof)),
+        reject(&|x| break_opening(&mut x.final_step)),
     ] {
         assert!(matches!(error, AnswerError::Opening(_)), "{error}");
     }

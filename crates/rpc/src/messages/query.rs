@@ -28,6 +28,8 @@ pub struct QueryRequest {
     pub claim_height: u64,
     pub table: TableId,
     pub plan: QueryPlan,
+    /// A finer plan whose pieces to use, such as the first level of a `ROLLUP`. The grant must allow it.
+    pub source_plan: Option<QueryPlan>,
 }
 
 impl Signable for QueryRequest {

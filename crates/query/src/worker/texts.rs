@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use tallyhouse_plan::QueryResult;
+use tallyhouse_ledger::Unit;
 use tallyhouse_primitives::{Digest, I256, NodeId};
 use tallyhouse_rpc::RpcError;
 use tallyhouse_schema::encode_text;
@@ -11,11 +11,11 @@ use tallyhouse_storage::StorageError;
 
 use crate::{
     admission::AdmittedQuery,
+    coordinator::partition_units,
     messages::TextsId,
-    partition::{PieceUnits, find_piece},
     scheduler::{Job, JobCost, JobDescription, JobError, JobService, TaskKind},
     service::QueryService,
-    worker::PieceTask,
+    units::PieceUnits,
 };
 
 const READ_TIME_PER_ROW: Duration = Duration::from_nanos(200);
@@ -31,24 +31,34 @@ pub(crate) struct TextsJob {
 }
 
 impl QueryService {
-    /// Asks each piece's workers in turn, until every digest in `result` has its string.
+    /// Asks the holders of `units` in turn, until every digest in `missing` has its string.
     pub(crate) async fn collect_texts(
         self: &Arc<Self>,
         query: &Arc<AdmittedQuery>,
-        tasks: &[&PieceTask],
-        result: &QueryResult,
+        units: &Arc<[Arc<Unit>]>,
+        mut missing: BTreeSet<I256>,
     ) -> Result<Vec<String>, RpcError> {
-        let mut missing = query.compiled.list_text_digests(result);
+        if missing.is_empty() {
+            return Ok(Vec::new());
+        }
+        let (service, admitted, units) = (self.clone(), query.clone(), units.clone());
+        let plan = move || {
+            partition_units(service.describe_units(&admitted, &units), u64::MAX, |_| {
+                None::<()>
+            })
+        };
+        let pieces = (self.scheduler).run_task(&query.ticket, TaskKind::Plan, JobCost::SHORT, plan);
+        let pieces = pieces.await?;
         let (mut texts, mut round) = (Vec::new(), 0);
         while !missing.is_empty() {
             let digests: Arc<[_]> = missing.iter().map(|digest| digest.to_le_bytes()).collect();
             let mut jobs = Vec::new();
-            for task in tasks {
-                let (workers, _) = task.piece.rank_workers(query, task.statement.digest());
+            for piece in &pieces {
+                let workers = [piece.holders.clone(), query.list_fallbacks(piece)].concat();
                 if round < workers.len() {
                     jobs.push(self.obtain_job(Arc::new(TextsJob {
                         query: query.clone(),
-                        piece: task.piece.clone(),
+                        piece: piece.clone(),
                         digests: digests.clone(),
                         workers: workers[round..].to_vec(),
                     })));
@@ -80,7 +90,7 @@ impl Job for TextsJob {
 
     fn get_id(&self) -> TextsId {
         TextsId {
-            piece: self.piece.id,
+            piece: self.piece.get_id(),
             digests: self.digests.clone(),
         }
     }
@@ -89,7 +99,13 @@ impl Job for TextsJob {
         Ok(JobDescription {
             key: Digest::default(),
             cost: JobCost {
-                cpu_time: READ_TIME_PER_ROW.mul_f64(self.piece.count_rows() as f64),
+                cpu_time: READ_TIME_PER_ROW.mul_f64(
+                    self.piece
+                        .units
+                        .iter()
+                        .map(|x| f64::from(x.row_count))
+                        .sum(),
+                ),
                 memory_bytes: BYTES_PER_TEXT * self.digests.len() as u64,
             },
             holders: self.workers.iter().copied().take(1).collect(),
@@ -106,7 +122,7 @@ impl Job for TextsJob {
             return Err(RpcError::denied("reading strings needs a SELECT grant"));
         }
         Ok(Arc::new(Self {
-            piece: find_piece(&query, id.piece)?,
+            piece: PieceUnits::from_id(&query, &id.piece)?,
             query,
             digests: id.digests,
             workers: Vec::new(),
@@ -123,13 +139,11 @@ impl Job for TextsJob {
             let digests = job.digests.iter().copied().map(I256::from_le_bytes);
             let (mut missing, mut texts) = (BTreeSet::from_iter(digests), Vec::new());
             for unit in &job.piece.units {
-                store
-                    .open_unit(unit.unit.content)?
-                    .visit_long_texts(|text| {
-                        if missing.remove(&encode_text(&text)) {
-                            texts.push(text);
-                        }
-                    })?;
+                store.open_unit(unit.content)?.visit_long_texts(|text| {
+                    if missing.remove(&encode_text(&text)) {
+                        texts.push(text);
+                    }
+                })?;
             }
             Ok::<_, StorageError>(Arc::new(texts))
         };

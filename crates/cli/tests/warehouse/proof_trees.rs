@@ -1,0 +1,273 @@
+//! The tree of proofs of an answer: what a repeated query proves again, and how large ones are bounded.
+
+use tallyhouse_client::{ErrorKind, Load, LoadOptions};
+use tallyhouse_deploy::NetworkOptions;
+use tallyhouse_ledger::Header;
+use tallyhouse_plan::{Aggregate, AggregateFunction, Cell, Expr, QueryPlan, ResultRow};
+use tallyhouse_primitives::{I256, codec};
+use tallyhouse_rpc::credentials::decode_verifier_key;
+use tallyhouse_schema::Value;
+use tallyhouse_verifier::{
+    Answer, AnswerError, CompiledQuery, FinalStep, KnownPieces, NoCache, RangeStep, encode_answer,
+    verify_answer,
+};
+
+use crate::fixture::*;
+
+const LOADED_ROW_COUNT: i64 = 40 << 10;
+/// A job may then use about 50 MiB.
+const SMALL_BUDGET_MIB: u64 = 128;
+
+struct ReceivedAnswer<'a> {
+    fixture: &'a Fixture,
+    header: Header,
+    query: CompiledQuery,
+    answer: Answer,
+}
+
+impl<'a> ReceivedAnswer<'a> {
+    async fn request_verified(fixture: &'a Fixture, plan: &QueryPlan) -> Self {
+        let (table, _, reply) = fixture.send_plan(&fixture.owner, plan).await.unwrap();
+        let query = CompiledQuery::new(fixture.network.genesis(), &table.table, plan).unwrap();
+        let received = Self {
+            fixture,
+            header: *table.header(),
+            answer: Answer::decode(&query, &reply.answer).unwrap(),
+            query,
+        };
+        received.verify_changed(|_| {}).unwrap();
+        received
+    }
+
+    fn verify_changed(&self, change: impl FnOnce(&mut Answer)) -> Result<(), AnswerError> {
+        let mut answer = self.answer.clone();
+        change(&mut answer);
+        let key = decode_verifier_key(self.fixture.network.genesis()).unwrap();
+        verify_answer(
+            &key,
+            &self.header,
+            &self.query,
+            &codec::encode(&answer),
+            &NoCache,
+        )
+        .map(drop)
+    }
+
+    fn sum_cells(&self) -> I256 {
+        let cells = self.answer.result.rows.iter().map(|row| row.cells[0]);
+        (cells.map(|cell| {
+            if let Cell::Value(x) = cell {
+                x
+            } else {
+                I256::ZERO
+            }
+        }))
+        .sum()
+    }
+}
+
+async fn start_loaded(options: NetworkOptions, port_count: Option<usize>) -> Fixture {
+    let fixture = Fixture::start_network(options).await;
+    let mut rows = build_rows(0..LOADED_ROW_COUNT);
+    for (row, port) in rows.columns[1].iter_mut().enumerate() {
+        port_count.inspect(|count| *port = Value::Text((row % count).to_string()));
+    }
+    let name = fixture.get_table_name();
+    let load = Load::start(fixture.owner.session(), &name, LoadOptions::default());
+    let mut load = load.await.unwrap();
+    load.write_rows(rows).await.unwrap();
+    load.finish().await.unwrap();
+    fixture
+}
+
+/// Returns the total of a counter of the query service over all nodes.
+fn read_counter(fixture: &Fixture, name: &str) -> u64 {
+    let prefix = format!("tallyhouse_query_{name}_total ");
+    let read_node = |node| {
+        let metrics = fixture.read_metrics(node);
+        let value = metrics.lines().find_map(|line| line.strip_prefix(&prefix));
+        value.unwrap().parse::<u64>().unwrap()
+    };
+    fixture
+        .network
+        .list_nodes()
+        .into_iter()
+        .map(read_node)
+        .sum()
+}
+
+/// Sums the dwell in groups of `group_size` consecutive ids.
+fn build_plan(group_size: i128) -> QueryPlan {
+    QueryPlan {
+        filter: Expr::TRUE,
+        group_keys: vec![Expr::Value(0).floor_divide(Expr::Constant(group_size))],
+        aggregates: vec![Aggregate::from_column(AggregateFunction::Sum, 3)],
+        suppression: None,
+    }
+}
+
+fn sum_dwells(row_count: i64) -> I256 {
+    (0..row_count).filter_map(get_dwell).sum::<i64>().into()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_repeated_query_proves_only_recent_rows_over_a_merged_history() {
+    let fixture = start_loaded(NetworkOptions::default(), None).await;
+    let (mut plan, mut row_count) = (build_plan(4), LOADED_ROW_COUNT);
+    // The histogram makes the pieces large enough for a merge to pay off.
+    (plan.aggregates).push(Aggregate::from_column(AggregateFunction::CountDistinct, 3));
+    let first = ReceivedAnswer::request_verified(&fixture, &plan).await;
+    assert!(first.answer.merges.is_empty());
+    let initial_row_count = read_counter(&fixture, "proved_rows");
+    let mut answers = Vec::new();
+    for _ in 0..12 {
+        // Each batch also extends the table's day bounds.
+        fixture.append_rows(row_count..row_count + 150).await;
+        row_count += 150;
+        let received = ReceivedAnswer::request_verified(&fixture, &plan).await;
+        assert_eq!(received.sum_cells(), sum_dwells(row_count));
+        answers.push(received);
+    }
+    let added_row_count = read_counter(&fixture, "proved_rows") - initial_row_count;
+    assert!(added_row_count < 12 * 3_000, "{added_row_count} rows");
+    let [.., previous, last] = &answers[..] else {
+        unreachable!("there are 12 answers");
+    };
+    assert!(last.answer.pieces.len() <= first.answer.pieces.len() + 3);
+    assert!((1..=2).contains(&last.answer.merges.len()));
+
+    let Answer { pieces, merges, .. } = previous.answer.clone();
+    let known = KnownPieces::new(pieces, merges);
+    let (whole, delta) = (
+        codec::encode(&last.answer),
+        encode_answer(last.answer.clone(), known.digests()),
+    );
+    let history_bytes =
+        codec::encode(&(&first.answer.pieces[0].proof, &last.answer.merges[0].proof)).len();
+    assert!(delta.len() + history_bytes < whole.len());
+    assert!(codec::encode(&known.restore_answer(&last.query, &delta).unwrap()) == whole);
+
+    let reject = |change: fn(&mut Answer)| last.verify_changed(change).unwrap_err();
+    let changes: [fn(&mut Answer); 3] = [
+        |answer| answer.merges[0].children.extend_from_within(..1),
+        |answer| answer.merges.extend_from_within(..1),
+        |answer| answer.merges[0].children[0] = answer.pieces.len() as u32,
+    ];
+    assert!(
+        changes
+            .map(reject)
+            .iter()
+            .all(|x| matches!(x, AnswerError::WrongChild(_)))
+    );
+    let error = reject(|answer| answer.merges[0].children.truncate(1));
+    assert!(matches!(error, AnswerError::TrivialMerge));
+    reject(|answer| _ = answer.merges[0].children.pop());
+    let error = reject(|answer| answer.merges.clear());
+    assert!(matches!(
+        error,
+        AnswerError::Circuit(_) | AnswerError::Opening(_)
+    ));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_final_step_is_divided_or_refused_before_it_is_proved() {
+    let options = NetworkOptions {
+        memory_budget_mib: SMALL_BUDGET_MIB.try_into().ok(),
+        ..NetworkOptions::default()
+    };
+    let fixture = start_loaded(options, Some(5_000)).await;
+    let mut plan = build_plan(1);
+    let functions = [AggregateFunction::Min, AggregateFunction::CountDistinct];
+    (plan.aggregates).extend(functions.map(|function| Aggregate::from_column(function, 3)));
+    let received = ReceivedAnswer::request_verified(&fixture, &plan).await;
+    assert_eq!(received.answer.result.rows.len() as i64, LOADED_ROW_COUNT);
+    assert_eq!(received.sum_cells(), sum_dwells(LOADED_ROW_COUNT));
+
+    let reject = |change: fn(&mut Vec<RangeStep>, &mut Vec<ResultRow>)| {
+        let outcome = received.verify_changed(|answer| match &mut answer.final_step {
+            FinalStep::Ranges(steps) => change(steps, &mut answer.result.rows),
+            FinalStep::Whole(_) => panic!("the final step has no key ranges"),
+        });
+        outcome.unwrap_err()
+    };
+    let skip_first = reject(|steps, rows| drop(rows.drain(..steps.remove(0).row_count as usize)));
+    let skip_last =
+        reject(|steps, rows| rows.truncate(rows.len() - steps.pop().unwrap().row_count as usize));
+    assert!(matches!(
+        [skip_first, skip_last],
+        [AnswerError::Circuit(_), AnswerError::Circuit(_)]
+    ));
+    let repeat_key = reject(|steps, rows| {
+        let index = steps[0].row_count as usize;
+        rows[index] = rows[index - 1].clone();
+    });
+    let add_row = reject(|_, rows| {
+        rows.extend_from_within(..1);
+        rows.last_mut().unwrap().keys[0] = I256::from(LOADED_ROW_COUNT);
+    });
+    assert!(matches!(
+        [repeat_key, add_row],
+        [AnswerError::WrongRanges, AnswerError::WrongRanges]
+    ));
+
+    // The default grant fixes each capacity at the number of rows, and allows no key ranges.
+    fixture
+        .grant_aggregate("min_group_size = 1, max_cells = 1000")
+        .await;
+    let count_proofs = || ["piece_proofs", "final_proofs"].map(|x| read_counter(&fixture, x));
+    let initial_counts = count_proofs();
+    let sql = "SELECT port, date_trunc('day', arrived_at), stddev(dwell) FROM calls GROUP BY 1, 2";
+    let error = run_sql(&fixture.buyer, sql).await.unwrap_err();
+    assert!(error.message.contains("memory_budget_mib"), "{error}");
+    assert_eq!(count_proofs(), initial_counts);
+    let error = run_sql(
+        &fixture.buyer,
+        "SELECT port, count(*) FROM calls GROUP BY 1",
+    )
+    .await;
+    assert_eq!(error.unwrap_err().kind, ErrorKind::Denied);
+    assert_eq!(count_proofs()[1], initial_counts[1]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_decoder_allows_the_memory_of_a_result_that_the_table_can_have() {
+    let fixture = Fixture::start().await;
+    let plan = QueryPlan {
+        group_keys: vec![Expr::Value(0); 12],
+        ..build_plan(1)
+    };
+    let mut received = ReceivedAnswer::request_verified(&fixture, &plan).await;
+    let row = ResultRow {
+        keys: vec![I256::ZERO; 12],
+        cells: vec![Cell::Null],
+    };
+    let row_count = 1 << 20;
+    received.answer.result.rows = vec![row; row_count];
+    let encoded = codec::encode(&{ received.answer });
+    assert!(matches!(
+        Answer::decode(&received.query, &encoded),
+        Err(AnswerError::Decode(_))
+    ));
+    let mut table = received.query.table().clone();
+    table.head.row_count = row_count as u64;
+    let query = CompiledQuery::new(fixture.network.genesis(), &table, &plan).unwrap();
+    assert_eq!(
+        Answer::decode(&query, &encoded).unwrap().result.rows.len(),
+        row_count
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_levels_of_a_rollup_share_their_pieces() {
+    let fixture = start_loaded(NetworkOptions::default(), None).await;
+    fixture.grant_aggregate("min_group_size = 1").await;
+    let sql = "SELECT port, date_trunc('year', arrived_at), count(*), sum(dwell) FROM calls GROUP BY ROLLUP (1, 2) ORDER BY 1, 2";
+    let lines = query_lines(&fixture.buyer, sql).await;
+    // A hedge may prove some pieces twice.
+    let row_count = read_counter(&fixture, "proved_rows");
+    assert!(
+        row_count < 5 * LOADED_ROW_COUNT as u64 / 2,
+        "{row_count} rows"
+    );
+    assert_eq!(lines, query_lines(&fixture.owner, sql).await);
+}

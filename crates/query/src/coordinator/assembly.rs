@@ -1,0 +1,150 @@
+//! The encoding of a proved tree as an answer.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use tallyhouse_ledger::{Unit, UnitId, ViewId};
+use tallyhouse_primitives::codec;
+use tallyhouse_rpc::RpcError;
+use tallyhouse_schema::VectorIndex;
+use tallyhouse_verifier::{ANSWER_FORMAT_VERSION, Answer, FinalStep, Merge, Piece, RangeStep};
+use tallyhouse_views::Cover;
+
+use super::{
+    final_step::ProvedStep,
+    history::{Subtree, find_unit},
+};
+use crate::{admission::AdmittedQuery, result::EncodedResult, units::PieceUnits};
+
+/// The part of an answer that is equal for all headers with the same units.
+pub struct ProvedAnswer {
+    tree: FlatTree,
+    final_step: FinalStep,
+    result: EncodedResult,
+    long_texts: Vec<String>,
+}
+
+#[derive(Default)]
+struct FlatTree {
+    pieces: Vec<Piece>,
+    merges: Vec<Merge>,
+    /// The vectors that are read from units without a cover.
+    vectors: BTreeSet<VectorIndex>,
+    unit_views: BTreeMap<UnitId, ViewId>,
+    byte_count: usize,
+}
+
+impl FlatTree {
+    fn add_scan<P>(
+        &mut self,
+        units: &[Arc<Unit>],
+        scan: &PieceUnits,
+        covers: Vec<Option<Cover>>,
+        proof: P,
+    ) -> Piece<P> {
+        let views = (scan.units.iter().zip(&covers))
+            .filter_map(|(unit, cover)| Some((unit.id, cover.as_ref()?.view)));
+        self.unit_views.extend(views);
+        let indexes = scan.units.iter().filter_map(|unit| find_unit(units, unit));
+        Piece {
+            unit_indexes: indexes.map(|index| index as u32).collect(),
+            covers,
+            proof,
+        }
+    }
+
+    /// Returns the index by which a merge names `tree`, in an answer of `piece_count` pieces.
+    fn add_subtree(&mut self, units: &[Arc<Unit>], piece_count: usize, tree: &Subtree) -> u32 {
+        let (checked, proof) = (&tree.checked, tree.checked.proved.proof.clone());
+        self.byte_count += checked.byte_count - checked.proved.secret.count_bytes();
+        if tree.is_leaf() {
+            self.vectors.extend(&checked.unit_vectors);
+            let piece = self.add_scan(units, &tree.piece, checked.proved.covers.clone(), proof);
+            self.pieces.push(piece);
+            return self.pieces.len() as u32 - 1;
+        }
+        let add_child = |child| self.add_subtree(units, piece_count, child);
+        let children = tree.children.iter().map(add_child).collect();
+        self.merges.push(Merge { children, proof });
+        (piece_count + self.merges.len()) as u32 - 1
+    }
+}
+
+impl ProvedAnswer {
+    /// `units` are those of the manifest, and `roots` the inputs of `step`.
+    pub fn new(
+        units: &[Arc<Unit>],
+        roots: &[Subtree],
+        step: ProvedStep,
+        long_texts: Vec<String>,
+    ) -> Self {
+        let (mut tree, mut whole_result) = (FlatTree::default(), EncodedResult::default());
+        let piece_count = roots.iter().flat_map(Subtree::list_leaves).count();
+        for root in roots {
+            tree.add_subtree(units, piece_count, root);
+        }
+        let final_step = match step {
+            ProvedStep::Whole {
+                scan,
+                covers,
+                unit_vectors,
+                result,
+                proof,
+            } => {
+                tree.vectors.extend(unit_vectors);
+                whole_result.append_rows(result);
+                FinalStep::Whole(tree.add_scan(units, &scan, covers, *proof))
+            }
+            ProvedStep::Ranges(ranges) => {
+                let steps = ranges.into_iter().map(|(cut, (result, proof))| {
+                    let step = RangeStep {
+                        cut,
+                        row_count: result.row_count as u32,
+                        has_suppressed_groups: result.has_suppressed_groups,
+                        proof,
+                    };
+                    whole_result.append_rows(result);
+                    step
+                });
+                FinalStep::Ranges(steps.collect())
+            }
+        };
+        Self {
+            tree,
+            final_step,
+            result: whole_result,
+            long_texts,
+        }
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.tree.byte_count
+            + self.result.count_bytes()
+            + codec::encode(&self.final_step).len()
+            + self.long_texts.iter().map(String::len).sum::<usize>()
+    }
+
+    /// Adds the manifest at the header of `query`.
+    pub fn build_answer(&self, query: &AdmittedQuery) -> Result<Answer<&EncodedResult>, RpcError> {
+        let tree = &self.tree;
+        let view_ids = BTreeSet::from_iter(tree.unit_views.values());
+        let views = (query.views.bound.iter()).filter(|(id, _)| view_ids.contains(id));
+        let manifest_query =
+            (query.compiled).build_manifest_query(tree.vectors.clone(), !view_ids.is_empty());
+        Ok(Answer {
+            format_version: ANSWER_FORMAT_VERSION,
+            manifest: (query.block.state)
+                .prove_sparse_manifest(&manifest_query, |id| tree.unit_views.get(&id).copied())?,
+            vectors: manifest_query.vectors,
+            views: views.map(|(id, x)| (*id, x.layout().clone())).collect(),
+            source_plan: query.request.message.source_plan.clone(),
+            pieces: tree.pieces.clone(),
+            merges: tree.merges.clone(),
+            result: &self.result,
+            long_texts: self.long_texts.clone(),
+            final_step: self.final_step.clone(),
+        })
+    }
+}

@@ -1,0 +1,217 @@
+//! The choice and the proof of a final step: whole and on the coordinator, or by key ranges.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tallyhouse_circuit::{
+    Cut, FinalProof, KeyRanges, MAX_RANGE_COUNT, MergeStatement, exceeds_row_count,
+};
+use tallyhouse_primitives::{Digest, I256};
+use tallyhouse_rpc::{RpcError, messages::query::MAX_REPLY_BYTES};
+use tallyhouse_schema::VectorIndex;
+use tallyhouse_views::Cover;
+
+use super::{
+    history::Subtree,
+    tree::{TreeProver, split_outputs},
+};
+use crate::{
+    messages::MergeInput,
+    result::{EncodedResult, check_reply_size},
+    scheduler::{JobCost, JobService, TaskKind},
+    sources::PieceSources,
+    units::PieceUnits,
+    worker::RangeJob,
+};
+
+/// A longer step is spread over the holders, in ranges of half this time.
+const MAX_WHOLE_TIME: Duration = Duration::from_secs(1);
+/// Keeps the decoded result of a range within the limits of a message and of a program.
+const MAX_RANGE_RESULT_BYTES: u64 = MAX_REPLY_BYTES as u64;
+const MAX_CONCURRENT_RANGES: usize = 32;
+
+pub enum ProvedStep {
+    Whole {
+        scan: PieceUnits,
+        covers: Vec<Option<Cover>>,
+        unit_vectors: BTreeSet<VectorIndex>,
+        result: EncodedResult,
+        proof: Box<FinalProof>,
+    },
+    Ranges(Vec<(Cut, (EncodedResult, FinalProof))>),
+}
+
+enum Strategy {
+    Whole(PieceSources, JobCost),
+    Ranges(KeyRanges, Vec<JobCost>),
+    /// The step may fit a job once the scan is a piece, or the pieces have been merged.
+    TooLarge(JobCost),
+}
+
+impl ProvedStep {
+    pub fn list_results(&self) -> Vec<&EncodedResult> {
+        match self {
+            Self::Whole { result, .. } => vec![result],
+            Self::Ranges(ranges) => ranges.iter().map(|(_, (result, _))| result).collect(),
+        }
+    }
+
+    pub fn list_text_digests(&self) -> BTreeSet<I256> {
+        let results = self.list_results().into_iter();
+        results.flat_map(|x| &x.text_digests).copied().collect()
+    }
+}
+
+impl TreeProver {
+    /// Returns the step over `roots` and `scan`, with its inputs in the order that it reads them.
+    pub async fn prove_final_step(
+        self: &Arc<Self>,
+        mut roots: Vec<Subtree>,
+        mut scan: PieceUnits,
+    ) -> Result<(Vec<Subtree>, ProvedStep), RpcError> {
+        let step = loop {
+            roots.sort_by_key(|root| !root.is_leaf());
+            let inputs: Arc<[Subtree]> = roots.clone().into();
+            let (trees, units) = (inputs.clone(), scan.clone());
+            match (self.run_planning(move |x| x.choose_strategy(&trees, &units))).await? {
+                Strategy::Whole(sources, cost) => {
+                    let (prover, ticket) = (self.clone(), &self.query.ticket);
+                    let prove = move || prover.prove_whole_step(&inputs, scan, &sources);
+                    let scheduler = &self.service.scheduler;
+                    break (scheduler.run_task(ticket, TaskKind::Final, cost, prove)).await??;
+                }
+                Strategy::Ranges(ranges, costs) => {
+                    break self.prove_ranges(inputs, ranges.into(), costs).await?;
+                }
+                Strategy::TooLarge(_) if !scan.units.is_empty() => {
+                    let piece = std::mem::take(&mut scan);
+                    let task =
+                        self.run_planning(|x| x.service.build_task(&x.query, piece, x.row_cost));
+                    roots.extend(self.obtain_pieces(vec![task.await?]).await?);
+                }
+                Strategy::TooLarge(cost) => {
+                    roots = self.merge_level(&roots).await?.ok_or_else(|| {
+                        RpcError::invalid(format!(
+                            "the query has too many groups or distinct values: its final step needs {} MiB of memory, and the node's memory_budget_mib allows it {} MiB",
+                            cost.memory_bytes >> 20,
+                            self.get_max_job_bytes() >> 20
+                        ))
+                    })?;
+                }
+            }
+        };
+        let row_count = step.list_results().iter().map(|x| x.row_count).sum();
+        self.query.check_result_rows(row_count)?;
+        self.service.metrics.final_proofs.inc();
+        Ok((roots, step))
+    }
+
+    fn choose_strategy(&self, roots: &[Subtree], scan: &PieceUnits) -> Result<Strategy, RpcError> {
+        let (query, circuit) = (&self.query, self.query.compiled.circuit());
+        let ((pieces, secrets), max_rows) = (split_outputs(roots), query.get_max_result_rows());
+        if exceeds_row_count(circuit, &pieces, &secrets, max_rows).map_err(RpcError::internal)? {
+            query.check_result_rows(max_rows + 1)?;
+        }
+        let sources = self.service.choose_sources(query, scan)?;
+        let whole = MergeStatement::new(pieces.clone());
+        let (cost, result_bytes) = query.estimate_final_cost(&whole, Some(&sources.statement));
+        // The number of jobs whose memory a step needs.
+        let count_jobs = |(cost, result_bytes): (JobCost, u64)| {
+            (cost.memory_bytes.div_ceil(self.get_max_job_bytes()))
+                .max(result_bytes.div_ceil(MAX_RANGE_RESULT_BYTES))
+        };
+        let job_count = count_jobs((cost, result_bytes))
+            .max(cost.cpu_time.div_duration_f64(MAX_WHOLE_TIME).ceil() as u64);
+        // The cuts depend on the hidden groups, which the shape of such a plan's proofs must not.
+        let is_divisible = !circuit.has_fixed_classes() && !circuit.plan().group_keys.is_empty();
+        if job_count > 1 && is_divisible {
+            if !scan.units.is_empty() {
+                return Ok(Strategy::TooLarge(cost));
+            }
+            let first_count = job_count.saturating_mul(2).min(MAX_RANGE_COUNT as u64 / 4) as usize;
+            for range_count in [first_count, 4 * first_count] {
+                let key = &self.service.prover_key;
+                let ranges = KeyRanges::new(key, circuit, &pieces, &secrets, range_count);
+                let ranges = ranges.map_err(RpcError::internal)?;
+                let costs = (ranges.statements.iter()).map(|statement| {
+                    let estimate = query.estimate_final_cost(statement, None);
+                    (count_jobs(estimate) <= 1).then_some(estimate.0)
+                });
+                if let Some(costs) = costs.collect() {
+                    return Ok(Strategy::Ranges(ranges, costs));
+                }
+            }
+        }
+        Ok(match cost.memory_bytes <= self.get_max_job_bytes() {
+            true => Strategy::Whole(sources, cost),
+            false => Strategy::TooLarge(cost),
+        })
+    }
+
+    fn prove_whole_step(
+        &self,
+        roots: &[Subtree],
+        scan: PieceUnits,
+        sources: &PieceSources,
+    ) -> Result<ProvedStep, RpcError> {
+        let (service, query) = (&self.service, &self.query);
+        let (pieces, secrets) = split_outputs(roots);
+        let merged = MergeStatement::new(pieces);
+        let secret = merged.select_secret(query.get_geometry(), &secrets);
+        let secret = secret.map_err(RpcError::internal)?;
+        let statement = query.build_final_statement(&merged, Some(&sources.statement));
+        let ((result, proof), covers) = service.with_inputs(query, &scan, sources, |inputs| {
+            (statement.prove_result(&service.prover_key, &secret, inputs))
+                .map_err(RpcError::invalid)
+        })?;
+        (service.metrics.proved_rows).inc_by(sources.statement.count_rows() as u64);
+        Ok(ProvedStep::Whole {
+            unit_vectors: sources.list_unit_vectors(),
+            result: EncodedResult::new(&query.compiled, &result),
+            scan,
+            covers,
+            proof: proof.into(),
+        })
+    }
+
+    async fn prove_ranges(
+        self: &Arc<Self>,
+        roots: Arc<[Subtree]>,
+        ranges: Arc<KeyRanges>,
+        costs: Vec<JobCost>,
+    ) -> Result<ProvedStep, RpcError> {
+        let prove_range = |(index, cost): (usize, JobCost)| {
+            let key = Digest::hash_value("tallyhouse/key-range/v2", &ranges.cuts[index]);
+            let (workers, roots, ranges) = (
+                self.list_workers(&roots, key),
+                roots.clone(),
+                ranges.clone(),
+            );
+            async move {
+                let input = self.run_planning(move |prover| {
+                    let geometry = prover.query.get_geometry();
+                    let secret = ranges.select_secret(geometry, &split_outputs(&roots).1, index);
+                    let secret = secret.map_err(RpcError::internal)?;
+                    Ok(MergeInput::new(ranges.statements[index].clone(), secret))
+                });
+                let job = RangeJob::new(&self.query, input.await?, key, cost, workers);
+                self.service.obtain_job(job).await
+            }
+        };
+        // Each job in progress has a copy of its pages.
+        let input_bytes: usize = roots.iter().map(|root| root.checked.byte_count).sum();
+        let worker_count = self.list_workers(&roots, Digest::default()).len();
+        let concurrency = MAX_CONCURRENT_RANGES.min(2 * worker_count).min(costs.len());
+        self.reserve_memory(input_bytes / costs.len() * concurrency)?;
+        let jobs = Vec::from_iter(costs.into_iter().enumerate().map(prove_range));
+        let mut outputs = stream::iter(jobs).buffered(concurrency);
+        let (mut steps, mut byte_count) = (Vec::new(), 0);
+        while let Some((result, proof)) = outputs.try_next().await? {
+            byte_count += result.count_bytes();
+            check_reply_size(byte_count)?;
+            self.reserve_memory(result.count_bytes())?;
+            steps.push((ranges.cuts[steps.len()].clone(), (result, proof)));
+        }
+        Ok(ProvedStep::Ranges(steps))
+    }
+}

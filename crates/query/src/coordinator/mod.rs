@@ -1,0 +1,137 @@
+//! Coordination of a query: admitting it, and proving its answer.
+
+mod assembly;
+mod final_step;
+mod history;
+mod partition;
+mod planning;
+mod tail;
+mod tree;
+
+use std::{sync::Arc, time::Duration};
+
+use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_rpc::{
+    RpcError,
+    messages::query::{AnswerQuery, QueryReply},
+};
+use tallyhouse_verifier::encode_answer;
+
+pub(crate) use self::{
+    assembly::ProvedAnswer,
+    history::{PlanHistory, Subtree},
+    partition::partition_units,
+};
+use crate::{
+    admission::AdmittedQuery,
+    result::check_reply_size,
+    scheduler::{JobCost, TaskKind, Ticket},
+    service::QueryService,
+};
+
+impl QueryService {
+    pub(crate) async fn answer_query(
+        self: Arc<Self>,
+        _peer: Option<NodeId>,
+        call: AnswerQuery,
+    ) -> Result<QueryReply, RpcError> {
+        let (waited_ms, ticket) = (call.waited_ms, Ticket::for_request(&call.request));
+        let ticket = Arc::new(ticket.with_client_wait(Duration::from_millis(waited_ms.into())));
+        let result = self.coordinate_query(call, &ticket).await;
+        let error = result.as_ref().err().map(tracing::field::debug);
+        tracing::debug!(
+            statement = ticket.log_id,
+            waited_ms,
+            error,
+            "coordinated a query: {}",
+            ticket.format_stages()
+        );
+        result
+    }
+
+    async fn coordinate_query(
+        self: Arc<Self>,
+        call: AnswerQuery,
+        ticket: &Arc<Ticket>,
+    ) -> Result<QueryReply, RpcError> {
+        let coordinator = call.request.message.coordinator;
+        if coordinator != self.node {
+            return Err(RpcError::denied(format!(
+                "the request is for node {coordinator}, not {}",
+                self.node
+            )));
+        }
+        let request = self.authorize_request(Arc::new(call.request)).await?;
+        let _slot = self.scheduler.acquire_slot(ticket)?;
+        ticket.end_stage("authorize");
+        let query = self.admit_query(request, ticket.clone()).await?;
+        ticket.end_stage("compile");
+        let request_id = Digest::hash_value(
+            "tallyhouse/request-id/v1",
+            &(query.request.signer, query.request.message.nonce),
+        );
+        if !self
+            .served_requests
+            .entry(request_id)
+            .or_insert(())
+            .is_fresh()
+        {
+            return Err(RpcError::denied("the request's nonce has been used"));
+        }
+        if let Some(voucher) = call.voucher {
+            self.billing.accept_voucher(voucher)?;
+        }
+        let sale = self.billing.admit_sale(&query)?;
+        self.metrics.answer_requests.inc();
+        let query = self.corrupt_query(query).await;
+        ticket.end_stage("billing");
+        let answer = self.encode_reply(&query, call.known_pieces).await?;
+        query.check_delivery(&self.chain)?;
+        let reply = self.billing.build_reply(sale, answer);
+        ticket.end_stage("reply");
+        Ok(reply)
+    }
+
+    /// Returns the encoded answer, without the pieces whose digests are in `known_pieces`.
+    async fn encode_reply(
+        self: &Arc<Self>,
+        query: &Arc<AdmittedQuery>,
+        known_pieces: Vec<Digest>,
+    ) -> Result<Vec<u8>, RpcError> {
+        let units: Arc<[_]> = self.corrupt_units(query.list_units()?).into();
+        let content = (
+            (
+                query.compiled.context(),
+                query.plan_id,
+                query.get_max_result_rows(),
+            ),
+            query.views.compute_digest(),
+            Vec::from_iter(units.iter().map(|unit| unit.content)),
+        );
+        let key = Digest::hash_value("tallyhouse/answer-cache-key/v2", &content);
+        let proving = self.clone().prove_tree(query.clone(), units);
+        let proving = async move {
+            let proved = proving.await?;
+            let byte_count = proved.count_bytes();
+            check_reply_size(byte_count).map(|()| (proved, byte_count))
+        };
+        let proved = self.answers.get_or_compute(key, proving).await?;
+        let cost = JobCost {
+            memory_bytes: 3 * proved.count_bytes() as u64,
+            ..JobCost::SHORT
+        };
+        let (service, admitted) = (self.clone(), query.clone());
+        let encode = move || {
+            let answer = proved.build_answer(&admitted)?;
+            let encoded = match service.corrupt_answer(&admitted, &answer) {
+                Some(corrupted) => encode_answer(corrupted, &known_pieces),
+                None => encode_answer(answer, &known_pieces),
+            };
+            check_reply_size(encoded.len()).map(|()| encoded)
+        };
+        (self
+            .scheduler
+            .run_task(&query.ticket, TaskKind::Plan, cost, encode))
+        .await?
+    }
+}

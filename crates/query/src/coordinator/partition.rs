@@ -1,0 +1,166 @@
+//! The division of units into pieces. It reads only their holders, so the number of pieces does not
+//! depend on how the rows were loaded.
+
+use std::{cmp::Reverse, collections::BTreeMap};
+
+use tallyhouse_primitives::{Digest, NodeId};
+
+use crate::units::PieceUnits;
+
+/// Orders nodes differently for each `affinity`, and equally on all coordinators.
+pub fn rank_node(affinity: Digest, node: NodeId) -> Digest {
+    Digest::hash_value("tallyhouse/worker-order/v1", &(affinity, node))
+}
+
+/// Combines `parts`, which are sorted by unit id, into few pieces of at most `max_row_count` rows.
+/// The parts of a piece have equal lifetimes and a common holder. `rank_holder` breaks ties, and
+/// returns `None` for a node on which no piece should depend.
+pub fn partition_units<R: Ord>(
+    parts: Vec<PieceUnits>,
+    max_row_count: u64,
+    rank_holder: impl Fn(NodeId) -> Option<R>,
+) -> Vec<PieceUnits> {
+    let mut groups = BTreeMap::<_, Vec<PieceUnits>>::new();
+    for part in parts {
+        let group = groups.entry((part.get_lifetime(), part.holders.clone()));
+        group.or_default().push(part);
+    }
+    let (mut pieces, mut small_groups) = (Vec::new(), Vec::new());
+    for mut group in groups.into_values() {
+        if 2 * group.iter().map(|part| part.row_count).sum::<u64>() <= max_row_count {
+            small_groups.push(PieceUnits::unite(group));
+            continue;
+        }
+        // Time ranges that end at the present then have the same pieces, but for their oldest.
+        group.sort_by_key(|part| Reverse(part.units[0].days.last));
+        while !group.is_empty() {
+            pieces.push(take_parts(&mut group, max_row_count, |_| true));
+        }
+    }
+    // A greedy set cover. It starts from the best-ranked node's group, because always choosing the
+    // node with the most groups would send it a piece of every query.
+    let rank_group =
+        |group: &PieceUnits| group.holders.iter().filter_map(|x| rank_holder(*x)).min();
+    small_groups.sort_by_cached_key(rank_group);
+    while let Some(first) = small_groups.first() {
+        let lifetime = first.get_lifetime();
+        let can_join = |group: &PieceUnits, node: NodeId| {
+            group.holders.contains(&node) && group.get_lifetime() == lifetime
+        };
+        let choices = first.holders.iter().filter_map(|node| {
+            let group_count = small_groups.iter().filter(|x| can_join(x, *node)).count();
+            Some((Reverse(group_count), rank_holder(*node)?, *node))
+        });
+        pieces.push(match choices.min() {
+            Some((.., node)) => take_parts(&mut small_groups, max_row_count, |x| can_join(x, node)),
+            None => small_groups.remove(0),
+        });
+    }
+    pieces
+}
+
+/// Removes and unites the first selected part, and each later one that keeps the union within
+/// `max_row_count` rows.
+fn take_parts(
+    parts: &mut Vec<PieceUnits>,
+    max_row_count: u64,
+    is_selected: impl Fn(&PieceUnits) -> bool,
+) -> PieceUnits {
+    let mut row_count = 0;
+    PieceUnits::unite(parts.extract_if(.., |part| {
+        let fits = row_count == 0 || row_count + part.row_count <= max_row_count;
+        let is_taken = (fits || part.row_count == 0) && is_selected(part);
+        row_count += part.row_count * u64::from(is_taken);
+        is_taken
+    }))
+}
+
+#[cfg(test)]
+pub(super) mod tests {
+    use std::collections::BTreeSet;
+
+    use tallyhouse_ledger::{LaneId, Unit, UnitId};
+    use tallyhouse_primitives::{ClusterId, Level};
+    use tallyhouse_schema::DayRange;
+
+    use super::*;
+
+    pub fn build_part(id: UnitId, row_count: u64, clusters: &[u64]) -> PieceUnits {
+        let to_node = |cluster: &u64| NodeId {
+            cluster: ClusterId(*cluster as u16),
+            index: 0,
+        };
+        let unit = Unit {
+            id,
+            row_count: row_count as u32,
+            days: DayRange::from_day(id.first_row as i32),
+            content: Digest::hash_value("test", &(id, row_count)),
+            column_days: Default::default(),
+            commitments: Vec::new(),
+            views: Vec::new(),
+        };
+        PieceUnits {
+            units: vec![unit.into()],
+            holders: clusters.iter().map(to_node).collect(),
+            row_count,
+        }
+    }
+
+    /// Returns 80 segments in 40 lanes, each on three consecutive nodes of ten.
+    fn build_segments(row_count: u64) -> Vec<PieceUnits> {
+        let build_segment = |index: u64| {
+            let id = UnitId {
+                lane: LaneId::Bulk(index as u16 / 2),
+                first_row: index,
+                level: Level::Segment,
+            };
+            build_part(id, row_count, &[0, 1, 2].map(|x| (index + x) % 10))
+        };
+        (0..80).map(build_segment).collect()
+    }
+
+    fn assert_exact_cover(pieces: &[PieceUnits]) {
+        let ids = Vec::from_iter(pieces.iter().flat_map(|piece| piece.get_id().0));
+        assert_eq!((ids.len(), BTreeSet::from_iter(&ids).len()), (80, 80));
+    }
+
+    #[test]
+    fn a_selective_query_has_few_pieces_on_nodes_that_vary_with_the_plan() {
+        let mut piece_counts = BTreeMap::<NodeId, usize>::new();
+        for plan in 0..200 {
+            let affinity = Digest::hash_value("test", &plan);
+            let rank_holder = |node| Some(rank_node(affinity, node));
+            let pieces = partition_units(build_segments(1), 1_000, rank_holder);
+            assert_exact_cover(&pieces);
+            assert!((4..=5).contains(&pieces.len()), "{}", pieces.len());
+            for piece in pieces {
+                let node = piece.holders.into_iter().min_by_key(|x| rank_holder(*x));
+                *piece_counts.entry(node.unwrap()).or_default() += 1;
+            }
+        }
+        let mean_count = piece_counts.values().sum::<usize>() / 10;
+        assert!(
+            piece_counts
+                .values()
+                .all(|count| 2 * count < 3 * mean_count)
+        );
+    }
+
+    #[test]
+    fn no_piece_depends_on_an_avoided_node() {
+        let rank_holder = |node: NodeId| (node.cluster.0 != 2).then_some(node);
+        let pieces = partition_units(build_segments(1), 1_000, rank_holder);
+        assert_exact_cover(&pieces);
+        assert!((pieces.iter()).all(|piece| piece.holders.iter().any(|x| x.cluster.0 != 2)));
+    }
+
+    #[test]
+    fn a_wide_scan_has_bounded_pieces_that_keep_all_their_holders() {
+        for (max_row_count, expected_count) in [(400, 20), (250, 40), (50, 80)] {
+            let pieces = partition_units(build_segments(100), max_row_count, Some);
+            assert_exact_cover(&pieces);
+            assert_eq!(pieces.len(), expected_count);
+            assert!(pieces.iter().all(|piece| piece.holders.len() == 3));
+        }
+    }
+}

@@ -1,0 +1,212 @@
+//! The choice of the pieces that a query reuses, those that it proves, and the units that its final
+//! step scans.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use tallyhouse_circuit::MergeStatement;
+use tallyhouse_ledger::Unit;
+use tallyhouse_primitives::Level;
+use tallyhouse_rpc::RpcError;
+
+use super::{
+    history::{PlanHistory, Subtree},
+    partition::{partition_units, rank_node},
+    tail::{count_overhead_rows, get_generation, plan_tail},
+};
+use crate::{
+    admission::AdmittedQuery, scheduler::JobCost, service::QueryService, units::PieceUnits,
+    worker::PieceTask,
+};
+
+/// The CPU time of a proof that does not depend on its rows.
+pub const FIXED_PROOF_TIME: Duration = Duration::from_millis(15);
+/// The final step waits for all pieces, so its scan adds to the latency.
+const MAX_SCANNED_BLOCKS: usize = 4;
+/// Above this many segments of rows, the final step is estimated before any piece is proved.
+const MAX_UNESTIMATED_SEGMENTS: usize = 1;
+
+/// The estimated cost of a scan of one segment. It serves all pieces of a plan.
+#[derive(Clone, Copy)]
+pub struct RowCost {
+    segment_cost: JobCost,
+    segment_rows: f64,
+}
+
+pub struct PiecePlan {
+    pub reused: Vec<Subtree>,
+    pub tasks: Vec<Arc<PieceTask>>,
+    pub scan: PieceUnits,
+    pub row_cost: RowCost,
+    pub final_cost: JobCost,
+}
+
+impl RowCost {
+    /// Estimates a segment with the bounds of `unit`.
+    fn new(query: &AdmittedQuery, unit: Option<&PieceUnits>) -> Result<Self, RpcError> {
+        let segment_rows = query.get_geometry().row_capacity(Level::Segment);
+        let mut units = unit.map_or(Vec::new(), |part| part.project_units(query));
+        for unit in &mut units {
+            (unit.info.level, unit.info.row_count) = (Level::Segment, segment_rows as u32);
+        }
+        let cost = query.build_raw_statement(&units)?.estimate_cost();
+        Ok(Self {
+            segment_cost: cost.map_err(RpcError::invalid)?.into(),
+            segment_rows: segment_rows as f64,
+        })
+    }
+
+    pub fn estimate_piece(self, row_count: u64) -> JobCost {
+        let share = row_count as f64 / self.segment_rows;
+        JobCost {
+            cpu_time: FIXED_PROOF_TIME + self.segment_cost.cpu_time.mul_f64(share),
+            memory_bytes: (self.segment_cost.memory_bytes as f64 * share) as u64,
+        }
+    }
+
+    /// Returns the rows of the largest piece within `limit`. It is a power of two, so that pieces
+    /// do not change with small changes of the limit. A table's length is rounded up to one too.
+    fn count_max_rows(self, limit: JobCost) -> u64 {
+        let share = (1.5 * limit.cpu_time.div_duration_f64(self.segment_cost.cpu_time))
+            .min(limit.memory_bytes as f64 / self.segment_cost.memory_bytes as f64);
+        1 << ((share * self.segment_rows) as u64)
+            .clamp(1, 1 << 28)
+            .ilog2()
+    }
+}
+
+impl QueryService {
+    /// Covers `units`. It compiles circuits, so it must not run on an I/O thread.
+    pub(super) fn plan_pieces(
+        &self,
+        query: &Arc<AdmittedQuery>,
+        units: &[Arc<Unit>],
+        history: &PlanHistory,
+    ) -> Result<PiecePlan, RpcError> {
+        let geometry = query.get_geometry();
+        let (mut reused, missing) = history.reuse_roots(query, units);
+        let parts = self.describe_units(query, &missing);
+        let largest_part = parts.iter().max_by_key(|part| part.row_count);
+        let row_cost = (history.row_cost.filter(|x| x.segment_cost.memory_bytes > 0))
+            .map_or_else(|| RowCost::new(query, largest_part), Ok)?;
+        let row_count = parts.iter().map(|part| part.row_count).sum();
+        let holder_count = BTreeSet::from_iter(parts.iter().flat_map(|x| &x.holders)).len();
+        let cpu_time = row_cost.estimate_piece(row_count).cpu_time;
+        let max_rows =
+            row_cost.count_max_rows(self.scheduler.get_job_limit(cpu_time, holder_count));
+
+        let (local, mut parts) =
+            (parts.into_iter()).partition(|x| self.can_read_unit(query, &x.units[0]));
+        let max_scanned_rows = (MAX_SCANNED_BLOCKS * geometry.row_capacity(Level::Block)) as u64;
+        let max_scanned_rows = max_scanned_rows.min(max_rows / 2);
+        let mut tail = plan_tail(geometry, local, &history.scan_counts, max_scanned_rows);
+        Vec::append(&mut parts, &mut tail.excess);
+        parts.sort_by_key(|part: &PieceUnits| part.units[0].id);
+        let rank_holder = |node| {
+            let rank = (node != self.node, rank_node(query.plan_id, node));
+            (!self.scheduler.failover.is_penalized(node)).then_some(rank)
+        };
+        let mut pieces = partition_units(parts, max_rows, rank_holder);
+        for local in tail.checkpoints.iter_mut().chain([&mut tail.scan]) {
+            local.holders = vec![self.node];
+        }
+        pieces.extend(tail.checkpoints);
+        let overhead_rows = count_overhead_rows(geometry);
+        let build_task = |piece| {
+            let piece = absorb_small_leaves(piece, &mut reused, overhead_rows, max_scanned_rows);
+            self.build_task(query, piece, row_cost)
+        };
+        let tasks = (pieces.into_iter().map(build_task)).collect::<Result<_, _>>()?;
+        let mut final_cost = row_cost.estimate_piece(tail.scan.row_count);
+        if row_count > (MAX_UNESTIMATED_SEGMENTS * geometry.row_capacity(Level::Segment)) as u64 {
+            let merge_cost = estimate_merge(query, missing, row_count)?;
+            final_cost.cpu_time += merge_cost.cpu_time;
+            final_cost.memory_bytes = final_cost.memory_bytes.max(merge_cost.memory_bytes);
+        }
+        Ok(PiecePlan {
+            reused,
+            tasks,
+            scan: tail.scan,
+            row_cost,
+            final_cost,
+        })
+    }
+
+    pub(super) fn build_task(
+        &self,
+        query: &Arc<AdmittedQuery>,
+        piece: PieceUnits,
+        row_cost: RowCost,
+    ) -> Result<Arc<PieceTask>, RpcError> {
+        let cost = row_cost.estimate_piece(piece.row_count);
+        let mut task = PieceTask::new(query, piece, cost)?;
+        (task.piece.holders).sort_by_cached_key(|node| rank_node(task.cache_key, *node));
+        Ok(task.into())
+    }
+
+    /// Returns smaller pieces for a task of several units that no node has proved: one for each set
+    /// of holders, or else for each segment, or else for each half.
+    pub(super) fn split_task(
+        &self,
+        task: &PieceTask,
+        row_cost: RowCost,
+    ) -> Result<Vec<Arc<PieceTask>>, RpcError> {
+        let query = &task.query;
+        let mut parts = self.describe_units(query, &task.piece.units);
+        parts.sort_by(|left, right| left.holders.cmp(&right.holders));
+        let get_segment = |part: &PieceUnits| query.get_segment(part.units[0].id);
+        let divisions = [
+            Vec::from_iter(parts.chunk_by(|left, right| left.holders == right.holders)),
+            Vec::from_iter(parts.chunk_by(|left, right| get_segment(left) == get_segment(right))),
+        ];
+        let groups = divisions.into_iter().find(|groups| groups.len() > 1);
+        let groups = groups.unwrap_or_else(|| parts.chunks(parts.len().div_ceil(2)).collect());
+        let build_task =
+            |x: &[PieceUnits]| self.build_task(query, PieceUnits::unite(x.to_vec()), row_cost);
+        groups.into_iter().map(build_task).collect()
+    }
+}
+
+/// Adds to `piece` the cached pieces of `roots` that cost little more to prove again, and removes
+/// them. As in a log-structured merge tree, that keeps the number of pieces logarithmic. A merge
+/// would not, since a new client must verify its children too.
+fn absorb_small_leaves(
+    mut piece: PieceUnits,
+    roots: &mut Vec<Subtree>,
+    overhead_rows: u64,
+    max_row_count: u64,
+) -> PieceUnits {
+    let list_generations =
+        |piece: &PieceUnits| BTreeSet::from_iter(piece.units.iter().map(|x| get_generation(x.id)));
+    let can_absorb = |piece: &PieceUnits, other: &PieceUnits| {
+        other.row_count <= 2 * piece.row_count + overhead_rows
+            && other.row_count + piece.row_count <= max_row_count
+            && other
+                .holders
+                .iter()
+                .any(|node| piece.holders.contains(node))
+            && list_generations(other) == list_generations(piece)
+    };
+    while let Some(index) = roots.iter().position(|x| can_absorb(&piece, &x.piece)) {
+        piece = PieceUnits::unite([piece, PieceUnits::clone(&roots.remove(index).piece)]);
+    }
+    piece
+}
+
+/// Estimates a final step over the groups of `units`, of which `row_count` rows are read. The memory
+/// is 0 unless no division of the step could lower it.
+fn estimate_merge(
+    query: &AdmittedQuery,
+    units: Vec<Arc<Unit>>,
+    row_count: u64,
+) -> Result<JobCost, RpcError> {
+    let piece = PieceUnits {
+        units,
+        ..PieceUnits::default()
+    };
+    let statement = query.build_raw_statement(&piece.project_units(query))?;
+    let merged = MergeStatement::new(vec![statement.estimate_outputs(row_count as usize).into()]);
+    let cost = query.build_final_statement(&merged, None).estimate_cost();
+    let mut cost = JobCost::from(cost.map_err(RpcError::invalid)?);
+    cost.memory_bytes *= u64::from(query.compiled.circuit().has_fixed_classes());
+    Ok(cost)
+}

@@ -1,0 +1,312 @@
+//! The proof of an answer's tree: its pieces, the merges above them, and its final step.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{
+    FutureExt,
+    future::{BoxFuture, try_join_all},
+};
+use parking_lot::Mutex;
+use tallyhouse_circuit::{MergeStatement, PieceSecret, VerifiedPiece};
+use tallyhouse_ledger::Unit;
+use tallyhouse_primitives::{Digest, Level, NodeId};
+use tallyhouse_rpc::RpcError;
+use tallyhouse_runtime::{Consumer, Reservation};
+
+use super::{
+    assembly::ProvedAnswer,
+    history::{PlanHistory, Subtree},
+    partition::rank_node,
+    planning::{FIXED_PROOF_TIME, RowCost},
+};
+use crate::{
+    admission::AdmittedQuery,
+    messages::MergeInput,
+    scheduler::{Job, JobCost, JobService, TaskKind},
+    service::QueryService,
+    worker::{MergeJob, PieceTask},
+};
+
+/// The most children of a final step. A merge has half as many.
+const MAX_FAN_IN: usize = 64;
+/// The time that a final step spends on one child, and on each of its committed values.
+const CHILD_TIME: Duration = Duration::from_micros(300);
+const CELL_TIME: Duration = Duration::from_nanos(25);
+/// A merge adds about 12 KB and 2 ms for each new client, so it must save more than that.
+const MIN_MERGE_GAIN: Duration = Duration::from_millis(3);
+
+/// The state of one answer while it is proved.
+pub struct TreeProver {
+    pub service: Arc<QueryService>,
+    pub query: Arc<AdmittedQuery>,
+    pub row_cost: RowCost,
+    /// The memory of the partial results, and its size.
+    held: Mutex<(Option<Reservation>, u64)>,
+}
+
+pub fn split_outputs(trees: &[Subtree]) -> (Vec<Arc<VerifiedPiece>>, Vec<&PieceSecret>) {
+    let outputs = trees.iter().map(|tree| &tree.checked);
+    (outputs.map(|x| (x.verified.clone(), &x.proved.secret))).unzip()
+}
+
+impl QueryService {
+    /// Proves the result of `query` over `units`, from what the plan's last answer has left.
+    pub(super) async fn prove_tree(
+        self: Arc<Self>,
+        query: Arc<AdmittedQuery>,
+        units: Arc<[Arc<Unit>]>,
+    ) -> Result<ProvedAnswer, RpcError> {
+        let (ticket, version) = (&query.ticket, query.compiled.table().head.version);
+        let history_key = (query.plan_id, query.views.compute_digest());
+        let history = self.histories.get(&history_key).unwrap_or_default();
+        let plan = {
+            let (service, query) = (self.clone(), query.clone());
+            let (units, history) = (units.clone(), history.clone());
+            move || service.plan_pieces(&query, &units, &history)
+        };
+        let plan = (self.scheduler).run_task(ticket, TaskKind::Plan, JobCost::SHORT, plan);
+        let plan = plan.await??;
+        ticket.end_stage("plan");
+        let missing = (plan.tasks.iter()).filter(|x| !self.checked_pieces.has_key(&x.cache_key));
+        let jobs: Vec<_> = missing.map(|x| x.describe()).collect::<Result<_, _>>()?;
+        (self.scheduler.admit_jobs(ticket, &jobs, &[plan.final_cost])).await?;
+        ticket.end_stage("admit");
+        query.check_header_age(&self.chain)?;
+
+        let prover = Arc::new(TreeProver {
+            service: self.clone(),
+            query: query.clone(),
+            row_cost: plan.row_cost,
+            held: Mutex::default(),
+        });
+        let reused_count = plan.reused.iter().flat_map(Subtree::list_leaves).count();
+        self.metrics.piece_requests.inc_by(reused_count as u64);
+        tracing::debug!(
+            statement = ticket.log_id,
+            reused_count,
+            root_count = plan.reused.len(),
+            piece_count = plan.tasks.len(),
+            scanned_row_count = plan.scan.row_count,
+            "planned a query"
+        );
+        let (mut roots, pieces) = futures::try_join!(
+            prover.merge_history(plan.reused),
+            prover.obtain_pieces(plan.tasks)
+        )?;
+        roots.extend(pieces);
+        while roots.len() > MAX_FAN_IN
+            && let Some(merged) = prover.merge_level(&roots).await?
+        {
+            roots = merged;
+        }
+        ticket.end_stage("pieces");
+        if (self.histories.get(&history_key)).is_none_or(|latest| latest.version <= version) {
+            let count_scans = |unit: &Arc<Unit>| {
+                let count = history.scan_counts.get(&unit.content).unwrap_or(&0);
+                (unit.content, count.saturating_add(1))
+            };
+            let history = PlanHistory {
+                version,
+                context: query.compiled.context(),
+                roots: roots.clone(),
+                scan_counts: plan.scan.units.iter().map(count_scans).collect(),
+                row_cost: Some(plan.row_cost),
+            };
+            self.histories.insert(history_key, history.into());
+        }
+        let (roots, step) = prover.prove_final_step(roots, plan.scan).await?;
+        ticket.end_stage("final");
+        let long_texts = self.collect_texts(&query, &units, step.list_text_digests());
+        let long_texts = long_texts.await?;
+        Ok(ProvedAnswer::new(&units, &roots, step, long_texts))
+    }
+}
+
+impl TreeProver {
+    /// Runs a short step that compiles circuits or reads partial results.
+    pub async fn run_planning<T: Send + 'static>(
+        self: &Arc<Self>,
+        plan: impl FnOnce(&Self) -> Result<T, RpcError> + Send + 'static,
+    ) -> Result<T, RpcError> {
+        let (prover, scheduler) = (self.clone(), &self.service.scheduler);
+        let work = move || plan(&prover);
+        (scheduler.run_task(&self.query.ticket, TaskKind::Plan, JobCost::SHORT, work)).await?
+    }
+
+    /// Accounts for `byte_count` more bytes of partial results, until the answer is proved.
+    pub fn reserve_memory(&self, byte_count: usize) -> Result<(), RpcError> {
+        let (reservation, total_bytes) = &mut *self.held.lock();
+        (*reservation, *total_bytes) = (None, *total_bytes + byte_count as u64);
+        let memory = &self.service.memory;
+        *reservation = Some(memory.try_reserve(Consumer::PartialResults, *total_bytes)?);
+        Ok(())
+    }
+
+    pub fn get_max_job_bytes(&self) -> u64 {
+        (self.service.scheduler.get_job_limit(Duration::ZERO, 1)).memory_bytes
+    }
+
+    /// Returns the nodes that may see the partial results of `trees`: this one, and their holders.
+    pub fn list_workers(&self, trees: &[Subtree], affinity: Digest) -> Vec<NodeId> {
+        let leaves = trees.iter().flat_map(Subtree::list_leaves);
+        let mut nodes = vec![self.service.node];
+        // Other nodes refuse a request whose header has expired.
+        if self.query.check_header_age(&self.service.chain).is_ok() {
+            nodes.extend(leaves.flat_map(|leaf| &leaf.piece.holders));
+        }
+        nodes.sort_by_cached_key(|node| (*node != self.service.node, rank_node(affinity, *node)));
+        nodes.dedup();
+        nodes
+    }
+
+    pub fn obtain_pieces(
+        self: &Arc<Self>,
+        tasks: Vec<Arc<PieceTask>>,
+    ) -> BoxFuture<'_, Result<Vec<Subtree>, RpcError>> {
+        let pieces = try_join_all(tasks.into_iter().map(|task| self.share_piece(task)));
+        async { Ok(pieces.await?.concat()) }.boxed()
+    }
+
+    /// Concurrent answers, such as those of adjacent versions, wait for one proof of `task`.
+    async fn share_piece(self: &Arc<Self>, task: Arc<PieceTask>) -> Result<Vec<Subtree>, RpcError> {
+        self.service.metrics.piece_requests.inc();
+        let (prover, key) = (self.clone(), task.cache_key);
+        let leaves = async move { Ok((prover.obtain_piece(task).await?, usize::MAX)) };
+        let leaves = self.service.pending_pieces.get_or_compute(key, leaves);
+        Ok(Arc::unwrap_or_clone(leaves.await?))
+    }
+
+    /// Obtains `task` as one piece, or as several if no node proves all of it in time.
+    async fn obtain_piece(
+        self: &Arc<Self>,
+        task: Arc<PieceTask>,
+    ) -> Result<Vec<Subtree>, RpcError> {
+        let (service, piece) = (&self.service, Arc::new(task.piece.clone()));
+        let to_leaf = |checked| {
+            vec![Subtree {
+                checked,
+                piece: piece.clone(),
+                children: Arc::default(),
+                use_count: 0,
+            }]
+        };
+        let obtain_parts = async {
+            let task = task.clone();
+            let parts = self.run_planning(move |x| x.service.split_task(&task, x.row_cost));
+            self.obtain_pieces(parts.await?).await
+        };
+        // The units of one segment have the same holders, so only a lack of memory divides them.
+        let can_split = self.query.find_only_segment(&piece).is_none()
+            || piece.units.len() > 1 && task.cost.memory_bytes > self.get_max_job_bytes() / 8;
+        let leaves = match service.checked_pieces.get_value(&task.cache_key) {
+            Some(checked) => to_leaf(checked),
+            None if can_split => {
+                (service.obtain_job_or(task.clone(), to_leaf, obtain_parts)).await?
+            }
+            None => to_leaf(service.obtain_job(task.clone()).await?),
+        };
+        if let [leaf] = &leaves[..] {
+            self.reserve_memory(leaf.checked.byte_count)?;
+        }
+        Ok(leaves)
+    }
+
+    /// Merges the long-lived ones of `roots`, once reading them has cost final steps as much time.
+    async fn merge_history(
+        self: &Arc<Self>,
+        roots: Vec<Subtree>,
+    ) -> Result<Vec<Subtree>, RpcError> {
+        let is_stable = |x: &Subtree| x.piece.get_lifetime() == Level::Segment && x.use_count > 1;
+        let (stable, mut roots): (Vec<_>, Vec<_>) = roots.into_iter().partition(is_stable);
+        let estimate_time = |tree: &Subtree| {
+            let cell_count = tree.checked.verified.count_cells() as f64;
+            (CHILD_TIME + CELL_TIME.mul_f64(cell_count), tree.use_count)
+        };
+        let mut times = Vec::from_iter(stable.iter().map(estimate_time));
+        times.sort_unstable();
+        // The merged table is about as large as the largest child.
+        let (output_time, _) = times.pop().unwrap_or_default();
+        let gain: Duration = times.iter().map(|(time, _)| time).sum();
+        let missed_gain: Duration = times.iter().map(|(time, count)| *time * *count).sum();
+        let merged = match gain >= MIN_MERGE_GAIN {
+            true if missed_gain >= FIXED_PROOF_TIME + gain + 2 * output_time => {
+                self.merge_level(&stable).await?
+            }
+            _ => None,
+        };
+        roots.extend(merged.unwrap_or(stable));
+        Ok(roots)
+    }
+
+    /// Replaces runs of `trees` with merges that each fit a job. Returns `None` if none does.
+    pub async fn merge_level(
+        self: &Arc<Self>,
+        trees: &[Subtree],
+    ) -> Result<Option<Vec<Subtree>>, RpcError> {
+        let (tree_count, trees) = (trees.len(), trees.to_vec());
+        let batches = self.run_planning(move |prover| Ok(prover.plan_merges(&trees)));
+        let merges = batches
+            .await?
+            .into_iter()
+            .map(|(x, cost)| self.obtain_merge(x, cost));
+        let merged = try_join_all(merges).await?;
+        Ok((merged.len() < tree_count).then_some(merged))
+    }
+
+    fn plan_merges(&self, mut trees: &[Subtree]) -> Vec<(Arc<[Subtree]>, JobCost)> {
+        let estimate_merge = |children: &[Subtree]| {
+            let statement = MergeStatement::new(split_outputs(children).0);
+            let cost = statement
+                .estimate_cost(self.query.compiled.circuit())
+                .ok()?;
+            (cost.memory_bytes <= self.get_max_job_bytes()).then_some(cost.into())
+        };
+        let mut batches = Vec::new();
+        while !trees.is_empty() {
+            let max_count = trees.len().div_ceil(trees.len().div_ceil(MAX_FAN_IN / 2));
+            let counts = std::iter::successors(Some(max_count), |count| Some(count * 2 / 3));
+            let (count, cost) = (counts.take_while(|count| *count > 1))
+                .find_map(|count| Some((count, estimate_merge(&trees[..count])?)))
+                .unwrap_or((1, JobCost::default()));
+            batches.push((trees[..count].into(), cost));
+            trees = &trees[count..];
+        }
+        batches
+    }
+
+    async fn obtain_merge(
+        self: &Arc<Self>,
+        children: Arc<[Subtree]>,
+        cost: JobCost,
+    ) -> Result<Subtree, RpcError> {
+        if let [child] = &children[..] {
+            return Ok(child.clone());
+        }
+        let digests = Vec::from_iter(children.iter().map(|child| child.checked.proof_digest));
+        let key = Digest::hash_value("tallyhouse/merge-cache-key/v2", &digests);
+        let checked = match self.service.checked_pieces.get_value(&key) {
+            Some(checked) => checked,
+            None => {
+                let (workers, children) = (self.list_workers(&children, key), children.clone());
+                let input = self.run_planning(move |prover| {
+                    let (pieces, secrets) = split_outputs(&children);
+                    let statement = MergeStatement::new(pieces);
+                    let secret = statement.select_secret(prover.query.get_geometry(), &secrets);
+                    Ok(MergeInput::new(
+                        statement,
+                        secret.map_err(RpcError::internal)?,
+                    ))
+                });
+                let job = MergeJob::new(&self.query, input.await?, key, cost, workers);
+                self.service.obtain_job(job).await?
+            }
+        };
+        self.reserve_memory(checked.byte_count)?;
+        Ok(Subtree {
+            checked,
+            piece: Arc::default(),
+            children,
+            use_count: 0,
+        })
+    }
+}

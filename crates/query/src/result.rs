@@ -1,0 +1,88 @@
+//! A result in its encoding, which takes a tenth of its memory, and the limits on its size.
+
+use std::collections::BTreeSet;
+
+use serde::{Serialize, Serializer, ser::SerializeTuple};
+use tallyhouse_plan::QueryResult;
+use tallyhouse_primitives::{I256, codec};
+use tallyhouse_rpc::{RpcError, messages::query::MAX_REPLY_BYTES};
+use tallyhouse_verifier::CompiledQuery;
+
+use crate::admission::AdmittedQuery;
+
+/// Serializes as the [`QueryResult`] that it was made from.
+#[derive(Default)]
+pub struct EncodedResult {
+    pub row_count: usize,
+    rows: Vec<u8>,
+    pub has_suppressed_groups: bool,
+    /// The group keys that are digests of long texts.
+    pub text_digests: BTreeSet<I256>,
+}
+
+impl EncodedResult {
+    pub fn new(query: &CompiledQuery, result: &QueryResult) -> Self {
+        let (row_count, mut encoded) = (result.rows.len(), codec::encode(&result.rows));
+        Self {
+            row_count,
+            rows: encoded.split_off(codec::encode(&row_count).len()),
+            has_suppressed_groups: result.has_suppressed_groups,
+            text_digests: query.list_text_digests(result),
+        }
+    }
+
+    /// Appends the rows of `other`, without its digests.
+    pub fn append_rows(&mut self, other: Self) {
+        self.row_count += other.row_count;
+        self.rows.extend(other.rows);
+        self.has_suppressed_groups |= other.has_suppressed_groups;
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.rows.len()
+    }
+}
+
+impl Serialize for EncodedResult {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        // A tuple has no length prefix.
+        let mut tuple = serializer.serialize_tuple(self.rows.len() + 2)?;
+        tuple.serialize_element(&self.row_count)?;
+        (self.rows.iter()).try_for_each(|byte| tuple.serialize_element(byte))?;
+        tuple.serialize_element(&self.has_suppressed_groups)?;
+        tuple.end()
+    }
+}
+
+pub fn check_reply_size(byte_count: usize) -> Result<(), RpcError> {
+    match byte_count <= MAX_REPLY_BYTES - (1 << 10) {
+        true => Ok(()),
+        false => Err(RpcError::invalid(format!(
+            "the answer exceeds the limit of {} MiB; select fewer rows or columns",
+            MAX_REPLY_BYTES >> 20
+        ))),
+    }
+}
+
+impl AdmittedQuery {
+    /// Returns the most rows for which [`Self::check_result_rows`] succeeds.
+    pub fn get_max_result_rows(&self) -> usize {
+        let max_cells = (self.terms.as_ref()).map_or(usize::MAX, |x| x.policy.max_cells as usize);
+        let granted_count = max_cells.checked_div(self.compiled.count_result_columns());
+        (self.compiled.get_max_result_rows()).min(granted_count.unwrap_or(usize::MAX))
+    }
+
+    pub fn check_result_rows(&self, row_count: usize) -> Result<(), RpcError> {
+        if let Some(terms) = &self.terms {
+            let checked = (terms.policy).check_result_size(&self.request.message.plan, row_count);
+            checked.map_err(RpcError::denied)?;
+        }
+        match self.compiled.get_max_result_rows() {
+            max_count if row_count <= max_count => Ok(()),
+            max_count => Err(RpcError::invalid(format!(
+                "the result exceeds the limit of {max_count} groups or rows for {} keys and aggregates; filter or aggregate first",
+                self.compiled.count_result_columns()
+            ))),
+        }
+    }
+}

@@ -1,0 +1,149 @@
+//! Sets of units that one job reads, and the nodes that hold them.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use tallyhouse_ledger::{ManifestUnit, SegmentId, Unit, UnitId};
+use tallyhouse_primitives::{Geometry, Level, NodeId};
+use tallyhouse_rpc::RpcError;
+
+use crate::{admission::AdmittedQuery, messages::PieceId, service::QueryService};
+
+#[derive(Clone, Default)]
+pub struct PieceUnits {
+    /// Sorted by id.
+    pub units: Vec<Arc<Unit>>,
+    /// The nodes that hold all of them. Only a coordinator sets this and `row_count`.
+    pub holders: Vec<NodeId>,
+    /// The estimated number of rows that a proof reads, after the choice of views.
+    pub row_count: u64,
+}
+
+/// Returns the level of a streamed page or block, which a larger unit soon replaces, and
+/// [`Level::Segment`] for any other unit. A cached piece lasts as long as its shortest-lived unit.
+pub fn get_lifetime(id: UnitId) -> Level {
+    match id.lane.get_stream_set() {
+        Some(_) => id.level,
+        None => Level::Segment,
+    }
+}
+
+impl PieceUnits {
+    /// Returns the units that a coordinator names.
+    pub fn from_id(query: &AdmittedQuery, PieceId(ids): &PieceId) -> Result<Self, RpcError> {
+        if ids.is_empty() || !ids.is_sorted_by(|left, right| left < right) {
+            return Err(RpcError::invalid(
+                "a piece must name at least one unit, in strictly increasing order",
+            ));
+        }
+        let find_unit = |id: &UnitId| {
+            let unit = query.block.state.get_unit(query.request.message.table, *id);
+            (unit.cloned())
+                .ok_or_else(|| RpcError::invalid(format!("the table has no unit {id:?}")))
+        };
+        Ok(Self {
+            units: ids.iter().map(find_unit).collect::<Result<_, _>>()?,
+            ..Self::default()
+        })
+    }
+
+    pub fn get_id(&self) -> PieceId {
+        PieceId(self.units.iter().map(|unit| unit.id).collect())
+    }
+
+    pub fn get_lifetime(&self) -> Level {
+        let lifetimes = self.units.iter().map(|unit| get_lifetime(unit.id));
+        lifetimes.min().unwrap_or(Level::Segment)
+    }
+
+    /// Returns the union of disjoint `parts`.
+    pub fn unite(parts: impl IntoIterator<Item = Self>) -> Self {
+        let add_part = |mut union: Self, part: Self| {
+            union.units.extend(part.units);
+            union.holders.retain(|node| part.holders.contains(node));
+            union.row_count += part.row_count;
+            union
+        };
+        let mut union = parts.into_iter().reduce(add_part).unwrap_or_default();
+        union.units.sort_unstable_by_key(|unit| unit.id);
+        union
+    }
+
+    pub fn project_units(&self, query: &AdmittedQuery) -> Vec<ManifestUnit> {
+        let vectors = query.compiled.manifest_query().vectors.clone();
+        let manifest = query.compiled.build_manifest_query(vectors, true);
+        self.units
+            .iter()
+            .map(|x| manifest.project_unit(x))
+            .collect()
+    }
+}
+
+impl QueryService {
+    /// Returns whether this node has the rows of `unit`, and the views of it that `query` may read.
+    pub(crate) fn can_read_unit(&self, query: &AdmittedQuery, unit: &Unit) -> bool {
+        self.store.has_unit(unit.content) && query.views.has_local_views(unit)
+    }
+
+    /// Returns each of `units` with its holders and its estimated rows. It may block on the disk.
+    pub(crate) fn describe_units(
+        &self,
+        query: &AdmittedQuery,
+        units: &[Arc<Unit>],
+    ) -> Vec<PieceUnits> {
+        let (state, table) = (&query.block.state, query.request.message.table);
+        let coordinators = state.list_coordinators(table).unwrap_or_default();
+        let replicated = state.list_replicated_segments(table).unwrap_or_default();
+        let describe_unit = |unit: &Arc<Unit>| {
+            let (segment, units) = (query.get_segment(unit.id), vec![unit.clone()]);
+            let holders = match get_lifetime(unit.id) {
+                Level::Segment => state.get_holders(segment).map(|x| x.nodes.clone()),
+                // Every candidate gets every chunk, and the signers are just the fastest.
+                _ => (state.get_lane(table, unit.id.lane).ok()).map(|lane| lane.candidates),
+            };
+            let mut holders = BTreeSet::from_iter(holders.unwrap_or_default());
+            // The coordinators copy a segment at about the same time.
+            if replicated.contains(&segment) && self.can_read_unit(query, unit) {
+                holders.extend(&coordinators);
+            }
+            PieceUnits {
+                row_count: (query.views).estimate_row_count(query.get_geometry(), &units) as u64,
+                units,
+                holders: holders.into_iter().collect(),
+            }
+        };
+        units.iter().map(describe_unit).collect()
+    }
+}
+
+impl AdmittedQuery {
+    /// Returns the units of the query's manifest, sorted by id.
+    pub fn list_units(&self) -> Result<Vec<Arc<Unit>>, RpcError> {
+        let manifest = self.compiled.manifest_query();
+        let units = self.block.state.list_units(manifest.table, manifest.days)?;
+        Ok(units.iter().map(|stored| stored.unit.clone()).collect())
+    }
+
+    /// Returns the other nodes that may have a piece of one segment: its signers, and the nodes to
+    /// which it moves. A piece of several segments is divided instead.
+    pub fn list_fallbacks(&self, piece: &PieceUnits) -> Vec<NodeId> {
+        let (state, Some(segment)) = (&self.block.state, self.find_only_segment(piece)) else {
+            return Vec::new();
+        };
+        let mut nodes = state.list_replica_set(segment).unwrap_or_default();
+        nodes.extend(state.get_holders(segment).iter().flat_map(|x| &x.nodes));
+        nodes
+    }
+
+    pub fn find_only_segment(&self, piece: &PieceUnits) -> Option<SegmentId> {
+        let mut segments = piece.units.iter().map(|unit| self.get_segment(unit.id));
+        (segments.next()).filter(|first| segments.all(|segment| segment == *first))
+    }
+
+    pub fn get_segment(&self, id: UnitId) -> SegmentId {
+        id.get_segment(self.get_geometry(), self.request.message.table)
+    }
+
+    pub fn get_geometry(&self) -> Geometry {
+        self.compiled.circuit().geometry()
+    }
+}

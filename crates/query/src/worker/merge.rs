@@ -1,0 +1,214 @@
+//! The jobs that read partial tables, which travel with the job: a merge, and the final step of one
+//! key range.
+
+use std::sync::Arc;
+
+use tallyhouse_circuit::{CircuitError, FinalProof};
+use tallyhouse_commit::BatchVerifier;
+use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_rpc::RpcError;
+
+use super::{CheckError, CheckedPiece};
+use crate::{
+    admission::AdmittedQuery,
+    messages::{MergeInput, MergeOutput, ProvedPiece, ProvedRange},
+    result::EncodedResult,
+    scheduler::{Job, JobCost, JobDescription, JobError, TaskKind},
+    service::QueryService,
+};
+
+pub type MergeJob = PartialTableJob<ProvedPiece>;
+pub type RangeJob = PartialTableJob<ProvedRange>;
+
+pub struct PartialTableJob<O> {
+    query: Arc<AdmittedQuery>,
+    input: Arc<MergeInput<O>>,
+    key: Digest,
+    cost: JobCost,
+    workers: Vec<NodeId>,
+}
+
+/// What differs between the two jobs, by the type of their output.
+pub(crate) trait Step: MergeOutput {
+    type Checked: Send + 'static;
+
+    fn estimate_cost(
+        query: &AdmittedQuery,
+        input: &MergeInput<Self>,
+    ) -> Result<JobCost, CircuitError>;
+    fn prove_step(
+        job: &PartialTableJob<Self>,
+        service: &QueryService,
+    ) -> Result<Self, CircuitError>;
+    fn count_checked_bytes(&self, query: &AdmittedQuery) -> usize;
+    fn check_step(
+        self: Arc<Self>,
+        job: &PartialTableJob<Self>,
+        service: &QueryService,
+        worker: NodeId,
+    ) -> Result<Self::Checked, CheckError>;
+}
+
+impl Step for ProvedPiece {
+    type Checked = Arc<CheckedPiece>;
+
+    fn estimate_cost(
+        query: &AdmittedQuery,
+        input: &MergeInput<Self>,
+    ) -> Result<JobCost, CircuitError> {
+        Ok((input.statement.estimate_cost(query.compiled.circuit())?).into())
+    }
+
+    fn prove_step(job: &MergeJob, service: &QueryService) -> Result<Self, CircuitError> {
+        let (input, circuit) = (&job.input, job.query.compiled.circuit());
+        let (proof, secret) =
+            (input.statement).prove_outputs(&service.prover_key, circuit, &input.secret)?;
+        Ok(Self {
+            covers: Vec::new(),
+            proof,
+            secret,
+        })
+    }
+
+    fn count_checked_bytes(&self, _query: &AdmittedQuery) -> usize {
+        self.secret.count_bytes()
+    }
+
+    fn check_step(
+        self: Arc<Self>,
+        job: &MergeJob,
+        service: &QueryService,
+        worker: NodeId,
+    ) -> Result<Self::Checked, CheckError> {
+        if !self.covers.is_empty() {
+            return Err("a merge has covers".into());
+        }
+        let mut batch = BatchVerifier::new(service.prover_key.verifier_key());
+        let circuit = job.query.compiled.circuit();
+        let verified = (job.input.statement).verify_outputs(circuit, &self.proof, &mut batch)?;
+        let checked = service.check_outputs(worker, self, verified, batch)?;
+        let byte_count = checked.byte_count;
+        Ok((service.checked_pieces).insert_value(job.key, checked, byte_count))
+    }
+}
+
+impl Step for ProvedRange {
+    type Checked = (EncodedResult, FinalProof);
+
+    fn estimate_cost(
+        query: &AdmittedQuery,
+        input: &MergeInput<Self>,
+    ) -> Result<JobCost, CircuitError> {
+        Ok(query.estimate_final_cost(&input.statement, None).0)
+    }
+
+    fn prove_step(job: &RangeJob, service: &QueryService) -> Result<Self, CircuitError> {
+        let statement = job.query.build_final_statement(&job.input.statement, None);
+        let (result, proof) =
+            statement.prove_result(&service.prover_key, &job.input.secret, &[])?;
+        Ok(Self { result, proof })
+    }
+
+    fn count_checked_bytes(&self, query: &AdmittedQuery) -> usize {
+        self.result.rows.len() * query.compiled.count_result_row_bytes()
+    }
+
+    fn check_step(
+        self: Arc<Self>,
+        job: &RangeJob,
+        service: &QueryService,
+        worker: NodeId,
+    ) -> Result<Self::Checked, CheckError> {
+        if worker != service.node {
+            let mut batch = BatchVerifier::new(service.prover_key.verifier_key());
+            let statement = job.query.build_final_statement(&job.input.statement, None);
+            statement.verify_result(&self.result, &self.proof, &mut batch)?;
+            batch.verify()?;
+        }
+        let result = EncodedResult::new(&job.query.compiled, &self.result);
+        Ok((result, self.proof.clone()))
+    }
+}
+
+impl<O> PartialTableJob<O> {
+    pub fn new(
+        query: &Arc<AdmittedQuery>,
+        input: Arc<MergeInput<O>>,
+        key: Digest,
+        cost: JobCost,
+        workers: Vec<NodeId>,
+    ) -> Arc<Self> {
+        Arc::new(Self {
+            query: query.clone(),
+            input,
+            key,
+            cost,
+            workers,
+        })
+    }
+}
+
+impl<O: Step> Job for PartialTableJob<O> {
+    const KIND: TaskKind = TaskKind::Merge;
+    type Service = QueryService;
+    type Id = Arc<MergeInput<O>>;
+    type Checked = O::Checked;
+
+    fn query(&self) -> &Arc<AdmittedQuery> {
+        &self.query
+    }
+
+    fn get_id(&self) -> Self::Id {
+        self.input.clone()
+    }
+
+    fn describe(&self) -> Result<JobDescription, RpcError> {
+        Ok(JobDescription {
+            key: self.key,
+            cost: self.cost,
+            holders: self.workers.clone(),
+            fallbacks: Vec::new(),
+        })
+    }
+
+    async fn from_id(
+        service: &Arc<QueryService>,
+        query: Arc<AdmittedQuery>,
+        input: Self::Id,
+    ) -> Result<Arc<Self>, RpcError> {
+        service.delay_if_slow().await;
+        let ticket = query.ticket.clone();
+        let build = move || {
+            let cost = O::estimate_cost(&query, &input).map_err(RpcError::invalid)?;
+            Ok(Self::new(
+                &query,
+                input,
+                Digest::default(),
+                cost,
+                Vec::new(),
+            ))
+        };
+        (service
+            .scheduler
+            .run_task(&ticket, TaskKind::Plan, JobCost::SHORT, build))
+        .await?
+    }
+
+    async fn run(self: Arc<Self>, service: &Arc<QueryService>) -> Result<Arc<O>, RpcError> {
+        let (job, prover) = (self.clone(), service.clone());
+        let prove = move || O::prove_step(&job, &prover).map(Arc::new);
+        let proved = (service.scheduler).run_task(&self.query.ticket, Self::KIND, self.cost, prove);
+        proved.await?.map_err(RpcError::invalid)
+    }
+
+    async fn check(
+        self: Arc<Self>,
+        service: &Arc<QueryService>,
+        worker: NodeId,
+        output: Arc<O>,
+    ) -> Result<Self::Checked, JobError> {
+        let (query, byte_count) = (self.query.clone(), output.count_checked_bytes(&self.query));
+        let check = move |service: &QueryService| output.check_step(&self, service, worker);
+        service.run_check(&query, worker, byte_count, check).await
+    }
+}

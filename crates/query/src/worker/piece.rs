@@ -1,0 +1,197 @@
+//! The job that proves a piece over rows that a node holds.
+
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use tallyhouse_circuit::{prove_piece, verify_piece};
+use tallyhouse_commit::BatchVerifier;
+use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_rpc::RpcError;
+
+use super::{CheckError, CheckedPiece};
+use crate::{
+    admission::AdmittedQuery,
+    messages::{PieceId, ProvedPiece},
+    scheduler::{Job, JobCost, JobDescription, JobError, TaskKind},
+    service::QueryService,
+    sources::PieceSources,
+    statements::list_unit_vectors,
+    units::PieceUnits,
+};
+
+pub struct PieceTask {
+    pub query: Arc<AdmittedQuery>,
+    pub piece: PieceUnits,
+    /// Equal for tasks that accept the same proofs.
+    pub cache_key: Digest,
+    /// The coordinator's estimate, before a worker has chosen the views.
+    pub cost: JobCost,
+}
+
+impl PieceTask {
+    pub fn new(
+        query: &Arc<AdmittedQuery>,
+        piece: PieceUnits,
+        cost: JobCost,
+    ) -> Result<Self, RpcError> {
+        let statement = query.build_raw_statement(&piece.project_units(query))?;
+        Ok(Self {
+            cache_key: query.views.compute_cache_key(&piece, statement.digest()),
+            query: query.clone(),
+            piece,
+            cost,
+        })
+    }
+
+    /// Returns the piece with its size in bytes.
+    async fn prove_locally(
+        self: Arc<Self>,
+        service: Arc<QueryService>,
+    ) -> Result<(ProvedPiece, usize), RpcError> {
+        service.check_units_held(&self.piece)?;
+        let (scheduler, ticket) = (service.scheduler.clone(), self.query.ticket.clone());
+        let max_bytes = scheduler.get_job_limit(Duration::ZERO, 1).memory_bytes;
+        let plan = move || {
+            let sources = service.choose_sources(&self.query, &self.piece)?;
+            let cost = sources
+                .statement
+                .estimate_cost()
+                .map_err(RpcError::invalid)?;
+            if cost.memory_bytes > max_bytes && self.piece.units.len() > 1 {
+                // This kind of error makes the coordinator ask for smaller pieces.
+                return Err(RpcError::not_found(format!(
+                    "the piece needs {} bytes of memory, and a job may use {max_bytes}",
+                    cost.memory_bytes
+                )));
+            }
+            Ok((cost.into(), move || self.prove_sources(&service, &sources)))
+        };
+        let planned = scheduler.run_task(&ticket, TaskKind::Plan, JobCost::SHORT, plan);
+        let (cost, prove) = planned.await??;
+        (scheduler.run_task(&ticket, TaskKind::Piece, cost, prove)).await?
+    }
+
+    fn prove_sources(
+        &self,
+        service: &QueryService,
+        sources: &PieceSources,
+    ) -> Result<(ProvedPiece, usize), RpcError> {
+        let ((proof, secret), covers) =
+            service.with_inputs(&self.query, &self.piece, sources, |x| {
+                prove_piece(&service.prover_key, &sources.statement, x).map_err(RpcError::invalid)
+            })?;
+        let views = BTreeSet::from_iter(covers.iter().map(|x| Some(x.as_ref()?.view.0)));
+        let proved = ProvedPiece {
+            covers,
+            proof,
+            secret,
+        };
+        let (row_count, byte_count) = (sources.statement.count_rows(), proved.count_bytes());
+        service.metrics.piece_proofs.inc();
+        service.metrics.proved_rows.inc_by(row_count as u64);
+        let (statement, unit_count) = (self.query.ticket.log_id, self.piece.units.len());
+        tracing::debug!(
+            statement,
+            unit_count,
+            row_count,
+            byte_count,
+            ?views,
+            "proved a piece"
+        );
+        Ok((proved, byte_count))
+    }
+
+    fn check_piece(
+        &self,
+        service: &QueryService,
+        worker: NodeId,
+        proved: Arc<ProvedPiece>,
+    ) -> Result<Arc<CheckedPiece>, CheckError> {
+        if let Some(checked) = service.checked_pieces.get_value(&self.cache_key) {
+            return Ok(checked);
+        }
+        if !(self.query.views).are_candidates(&self.piece, &proved.covers) {
+            return Err("it reads a view that its cache key does not name".into());
+        }
+        let mut batch = BatchVerifier::new(service.prover_key.verifier_key());
+        let (statement, sources) =
+            (self.query).build_statement(&self.piece.project_units(&self.query), &proved.covers)?;
+        let verified = verify_piece(&statement, &proved.proof, &mut batch)?;
+        let checked = CheckedPiece {
+            statement_digest: statement.digest(),
+            unit_vectors: list_unit_vectors(&statement, &sources, |x| proved.covers[x].is_some()),
+            ..service.check_outputs(worker, proved, verified, batch)?
+        };
+        let byte_count = checked.byte_count;
+        Ok((service.checked_pieces).insert_value(self.cache_key, checked, byte_count))
+    }
+}
+
+impl Job for PieceTask {
+    const KIND: TaskKind = TaskKind::Piece;
+    type Service = QueryService;
+    type Id = PieceId;
+    type Checked = Arc<CheckedPiece>;
+
+    fn query(&self) -> &Arc<AdmittedQuery> {
+        &self.query
+    }
+
+    fn get_id(&self) -> PieceId {
+        self.piece.get_id()
+    }
+
+    fn describe(&self) -> Result<JobDescription, RpcError> {
+        Ok(JobDescription {
+            key: self.cache_key,
+            cost: self.cost,
+            holders: self.piece.holders.clone(),
+            fallbacks: self.query.list_fallbacks(&self.piece),
+        })
+    }
+
+    async fn from_id(
+        service: &Arc<QueryService>,
+        query: Arc<AdmittedQuery>,
+        id: PieceId,
+    ) -> Result<Arc<Self>, RpcError> {
+        service.delay_if_slow().await;
+        let piece = service.corrupt_piece(PieceUnits::from_id(&query, &id)?);
+        let ticket = query.ticket.clone();
+        let build = move || Self::new(&query, piece, JobCost::default()).map(Arc::new);
+        (service
+            .scheduler
+            .run_task(&ticket, TaskKind::Plan, JobCost::SHORT, build))
+        .await?
+    }
+
+    async fn run(
+        self: Arc<Self>,
+        service: &Arc<QueryService>,
+    ) -> Result<Arc<ProvedPiece>, RpcError> {
+        let (key, proof) = (self.cache_key, self.prove_locally(service.clone()));
+        service.proved_pieces.get_or_compute(key, proof).await
+    }
+
+    async fn check(
+        self: Arc<Self>,
+        service: &Arc<QueryService>,
+        worker: NodeId,
+        proved: Arc<ProvedPiece>,
+    ) -> Result<Self::Checked, JobError> {
+        let (query, byte_count) = (self.query.clone(), proved.secret.count_bytes());
+        let check = move |service: &QueryService| self.check_piece(service, worker, proved);
+        service.run_check(&query, worker, byte_count, check).await
+    }
+}
+
+impl QueryService {
+    pub(crate) fn check_units_held(&self, piece: &PieceUnits) -> Result<(), RpcError> {
+        match piece.units.iter().find(|x| !self.store.has_unit(x.content)) {
+            None => Ok(()),
+            Some(missing) => Err(RpcError::not_found(format!(
+                "node {} does not hold {:?}",
+                self.node, missing.id
+            ))),
+        }
+    }
+}
