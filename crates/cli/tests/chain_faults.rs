@@ -393,3 +393,52 @@ async fn partitions_heal() {
     fixture.network.partition_clusters(&[]).unwrap();
     fixture.recover_and_check().await;
 }
+
+#[cfg(feature = "byzantine")]
+#[tokio::test]
+async fn nodes_that_start_with_a_wrong_clock_report_it_and_resume_after_its_correction() {
+    use tallyhouse_deploy::Faults;
+
+    let mut fixture = Fixture::start().await;
+    let nodes = fixture.network.list_cluster_nodes(ClusterId(0));
+    let faults = Faults {
+        clock_offset_ms: 300_000,
+        ..Faults::default()
+    };
+    fixture.network.kill_nodes(&nodes).unwrap();
+    fixture.network.set_faults(&nodes, &faults).unwrap();
+    fixture.network.start_nodes(&nodes).unwrap();
+    let deadline = Instant::now() + TIMEOUT;
+    while !nodes
+        .iter()
+        .all(|node| fixture.read_log(*node).contains("clock is ahead of"))
+    {
+        assert!(
+            Instant::now() < deadline,
+            "a node has not reported its clock"
+        );
+        sleep(Duration::from_millis(100)).await;
+    }
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tallyhouse"));
+    command
+        .args(["status", "--profile"])
+        .arg(fixture.network.get_profile_path("owner"));
+    let status = String::from_utf8(command.output().unwrap().stdout).unwrap();
+    assert!(status.contains("node 0.1: its clock is about"), "{status}");
+    fixture
+        .network
+        .set_faults(&nodes, &Faults::default())
+        .unwrap();
+    fixture.recover_and_check().await;
+    while !fixture
+        .pool
+        .call(nodes[0], &GetStatus, TIMEOUT)
+        .await
+        .unwrap()
+        .is_voting
+    {
+        assert!(Instant::now() < deadline, "the validator does not vote");
+        sleep(Duration::from_millis(100)).await;
+    }
+    fixture.check_validator_is_needed().await;
+}

@@ -1,5 +1,6 @@
 //! Validators and chain followers. `docs/consensus.md` describes the protocol.
 
+mod clock;
 mod follower;
 mod peers;
 mod replica;
@@ -18,6 +19,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering},
     },
+    time::Instant,
 };
 
 use anyhow::Context;
@@ -64,7 +66,7 @@ struct Node {
     store: Arc<Store>,
     fetcher: Fetcher,
     submitter: Arc<Submitter>,
-    started_at_ms: u64,
+    start_time: Instant,
     has_started_services: AtomicBool,
 }
 
@@ -90,7 +92,7 @@ impl Consensus {
         tracing::info!(height, "loaded the stored chain");
         let node = Arc::new(Node {
             fetcher: Fetcher::new(replica.clone(), pool.clone()),
-            started_at_ms: config.clock.now_ms(),
+            start_time: Instant::now(),
             has_started_services: AtomicBool::new(false),
             store: Arc::new(store),
             replica,
@@ -100,8 +102,9 @@ impl Consensus {
         sync_server::register_sync_handlers(router, &node.replica);
         let storing = store::store_blocks(node.store.clone(), node.replica.clone(), height);
         let following = follower::follow_chain(node.clone());
-        tasks.spawn(async {
-            tokio::join!(storing, following);
+        let replica = node.replica.clone();
+        tasks.spawn(async move {
+            tokio::join!(storing, following, clock::report_clock_offset(&replica));
             Ok(())
         });
         if node.config.validator.is_some() {
@@ -123,11 +126,13 @@ impl Consensus {
     pub async fn wait_until_caught_up(&self) -> Chain {
         let Node {
             replica,
-            started_at_ms,
+            start_time,
             ..
         } = &*self.0;
         replica
-            .wait_until(|header| header.timestamp_ms >= *started_at_ms)
+            .wait_until(|header| {
+                header.timestamp_ms >= clock::convert_to_wall_time_ms(&replica.clock, *start_time)
+            })
             .await
             .clone()
     }
@@ -143,6 +148,11 @@ impl Consensus {
 }
 
 impl Node {
+    /// The mempool's clock, which a correction of the wall clock does not move.
+    fn get_uptime_ms(&self) -> u64 {
+        self.start_time.elapsed().as_millis() as u64
+    }
+
     fn get_status(&self) -> NodeStatus {
         let (header, header_age_ms) = (self.replica.get_header(), self.replica.get_header_age_ms());
         let is_voting = self.submitter.is_voting();

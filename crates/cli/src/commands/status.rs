@@ -17,13 +17,15 @@ use tallyhouse_rpc::{
     Pool, RpcError,
     credentials::read_genesis_file,
     messages::{
-        chain::GetStatus,
+        chain::{GetStatus, NodeStatus},
         health::{GetStorageHealth, ListAvoidedWorkers},
         version::{GetVersion, NodeVersion},
     },
 };
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+/// The blocks by which a node that follows the chain may trail another.
+const MAX_HEIGHT_LAG: u64 = 25;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -63,6 +65,25 @@ fn describe_formats(versions: &[Result<NodeVersion, RpcError>]) -> BTreeSet<Stri
         }
     };
     versions.iter().flatten().map(describe).collect()
+}
+
+/// Returns one line for each node that has a ready node's header, and yet finds it too old.
+fn describe_wrong_clocks(
+    nodes: &[NodeId],
+    statuses: &[Result<NodeStatus, RpcError>],
+    max_age_ms: u64,
+) -> Vec<String> {
+    let ready = statuses.iter().flatten().filter(|status| status.is_ready);
+    let fresh_height = ready
+        .map(|status| status.height.saturating_sub(MAX_HEIGHT_LAG))
+        .max();
+    let describe = |(node, status): (&NodeId, &Result<NodeStatus, RpcError>)| {
+        let status = status.as_ref().ok()?;
+        let seconds = status.header_age_ms / 1_000;
+        (status.height >= fresh_height? && status.header_age_ms > 2 * max_age_ms)
+            .then(|| format!("node {node}: its clock is about {seconds} s ahead"))
+    };
+    nodes.iter().zip(statuses).filter_map(describe).collect()
 }
 
 impl Arguments {
@@ -110,7 +131,9 @@ impl Arguments {
             &"release",
             &"format",
         ])?;
-        let (mut ready_count, mut notes) = (0, Vec::new());
+        let max_age_ms = genesis.parameters().max_header_age_ms;
+        let (mut ready_count, mut notes) =
+            (0, describe_wrong_clocks(&nodes, &statuses, max_age_ms));
         let reports = statuses.into_iter().zip(storages.iter().zip(&versions));
         for ((node, config), (status, (storage, version))) in genesis.list_nodes().zip(reports) {
             let (node, address) = (node.to_string(), &config.address);
@@ -151,6 +174,14 @@ impl Arguments {
                     print_row(cells)?;
                     notes.push(format!("node {node}: {}", error.message.escape_debug()));
                 }
+            }
+        }
+        for (node, storage) in nodes.iter().zip(&storages) {
+            if let Ok(count @ 1..) = storage
+                .as_ref()
+                .map(|storage| storage.incomplete_segment_count)
+            {
+                notes.push(format!("node {node}: {count} of its segments need repair"));
             }
         }
         let failing_peers = storages

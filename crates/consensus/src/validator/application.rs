@@ -103,7 +103,7 @@ impl Application {
         let mut timestamp_ms = clock.now_ms().max(parent_ms + 1);
         let mut offered = mempool
             .lock()
-            .select_records(clock.now_ms(), node.config.genesis.cluster_count());
+            .select_records(node.get_uptime_ms(), node.config.genesis.cluster_count());
         match mode {
             Some(Misbehavior::PostDatedHeader) => timestamp_ms += 60_000,
             Some(Misbehavior::Censor) => offered.clear(),
@@ -125,7 +125,9 @@ impl Application {
             Some((proposal, rejected))
         })
         .await?;
-        mempool.lock().remove_rejected(&rejected, clock.now_ms());
+        mempool
+            .lock()
+            .remove_rejected(&rejected, node.get_uptime_ms());
         let digest = proposal.block.header.compute_digest();
         let candidate = candidates.insert_block(proposal.block);
         _ = candidate.state.set(Some(Arc::new(proposal.state)));
@@ -259,7 +261,7 @@ impl Application {
             let finalized = HashSet::from_iter(records.map(Record::compute_digest));
             mempool
                 .lock()
-                .remove_finalized(&finalized, node.config.clock.now_ms());
+                .remove_finalized(&finalized, node.get_uptime_ms());
             if let Some(last) = blocks.last() {
                 candidates.prune_blocks(last.header().view);
                 peer_votes.prune_votes(last.header().view);

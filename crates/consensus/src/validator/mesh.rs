@@ -14,6 +14,7 @@ use commonware_p2p::{
 };
 use commonware_runtime::{Handle, Quota, tokio::Context};
 use commonware_stream::{
+    Upgrader,
     cups::{self, Cups},
     sake::{self, Sake},
 };
@@ -35,6 +36,7 @@ use crate::run_blocking;
 const MAX_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + 64 * MAX_BLOCK_RECORDS;
 /// The messages that a channel buffers, over all peers.
 const CHANNEL_CAPACITY: u32 = 4_096;
+const HANDSHAKE_TIMEOUT_SECONDS: u32 = 2;
 
 pub(super) type Sender = lookup::Sender<PublicKey, Context>;
 pub(super) type Receiver = lookup::Receiver<PublicKey>;
@@ -69,6 +71,34 @@ pub(super) fn parse_address(text: &str) -> anyhow::Result<Address> {
     Ok(Address::Asymmetric { ingress, egress })
 }
 
+/// Adapts commonware's production settings to a fixed set of validators that must reconnect within
+/// seconds.
+fn adapt_config(config: &mut lookup::Config<impl Upgrader>, validator_count: u32) {
+    // Addresses come only from the genesis file, which may name a private network.
+    config.allow_private_ips = true;
+    config.bypass_ip_check = true;
+    // Every further set would multiply the preallocated slots.
+    config.tracked_peer_sets = NZUsize!(1);
+    // The dialer tries one peer per tick.
+    config.dial_frequency = Duration::from_millis(300) / validator_count;
+    config.peer_connection_cooldown = Duration::from_millis(250);
+    // Includes the name resolution and the handshake, so it allows a round trip of about 400 ms.
+    config.dial_timeout = Duration::from_millis(1_500);
+    config.handshake_timeout = Duration::from_secs(HANDSHAKE_TIMEOUT_SECONDS.into());
+    // All validators may share one IP address. A burst and the refill until the timeout let one
+    // subnet occupy at most a quarter of the handshakes.
+    let (ip_rate, subnet_rate) = (validator_count, 2 * validator_count);
+    config.allowed_handshake_rate_per_ip = Quota::per_second(NZU32!(ip_rate));
+    config.allowed_handshake_rate_per_subnet = Quota::per_second(NZU32!(subnet_rate));
+    let min_handshake_count = 4 * subnet_rate * (1 + HANDSHAKE_TIMEOUT_SECONDS);
+    config.max_concurrent_handshakes = config
+        .max_concurrent_handshakes
+        .max(NZU32!(min_handshake_count));
+    config.ping_frequency = Duration::from_secs(1);
+    // A blocked validator is missing from the quorum, and may merely have lost its disk.
+    config.block_duration = Duration::from_secs(3);
+}
+
 /// Starts to listen, to dial every other validator, and to receive blocks and records.
 pub(super) fn connect_validators(context: Context, validator: &Arc<Validator>) -> Connections {
     let node = &validator.node.config;
@@ -81,7 +111,7 @@ pub(super) fn connect_validators(context: Context, validator: &Arc<Validator>) -
     };
     // Quotas are per peer, and commonware preallocates two slots per peer and message of a burst.
     let burst = (CHANNEL_CAPACITY / node.genesis.cluster_count() as u32).max(64);
-    let mut config = lookup::Config::local(
+    let mut config = lookup::Config::recommended(
         Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1),
         &[node.genesis.get_consensus_namespace().as_slice(), b"/mesh"].concat(),
         validator.config().listen_address,
@@ -89,20 +119,7 @@ pub(super) fn connect_validators(context: Context, validator: &Arc<Validator>) -
         MAX_MESSAGE_BYTES as u32,
         NZUsize!(burst as usize),
     );
-    config.bypass_ip_check = true;
-    // The validator set is fixed, and every further set would multiply the preallocated slots.
-    config.tracked_peer_sets = NZUsize!(1);
-    // Many validators can share one IP address. The dialer tries one peer per tick.
-    config.allowed_handshake_rate_per_ip = Quota::per_second(NZU32!(512));
-    config.allowed_handshake_rate_per_subnet = Quota::per_second(NZU32!(1_024));
-    config.dial_frequency = Duration::from_millis(300) / node.genesis.cluster_count() as u32;
-    config.peer_connection_cooldown = Duration::from_millis(250);
-    // Includes the name resolution and the handshake, so it allows a round trip of about 400 ms.
-    config.dial_timeout = Duration::from_millis(1_500);
-    config.handshake_timeout = Duration::from_secs(2);
-    config.ping_frequency = Duration::from_secs(1);
-    // A blocked validator is missing from the quorum, and may merely have lost its disk.
-    config.block_duration = Duration::from_secs(3);
+    adapt_config(&mut config, node.genesis.cluster_count() as u32);
     let (mut network, mut oracle) = Network::new(context, config);
     let keys = validator
         .committee
@@ -192,7 +209,7 @@ fn admit_record(
             result => result?,
         }
     }
-    let now_ms = node.config.clock.now_ms();
+    let now_ms = node.get_uptime_ms();
     let is_due = validator
         .mempool
         .lock()
@@ -202,7 +219,7 @@ fn admit_record(
 
 impl Mesh {
     pub fn send_block(&self, recipients: Recipients<PublicKey>, block: &Block) {
-        let now_ms = self.validator.node.config.clock.now_ms();
+        let now_ms = self.validator.node.get_uptime_ms();
         let compact = CompactBlock::new(block, &self.validator.mempool.lock(), now_ms);
         self.block_sender
             .lock()
@@ -228,5 +245,34 @@ impl RecordSink for Mesh {
             Ok(())
         }
         .boxed()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_subnet_cannot_occupy_most_handshakes() {
+        for validator_count in [4, 60, 1_000] {
+            let handshake = Sake {
+                signer: PrivateKey::decode(vec![1; 32]).unwrap(),
+                synchrony_bound: Duration::ZERO,
+                max_handshake_age: Duration::ZERO,
+                version: sake::Version::V1,
+            };
+            let upgrader = Cups::<_, ChaCha20Poly1305>::new(handshake, cups::Version::V1);
+            let address = SocketAddr::from(([127, 0, 0, 1], 0));
+            let mut config =
+                lookup::Config::recommended(upgrader, b"", address, NZUsize!(1), 1, NZUsize!(1));
+            adapt_config(&mut config, validator_count);
+            let quota = config.allowed_handshake_rate_per_subnet;
+            let refill_count = config
+                .handshake_timeout
+                .div_duration_f64(quota.replenish_interval());
+            let occupied_count = quota.burst_size().get() + refill_count as u32;
+            assert!(occupied_count <= config.max_concurrent_handshakes.get() / 4);
+            assert!(config.allowed_handshake_rate_per_ip.burst_size().get() >= validator_count);
+        }
     }
 }

@@ -1,13 +1,16 @@
 //! Decides when a starting validator may vote. Its disk may be old or empty, so its vote journal
 //! alone cannot prevent a second vote in a view.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::BTreeSet,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use futures::{StreamExt, future, stream::FuturesUnordered};
 use tallyhouse_rpc::messages::sync::{GetRecoveryReport, MAX_REPORTED_VOTES};
 
-use crate::{Node, peers::list_other_validators};
+use crate::{Node, clock::convert_to_wall_time_ms, peers::list_other_validators};
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
 /// After a quorum has reported, the wait for the others, which may know further votes.
@@ -28,7 +31,9 @@ pub(super) async fn wait_until_safe_to_vote(node: &Node) -> (Resumption, BTreeSe
     // A header's timestamp is at most one skew ahead of its voters' clocks, which are at most one
     // skew ahead of this clock.
     let skew_ms = node.config.genesis.parameters().max_clock_skew_ms;
-    let min_timestamp_ms = node.config.clock.now_ms() + 2 * skew_ms;
+    let start_time = Instant::now();
+    let get_min_timestamp_ms =
+        || convert_to_wall_time_ms(&node.config.clock, start_time) + 2 * skew_ms;
     let stopped_chain = async {
         loop {
             if let Some(votes) = poll_stopped_chain(node).await {
@@ -39,7 +44,7 @@ pub(super) async fn wait_until_safe_to_vote(node: &Node) -> (Resumption, BTreeSe
     };
     tokio::select! {
         biased;
-        _ = node.replica.wait_until(|header| header.timestamp_ms > min_timestamp_ms) => {
+        _ = node.replica.wait_until(|header| header.timestamp_ms > get_min_timestamp_ms()) => {
             (Resumption::AfterNewFinalization, BTreeSet::new())
         }
         votes = stopped_chain => (Resumption::AfterStoppedChain, votes),

@@ -1,0 +1,81 @@
+"""A validator on a real file system that runs out of space."""
+
+import errno
+import json
+import os
+import re
+import signal
+import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+
+import pytest
+
+from network import EXECUTABLE, run_network, wait_until
+from test_operations import read_status
+
+
+@contextmanager
+def mount_small_file_system(path: Path) -> Iterator[int]:
+    """Yield the id of a process in whose private mount namespace `path` holds 8 MiB."""
+    path.mkdir()
+    script = 'mount -t tmpfs -o size=8m tmpfs "$0" && echo mounted && exec cat'
+    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, str(path)]
+    with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
+        assert process.stdout is not None
+        if not process.stdout.readline():
+            pytest.skip("user namespaces are not available")
+        yield process.pid
+
+
+@contextmanager
+def run_node(namespace_pid: int, arguments: list[object], log_path: Path) -> Iterator[None]:
+    command = ["nsenter", f"--target={namespace_pid}", "--user", "--mount"]
+    command += ["--preserve-credentials", str(EXECUTABLE), "node", *map(str, arguments)]
+    with log_path.open("w") as log, subprocess.Popen(command, stderr=log) as process:
+        try:
+            yield
+            assert process.poll() is None, log_path.read_text()
+        finally:
+            process.kill()
+
+
+def test_validator_survives_a_full_disk_and_votes_once_space_is_free(tmp_path: Path) -> None:
+    data_directory, log_path = tmp_path / "data", tmp_path / "log"
+    with (
+        mount_small_file_system(data_directory) as namespace_pid,
+        run_network(tmp_path / "network", "--small-geometry", "--nodes-per-cluster=1") as network,
+    ):
+        pids = [node["pid"] for node in json.loads((network.directory / "nodes.json").read_text())]
+        config_path = network.directory / "nodes/0.0/node.toml"
+        arguments: list[object] = ["--config", config_path, "--data-dir", data_directory]
+        filler_path = Path(f"/proc/{namespace_pid}/root{data_directory}/filler")
+
+        def has_status(pattern: str) -> bool:
+            return bool(re.search(rf"^0\.0 .* {pattern}", read_status(network).stdout, re.M))
+
+        def fill_disk_and_check_log() -> bool:
+            # Repeated, because the validator frees space as it prunes its journal.
+            with pytest.raises(OSError) as error, filler_path.open("ab") as filler:
+                filler.write(bytes(8 << 20))
+            assert error.value.errno == errno.ENOSPC
+            return bool(re.search("cannot vote until.*No space left", log_path.read_text()))
+
+        os.kill(pids[0], signal.SIGKILL)
+        wait_until(lambda: has_status("unreachable"))
+        with run_node(namespace_pid, arguments, log_path):
+            wait_until(lambda: has_status("ready +true"))
+            network.owner.run_sql("CREATE TABLE a (id INT); INSERT INTO a VALUES (1)")
+            wait_until(fill_disk_and_check_log)
+            network.owner.run_sql("INSERT INTO a VALUES (2)")
+            assert has_status("ready +false")
+
+        with run_node(namespace_pid, arguments, log_path):
+            wait_until(fill_disk_and_check_log)
+            wait_until(lambda: has_status("ready +false"))
+            # Both the next block and the next write now need this node.
+            os.kill(pids[3], signal.SIGKILL)
+            filler_path.unlink()
+            network.owner.run_sql("INSERT INTO a VALUES (3)")
+            assert network.owner.query_rows("SELECT id FROM a ORDER BY id") == [[1], [2], [3]]
