@@ -116,10 +116,6 @@ impl Store {
         self.listeners.write().push(Box::new(listener));
     }
 
-    pub fn set_insertion_listener(&self, listener: impl Fn(&Origin) + Send + Sync + 'static) {
-        self.add_change_listener(listener);
-    }
-
     fn notify_listeners(&self, origin: &Origin) {
         self.listeners
             .read()
