@@ -1,5 +1,7 @@
 # Indexes and materialized views
 
+This is the first design. [Separators](separators.md) replaced its bounds, blocks and row search.
+
 ## Problem
 
 A raw scan costs 50 to 300 ns per row. A 30-day window at setup S has 2 million rows and the mean

@@ -36,7 +36,7 @@ pub struct SetupOptions {
     /// Use the CREATE MATERIALIZED VIEW and CREATE INDEX statements of FILE in place of the workload's
     #[arg(long, value_name = "FILE")]
     pub views: Option<PathBuf>,
-    /// Declare no materialized views or indexes, and drop those that exist
+    /// Declare no materialized views or indexes, and drop those that exist, default indexes too
     #[arg(long, conflicts_with = "views")]
     pub no_views: bool,
 }
@@ -116,7 +116,6 @@ pub async fn set_up_tables(
 ) -> anyhow::Result<()> {
     let owner = participants.open_owner()?;
     let (name, lookup) = (table.name, table.lookup.name);
-    let existing = find_table(participants, name).await?;
     execute_statement(
         &owner,
         &format!("CREATE TABLE IF NOT EXISTS {name} {}", table.definition),
@@ -137,7 +136,8 @@ pub async fn set_up_tables(
         None if options.no_views => String::new(),
         None => table.views.into(),
     };
-    replace_views(&owner, existing, &script).await?;
+    let existing = find_table(participants, name).await?;
+    replace_views(&owner, existing, &script, options.no_views).await?;
 
     let derive_identities = |count, format_name: fn(usize) -> String| {
         Vec::from_iter((0..count).map(|index| participants.derive_identity(&format_name(index))))
@@ -174,9 +174,13 @@ fn describe_view(sql: &str) -> anyhow::Result<(Option<String>, Definition)> {
     })
 }
 
-/// Makes the table's views exactly those of `script`, and keeps those that are unchanged. Only an
-/// empty script drops the default indexes.
-async fn replace_views(owner: &Client, table: Option<Table>, script: &str) -> anyhow::Result<()> {
+/// Makes the table's views exactly those of `script`, and keeps those that are unchanged.
+async fn replace_views(
+    owner: &Client,
+    table: Option<Table>,
+    script: &str,
+    drops_defaults: bool,
+) -> anyhow::Result<()> {
     let mut missing = Vec::new();
     for sql in split_statements(script)? {
         let (name, definition) = describe_view(sql)?;
@@ -196,7 +200,7 @@ async fn replace_views(owner: &Client, table: Option<Table>, script: &str) -> an
     };
     for view in existing
         .iter()
-        .filter(|x| script.is_empty() || !x.id.is_default_index())
+        .filter(|x| drops_defaults || !x.id.is_default_index())
     {
         let (_, definition) = describe_view(&view.definition.sql)?;
         match missing
