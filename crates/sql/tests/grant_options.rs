@@ -69,6 +69,9 @@ SELECT count(*) FROM t WHERE paid >= TIMESTAMP '2024-03-01 10:11:12.345' - inter
 SELECT date_trunc('week', paid), to_char(at, 'YYYY-MM'), extract(hour FROM paid), count(*) FROM t GROUP BY 1, 2, 3 ORDER BY 1, 2, 3
 SELECT (paid AT TIME ZONE 'UTC' AT TIME ZONE 'America/New_York')::date, count(*) FROM t GROUP BY 1 ORDER BY 1
 SELECT floor(extract(epoch FROM paid) / 21600) * 21600 AS bucket, count(*) FROM t GROUP BY 1 ORDER BY 1
+SELECT date_bin('15 minutes', paid, '2001-01-01'), date_bin('7 days', at, '2024-01-01 06:00'), count(*) FROM t GROUP BY 1, 2 ORDER BY 1, 2
+SELECT to_timestamp(floor(extract(epoch FROM paid) / 3600) * 3600), extract(epoch FROM at)::bigint / 86400 AS day, count(*) FROM t GROUP BY 1, 2 ORDER BY 1, 2
+SELECT date_trunc('hour', paid::timestamptz, 'Asia/Kolkata'), count(*) FROM t WHERE paid AT TIME ZONE 'Europe/Amsterdam' >= '2024-02-01' GROUP BY 1 ORDER BY 1
 SELECT min(paid), max(at), max(expires), min(due), max(paid::date), max(date_trunc('month', paid)) FROM t
 SELECT date_trunc('month', expires), date_trunc('week', expires), extract(day FROM expires), extract(dow FROM expires), count(*) FROM t GROUP BY 1, 2, 3, 4 ORDER BY 1, 2, 3
 SELECT date_trunc('quarter', expires), date_trunc('year', expires), extract(doy FROM expires), extract(isodow FROM expires), count(*) FROM t GROUP BY 1, 2, 3, 4 ORDER BY 1, 2, 3

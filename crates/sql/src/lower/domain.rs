@@ -230,11 +230,11 @@ impl Lowerer<'_> {
             .first()
             .filter(|_| columns.len() == 1 && self.uses_table_state)?;
         let (index, column) = self.find_column(id)?;
-        // With `SELECT` access, the plan groups by the day of any other column instead.
+
         let range = match column.role {
             Role::Time => self.table.days,
-            Role::Dimension => return None,
-            _ => *self.get_policy().and(self.table.other_days.get(&index))?,
+            Role::Plain if self.has_format_2_forms() => *self.table.other_days.get(&index)?,
+            _ => return None,
         };
         let find_day = |day, month, day_of_month| {
             Some(i64::from(

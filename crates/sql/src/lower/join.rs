@@ -39,8 +39,8 @@ impl Lowerer<'_> {
                 .iter()
                 .filter_map(|x| x.split_equality(&side_columns)),
         );
-        // With `SELECT` access, the plan groups by the keys instead.
-        let can_pack = equalities.len() > 1 && self.get_policy().is_some();
+
+        let can_pack = equalities.len() > 1 && self.has_format_2_forms();
         match self.attach_by_one_key(side, conjuncts, marker) {
             result
                 if can_pack

@@ -104,6 +104,12 @@ impl<'a> Lowerer<'a> {
             .is_some_and(|policy| is_set(&policy.extensions))
     }
 
+    /// Returns whether expressions may be proved for which format 1 had finer groups under `SELECT`
+    /// access, and an error under an aggregate grant.
+    fn has_format_2_forms(&self) -> bool {
+        self.uses_table_state && (self.table.format_version > 1 || self.get_policy().is_some())
+    }
+
     fn find_column(&self, id: ColumnId) -> Option<(ColumnIndex, &'a Column)> {
         self.table
             .schema

@@ -281,6 +281,25 @@ impl Lowerer<'_> {
                 lower(operand)?
                     .map_value(|time| divide_floor(time, resolution) * Expr::Constant(resolution))
             }
+            (Function::DateBin, [stride, time, origin])
+                if let [Some(stride @ 1..), Some(origin)] =
+                    [stride, origin].map(|x| convert_datum(x.as_literal()?, 0).ok()) =>
+            {
+                // Dividing by `unit` first shows the policy how coarse the bins' bounds are.
+                let offset = origin.rem_euclid(stride);
+                let unit = num_integer::gcd(stride, offset);
+                lower(time)?.map_value(|time| {
+                    let shifted = divide_floor(time, unit) - Expr::Constant(offset / unit);
+                    divide_floor(shifted, stride / unit) * Expr::Constant(stride)
+                        + Expr::Constant(offset)
+                })
+            }
+            (Function::FromEpoch, [seconds])
+                if let Some((Function::Cast, [exact])) = seconds.as_call()
+                    && let number @ Number { scale: 0, .. } = lower(exact)? =>
+            {
+                number.map_value(|seconds| seconds * Expr::Constant(1_000_000))
+            }
             (Function::Extract(Field::Epoch), [operand]) if operand.sql_type == SqlType::Date => {
                 lower(operand)?.map_value(|days| days * Expr::Constant(86_400))
             }
@@ -359,7 +378,7 @@ impl Lowerer<'_> {
         let common = num_integer::gcd(factor, full_divisor);
         let dividend = number.value * Expr::Constant(factor / common);
         // An epoch divided by an integer rounds down like the exact quotient until the year 2600.
-        let is_epoch_bucket = self.get_policy().is_some()
+        let is_epoch_bucket = self.has_format_2_forms()
             && (mode, digits, divisor_scale) == (RoundingMode::Floor, 0, 0)
             && operand
                 .operands
