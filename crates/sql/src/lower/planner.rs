@@ -246,8 +246,17 @@ impl<'a> Planner<'a> {
 }
 
 pub(super) fn has_aggregate_grant(relation: &Relation) -> bool {
-    matches!(&relation.node, Node::Scan(scan) if scan.table.access != Access::Select)
-        || relation.inputs.iter().any(has_aggregate_grant)
+    find_min_group_size(relation).is_some()
+}
+
+/// Returns the largest `min_group_size` among the aggregate grants by which `relation` scans.
+pub(super) fn find_min_group_size(relation: &Relation) -> Option<u32> {
+    match &relation.node {
+        Node::Scan(scan) if let Access::Aggregate(policy) = &scan.table.access => {
+            Some(policy.suppression.min_group_size)
+        }
+        _ => relation.inputs.iter().filter_map(find_min_group_size).max(),
+    }
 }
 
 /// Returns a union of one aggregation for each grouping set, so that suppression applies to each.
@@ -270,7 +279,7 @@ fn expand_grouping_sets(grouping: &Grouping, input: &Relation, constant_key: Col
                 .iter()
                 .map(|(column, call)| (*column, Scalar::from_column(*column, call.get_type()))),
         );
-        if keys.is_empty() && has_aggregate_grant(input) {
+        if keys.is_empty() && find_min_group_size(input) > Some(1) {
             // A grand total over too few rows is left out, like any other group.
             keys.push((constant_key, Scalar::from_boolean(true)));
         }

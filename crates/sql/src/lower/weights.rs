@@ -3,7 +3,9 @@
 //! A second plan groups by the factor too, so that each of its values covers enough rows, and the
 //! client multiplies. A sum is withheld unless those finer groups contain all rows of its group.
 
-use super::{sum_terms::is_exact_number, totals::build_null_safe_equality};
+use super::{
+    planner::find_min_group_size, sum_terms::is_exact_number, totals::build_null_safe_equality,
+};
 use crate::{
     Access, Datum, SqlType,
     logical::{
@@ -23,7 +25,8 @@ pub fn group_by_weights(
     allocator: &mut ColumnId,
 ) -> Option<Relation> {
     let mut measures = ColumnSet::new();
-    let min_group_size = collect_measures(source, &mut measures)?;
+    let min_group_size = find_min_group_size(source)?;
+    collect_measures(source, &mut measures);
     let count_rows = AggregateCall::new(AggregateKind::Count, Scalar::from_boolean(true));
     let (mut coarse, mut fine, mut merged) = (
         grouping.clone(),
@@ -129,22 +132,19 @@ impl Aggregation {
     }
 }
 
-/// Collects the columns that depend on measures under an aggregate grant, and returns that grant's
-/// minimum group size.
-fn collect_measures(relation: &Relation, measures: &mut ColumnSet) -> Option<u32> {
-    let inputs = relation.inputs.iter();
-    let min_group_size = inputs
-        .filter_map(|input| collect_measures(input, measures))
-        .max();
+/// Collects the columns that depend on measures under an aggregate grant.
+fn collect_measures(relation: &Relation, measures: &mut ColumnSet) {
+    for input in &relation.inputs {
+        collect_measures(input, measures);
+    }
     match &relation.node {
-        Node::Scan(scan) if let Access::Aggregate(policy) = &scan.table.access => {
+        Node::Scan(scan) if scan.table.access != Access::Select => {
             let columns = scan.columns.iter().zip(scan.table.schema.columns());
             measures.extend(
                 columns
                     .filter(|(_, column)| column.role == Role::Measure)
                     .map(|(id, _)| *id),
             );
-            return Some(policy.suppression.min_group_size);
         }
         Node::Project(outputs) => {
             for (column, value) in outputs {
@@ -155,7 +155,6 @@ fn collect_measures(relation: &Relation, measures: &mut ColumnSet) -> Option<u32
         }
         _ => {}
     }
-    min_group_size
 }
 
 /// Splits the argument of an additive call into a product of measures, and the other factors.
