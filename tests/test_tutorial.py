@@ -28,6 +28,6 @@ def test_tutorial_prints_what_it_shows(tmp_path: Path) -> None:
     finally:
         run_command("localnet", "down", "--dir", tmp_path / "network")
     assert result.returncode == 0, result.stderr
-    [expected_output] = list_blocks("text")
-    assert expected_output in result.stdout
+    for expected_output in list_blocks("text"):
+        assert expected_output in result.stdout
     assert "2 rows verified offline" in result.stderr
