@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     ops::Bound,
-    sync::Arc,
+    sync::{Arc, Weak},
 };
 
 use tallyhouse_ledger::{LaneId, SegmentId, TableId};
@@ -25,7 +25,8 @@ pub struct ObjectSummary {
 pub(crate) struct Entry {
     pub summary: ObjectSummary,
     pub durability: Durability,
-    /// Outlives the cached object, so that a read after an eviction hashes only the header.
+    pub object: Weak<Object>,
+    /// Outlives `object`, so that a read after an eviction hashes only the header.
     pub verified_sections: SectionFlags,
     /// The file stays until a good copy replaces it, because the fault may be transient.
     pub is_corrupt: bool,
@@ -51,6 +52,7 @@ impl Entry {
                 byte_count: object.bytes().len() as u64,
             },
             durability,
+            object: Weak::new(),
             verified_sections: create_section_flags(object.verified_sections.len()),
             is_corrupt: false,
             has_views: false,
@@ -87,9 +89,18 @@ impl Index {
     pub fn set_corrupt(&mut self, digest: Digest, is_corrupt: bool) -> Option<Origin> {
         let entry = self.entries.get_mut(&digest);
         let entry = entry.filter(|entry| entry.is_corrupt != is_corrupt)?;
-        entry.is_corrupt = is_corrupt;
+        (entry.is_corrupt, entry.object) = (is_corrupt, Weak::new());
         entry.verified_sections = create_section_flags(entry.verified_sections.len());
         Some(entry.summary.origin)
+    }
+
+    /// Does nothing if the file has been replaced or found corrupt since `object` was opened.
+    pub fn set_open_object(&mut self, object: &Arc<Object>) {
+        if let Some(entry) = self.entries.get_mut(&object.digest())
+            && Arc::ptr_eq(&entry.verified_sections, &object.verified_sections)
+        {
+            entry.object = Arc::downgrade(object);
+        }
     }
 
     pub fn mark_views_derived(&mut self, digest: Digest) {

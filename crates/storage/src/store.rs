@@ -31,7 +31,7 @@ const DEFAULT_MEMORY_BUDGET_BYTES: u64 = 1 << 30;
 pub struct Store {
     disk: Box<dyn Disk>,
     index: RwLock<Index>,
-    /// The recently read objects, with their mappings.
+    /// Keeps the most recently opened objects alive. Reads find them faster through the index.
     cache: Cache<Digest, Arc<Object>>,
     /// The objects whose files are being written, which must not be unlinked. The lock also orders
     /// insertions and deletions in the index, and readers never take it.
@@ -260,22 +260,25 @@ impl Store {
     }
 
     pub(crate) fn get_object(&self, digest: Digest) -> Result<Arc<Object>, StorageError> {
-        let verified_sections = match self.index.read().get_entry(digest) {
-            Some(entry) if !entry.is_corrupt => entry.verified_sections.clone(),
+        let opened = match self.index.read().get_entry(digest) {
+            Some(entry) if !entry.is_corrupt => entry
+                .object
+                .upgrade()
+                .ok_or_else(|| entry.verified_sections.clone()),
             _ => return Err(StorageError::NotHeld(digest)),
         };
-        // A cached object with other flags belongs to an earlier file of this digest.
-        let cached = self.cache.get(&digest);
-        if let Some(object) =
-            cached.filter(|x| Arc::ptr_eq(&x.verified_sections, &verified_sections))
-        {
-            return self.record_corruption(object.check_readable().map(|()| object));
-        }
-        let mut object = self.reopen_object(digest)?;
-        object.verified_sections = verified_sections;
-        let object = Arc::new(object);
-        self.cache.insert(digest, object.clone());
-        Ok(object)
+        let object = match opened {
+            Ok(object) => object,
+            Err(verified_sections) => {
+                let mut object = self.reopen_object(digest)?;
+                object.verified_sections = verified_sections;
+                let object = Arc::new(object);
+                self.index.write().set_open_object(&object);
+                self.cache.insert(digest, object.clone());
+                object
+            }
+        };
+        self.record_corruption(object.check_readable().map(|()| object))
     }
 
     /// Marks the object that `result` reports as corrupt, so that it counts as missing.
