@@ -8,7 +8,7 @@ use futures::{
 };
 use parking_lot::Mutex;
 use tallyhouse_circuit::{MergeStatement, PieceSecret, VerifiedPiece};
-use tallyhouse_ledger::Unit;
+use tallyhouse_ledger::{Unit, UnitId};
 use tallyhouse_primitives::{Digest, Level, NodeId};
 use tallyhouse_rpc::RpcError;
 use tallyhouse_runtime::{Consumer, Reservation};
@@ -27,6 +27,8 @@ use crate::{
     worker::{MergeJob, PieceTask},
 };
 
+/// After this time, another node proves the streamed units that this one lacks.
+const TAIL_TIMEOUT: Duration = Duration::from_millis(60);
 /// The most children of a final step. A merge has half as many.
 const MAX_FAN_IN: usize = 64;
 /// The time that a final step spends on one child, and on each of its committed values.
@@ -50,6 +52,20 @@ pub fn split_outputs(trees: &[Subtree]) -> (Vec<Arc<VerifiedPiece>>, Vec<&PieceS
 }
 
 impl QueryService {
+    /// A read replica starts to copy the newest rows when it sees the header that a query names.
+    async fn wait_for_tail(&self, units: &[Arc<Unit>]) {
+        let is_copied =
+            |id: UnitId| id.lane.get_stream_set() == Some(0) && id.level != Level::Segment;
+        let wait_for_units = async {
+            for unit in units.iter().filter(|unit| is_copied(unit.id)) {
+                while !self.store.has_unit(unit.content) {
+                    tokio::time::sleep(TAIL_TIMEOUT / 20).await;
+                }
+            }
+        };
+        _ = tokio::time::timeout(TAIL_TIMEOUT, wait_for_units).await;
+    }
+
     /// Proves the result of `query` over `units`, from what the plan's last answer has left.
     pub(super) async fn prove_tree(
         self: Arc<Self>,
@@ -57,6 +73,8 @@ impl QueryService {
         units: Arc<[Arc<Unit>]>,
     ) -> Result<ProvedAnswer, RpcError> {
         let (ticket, version) = (&query.ticket, query.compiled.table().head.version);
+        self.wait_for_tail(&units).await;
+        ticket.end_stage("tail");
         let history_key = (query.plan_id, query.views.compute_digest());
         let history = self.histories.get(&history_key).unwrap_or_default();
         let plan = {
