@@ -1,9 +1,11 @@
 //! The tree of proofs of an answer: what a repeated query proves again, and how large ones are bounded.
 
-use tallyhouse_client::{ErrorKind, Load, LoadOptions};
+use tallyhouse_client::{ErrorKind, Load, LoadOptions, TableWriter};
 use tallyhouse_deploy::NetworkOptions;
 use tallyhouse_ledger::Header;
-use tallyhouse_plan::{Aggregate, AggregateFunction, Cell, Expr, QueryPlan, ResultRow};
+use tallyhouse_plan::{
+    Aggregate, AggregateFunction, Cell, Expr, QueryPlan, ResultRow, StepFunction,
+};
 use tallyhouse_primitives::{I256, codec};
 use tallyhouse_rpc::credentials::decode_verifier_key;
 use tallyhouse_schema::Value;
@@ -270,4 +272,25 @@ async fn the_levels_of_a_rollup_share_their_pieces() {
         "{row_count} rows"
     );
     assert_eq!(lines, query_lines(&fixture.owner, sql).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cached_pieces_follow_attestations_and_dictionaries() {
+    let fixture = Fixture::start_with_rows().await;
+    let is_first_port = StepFunction::from_points(0, [(I256::ONE, 1)]);
+    let plan = QueryPlan {
+        filter: Expr::Value(1).apply_step(is_first_port),
+        ..build_plan(1 << 20)
+    };
+    // Each batch fills a block and registers a port.
+    for first_id in (ROW_COUNT..).step_by(600).take(10) {
+        let mut rows = build_rows(first_id..first_id + 600);
+        rows.columns[1][0] = Value::Text(first_id.to_string());
+        let name = fixture.get_table_name();
+        let writer = TableWriter::open(fixture.owner.session(), &name, TIMEOUT).await;
+        writer.unwrap().write_rows(rows).await.unwrap();
+        let first = ReceivedAnswer::request_verified(&fixture, &plan).await;
+        let second = ReceivedAnswer::request_verified(&fixture, &plan).await;
+        assert_eq!(first.answer.result, second.answer.result);
+    }
 }

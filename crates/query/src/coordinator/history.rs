@@ -69,30 +69,61 @@ impl PlanHistory {
         query: &AdmittedQuery,
         units: &[Arc<Unit>],
     ) -> (Vec<Subtree>, Vec<Arc<Unit>>) {
-        let has_equal_statement = |Subtree { piece, checked, .. }: &Subtree| {
-            let statement =
-                query.build_statement(&piece.project_units(query), &checked.proved.covers);
-            statement.is_ok_and(|(statement, _)| statement.digest() == checked.statement_digest)
-        };
-        let is_valid = |leaf: &&Subtree| {
-            (leaf.piece.units.iter()).all(|unit| find_unit(units, unit).is_some())
-                && (self.context == query.compiled.context() || has_equal_statement(leaf))
-        };
+        let mut roots = Vec::new();
+        for root in &self.roots {
+            self.collect_valid_subtrees(query, units, root, &mut roots);
+        }
         let mut uncovered = Vec::from_iter(units.iter().map(Some));
-        let (mut pending, mut roots) = (Vec::from_iter(self.roots.iter().rev()), Vec::new());
-        while let Some(tree) = pending.pop() {
-            let leaves = tree.list_leaves();
-            if !leaves.iter().all(is_valid) {
-                pending.extend(tree.children.iter().rev());
-                continue;
-            }
-            let covered = leaves.iter().flat_map(|leaf| &leaf.piece.units);
+        for root in &mut roots {
+            root.use_count = root.use_count.saturating_add(1);
+            let covered = root.list_leaves().into_iter().flat_map(|x| &x.piece.units);
             (covered.filter_map(|unit| find_unit(units, unit))).for_each(|x| uncovered[x] = None);
-            roots.push(Subtree {
-                use_count: tree.use_count.saturating_add(1),
-                ..tree.clone()
-            });
         }
         (roots, uncovered.into_iter().flatten().cloned().collect())
+    }
+
+    /// Appends the largest valid subtrees of `tree` to `valid`, and returns whether that is `tree`.
+    fn collect_valid_subtrees(
+        &self,
+        query: &AdmittedQuery,
+        units: &[Arc<Unit>],
+        tree: &Subtree,
+        valid: &mut Vec<Subtree>,
+    ) -> bool {
+        let (first_index, mut tree) = (valid.len(), tree.clone());
+        let mut is_valid = true;
+        for child in tree.children.iter() {
+            is_valid &= self.collect_valid_subtrees(query, units, child, valid);
+        }
+        match tree.is_leaf() {
+            true if let Some(piece) = self.update_leaf(query, units, &tree) => tree.piece = piece,
+            false if is_valid => tree.children = valid.split_off(first_index).into(),
+            _ => return false,
+        }
+        valid.push(tree);
+        true
+    }
+
+    /// Returns the current form of the units of `leaf`, if they still give its statement. A segment's
+    /// inherited attestations are replaced, and a dictionary can outgrow its rounded size.
+    fn update_leaf(
+        &self,
+        query: &AdmittedQuery,
+        units: &[Arc<Unit>],
+        Subtree { piece, checked, .. }: &Subtree,
+    ) -> Option<Arc<PieceUnits>> {
+        let current = (piece.units.iter()).map(|unit| Some(units[find_unit(units, unit)?].clone()));
+        let current: Vec<_> = current.collect::<Option<_>>()?;
+        if self.context == query.context
+            && (current.iter().zip(&piece.units)).all(|(new, old)| new.views == old.views)
+        {
+            return Some(piece.clone());
+        }
+        let piece = PieceUnits {
+            units: current,
+            ..PieceUnits::clone(piece)
+        };
+        let built = query.build_statement(&piece.project_units(query), &checked.proved.covers);
+        (built.ok()?.0.digest() == checked.statement_digest).then(|| piece.into())
     }
 }
