@@ -72,6 +72,10 @@ SELECT floor(extract(epoch FROM paid) / 21600) * 21600 AS bucket, count(*) FROM 
 SELECT date_bin('15 minutes', paid, '2001-01-01'), date_bin('7 days', at, '2024-01-01 06:00'), count(*) FROM t GROUP BY 1, 2 ORDER BY 1, 2
 SELECT to_timestamp(floor(extract(epoch FROM paid) / 3600) * 3600), extract(epoch FROM at)::bigint / 86400 AS day, count(*) FROM t GROUP BY 1, 2 ORDER BY 1, 2
 SELECT date_trunc('hour', paid::timestamptz, 'Asia/Kolkata'), count(*) FROM t WHERE paid AT TIME ZONE 'Europe/Amsterdam' >= '2024-02-01' GROUP BY 1 ORDER BY 1
+SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY extract(epoch FROM paid - at) / 3600), max(2 * amount / 2204.6), avg(extract(day FROM paid - at)), sum(round(amount * fee / 100, 2)) FROM t
+SELECT quantity, round(extract(epoch FROM paid - at) / 86400 / 7), count(*) FROM t WHERE extract(epoch FROM paid - at) / 3600 > -480 AND amount / 2.5 >= fee / 3 GROUP BY 1, 2 ORDER BY 1, 2
+SELECT port || '-' || currency AS lane, CASE WHEN amount > 99 THEN port WHEN fee > 99 THEN 'other' ELSE currency END AS choice, coalesce(nullif(port, 'P1'), currency), count(*) FROM t WHERE port IS NOT NULL AND currency IS NOT NULL GROUP BY 1, 2, 3 ORDER BY 1, 2, 3
+SELECT concat(nullif(port, 'P1'), '-', currency), count(*) FROM t GROUP BY 1 ORDER BY 1
 SELECT min(paid), max(at), max(expires), min(due), max(paid::date), max(date_trunc('month', paid)) FROM t
 SELECT date_trunc('month', expires), date_trunc('week', expires), extract(day FROM expires), extract(dow FROM expires), count(*) FROM t GROUP BY 1, 2, 3, 4 ORDER BY 1, 2, 3
 SELECT date_trunc('quarter', expires), date_trunc('year', expires), extract(doy FROM expires), extract(isodow FROM expires), count(*) FROM t GROUP BY 1, 2, 3, 4 ORDER BY 1, 2, 3
@@ -88,6 +92,7 @@ SELECT count(*) FROM t WHERE paid - at > interval '3 days' AND amount * quantity
 SELECT floor(extract(epoch FROM paid - at) / 864000) AS bucket, count(*) FROM t WHERE paid > due GROUP BY 1 ORDER BY 1
 SELECT port, sum(amount * rate), avg(quantity / rate), count(*) FROM t JOIN rates ON code = currency AND month = date_trunc('month', paid)::date GROUP BY 1 ORDER BY 1
 SELECT sum(amount * coalesce(rate, 1)), avg(rate) FROM t LEFT JOIN rates ON month = date_trunc('month', due) AND code = currency
+SELECT count(amount / rate), coalesce(sum(amount * rate), 0) FROM t JOIN rates ON code = currency AND month = due WHERE at < '2000-01-01'
 SELECT rate, count(*) FROM t JOIN rates ON code = currency AND month = date_trunc('month', expires) GROUP BY 1 ORDER BY 1
 SELECT port, count(DISTINCT invoice), count(DISTINCT booking), count(booking) FROM t GROUP BY 1 ORDER BY 1
 SELECT avg(total), count(*), avg(line_count), max(largest), avg(fees) FROM (SELECT sum(amount) total, count(*) line_count, max(amount) largest, sum(fee) fees FROM t GROUP BY invoice) i

@@ -144,10 +144,14 @@ impl<'a> PlanChecker<'a> {
                 "the exact value of the timestamp",
                 "round it to the time_granularity with date_trunc",
             ),
-            Role::Measure => (
-                "the exact value of the measure",
-                "compare it with constants, under measure_thresholds = true",
-            ),
+            // Buckets of width 1 give the same groups.
+            Role::Measure => {
+                self.require_arithmetic(&format!(
+                    "grouping by the exact value of the measure {name:?}"
+                ));
+                self.require_thresholds();
+                return Ok(());
+            }
             Role::Plain | Role::Time => (
                 "the column",
                 "the owner would have to declare it a dimension, or grant SELECT",

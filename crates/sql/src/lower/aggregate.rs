@@ -302,7 +302,52 @@ impl RequestBuilder<'_> {
 
     /// Adds a distinct count, minimum, maximum or percentile.
     fn add_order_statistic(&mut self, call: &AggregateCall, mut filter: Expr) -> Result<Scalar> {
-        let mut argument = match split_factors(&call.argument) {
+        let (core, factors) = split_factors(&call.argument);
+        let is_positive = |constant: &Scalar| {
+            constant
+                .as_literal()
+                .and_then(|x| x.cast(SqlType::Double).ok())
+                > Some(Datum::Double(0.0))
+        };
+        if call.kind != AggregateKind::Count
+            && self.lowerer.has_format_2_forms()
+            && factors
+                .iter()
+                .any(|(function, _)| *function == Function::Divide)
+            && factors.iter().all(|(_, constant)| is_positive(constant))
+        {
+            // A positive divisor preserves the order.
+            let is_continuous = matches!(
+                call.kind,
+                AggregateKind::Percentile {
+                    is_continuous: true,
+                    ..
+                }
+            );
+            let argument = core.clone().cast(if is_continuous {
+                SqlType::Double
+            } else {
+                core.sql_type
+            });
+            let value = self.add_order_statistic(
+                &AggregateCall {
+                    argument,
+                    ..call.clone()
+                },
+                filter,
+            )?;
+            let apply_factor = |value: Scalar, (function, constant): (Function, Scalar)| {
+                let sql_type = value.sql_type.max(constant.sql_type);
+                value
+                    .cast(sql_type)
+                    .combine(function, constant.cast(sql_type))
+            };
+            return Ok(factors
+                .into_iter()
+                .fold(value, apply_factor)
+                .cast(call.get_type()));
+        }
+        let mut argument = match (core, factors) {
             (core, factors)
                 if factors.is_empty()
                     && call.argument.sql_type == SqlType::Double

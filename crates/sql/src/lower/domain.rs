@@ -52,6 +52,19 @@ pub struct LookupTable {
     pub values: Vec<Datum>,
 }
 
+impl Key {
+    /// Returns the key of a domain with one row.
+    pub fn create_constant() -> Self {
+        Self {
+            input: Expr::Constant(0),
+            validity: Expr::TRUE,
+            points: [].into(),
+            is_exhaustive: true,
+            is_time: false,
+        }
+    }
+}
+
 impl Domain {
     pub(super) fn covers(&self, columns: &ColumnSet) -> bool {
         columns
@@ -160,6 +173,17 @@ impl Lowerer<'_> {
     /// Evaluates `scalar` if it depends on the bucket of one time column alone.
     pub(super) fn tabulate_time(&self, scalar: &Scalar) -> Option<Result<LookupTable>> {
         Some(self.evaluate_on_domain(scalar, self.find_time_domain(scalar)?))
+    }
+
+    /// As [`Self::tabulate`], also for a constant.
+    pub(super) fn tabulate_text(&self, scalar: &Scalar) -> Option<LookupTable> {
+        match scalar.as_literal() {
+            Some(constant) => Some(LookupTable {
+                key: Key::create_constant(),
+                values: vec![constant.clone()],
+            }),
+            None => self.tabulate(scalar)?.ok(),
+        }
     }
 
     fn evaluate_on_domain(&self, scalar: &Scalar, domain: Domain) -> Result<LookupTable> {

@@ -178,13 +178,7 @@ impl Lowerer<'_> {
 
     /// Attaches a table without a join condition, which must have at most one row.
     fn attach_single_row(&mut self, side: &Rows, marker: ColumnId) -> Result<()> {
-        let key = Key {
-            input: Expr::Constant(0),
-            validity: Expr::TRUE,
-            points: [].into(),
-            is_exhaustive: true,
-            is_time: false,
-        };
+        let key = Key::create_constant();
         self.extend_domain(
             Domain {
                 key,
@@ -281,7 +275,7 @@ impl Lowerer<'_> {
 }
 
 /// Returns the one-based index of `value` in the sorted `labels`, or 0.
-fn find_label_index(labels: &[&Datum], value: &Datum) -> i128 {
+pub fn find_label_index(labels: &[&Datum], value: &Datum) -> i128 {
     labels
         .binary_search(&value)
         .map_or(0, |index| index as i128 + 1)

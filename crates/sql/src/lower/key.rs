@@ -20,7 +20,7 @@ pub struct Key {
 }
 
 impl Key {
-    fn from_labels(value: Expr, labels: Vec<Datum>) -> Self {
+    pub(super) fn from_labels(value: Expr, labels: Vec<Datum>) -> Self {
         Self {
             validity: value.clone().apply_step(StepFunction::at_least(I256::ONE)),
             value,
@@ -86,6 +86,9 @@ impl Lowerer<'_> {
     pub(super) fn lower_ordered_key(&self, scalar: &Scalar) -> Result<Key> {
         let lower = |lowerer: &Self, scalar: &Scalar| match lowerer.lower_constant_results(scalar) {
             Some(key) => key,
+            None if scalar.sql_type == SqlType::Text && lowerer.get_policy().is_some() => lowerer
+                .lower_text_choice(scalar)
+                .ok_or_else(|| lowerer.refuse(scalar)),
             None if scalar.sql_type == SqlType::Boolean => {
                 lowerer.lower_number(scalar).map(Key::from_number)
             }

@@ -19,8 +19,10 @@ mod planner;
 mod predicate;
 mod request;
 mod resolution;
+mod rounding;
 mod source;
 mod sum_terms;
+mod text_key;
 mod totals;
 mod weights;
 

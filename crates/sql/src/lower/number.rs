@@ -22,9 +22,6 @@ use crate::{
     value::{calendar::Field, numeric},
 };
 
-/// Below this many bits, a quotient with 16 significant digits rounds like the exact quotient.
-const MAX_EXACT_DIVIDEND_BITS: u32 = 48;
-
 /// The SQL value `value / 10^scale` where `validity` holds, and NULL elsewhere.
 #[derive(Debug, Clone)]
 pub struct Number {
@@ -300,6 +297,18 @@ impl Lowerer<'_> {
             {
                 number.map_value(|seconds| seconds * Expr::Constant(1_000_000))
             }
+            // A difference of timestamps has less than a day in its hours.
+            (Function::Extract(Field::Day), [operand])
+                if let Some((Function::Subtract, [_, start])) = operand.as_call()
+                    && start.sql_type.is_timestamp()
+                    && self.has_format_2_forms() =>
+            {
+                let duration = lower(operand)?;
+                Number {
+                    value: self.divide_rounded(duration.value, day, RoundingMode::Down)?,
+                    ..duration
+                }
+            }
             (Function::Extract(Field::Epoch), [operand]) if operand.sql_type == SqlType::Date => {
                 lower(operand)?.map_value(|days| days * Expr::Constant(86_400))
             }
@@ -351,71 +360,6 @@ impl Lowerer<'_> {
     fn needs_calendar_arithmetic(&self, scalar: &Scalar) -> bool {
         self.get_policy().is_some() && self.find_time_domain(scalar).is_none()
     }
-
-    /// Rounds `operand`, which may be a quotient with a constant divisor, to `digits` digits.
-    fn lower_rounding(&self, operand: &Scalar, digits: i64, mode: RoundingMode) -> Result<Number> {
-        let (number, divisor, divisor_scale) = match operand.as_call() {
-            Some((Function::Divide, [dividend, divisor]))
-                if let Some(Ok(Number {
-                    value: Expr::Constant(divisor @ 1..),
-                    scale,
-                    ..
-                })) = divisor.as_literal().map(convert_literal) =>
-            {
-                (self.lower_number(dividend)?, divisor, scale)
-            }
-            _ => (self.lower_number(operand)?, 1, 0),
-        };
-        let exponent = digits + i64::from(divisor_scale) - i64::from(number.scale);
-        let power = compute_power_of_ten(exponent.unsigned_abs() as u32)?;
-        let (factor, Some(full_divisor)) = (if exponent > 0 {
-            (power, Some(divisor))
-        } else {
-            (1, divisor.checked_mul(power))
-        }) else {
-            return Err(self.refuse(operand));
-        };
-        let common = num_integer::gcd(factor, full_divisor);
-        let dividend = number.value * Expr::Constant(factor / common);
-        // An epoch divided by an integer rounds down like the exact quotient until the year 2600.
-        let is_epoch_bucket = self.has_format_2_forms()
-            && (mode, digits, divisor_scale) == (RoundingMode::Floor, 0, 0)
-            && operand
-                .operands
-                .first()
-                .is_some_and(|x| x.operator == Operator::Call(Function::Extract(Field::Epoch)));
-        if divisor > 1
-            && !is_epoch_bucket
-            && !self
-                .bounds
-                .bound_expression(&dividend)?
-                .fits_bits(MAX_EXACT_DIVIDEND_BITS)
-        {
-            return Err(self.refuse(operand));
-        }
-        let value = self.divide_rounded(dividend, full_divisor / common, mode)?
-            * Expr::Constant(compute_power_of_ten((-digits).max(0) as u32)?);
-        Ok(Number {
-            value,
-            validity: number.validity,
-            scale: digits.max(0) as u32,
-        })
-    }
-
-    /// Divides by a positive `divisor`.
-    fn divide_rounded(&self, dividend: Expr, divisor: i128, mode: RoundingMode) -> Result<Expr> {
-        let offset = match mode {
-            RoundingMode::Floor => select_by_sign(0, 0),
-            RoundingMode::Ceiling => select_by_sign(divisor - 1, divisor - 1),
-            RoundingMode::Down => select_by_sign(divisor - 1, 0),
-            _ => select_by_sign((divisor - 1) / 2, divisor / 2),
-        };
-        let offset = offset.restrict_domain(self.bounds.bound_expression(&dividend)?);
-        Ok(divide_floor(
-            dividend.clone() + dividend.apply_step(offset),
-            divisor,
-        ))
-    }
 }
 
 /// Returns the integer that stands for `datum` at `scale`. An interval with months has none.
@@ -431,7 +375,7 @@ pub fn convert_datum(datum: &Datum, scale: u32) -> Result<i128> {
     }
 }
 
-fn convert_literal(datum: &Datum) -> Result<Number> {
+pub fn convert_literal(datum: &Datum) -> Result<Number> {
     if datum.is_null() {
         return Ok(Number::NULL);
     }

@@ -206,7 +206,7 @@ impl Lowerer<'_> {
                         .compare_texts(left, comparison, right)
                         .ok_or_else(|| self.refuse(scalar));
                 }
-                let (left, right) = self.lower_number(left)?.align(self.lower_number(right)?)?;
+                let (left, right) = self.lower_comparands(left, right)?;
                 let outcome = compare_values(left.value, comparison, right.value);
                 self.bounds.bound_expression(&outcome)?;
                 Expr::all([left.validity, right.validity, outcome])

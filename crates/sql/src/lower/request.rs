@@ -77,7 +77,12 @@ impl<'a> RequestBuilder<'a> {
     pub fn add_key(&mut self, scalar: &Scalar) -> Result<Scalar> {
         // Columns are the last resort, so they are exempt from the limit on lowering steps.
         let step_count = scalar.as_column().map(|_| self.lowerer.step_count.take());
-        let key = self.lowerer.lower_key(scalar)?;
+        let key = match self.lowerer.lower_key(scalar) {
+            Err(error) if self.lowerer.get_policy().is_some() => {
+                return self.add_concatenated_key(scalar).ok_or(error);
+            }
+            key => key?,
+        };
         if let Some(count) = step_count {
             self.lowerer.step_count.set(count);
         }
@@ -93,6 +98,14 @@ impl<'a> RequestBuilder<'a> {
             Origin::Key { value, validity },
             key.coding,
         ))
+    }
+
+    /// Returns whether `scalar` has a value in every row that passes the filter.
+    pub(super) fn is_never_null(&self, scalar: &Scalar) -> bool {
+        let known = self.request.plan.filter.clone().into_conjuncts();
+        self.lowerer.lower_validity(scalar).is_ok_and(|validity| {
+            assume_true(&simplify(&validity, &self.lowerer.table.schema), &known) == Expr::TRUE
+        })
     }
 
     fn add_slot(&mut self, expression: &Expr) -> Slot {

@@ -42,16 +42,17 @@ pub fn group_by_weights(
         outputs.push((*column, coarse_key));
     }
     coarse.calls = vec![(allocator.allocate(), count_rows.clone())];
+    let row_count = Scalar::from_column(coarse.calls[0].0, SqlType::BigInt);
+    let is_empty = row_count
+        .clone()
+        .compare(Comparison::EQUAL, Scalar::from_integer(0));
     let fine_count = fine.add_call(count_rows, allocator);
     let is_complete = merged
         .add_call(
             AggregateCall::new(AggregateKind::Sum, fine_count.clone()),
             allocator,
         )
-        .compare(
-            Comparison::EQUAL,
-            Scalar::from_column(coarse.calls[0].0, SqlType::BigInt),
-        );
+        .compare(Comparison::EQUAL, row_count.clone());
     for (column, call) in &grouping.calls {
         let sql_type = call.get_type();
         let Some((argument, weights)) = split_weights(call, &measures) else {
@@ -84,7 +85,13 @@ pub fn group_by_weights(
             };
         }
         let total = merged.add_call(AggregateCall::new(AggregateKind::Sum, term), allocator);
+        let empty_result = match call.kind {
+            AggregateKind::Count => Datum::Integer(0),
+            _ => Datum::Null,
+        };
         let operands = [
+            is_empty.clone(),
+            Scalar::from_datum(empty_result, sql_type),
             is_complete.clone(),
             total.cast(sql_type),
             Scalar::from_datum(Datum::Withheld, sql_type),

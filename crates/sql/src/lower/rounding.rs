@@ -1,0 +1,135 @@
+//! Quotients with a constant divisor, where they are rounded or compared.
+
+use bigdecimal::RoundingMode;
+use tallyhouse_plan::Expr;
+
+use super::{
+    Lowerer,
+    algebra::{divide_floor, select_by_sign},
+    number::{Number, compute_power_of_ten, convert_literal},
+};
+use crate::{
+    SqlType,
+    error::Result,
+    logical::{Function, Operator, Scalar},
+    value::calendar::Field,
+};
+
+/// Below this many bits, a quotient with 16 significant digits rounds like the exact quotient.
+const MAX_EXACT_DIVIDEND_BITS: u32 = 48;
+
+impl Lowerer<'_> {
+    /// Rounds `operand`, which may be a quotient with a constant divisor, to `digits` digits.
+    pub(super) fn lower_rounding(
+        &self,
+        operand: &Scalar,
+        digits: i64,
+        mode: RoundingMode,
+    ) -> Result<Number> {
+        let (number, divisor, divisor_scale) = self.lower_quotient(operand)?;
+        let exponent = digits + i64::from(divisor_scale) - i64::from(number.scale);
+        let power = compute_power_of_ten(exponent.unsigned_abs() as u32)?;
+        let (factor, Some(full_divisor)) = (if exponent > 0 {
+            (power, Some(divisor))
+        } else {
+            (1, divisor.checked_mul(power))
+        }) else {
+            return Err(self.refuse(operand));
+        };
+        let common = num_integer::gcd(factor, full_divisor);
+        let dividend = number.value * Expr::Constant(factor / common);
+        // An epoch divided by an integer rounds down like the exact quotient until the year 2600.
+        let is_epoch_bucket = self.has_format_2_forms()
+            && (mode, digits, divisor_scale) == (RoundingMode::Floor, 0, 0)
+            && operand
+                .operands
+                .first()
+                .is_some_and(|x| x.operator == Operator::Call(Function::Extract(Field::Epoch)));
+        if divisor > 1
+            && !is_epoch_bucket
+            && self.get_policy().is_none()
+            && !self
+                .bounds
+                .bound_expression(&dividend)?
+                .fits_bits(MAX_EXACT_DIVIDEND_BITS)
+        {
+            return Err(self.refuse(operand));
+        }
+        let value = self.divide_rounded(dividend, full_divisor / common, mode)?
+            * Expr::Constant(compute_power_of_ten((-digits).max(0) as u32)?);
+        Ok(Number {
+            value,
+            validity: number.validity,
+            scale: digits.max(0) as u32,
+        })
+    }
+
+    /// Returns the dividend of `scalar`, and its positive constant divisor with that one's scale.
+    fn lower_quotient(&self, scalar: &Scalar) -> Result<(Number, i128, u32)> {
+        match scalar.as_call() {
+            Some((Function::Divide, [dividend, divisor]))
+                if scalar.sql_type == SqlType::Numeric
+                    && let Some(Ok(Number {
+                        value: Expr::Constant(divisor @ 1..),
+                        scale,
+                        ..
+                    })) = divisor.as_literal().map(convert_literal) =>
+            {
+                let (number, inner, inner_scale) = match self.get_policy() {
+                    Some(_) => self.lower_quotient(dividend)?,
+                    None => (self.lower_number(dividend)?, 1, 0),
+                };
+                Ok((
+                    number,
+                    divisor
+                        .checked_mul(inner)
+                        .ok_or_else(|| self.refuse(scalar))?,
+                    scale + inner_scale,
+                ))
+            }
+            _ => Ok((self.lower_number(scalar)?, 1, 0)),
+        }
+    }
+
+    /// Returns numbers of one scale that are ordered like `left` and `right`. Under an aggregate grant,
+    /// where the client cannot divide each row, a constant divisor multiplies the other side.
+    pub(super) fn lower_comparands(
+        &self,
+        left: &Scalar,
+        right: &Scalar,
+    ) -> Result<(Number, Number)> {
+        let plain = self
+            .lower_number(left)
+            .and_then(|left| left.align(self.lower_number(right)?));
+        if plain.is_ok() || self.get_policy().is_none() {
+            return plain;
+        }
+        let (left, right) = (self.lower_quotient(left)?, self.lower_quotient(right)?);
+        let multiply = |number: Number, factor, scale| Number {
+            value: number.value * Expr::Constant(factor),
+            scale: number.scale + scale,
+            ..number
+        };
+        multiply(left.0, right.1, right.2).align(multiply(right.0, left.1, left.2))
+    }
+
+    /// Divides by a positive `divisor`.
+    pub(super) fn divide_rounded(
+        &self,
+        dividend: Expr,
+        divisor: i128,
+        mode: RoundingMode,
+    ) -> Result<Expr> {
+        let offset = match mode {
+            RoundingMode::Floor => select_by_sign(0, 0),
+            RoundingMode::Ceiling => select_by_sign(divisor - 1, divisor - 1),
+            RoundingMode::Down => select_by_sign(divisor - 1, 0),
+            _ => select_by_sign((divisor - 1) / 2, divisor / 2),
+        };
+        let offset = offset.restrict_domain(self.bounds.bound_expression(&dividend)?);
+        Ok(divide_floor(
+            dividend.clone() + dividend.apply_step(offset),
+            divisor,
+        ))
+    }
+}
