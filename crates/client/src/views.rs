@@ -6,7 +6,7 @@ use tallyhouse_ledger::{
     ManifestQuery, ManifestUnit, ProvenState, StateQuery, StateReader, TableId, TableName, View,
 };
 use tallyhouse_rpc::messages::state::{HeaderChoice, ReadManifest};
-use tallyhouse_schema::{DayRange, MICROSECONDS_PER_DAY, TableSchema};
+use tallyhouse_schema::{MICROSECONDS_PER_DAY, TableSchema};
 use tallyhouse_sql::{Query, Statement, parse_statement};
 use tallyhouse_verifier::CompiledQuery;
 use tallyhouse_views::{SortKey, ViewLayout, is_attestable};
@@ -65,23 +65,22 @@ fn format_keys(schema: &TableSchema, keys: &[SortKey]) -> String {
 }
 
 impl Client {
-    /// Returns the views of `table`, and its units within `days` with their attestations.
+    /// Returns the views of a table, and the units that `selection` selects with their attestations.
     async fn read_views(
         &self,
-        table: TableId,
-        days: Option<DayRange>,
+        selection: ManifestQuery,
         header: HeaderChoice,
     ) -> Result<(Vec<Arc<View>>, Vec<ManifestUnit>), ClientError> {
+        let table = selection.table;
         let (session, queries) = (self.session(), vec![StateQuery::Views(table)]);
         let read = session
             .read_state(header, queries, |state| state.list_views(table))
             .await?;
         let request = ReadManifest {
             query: ManifestQuery {
-                table,
-                days,
                 vectors: [].into(),
                 includes_views: true,
+                ..selection
             },
             height: read.header().height,
         };
@@ -100,7 +99,10 @@ impl Client {
         deadline: Instant,
     ) -> Result<Vec<ViewProgress>, ClientError> {
         let header = self.choose_current_header();
-        let (views, units) = retry_until(deadline, || self.read_views(table, None, header)).await?;
+        let (views, units) = retry_until(deadline, || {
+            self.read_views(ManifestQuery::new(table), header)
+        })
+        .await?;
         let to_progress = |view: &Arc<View>| ViewProgress {
             name: view.name.clone(),
             unit_count: units
@@ -121,8 +123,10 @@ impl Client {
             self.find_table(table, deadline).await?,
             self.choose_current_header(),
         );
-        let (mut views, units) =
-            retry_until(deadline, || self.read_views(table.id, None, header)).await?;
+        let (mut views, units) = retry_until(deadline, || {
+            self.read_views(ManifestQuery::new(table.id), header)
+        })
+        .await?;
         views.sort_by_key(|view| view.id);
         let (geometry, schema) = (
             self.session().genesis().geometry(),
@@ -154,11 +158,11 @@ impl Client {
         table: &TableSnapshot,
         query: &CompiledQuery,
     ) -> Result<Vec<String>, ClientError> {
-        let (days, header) = (
-            query.manifest_query().days,
+        let (selection, header) = (
+            query.manifest_query().clone(),
             HeaderChoice::AtHeight(table.header().height),
         );
-        let (views, units) = self.read_views(table.table.id, days, header).await?;
+        let (views, units) = self.read_views(selection, header).await?;
         let (geometry, schema) = (query.circuit().geometry(), &table.table.definition.schema);
         let row_count: u64 = units.iter().map(|x| u64::from(x.info.row_count)).sum();
         let describe_view = |view: &Arc<View>| {

@@ -102,6 +102,7 @@ fn main() {
             let query = ManifestQuery {
                 table: TableId(0),
                 days,
+                column_days: Default::default(),
                 vectors: (0..6).collect(),
                 includes_views: false,
             };

@@ -4,34 +4,12 @@
 //! table has *read replicas*. Both kinds are *coordinators*: they keep a copy of the newest segments,
 //! for which they sign nothing, see partial results before suppression, and bill buyers.
 
-use tallyhouse_primitives::{Level, NodeId};
+use tallyhouse_primitives::NodeId;
 
-use crate::{Genesis, LaneId, Rejection, SegmentId, State, TableId};
+use crate::{LaneId, Rejection, SegmentId, State, TableId};
 
 /// The number of newest segments that coordinators copy.
 const REPLICATED_SEGMENT_COUNT: usize = 32;
-
-impl Genesis {
-    /// Returns the read replicas of a table of `row_count` rows whose first stream lane has
-    /// `candidates`: one for each segment of rows, in other clusters.
-    ///
-    /// They are at most twice as many as the candidates, since each coordinator has its own escrow
-    /// and credit window for every buyer.
-    pub fn list_read_replicas(
-        &self,
-        table: TableId,
-        row_count: u64,
-        candidates: &[NodeId],
-    ) -> Vec<NodeId> {
-        let segment_count = row_count / self.geometry().row_capacity(Level::Segment) as u64;
-        // Candidates that were replaced as lost are skipped too.
-        let others = self.list_lane_order(table, LaneId::Stream(0)).into_iter();
-        (others.skip(self.candidate_count()))
-            .filter(|node| candidates.iter().all(|x| x.cluster != node.cluster))
-            .take(segment_count.min(2 * self.candidate_count() as u64) as usize)
-            .collect()
-    }
-}
 
 impl State {
     pub fn list_read_replicas(&self, table: TableId) -> Result<Vec<NodeId>, Rejection> {

@@ -2,15 +2,15 @@
 
 use std::{ops::Range, sync::Arc};
 
-use blst::min_sig::AggregateSignature;
+use blst::min_sig::{AggregateSignature, SecretKey};
 use tallyhouse_primitives::{ClusterId, Digest, Geometry, NodeId, Signable, Signed, SigningKey};
 use tallyhouse_schema::{DayRange, TableSchema};
 
 use crate::{
     BatchInfo, Block, BlockContext, Certificate, CertifiedHeader, ChunkHeader, ClusterConfig,
     CompressedPoint, FORMAT_VERSION, Finalization, Genesis, GenesisConfig, Header, Lane,
-    NodeConfig, NodeSigned, Operation, Parameters, Record, Rejection, State, StateReader, TableId,
-    TableName, Transaction, TransactionId, Unit, UnitId, ValidatorKey, chain::MESSAGE_CIPHERSUITE,
+    MESSAGE_CIPHERSUITE, NodeConfig, NodeSigned, Operation, Parameters, Record, Rejection, State,
+    StateReader, TableId, TableName, Transaction, TransactionId, Unit, UnitId, ValidatorKey,
     list_changed_units,
 };
 
@@ -274,8 +274,8 @@ impl TestChain {
         );
         let message = finalization.build_message(&self.genesis, &header.compute_digest());
         let sign = |cluster| {
-            derive_validator_key(cluster)
-                .0
+            SecretKey::from_bytes(&derive_validator_key(cluster).to_scalar_bytes())
+                .expect("the scalar is a key")
                 .sign(&message, MESSAGE_CIPHERSUITE, &[])
         };
         let signatures = Vec::from_iter(signers().map(sign));

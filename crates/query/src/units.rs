@@ -119,7 +119,7 @@ impl AdmittedQuery {
     /// Returns the units of the query's manifest, sorted by id.
     pub fn list_units(&self) -> Result<Vec<Arc<Unit>>, RpcError> {
         let manifest = self.compiled.manifest_query();
-        let units = self.block.state.list_units(manifest.table, manifest.days)?;
+        let units = self.block.state.list_selected_units(manifest)?;
         Ok(units.iter().map(|stored| stored.unit.clone()).collect())
     }
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyhouse_circuit::{Cut, FinalProof, PieceProof};
-use tallyhouse_ledger::{ManifestProof, ViewId};
+use tallyhouse_ledger_types::{ManifestProof, ViewId};
 use tallyhouse_plan::{Cell, QueryPlan, QueryResult, ResultRow};
 use tallyhouse_primitives::{I256, codec};
 use tallyhouse_schema::VectorIndex;

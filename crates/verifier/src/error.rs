@@ -2,7 +2,7 @@
 
 use tallyhouse_circuit::CircuitError;
 use tallyhouse_commit::VerifyError;
-use tallyhouse_ledger::ProofError;
+use tallyhouse_ledger_types::ProofError;
 use tallyhouse_primitives::{Digest, codec::DecodeError};
 use tallyhouse_views::CoverError;
 

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Deserialize;
 use tallyhouse_circuit::FinalProof;
-use tallyhouse_ledger::{ManifestProof, ViewId};
+use tallyhouse_ledger_types::{ManifestProof, ViewId};
 use tallyhouse_plan::QueryResult;
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_views::ViewLayout;

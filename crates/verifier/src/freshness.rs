@@ -1,6 +1,6 @@
 //! The limit on the age of the state that an answer reflects.
 
-use tallyhouse_ledger::{Header, Parameters};
+use tallyhouse_ledger_types::{Header, Parameters};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
 pub enum FreshnessError {

@@ -2,8 +2,8 @@
 //!
 //! An answer is accepted if all of these hold:
 //!
-//! 1. Its header is final: [`CertifiedHeader::verify`](tallyhouse_ledger::CertifiedHeader::verify).
-//! 2. The table is that of the header's state: [`StateProof::verify`](tallyhouse_ledger::StateProof::verify).
+//! 1. Its header is final: [`CertifiedHeader::verify`](tallyhouse_ledger_types::CertifiedHeader::verify).
+//! 2. The table is that of the header's state: [`StateProof::verify`](tallyhouse_ledger_types::StateProof::verify).
 //! 3. The leaves of its proof tree cover the table's units exactly once, and every proof holds: [`verify_answer`].
 //! 4. The header is recent when the answer is delivered: [`check_freshness`].
 

@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use tallyhouse_circuit::{CircuitError, QueryCircuit};
-use tallyhouse_ledger::{Genesis, MAX_DEFAULT_INDEXES, ManifestQuery, Table};
+use tallyhouse_ledger_types::{Genesis, MAX_DEFAULT_INDEXES, ManifestQuery, Table};
 use tallyhouse_plan::{Expr, QueryPlan, QueryResult};
 use tallyhouse_primitives::{Digest, Geometry, I256};
 use tallyhouse_schema::{Dictionaries, Encoding, Layout, VectorIndex, decode_short_text};
@@ -45,13 +45,14 @@ impl CompiledQuery {
             _ => false,
         };
         let keys = plan.group_keys.iter().enumerate();
+        let filter = RowFilter::new(table, &Dictionaries::new(), &plan.filter);
         Ok(Self {
             table: table.clone(),
-            filter: RowFilter::new(table, &Dictionaries::new(), &plan.filter).into(),
             max_view_count: genesis.parameters().max_views_per_table as usize + MAX_DEFAULT_INDEXES,
             manifest_query: ManifestQuery {
                 table: table.id,
                 days: plan.compute_day_range(schema),
+                column_days: filter.compute_necessary_days(),
                 vectors: circuit.list_vectors().into_iter().collect(),
                 includes_views: false,
             },
@@ -71,16 +72,16 @@ impl CompiledQuery {
                 .map(|(index, _)| index)
                 .collect(),
             circuit: circuit.into(),
+            filter: filter.into(),
         })
     }
 
     /// Adds the dictionaries of the table's version. Without them, the filter prunes no part of a
     /// view by a date or numeric dimension, so a cover that omits such parts is rejected.
-    pub fn with_dictionaries(self, dictionaries: &Dictionaries) -> Self {
-        Self {
-            filter: RowFilter::new(&self.table, dictionaries, &self.circuit.plan().filter).into(),
-            ..self
-        }
+    pub fn with_dictionaries(mut self, dictionaries: &Dictionaries) -> Self {
+        self.filter = RowFilter::new(&self.table, dictionaries, &self.circuit.plan().filter).into();
+        self.manifest_query.column_days = self.filter.compute_necessary_days();
+        self
     }
 
     /// Returns the same query, proved from the pieces of the finer plan `source`.
@@ -131,7 +132,7 @@ impl CompiledQuery {
         ManifestQuery {
             vectors,
             includes_views,
-            ..self.manifest_query
+            ..self.manifest_query.clone()
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use tallyhouse_circuit::{PieceStatement, Rollup};
-use tallyhouse_ledger::{ManifestUnit, ViewId};
+use tallyhouse_ledger_types::{ManifestUnit, ViewId};
 use tallyhouse_plan::{ColumnDays, RowFacts, RowSet};
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::{ColumnIndex, DayRange, UnitInfo, VectorIndex};

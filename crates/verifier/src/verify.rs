@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_commit::VerifierKey;
-use tallyhouse_ledger::{Header, ManifestUnit};
+use tallyhouse_ledger_types::{Header, ManifestUnit};
 use tallyhouse_plan::QueryResult;
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::encode_text;

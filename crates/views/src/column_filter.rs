@@ -78,6 +78,13 @@ impl ColumnFilter {
         self.ranges != [(i128::MIN, i128::MAX)]
     }
 
+    /// Returns the smallest and the largest value that may pass, or `None` if NULL passes.
+    pub fn find_extremes(&self) -> Option<[i128; 2]> {
+        let ends = self.ranges.first().zip(self.ranges.last());
+        let extremes = ends.map_or([i128::MAX, i128::MIN], |(first, last)| [first.0, last.1]);
+        (!self.passes_null).then_some(extremes)
+    }
+
     pub fn can_pass(&self, bounds: ValueBounds) -> bool {
         bounds.has_null && self.passes_null || self.clip_ranges(bounds).next().is_some()
     }

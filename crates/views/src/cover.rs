@@ -5,7 +5,7 @@
 //! There is one such tree for each number of keys, and the attested root commits to them all.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_ledger::{
+use tallyhouse_ledger_types::{
     CompressedPoint, ViewAttestation, ViewId, compute_inherited_root, extend_block_chain,
 };
 use tallyhouse_primitives::{Digest, Level, codec::Extension};

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use tallyhouse_ledger::{Table, TableDefinition};
+use tallyhouse_ledger_types::{Table, TableDefinition};
 use tallyhouse_plan::{ColumnDays, Expr, FilterOutcome, RowFacts};
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::{ColumnIndex, DayRange, Dictionaries, Role};
@@ -62,6 +62,21 @@ impl RowFilter {
             definition: table.definition.clone(),
             columns: conjuncts.into_iter().filter_map(build_filter).collect(),
         }
+    }
+
+    /// Returns, for dates and timestamps other than the time column, a range that contains the day
+    /// of every row that passes. A column in which NULL can pass has none.
+    pub fn compute_necessary_days(&self) -> tallyhouse_schema::ColumnDays {
+        let bound_column = |(column, _)| {
+            let values = self.columns.get(&column)?.find_extremes()?;
+            Some((
+                column,
+                convert_to_days(values, self.get_ticks_per_day(column)?),
+            ))
+        };
+        (self.definition.schema.iter_bounded_columns())
+            .filter_map(bound_column)
+            .collect()
     }
 
     /// Returns whether some value of `column` other than NULL is known to fail.
@@ -151,9 +166,8 @@ impl PartFilter<'_> {
             let outcome = key.filter.and_then(|filter| filter.find_outcome(bounds));
             facts.outcomes.extend(outcome.map(|x| (column, x)));
             if let Some(ticks) = self.filter.get_ticks_per_day(column) {
-                let [first, last] = [bounds.min, bounds.max]
-                    .map(|x| x.div_euclid(ticks).clamp(i32::MIN.into(), i32::MAX.into()) as i32);
-                let days = bounds.has_values().then_some(DayRange { first, last });
+                let days =
+                    (bounds.has_values()).then(|| convert_to_days([bounds.min, bounds.max], ticks));
                 facts.days.insert(column, days.unwrap_or(DayRange::EMPTY));
             }
             // The later keys start again with each value of this one.
@@ -197,6 +211,14 @@ impl KeyFilter<'_> {
             x.can_pass(bounds)
         })
     }
+}
+
+fn convert_to_days(values: [i128; 2], ticks_per_day: i128) -> DayRange {
+    let [first, last] = values.map(|x| {
+        x.div_euclid(ticks_per_day)
+            .clamp(i32::MIN.into(), i32::MAX.into()) as i32
+    });
+    DayRange { first, last }
 }
 
 /// Returns whether some keys from `low` to `high`, in lexicographic order, may pass. An empty bound

@@ -4,7 +4,7 @@
 //! branch commits to the bounds of both children, so a pruned subtree shows why it was left out.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_ledger::Table;
+use tallyhouse_ledger_types::Table;
 use tallyhouse_plan::{Expr, QueryPlan};
 use tallyhouse_primitives::{Digest, I256, Level};
 use tallyhouse_schema::{ColumnIndex, DayRange, Role};

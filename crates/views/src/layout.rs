@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_circuit::{CircuitError, QueryCircuit, Rollup};
-use tallyhouse_ledger::MAX_DICTIONARY_VALUES;
+use tallyhouse_ledger_types::MAX_DICTIONARY_VALUES;
 use tallyhouse_plan::{Expr, RowFacts, ViewDefinition, ViewKind};
 use tallyhouse_primitives::{Digest, Geometry, Level, codec};
 use tallyhouse_schema::{

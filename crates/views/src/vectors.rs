@@ -1,7 +1,7 @@
 //! The tree over the commitments to the vectors of one part.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_ledger::CompressedPoint;
+use tallyhouse_ledger_types::CompressedPoint;
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::VectorIndex;
 

@@ -264,6 +264,7 @@ async fn answers_state_views_errors_logs_and_metrics_contain_no_row() {
             query: ManifestQuery {
                 table: id,
                 days: None,
+                column_days: Default::default(),
                 vectors: (0..table.table.head.vector_count).collect(),
                 includes_views: true,
             },

@@ -98,6 +98,7 @@ async fn mutated_requests_leave_the_nodes_intact() {
             first: 19_723,
             last: 19_730,
         }),
+        column_days: Default::default(),
         vectors: [0, 1].into(),
         includes_views: true,
     };

@@ -2,7 +2,7 @@
 
 use tallyhouse_primitives::NodeId;
 
-use super::Executor;
+use super::{Executor, runs::number_stream_segment};
 use crate::{
     BatchInfo, Certificate, ChunkHeader, Lane, Rejection, Revenue, SESSION_RETENTION_MS, Session,
     StateReader, TableId, Unit, ViewBackfill, ViewId,
@@ -82,7 +82,7 @@ impl Executor {
             let mut number = None;
             if self.version >= 2 && is_sealed && segment.lane.get_stream_set().is_some() {
                 self.state.update::<RunAllocators>((), table, |allocator| {
-                    number = allocator.number_stream_segment(&self.genesis);
+                    number = number_stream_segment(allocator, &self.genesis);
                 });
             }
             self.state

@@ -11,8 +11,8 @@ use super::Executor;
 use crate::{
     Grant, Grantee, MAX_DICTIONARY_VALUES, Privilege, Rejection, Revenue, SessionId, StateReader,
     TableDefinition, TableId, TableName, View, ViewId,
-    rejection::check_limit,
-    state::{entry::*, tables::TableContent},
+    internal::check_limit,
+    state::{content::TableContent, entry::*},
 };
 
 fn reject_input(reason: impl ToString) -> Rejection {

@@ -5,6 +5,7 @@ mod catalog;
 mod payments;
 mod repair;
 mod reservation;
+mod runs;
 mod transaction;
 mod upgrade;
 mod views;
@@ -17,8 +18,8 @@ use crate::{
     Block, BlockContext, BlockError, Genesis, Header, MAX_BLOCK_BYTES, MAX_BLOCK_RECORDS, Record,
     Rejection, Reservation, State, StateReader, TableId,
     state::{
+        content::TableContent,
         entry::{Contributions, Entry, NetworkTotals, ReservationCounts, TableHeads},
-        tables::TableContent,
     },
 };
 

@@ -7,7 +7,7 @@ use tallyhouse_primitives::{ClusterId, Identity};
 use super::Executor;
 use crate::{
     Account, Escrow, EscrowId, Privilege, Rejection, Revenue, StateReader, TableId, Voucher,
-    rejection::check_limit,
+    internal::check_limit,
     state::{
         accounts::REVENUE_FRACTION_BITS,
         entry::{Accounts, BuyerPurchases, Contributions, Escrows, NetworkTotals, Revenues},

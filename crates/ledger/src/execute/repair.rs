@@ -6,7 +6,7 @@ use super::Executor;
 use crate::{
     Complaint, HolderAttestation, Lane, LossReport, MAX_VOTE_LIFETIME_BLOCKS, Rejection,
     StateReader, Vote,
-    rejection::check_limit,
+    internal::check_limit,
     state::entry::{Holders, Lanes},
 };
 

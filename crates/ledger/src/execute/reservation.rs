@@ -3,10 +3,10 @@
 use tallyhouse_primitives::{Identity, Level};
 use tallyhouse_schema::DayRange;
 
-use super::Executor;
+use super::{Executor, runs};
 use crate::{
     Grantee, Privilege, Rejection, Reservation, ReservationRequest, StateReader,
-    rejection::check_limit,
+    internal::check_limit,
     state::entry::{ReservationCounts, Reservations, RunAllocators},
 };
 
@@ -51,7 +51,7 @@ impl Executor {
         };
         let mut parts = Vec::new();
         state.update::<RunAllocators>((), table, |allocator| {
-            parts = allocator.reserve_rows(genesis, row_count, days);
+            parts = runs::reserve_rows(allocator, genesis, row_count, days);
         });
         state.put::<Reservations>(table, (writer, id), Reservation { parts, grantee });
         Ok(())

@@ -6,7 +6,7 @@ use super::Executor;
 use crate::{
     MAX_TRANSACTION_LIFETIME_MS, Operation, Outcome, Rejection, StateReader, TableId, Transaction,
     TransactionId,
-    rejection::check_limit,
+    internal::check_limit,
     state::{
         check_expiry,
         entry::{NetworkTotals, Outcomes},

@@ -7,7 +7,7 @@ use tallyhouse_primitives::NodeId;
 use super::Executor;
 use crate::{
     ChunkHeader, Rejection, State, StateReader, Unit, VersionReport,
-    rejection::check_limit,
+    internal::check_limit,
     state::entry::{NodeVersions, Upgrades},
 };
 

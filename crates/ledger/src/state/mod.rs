@@ -1,15 +1,7 @@
 //! The state after a block, and the reads that only nodes need.
 
-pub(crate) mod access;
-pub(crate) mod accounts;
-pub(crate) mod dictionary_quota;
-pub(crate) mod entry;
-pub(crate) mod lanes;
-pub(crate) mod manifest;
-pub(crate) mod reader;
-pub(crate) mod runs;
+pub(crate) mod content;
 pub(crate) mod snapshot;
-pub(crate) mod tables;
 pub(crate) mod trie;
 
 use std::{fmt, sync::Arc};
@@ -18,15 +10,16 @@ use tallyhouse_primitives::{Digest, Level, NodeId};
 use tallyhouse_schema::{ColumnIndex, Dictionaries, Value};
 
 use self::{
-    entry::{Accounts, Collection, Entry, Holders, Lanes, Leaf, NetworkTotals, Path},
+    content::TableContent,
+    entry::{Accounts, Collection, Entry, Holders, Lanes, NetworkTotals, Path},
     reader::EntrySource,
-    tables::TableContent,
-    trie::Trie,
+    trie::{Item, Trie},
 };
+pub(crate) use crate::internal::{accounts, entry, manifest, reader, runs};
 use crate::{
     BatchInfo, Block, Genesis, Header, Lane, LaneId, MAX_SESSION_LIFETIME_MS, Privilege, Rejection,
     SegmentHolders, SegmentId, SessionId, StateReader, TableId, Unit, UnitId,
-    rejection::check_limit,
+    internal::check_limit,
 };
 
 /// The state after one block. It is immutable, and cloning takes constant time.
@@ -38,6 +31,28 @@ pub struct State {
     pub(crate) tables: imbl::OrdMap<TableId, TableContent>,
     /// The deletion time and path of each entry that expires. Derived from `entries`.
     pub(crate) deletions: imbl::OrdSet<(u64, Path)>,
+}
+
+/// An entry with its path.
+pub(crate) struct Leaf {
+    pub path: Path,
+    pub entry: Entry,
+}
+
+impl Item for Leaf {
+    type Summary = Digest;
+
+    fn path(&self) -> &[u8] {
+        &self.path
+    }
+
+    fn summarize_leaf(&self) -> Digest {
+        entry::hash_leaf(&self.path, &self.entry.compute_digest())
+    }
+
+    fn summarize_branch(bit: u16, children: [&Digest; 2]) -> Digest {
+        entry::hash_branch(bit, children)
+    }
 }
 
 impl State {

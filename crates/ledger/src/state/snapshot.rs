@@ -7,8 +7,8 @@ use tallyhouse_primitives::Digest;
 use tallyhouse_schema::Dictionaries;
 
 use super::{
+    content::TableContent,
     entry::{Entry, TableHeads},
-    tables::TableContent,
 };
 use crate::{FORMAT_VERSION, Genesis, Header, State, StateReader, TableId, Unit};
 

@@ -5,6 +5,8 @@
 
 use std::sync::{Arc, OnceLock};
 
+use super::entry::get_bit;
+
 pub(crate) trait Item: Sized {
     type Summary;
 
@@ -29,12 +31,6 @@ pub(crate) struct Node<T: Item> {
 }
 
 pub(crate) struct Trie<T: Item>(Option<Arc<Node<T>>>);
-
-/// Returns bit number `bit` of `path`, most significant first, or `None` past its end.
-pub(crate) fn get_bit(path: &[u8], bit: u16) -> Option<usize> {
-    let byte = path.get(usize::from(bit / 8))?;
-    Some(usize::from(byte >> (7 - bit % 8) & 1))
-}
 
 impl<T: Item> Node<T> {
     fn new(content: Content<T>) -> Arc<Self> {

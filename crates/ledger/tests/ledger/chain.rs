@@ -256,3 +256,21 @@ fn replica_sets_have_distinct_clusters_and_spread_evenly() {
         assert_ne!(get_order(15), get_order(16));
     }
 }
+
+#[test]
+fn signed_message_has_the_simplex_layout() {
+    let genesis = Genesis::from_trusted(build_genesis_config(4, 1)).unwrap();
+    let finalization = Finalization::new(&genesis, 300, 5, [], [0; 48]);
+    let expected: [&[u8]; 6] = [
+        &[65],
+        b"tallyhouse/consensus/v1/",
+        &genesis.network_id().0,
+        b"_FINALIZE",
+        &[0, 0xac, 0x02, 5],
+        &[0xee; 32],
+    ];
+    assert_eq!(
+        finalization.build_message(&genesis, &Digest([0xee; 32])),
+        expected.concat()
+    );
+}

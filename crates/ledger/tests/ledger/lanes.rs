@@ -471,6 +471,7 @@ fn view_attestations_come_with_chunks_or_backfills_and_never_change() {
     let query = ManifestQuery {
         table,
         days: None,
+        column_days: Default::default(),
         vectors: [].into(),
         includes_views: true,
     };

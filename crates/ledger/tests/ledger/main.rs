@@ -2,6 +2,7 @@
 
 mod allowances;
 mod chain;
+mod column_bounds;
 mod fixture;
 mod lanes;
 mod manifest_forgeries;

@@ -38,6 +38,7 @@ fn a_manifest_is_one_tree_whose_units_have_all_commitments_or_none() {
     let build_query = |vectors: &[u16]| ManifestQuery {
         table,
         days: None,
+        column_days: Default::default(),
         vectors: vectors.iter().copied().collect(),
         includes_views: false,
     };

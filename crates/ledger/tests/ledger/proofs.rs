@@ -35,6 +35,7 @@ fn build_query(table: TableId, first: i32, last: i32) -> ManifestQuery {
     ManifestQuery {
         table,
         days: Some(DayRange { first, last }),
+        column_days: Default::default(),
         vectors: [0, 3].into(),
         includes_views: false,
     }
@@ -151,6 +152,7 @@ fn manifest_has_exactly_the_overlapping_units() {
         let query = ManifestQuery {
             table,
             days,
+            column_days: Default::default(),
             vectors,
             includes_views: index % 3 == 0,
         };

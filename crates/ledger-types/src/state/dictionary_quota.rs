@@ -12,9 +12,9 @@ use crate::{
 /// The usage that one writer's registrations in one table count toward.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct DictionaryQuota {
-    pub(crate) table_usage: TableUsage,
+    pub table_usage: TableUsage,
     /// `None` for the owner.
-    pub(crate) grantee_usage: Option<(Grantee, DictionaryUsage)>,
+    pub grantee_usage: Option<(Grantee, DictionaryUsage)>,
 }
 
 impl TableUsage {
@@ -22,7 +22,7 @@ impl TableUsage {
         (self.deposit).saturating_mul(parameters.metadata_bytes_per_deposit_credit)
     }
 
-    pub(crate) fn check_metadata_bytes(&self, parameters: &Parameters) -> Result<(), Rejection> {
+    pub fn check_metadata_bytes(&self, parameters: &Parameters) -> Result<(), Rejection> {
         check_limit(
             "the bytes of the table's grants, views and dictionaries, which its deposit limits,",
             self.metadata_bytes,

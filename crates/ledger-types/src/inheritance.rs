@@ -13,10 +13,10 @@ pub const MAX_DEFAULT_INDEXES: usize = 16;
 
 impl ViewId {
     /// The views that an owner creates have smaller ids.
-    pub(crate) const FIRST_DEFAULT: Self = Self(1 << 27);
+    pub const FIRST_DEFAULT: Self = Self(1 << 27);
     const INHERITED_BIT: u32 = 1 << 31;
     /// Names the hash chain in a chunk's segment. The state does not keep it.
-    pub(crate) const BLOCK_CHAIN: Self = Self(u32::MAX);
+    pub const BLOCK_CHAIN: Self = Self(u32::MAX);
 
     pub fn is_default_index(self) -> bool {
         self >= Self::FIRST_DEFAULT

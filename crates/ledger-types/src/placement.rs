@@ -4,7 +4,7 @@
 //! a window of `2f + 2` consecutive nodes, of which the first `f + 2` normally hold the rows.
 //! Consecutive runs start `f + 2` nodes apart, so their holders tile the network exactly.
 
-use tallyhouse_primitives::{ClusterId, Digest, NodeId};
+use tallyhouse_primitives::{ClusterId, Digest, Level, NodeId};
 
 use crate::{Genesis, LaneId, SegmentId, TableId};
 
@@ -79,7 +79,7 @@ impl Genesis {
     }
 
     /// As [`Self::list_repair_order`], for a numbered segment.
-    pub(crate) fn list_run_order(&self, table: TableId, segment_number: u64) -> Vec<NodeId> {
+    pub fn list_run_order(&self, table: TableId, segment_number: u64) -> Vec<NodeId> {
         self.list_nodes_from(self.locate_run(table, segment_number))
     }
 
@@ -87,10 +87,11 @@ impl Genesis {
     fn list_nodes_from(&self, first_position: u64) -> Vec<NodeId> {
         let clusters = &self.config().clusters;
         let cluster_count = clusters.len() as u64;
+        let cycle = (0..).zip(clusters).cycle();
         (first_position..first_position + cluster_count)
-            .map(|position| {
-                let cluster = (position % cluster_count) as u16;
-                let node_count = clusters[usize::from(cluster)].nodes.len() as u64;
+            .zip(cycle.skip((first_position % cluster_count) as usize))
+            .map(|(position, (cluster, config))| {
+                let node_count = config.nodes.len() as u64;
                 NodeId {
                     cluster: ClusterId(cluster),
                     index: (position / cluster_count % node_count) as u16,
@@ -122,5 +123,25 @@ impl Genesis {
     /// one stream set, and for those of one bulk group.
     pub fn list_lane_order(&self, table: TableId, lane: LaneId) -> Vec<NodeId> {
         self.list_nodes_from(self.locate_candidates(table, lane))
+    }
+
+    /// Returns the read replicas of a table of `row_count` rows whose first stream lane has
+    /// `candidates`: one for each segment of rows, in other clusters.
+    ///
+    /// They are at most twice as many as the candidates, since each coordinator has its own escrow
+    /// and credit window for every buyer.
+    pub fn list_read_replicas(
+        &self,
+        table: TableId,
+        row_count: u64,
+        candidates: &[NodeId],
+    ) -> Vec<NodeId> {
+        let segment_count = row_count / self.geometry().row_capacity(Level::Segment) as u64;
+        // Candidates that were replaced as lost are skipped too.
+        let others = self.list_lane_order(table, LaneId::Stream(0)).into_iter();
+        (others.skip(self.candidate_count()))
+            .filter(|node| candidates.iter().all(|x| x.cluster != node.cluster))
+            .take(segment_count.min(2 * self.candidate_count() as u64) as usize)
+            .collect()
     }
 }

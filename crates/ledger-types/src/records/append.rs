@@ -116,7 +116,7 @@ impl Unit {
     }
 
     /// Checks that `views` can be attested for this unit.
-    pub(crate) fn check_views(
+    pub fn check_views(
         &self,
         geometry: Geometry,
         views: &[ViewAttestation],

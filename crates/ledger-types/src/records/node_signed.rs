@@ -62,11 +62,9 @@ impl<T: Signable> Certificate<T> {
     /// Checks the signatures and their number. The state machine checks who may sign.
     pub fn verify(&self, genesis: &Genesis) -> Result<(), Rejection> {
         let signers = self.list_signers();
-        if let Some(pair) = signers
-            .windows(2)
-            .find(|pair| pair[0].cluster == pair[1].cluster)
-        {
-            return Err(Rejection::DuplicateCluster(pair[0].cluster));
+        let mut pairs = signers.iter().zip(signers.iter().skip(1));
+        if let Some((node, _)) = pairs.find(|(left, right)| left.cluster == right.cluster) {
+            return Err(Rejection::DuplicateCluster(node.cluster));
         }
         if signers.len() < genesis.append_quorum() {
             return Err(Rejection::TooFewSignatures {

@@ -4,8 +4,6 @@
 //! column for each vector, several for the view attestations and one for the content digests. The
 //! columns meet only in the root, so a proof pays nothing for the cells that it omits.
 
-use std::sync::Arc;
-
 use crate::CompressedPoint;
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{
@@ -14,25 +12,19 @@ use tallyhouse_primitives::{
 };
 use tallyhouse_schema::{ColumnDays, DayRange, UnitInfo};
 
-use super::trie::Item;
-use crate::{LaneId, Unit, UnitId, ViewAttestation, ViewId};
+use crate::{Unit, UnitId, ViewAttestation, ViewId};
 
 /// Views whose ids differ by a multiple of this number share a column.
-pub(crate) const VIEW_COLUMN_COUNT: usize = 16;
+pub const VIEW_COLUMN_COUNT: usize = 16;
 
 // Keyed hashing separates the domains within one BLAKE3 compression, where a namespace takes two.
 const COMMITMENT_KEY: &[u8; 32] = b"tallyhouse/manifest-point/v1\0\0\0\0";
 const VIEWS_KEY: &[u8; 32] = b"tallyhouse/manifest-views/v1\0\0\0\0";
 const COLUMN_KEY: &[u8; 32] = b"tallyhouse/manifest-column/v1\0\0\0";
 
-pub(crate) struct ManifestLeaf {
-    path: [u8; 15],
-    pub unit: Arc<Unit>,
-}
-
 /// The day bounds of a subtree.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct DayBounds {
+pub struct DayBounds {
     #[serde(with = "Extension::<2>")]
     pub column_days: ColumnDays,
     pub days: DayRange,
@@ -40,7 +32,7 @@ pub(crate) struct DayBounds {
 
 /// What a manifest shows of every unit that it selects.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct UnitDescription {
+pub struct UnitDescription {
     pub id: UnitId,
     #[serde(with = "Extension::<2>")]
     pub column_days: ColumnDays,
@@ -59,62 +51,32 @@ impl From<&Unit> for UnitDescription {
 
 /// The digests of a subtree.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct ManifestSummary {
+pub struct ManifestSummary {
     pub bounds: DayBounds,
     /// Commits to the subtree's shape, its units' descriptions and its inner nodes' day bounds.
     pub description: Digest,
     pub columns: Vec<Digest>,
 }
 
-impl ManifestLeaf {
-    pub fn new(unit: Arc<Unit>) -> Self {
-        Self {
-            path: Self::compute_path(&unit),
-            unit,
-        }
-    }
-
-    pub fn compute_path(unit: &Unit) -> [u8; 15] {
-        let (lane_kind, lane_index) = match unit.id.lane {
-            LaneId::Stream(index) => (0, index.into()),
-            LaneId::Late => (1, 0),
-            LaneId::Bulk(index) => (2, index),
-        };
-        // Without a time column, the first other date orders the units.
-        let other_days = unit
-            .column_days
-            .iter()
-            .next()
-            .filter(|_| unit.days.is_empty());
-        let days = other_days.map_or(unit.days, |(_, days)| days);
-        let mut path = [0; 15];
-        path[..4].copy_from_slice(&days.last.abs_diff(i32::MIN).to_be_bytes());
-        path[4] = lane_kind;
-        path[5..7].copy_from_slice(&u16::to_be_bytes(lane_index));
-        path[7..].copy_from_slice(&unit.id.first_row.to_be_bytes());
-        path
-    }
-}
-
-pub(crate) fn get_view_column(view: ViewId) -> usize {
+pub fn get_view_column(view: ViewId) -> usize {
     view.0 as usize % VIEW_COLUMN_COUNT
 }
 
 /// Returns the attestations of `unit` in the view column with the index `column`.
-pub(crate) fn list_column_views(unit: &Unit, column: usize) -> Vec<ViewAttestation> {
+pub fn list_column_views(unit: &Unit, column: usize) -> Vec<ViewAttestation> {
     let views = unit.views.iter().copied();
     Vec::from_iter(views.filter(|x| get_view_column(x.view) == column))
 }
 
-pub(crate) fn hash_commitment(point: &CompressedPoint) -> Digest {
+pub fn hash_commitment(point: &CompressedPoint) -> Digest {
     Digest(blake3::keyed_hash(COMMITMENT_KEY, &point.0).into())
 }
 
-pub(crate) fn hash_views(views: &[ViewAttestation]) -> Digest {
+pub fn hash_views(views: &[ViewAttestation]) -> Digest {
     Digest(blake3::keyed_hash(VIEWS_KEY, &codec::encode(&views)).into())
 }
 
-pub(crate) fn hash_column_pair(left: &Digest, right: &Digest) -> Digest {
+pub fn hash_column_pair(left: &Digest, right: &Digest) -> Digest {
     Digest(blake3::keyed_hash(COLUMN_KEY, [left.0, right.0].as_flattened()).into())
 }
 
@@ -155,27 +117,5 @@ impl ManifestSummary {
 
     pub fn compute_root(&self) -> Digest {
         Digest::hash_value("tallyhouse/manifest-root/v1", self)
-    }
-}
-
-impl Item for ManifestLeaf {
-    type Summary = ManifestSummary;
-
-    fn path(&self) -> &[u8] {
-        &self.path
-    }
-
-    fn summarize_leaf(&self) -> ManifestSummary {
-        let unit = &self.unit;
-        let commitments = unit.commitments.iter().map(hash_commitment);
-        let views = (0..VIEW_COLUMN_COUNT).map(|x| hash_views(&list_column_views(unit, x)));
-        ManifestSummary {
-            columns: commitments.chain(views).chain([unit.content]).collect(),
-            ..ManifestSummary::from_unit(&unit.as_ref().into())
-        }
-    }
-
-    fn summarize_branch(_bit: u16, [left, right]: [&ManifestSummary; 2]) -> ManifestSummary {
-        ManifestSummary::join(left, right)
     }
 }

@@ -15,7 +15,7 @@ const MAX_TREE_HEIGHT: usize = 120;
 
 /// A node of the tree of units.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum ShapeNode {
+pub enum ShapeNode {
     Unit(UnitDescription),
     /// The day bounds and the description of a subtree outside the day range.
     Pruned(DayBounds, Digest),
@@ -25,14 +25,14 @@ pub(super) enum ShapeNode {
 
 /// The value of one column for one unit.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) enum Cell {
+pub enum Cell {
     Commitment(CompressedPoint),
     Views(Vec<ViewAttestation>),
 }
 
 /// The nodes of one column in post-order. Its tree is the top of the tree of units.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub(super) struct ColumnProof(Vec<ColumnNode>);
+pub struct ColumnProof(Vec<ColumnNode>);
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 enum ColumnNode {
@@ -42,7 +42,7 @@ enum ColumnNode {
 }
 
 /// The tree of units, with the root last.
-pub(super) struct Shape(Vec<Link>);
+pub struct Shape(Vec<Link>);
 
 enum Link {
     /// The index among the proof's units.

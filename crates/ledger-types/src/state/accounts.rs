@@ -6,7 +6,7 @@ use tallyhouse_primitives::Identity;
 use crate::{AggregateTerms, Parameters, Rejection, Voucher};
 
 /// The fractional bits of revenue per row.
-pub(crate) const REVENUE_FRACTION_BITS: u32 = 48;
+pub const REVENUE_FRACTION_BITS: u32 = 48;
 
 /// Counters of the whole network. `issued - redeemed` equals the sum of all balances, deposits,
 /// escrows and unclaimed revenue.
@@ -74,7 +74,7 @@ pub struct Revenue {
     /// The contributors' credits that have not been claimed.
     pub unclaimed: u64,
     /// Cumulative: the credits earned by one row present from the start, in fixed point.
-    pub(crate) per_row: u128,
+    pub per_row: u128,
 }
 
 /// One writer's rows in a table, and the revenue that they earned. It outlives the table.
@@ -91,7 +91,7 @@ pub struct Contribution {
 }
 
 impl Revenue {
-    pub(crate) fn new(owner: Identity) -> Self {
+    pub fn new(owner: Identity) -> Self {
         Self {
             owner,
             row_count: 0,
@@ -118,7 +118,7 @@ impl Contribution {
     }
 
     /// Adds rows, which share only in later revenue.
-    pub(crate) fn add_rows(&mut self, revenue: &Revenue, row_count: u64) {
+    pub fn add_rows(&mut self, revenue: &Revenue, row_count: u64) {
         self.earned = self.compute_earned(revenue);
         self.per_row_checkpoint = revenue.per_row;
         self.row_count += row_count;

@@ -92,7 +92,7 @@ impl Finalization {
 
     /// Returns the bytes that each validator signs. commonware encodes the three integers as
     /// LEB128, as postcard does.
-    pub(crate) fn build_message(&self, genesis: &Genesis, header_digest: &Digest) -> Vec<u8> {
+    pub fn build_message(&self, genesis: &Genesis, header_digest: &Digest) -> Vec<u8> {
         let namespace = [genesis.get_consensus_namespace().as_slice(), b"_FINALIZE"].concat();
         let proposal = (CONSENSUS_EPOCH, self.view, self.parent_view, header_digest);
         prefix_namespace(&namespace, &codec::encode(&proposal))
@@ -154,29 +154,5 @@ impl CertifiedHeader {
             return Err(CertificateError::UnsupportedVersion(self.header.version));
         }
         Ok(&self.header)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::testing::build_genesis_config;
-
-    #[test]
-    fn signed_message_has_the_simplex_layout() {
-        let genesis = Genesis::from_trusted(build_genesis_config(4, 1)).unwrap();
-        let finalization = Finalization::new(&genesis, 300, 5, [], [0; 48]);
-        let expected: [&[u8]; 6] = [
-            &[65],
-            b"tallyhouse/consensus/v1/",
-            &genesis.network_id().0,
-            b"_FINALIZE",
-            &[0, 0xac, 0x02, 5],
-            &[0xee; 32],
-        ];
-        assert_eq!(
-            finalization.build_message(&genesis, &Digest([0xee; 32])),
-            expected.concat()
-        );
     }
 }

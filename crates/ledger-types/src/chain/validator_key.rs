@@ -5,13 +5,13 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::codec;
 
 /// The ciphersuites of the IETF proof-of-possession scheme, which commonware's `MinSig` uses.
-pub(crate) const MESSAGE_CIPHERSUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
+pub const MESSAGE_CIPHERSUITE: &[u8] = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_CIPHERSUITE: &[u8] = b"BLS_POP_BLS12381G1_XMD:SHA-256_SSWU_RO_POP_";
 const POSSESSION_NAMESPACE: &[u8] = b"tallyhouse/validator-key/v1";
 
 /// A validator's secret key.
 #[derive(Clone)]
-pub struct ValidatorKey(pub(crate) min_sig::SecretKey);
+pub struct ValidatorKey(min_sig::SecretKey);
 
 /// A compressed public key with its proof of possession.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +30,7 @@ pub(crate) fn prefix_namespace(namespace: &[u8], message: &[u8]) -> Vec<u8> {
 
 impl ValidatorKey {
     /// Derives a key from 32 uniformly random bytes.
+    #[allow(clippy::expect_used, reason = "it fails only for a shorter seed")]
     pub fn from_seed(seed: [u8; 32]) -> Self {
         Self(min_sig::SecretKey::key_gen(&seed, &[]).expect("key_gen accepts 32 bytes"))
     }

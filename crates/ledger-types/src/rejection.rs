@@ -109,7 +109,7 @@ impl Rejection {
     }
 
     /// Returns the part of the rejection that the state root covers. It omits the wording.
-    pub(crate) fn remove_text(mut self) -> Self {
+    pub fn remove_text(mut self) -> Self {
         if let Self::LimitExceeded { name: text, .. }
         | Self::InvalidInput(text)
         | Self::PolicyViolation(text) = &mut self
@@ -142,7 +142,7 @@ impl From<SignatureError> for Rejection {
 }
 
 /// Rejects an `actual` above `limit`. `name` says what is counted.
-pub(crate) fn check_limit(
+pub fn check_limit(
     name: &str,
     actual: impl TryInto<u64>,
     limit: impl TryInto<u64>,

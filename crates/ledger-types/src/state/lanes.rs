@@ -16,7 +16,7 @@ pub struct Lane {
     /// Increases when the sequencer or a candidate is replaced.
     pub epoch: u64,
     /// Increases when the sequencer is replaced.
-    pub(crate) rotation_count: u64,
+    pub rotation_count: u64,
     /// The digest of the last saved chunk, or zero.
     pub head: Digest,
     pub row_count: u64,
@@ -25,7 +25,7 @@ pub struct Lane {
     /// The complaints of this epoch.
     pub complaints: Vec<Vote>,
     /// The index in the lane's order at which the search for a replacement candidate starts.
-    pub(crate) replacement_index: u16,
+    pub replacement_index: u16,
 }
 
 /// A complaint or loss report that has not reached its threshold.
@@ -81,6 +81,10 @@ impl Lane {
 
     /// Returns the candidate that orders this epoch's batches. Lanes that share their candidates
     /// start at different ones.
+    #[allow(
+        clippy::indexing_slicing,
+        reason = "a lane of a signed state has `2f + 2` candidates"
+    )]
     pub fn get_sequencer(&self) -> NodeId {
         let offset = match self.id {
             LaneId::Stream(index) => 1 + u64::from(index),
@@ -147,7 +151,7 @@ impl Session {
 impl SegmentHolders {
     /// Returns the `2f + 2` nodes that are assigned `segment`: the lane's candidates while it is
     /// open, and then the first nodes of its repair order that are not lost.
-    pub(crate) fn select_replica_set(
+    pub fn select_replica_set(
         &self,
         genesis: &Genesis,
         lane: &Lane,

@@ -1,22 +1,16 @@
-//! Proofs of exactly the units that overlap a day range, with the commitments of chosen vectors.
+//! Proofs of exactly the units that overlap some day ranges, with the commitments of chosen vectors.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::collections::BTreeSet;
 
 use crate::CompressedPoint;
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_primitives::Digest;
 use tallyhouse_schema::{ColumnDays, DayRange, UnitInfo, VectorIndex};
 
 use super::manifest_columns::{Cell, ColumnProof, Shape, ShapeNode};
 use crate::{
-    Header, ProofError, Rejection, State, StateProof, StateQuery, StateReader, TableHead, TableId,
-    Unit, UnitId, ViewAttestation, ViewId,
-    state::{
-        manifest::{
-            ManifestLeaf, ManifestSummary, VIEW_COLUMN_COUNT, get_view_column, list_column_views,
-        },
-        trie::{Content, Node},
-    },
+    Header, ProofError, StateProof, StateReader, TableHead, TableId, Unit, UnitId, ViewAttestation,
+    state::manifest::{DayBounds, VIEW_COLUMN_COUNT},
 };
 
 const WRONG_SHAPE: ProofError =
@@ -27,6 +21,8 @@ pub struct ManifestQuery {
     pub table: TableId,
     /// Selects the units whose day bounds overlap it. `None` selects all, those without days too.
     pub days: Option<DayRange>,
+    /// Deselects each unit whose bounds on one of these columns are known and lie outside its range.
+    pub column_days: ColumnDays,
     pub vectors: BTreeSet<VectorIndex>,
     pub includes_views: bool,
 }
@@ -53,13 +49,6 @@ pub struct Manifest {
     pub units: Vec<ManifestUnit>,
 }
 
-/// A unit with the nodes that hold its rows.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct StoredUnit<'a> {
-    pub unit: &'a Arc<Unit>,
-    pub holders: &'a [NodeId],
-}
-
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ManifestProof {
     head: StateProof,
@@ -69,38 +58,27 @@ pub struct ManifestProof {
     columns: Vec<ColumnProof>,
 }
 
-enum Visit<'a> {
-    Unit(&'a Arc<Unit>),
-    Pruned,
-    Branch,
-}
-
-fn is_selected(query_days: Option<DayRange>, days: DayRange) -> bool {
-    query_days.is_none_or(|query_days| query_days.overlaps(days))
-}
-
-/// Visits in post-order the part of the tree that overlaps `days`.
-fn visit_subtree<'a>(
-    node: &'a Node<ManifestLeaf>,
-    days: Option<DayRange>,
-    visit: &mut impl FnMut(Visit<'a>, &'a ManifestSummary),
-) {
-    match &node.content {
-        _ if !is_selected(days, node.summarize().bounds.days) => {
-            visit(Visit::Pruned, node.summarize())
-        }
-        Content::Leaf(leaf) => visit(Visit::Unit(&leaf.unit), node.summarize()),
-        Content::Branch { children, .. } => {
-            children
-                .iter()
-                .for_each(|child| visit_subtree(child, days, visit));
-            visit(Visit::Branch, node.summarize());
+impl ManifestQuery {
+    /// Selects every unit of `table`, without commitments or attestations.
+    pub fn new(table: TableId) -> Self {
+        Self {
+            table,
+            days: None,
+            column_days: ColumnDays::default(),
+            vectors: BTreeSet::new(),
+            includes_views: false,
         }
     }
-}
 
-impl ManifestQuery {
-    fn selects_column(&self, vector_count: VectorIndex, column: usize) -> bool {
+    fn selects_days(&self, days: DayRange) -> bool {
+        self.days.is_none_or(|own_days| own_days.overlaps(days))
+    }
+
+    pub fn selects_bounds(&self, bounds: &DayBounds) -> bool {
+        self.selects_days(bounds.days) && bounds.column_days.overlaps(&self.column_days)
+    }
+
+    pub fn selects_column(&self, vector_count: VectorIndex, column: usize) -> bool {
         match column.checked_sub(vector_count.into()) {
             None => self.vectors.contains(&(column as VectorIndex)),
             Some(view_column) => self.includes_views && view_column < VIEW_COLUMN_COUNT,
@@ -127,112 +105,23 @@ impl ManifestQuery {
     }
 }
 
-impl State {
-    /// Returns the units that a manifest proof for `days` contains, in the same order.
-    pub fn list_units(
-        &self,
-        table: TableId,
-        days: Option<DayRange>,
-    ) -> Result<Vec<StoredUnit<'_>>, Rejection> {
-        let mut units = Vec::new();
-        if let Some(root) = self.get_content(table)?.manifest.root() {
-            visit_subtree(root, days, &mut |visit, _| {
-                if let Visit::Unit(unit) = visit {
-                    let holders =
-                        self.get_holders(unit.id.get_segment(self.genesis.geometry(), table));
-                    units.push(StoredUnit {
-                        unit,
-                        holders: holders.map_or(&[], |holders| &holders.nodes),
-                    });
-                }
-            });
-        }
-        units.sort_unstable_by_key(|stored| stored.unit.id);
-        Ok(units)
-    }
-
-    pub fn prove_manifest(&self, query: &ManifestQuery) -> Result<ManifestProof, Rejection> {
-        self.prove_cells(query, |_, _| true)
-    }
-
-    /// As [`Self::prove_manifest`], with only what an answer reads: the attestation of the view
-    /// that `find_view` returns for a unit, or else the unit's commitments.
-    pub fn prove_sparse_manifest(
-        &self,
-        query: &ManifestQuery,
-        find_view: impl Fn(UnitId) -> Option<ViewId>,
-    ) -> Result<ManifestProof, Rejection> {
-        self.prove_cells(query, |unit, column| {
-            find_view(unit).map(get_view_column) == column
-        })
-    }
-
-    /// `is_opened` receives the index of a view column, or `None` for the commitments.
-    fn prove_cells(
-        &self,
-        query: &ManifestQuery,
-        is_opened: impl Fn(UnitId, Option<usize>) -> bool,
-    ) -> Result<ManifestProof, Rejection> {
-        let content = self.get_content(query.table)?;
-        let vector_count = content.vector_count;
-        if let Some(last) = query.vectors.last().filter(|last| **last >= vector_count) {
-            return Err(Rejection::InvalidInput(format!(
-                "the query names vector {last}, expected less than {vector_count}"
-            )));
-        }
-        let mut proof = ManifestProof {
-            head: self.prove(&[StateQuery::TableHead(query.table)])?,
-            nodes: Vec::new(),
-            columns: Vec::new(),
-        };
-        let Some(root) = content.manifest.root() else {
-            return Ok(proof);
-        };
-        let mut visits = Vec::new();
-        visit_subtree(root, query.days, &mut |visit, summary| {
-            proof.nodes.push(match visit {
-                Visit::Unit(unit) => ShapeNode::Unit(unit.as_ref().into()),
-                Visit::Pruned => ShapeNode::Pruned(summary.bounds.clone(), summary.description),
-                Visit::Branch => ShapeNode::Branch,
-            });
-            visits.push((visit, summary));
-        });
-        for (column, root_digest) in root.summarize().columns.iter().enumerate() {
-            let view_column = column.checked_sub(vector_count.into());
-            let open_cell = |unit: &Unit| match view_column {
-                _ if !is_opened(unit.id, view_column) => None,
-                None => unit.commitments.get(column).copied().map(Cell::Commitment),
-                Some(index) => Some(Cell::Views(list_column_views(unit, index))),
-            };
-            let nodes = visits.iter().map(|(visit, summary)| {
-                let cell = match visit {
-                    Visit::Unit(unit) => open_cell(unit),
-                    _ => None,
-                };
-                (
-                    summary.columns.get(column).copied().unwrap_or_default(),
-                    cell,
-                )
-            });
-            proof
-                .columns
-                .push(match query.selects_column(vector_count, column) {
-                    true => ColumnProof::build(&proof.nodes, nodes),
-                    false => ColumnProof::from_digest(*root_digest),
-                });
-        }
-        Ok(proof)
-    }
-}
-
 impl ManifestProof {
+    pub fn from_parts(head: StateProof, nodes: Vec<ShapeNode>, columns: Vec<ColumnProof>) -> Self {
+        Self {
+            head,
+            nodes,
+            columns,
+        }
+    }
+
     /// Moves the proof to another header at which the table has the same head. `head` must prove
     /// the table's head at that header.
     pub fn replace_head(&mut self, head: StateProof) {
         self.head = head;
     }
 
-    /// Returns exactly the units that `query` selects in the state of `header`.
+    /// Returns the units that `query` selects in the state of `header`. The prover may add units
+    /// that only [`ManifestQuery::column_days`] deselects.
     ///
     /// # Soundness
     ///
@@ -277,10 +166,10 @@ impl ManifestProof {
         let mut units = Vec::new();
         for node in &self.nodes {
             match node {
-                ShapeNode::Unit(unit) if !is_selected(query.days, unit.info.days) => {
+                ShapeNode::Unit(unit) if !query.selects_days(unit.info.days) => {
                     return Err(WRONG_SHAPE);
                 }
-                ShapeNode::Pruned(bounds, _) if is_selected(query.days, bounds.days) => {
+                ShapeNode::Pruned(bounds, _) if query.selects_bounds(bounds) => {
                     return Err(ProofError::Incomplete);
                 }
                 ShapeNode::Unit(unit) => units.push(ManifestUnit {

@@ -6,11 +6,10 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::Digest;
 
 use crate::{
-    Header, ProofError, State,
+    Header, ProofError,
     state::{
-        entry::{Entry, Leaf, Path, hash_leaf},
+        entry::{Entry, Path, get_bit, hash_branch, hash_leaf},
         reader::EntrySource,
-        trie::{Content, Item, Node, get_bit},
     },
 };
 
@@ -22,7 +21,7 @@ pub struct StateProof {
 
 /// The large variants are boxed, so that a short encoding cannot decode to much memory.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-enum ProofNode {
+pub enum ProofNode {
     Pruned(Digest),
     Entry(Box<Entry>),
     /// A leaf that a query reaches but does not select, which shows that the key is absent.
@@ -34,10 +33,10 @@ enum ProofNode {
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-struct Neighbor {
+pub struct Neighbor {
     #[serde(with = "serde_bytes")]
-    path: Path,
-    entry_digest: Digest,
+    pub path: Path,
+    pub entry_digest: Digest,
 }
 
 /// The part of a state that a proof covers. Read it through [`StateReader`](crate::StateReader).
@@ -60,42 +59,8 @@ enum ProvenNode<'a> {
 }
 
 impl StateProof {
-    pub(super) fn build(state: &State, prefixes: &[Vec<u8>]) -> Self {
-        let mut proof = Self { nodes: Vec::new() };
-        if let Some(root) = state.entries.root() {
-            proof.push_subtree(root, Vec::from_iter(prefixes.iter().map(Vec::as_slice)));
-        }
-        proof
-    }
-
-    /// Appends `node`, expanded along the search paths of `prefixes`.
-    fn push_subtree(&mut self, node: &Node<Leaf>, prefixes: Vec<&[u8]>) {
-        let proof_node = match &node.content {
-            _ if prefixes.is_empty() => ProofNode::Pruned(*node.summarize()),
-            Content::Leaf(leaf) if prefixes.iter().any(|prefix| leaf.path.starts_with(prefix)) => {
-                ProofNode::Entry(Box::new(leaf.entry.clone()))
-            }
-            Content::Leaf(leaf) => ProofNode::Neighbor(Box::new(Neighbor {
-                path: leaf.path,
-                entry_digest: leaf.entry.compute_digest(),
-            })),
-            Content::Branch { bit, children } => {
-                for (side, child) in children.iter().enumerate() {
-                    // Past the end of a prefix, all leaves below match it or none does. If none
-                    // does, the leftmost one is enough to show it.
-                    let enters_child = |prefix: &&[u8]| match get_bit(prefix, *bit) {
-                        Some(prefix_side) => prefix_side == side,
-                        None => side == 0 || child.get_first_item().path.starts_with(prefix),
-                    };
-                    self.push_subtree(
-                        child,
-                        prefixes.iter().copied().filter(enters_child).collect(),
-                    );
-                }
-                ProofNode::Branch { bit: *bit }
-            }
-        };
-        self.nodes.push(proof_node);
+    pub fn from_nodes(nodes: Vec<ProofNode>) -> Self {
+        Self { nodes }
     }
 
     /// Checks the proof against `header`, and returns the result of `read` on the proven state.
@@ -142,7 +107,7 @@ impl StateProof {
                         bit: *bit,
                         children: [left.0, right.0],
                     };
-                    (proven, Leaf::summarize_branch(*bit, [&left.1, &right.1]))
+                    (proven, hash_branch(*bit, [&left.1, &right.1]))
                 }
             };
             stack.push((nodes.len(), digest));

@@ -4,13 +4,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::ViewDefinition;
-use tallyhouse_primitives::{Digest, Level, codec::Extension};
-use tallyhouse_schema::{
-    ColumnDays, ColumnIndex, DayRange, Dictionaries, Dictionary, Layout, TableSchema, Value,
-};
+use tallyhouse_primitives::{Digest, codec::Extension};
+use tallyhouse_schema::{ColumnDays, ColumnIndex, DayRange, Dictionary, TableSchema, Value};
 
-use super::{manifest::ManifestLeaf, trie::Trie};
-use crate::{ProofError, TableId, TableName, Unit, UnitId, ViewId};
+use crate::{ProofError, TableId, TableName, ViewId};
 
 /// The capacity of one column's dictionary.
 pub const MAX_DICTIONARY_VALUES: u32 = (1 << 18) - 1;
@@ -85,19 +82,8 @@ pub struct Table {
     pub head: TableHead,
 }
 
-/// The parts of a table that are too large for an entry. Its [`TableHead`] commits to them.
-#[derive(Clone, Default)]
-pub(crate) struct TableContent {
-    pub vector_count: u16,
-    pub dictionaries: Arc<Dictionaries>,
-    pub units: imbl::OrdMap<UnitId, Arc<Unit>>,
-    /// The same units, ordered by day.
-    pub manifest: Trie<ManifestLeaf>,
-    pub row_count: u64,
-}
-
 impl DictionaryHead {
-    fn new(dictionary: &Dictionary) -> Self {
+    pub fn new(dictionary: &Dictionary) -> Self {
         Self {
             length: dictionary.len(),
             digest: dictionary.digest(),
@@ -152,73 +138,5 @@ impl TableHead {
             });
         }
         Ok(dictionary)
-    }
-}
-
-impl TableContent {
-    pub fn new(schema: &TableSchema) -> Self {
-        Self {
-            vector_count: Layout::new(schema).vector_count() as u16,
-            ..Self::default()
-        }
-    }
-
-    /// Returns the units that start in the `row_count` rows from the start of `first`.
-    pub fn list_units_from(
-        &self,
-        first: UnitId,
-        row_count: u64,
-    ) -> impl Iterator<Item = &Arc<Unit>> {
-        let start = UnitId {
-            level: Level::Page,
-            ..first
-        };
-        let end = UnitId {
-            first_row: first.first_row.saturating_add(row_count),
-            ..start
-        };
-        self.units.range(start..end).map(|(_, unit)| unit)
-    }
-
-    /// Inserts `unit` in place of all units that start within its rows.
-    pub fn insert_unit(&mut self, unit: Arc<Unit>) {
-        for replaced in Vec::from_iter(
-            self.list_units_from(unit.id, unit.row_count.into())
-                .cloned(),
-        ) {
-            self.row_count -= u64::from(replaced.row_count);
-            self.units.remove(&replaced.id);
-            self.manifest.remove(&ManifestLeaf::compute_path(&replaced));
-        }
-        self.row_count += u64::from(unit.row_count);
-        self.units.insert(unit.id, unit.clone());
-        self.manifest.insert(ManifestLeaf::new(unit));
-    }
-
-    pub fn build_head(
-        &self,
-        table: TableId,
-        format_version: u16,
-        version: u64,
-        previous: Digest,
-    ) -> TableHead {
-        let summary = self.manifest.root().map(|root| root.summarize());
-        let dictionaries = self.dictionaries.iter();
-        TableHead {
-            table,
-            format_version: (format_version > 1).then_some(format_version),
-            version,
-            previous,
-            row_count: self.row_count,
-            column_days: summary
-                .map(|x| x.bounds.column_days.clone())
-                .unwrap_or_default(),
-            days: summary.map_or(DayRange::EMPTY, |summary| summary.bounds.days),
-            dictionaries: dictionaries
-                .map(|(column, values)| (*column, DictionaryHead::new(values)))
-                .collect(),
-            vector_count: self.vector_count,
-            manifest_root: summary.map_or_else(Digest::default, |summary| summary.compute_root()),
-        }
     }
 }

@@ -1,16 +1,9 @@
 //! The reads that a client can ask a node to prove.
 
-use std::cell::RefCell;
-
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::Identity;
 
-use crate::{
-    EscrowId, LaneId, Rejection, SessionId, State, StateProof, StateReader, TableId, TableName,
-    TransactionId,
-    rejection::check_limit,
-    state::{entry::Entry, reader::EntrySource},
-};
+use crate::{EscrowId, LaneId, SessionId, StateReader, TableId, TableName, TransactionId};
 
 /// The limit on the queries of one proof.
 pub const MAX_STATE_QUERIES: usize = 4_096;
@@ -73,21 +66,9 @@ pub enum StateQuery {
     Upgrade(u16),
 }
 
-/// A view of a state that records the prefix of every read.
-struct RecordingState<'a> {
-    state: &'a State,
-    prefixes: RefCell<Vec<Vec<u8>>>,
-}
-
-impl EntrySource for RecordingState<'_> {
-    fn list_entries(&self, prefix: &[u8]) -> impl Iterator<Item = &Entry> {
-        self.prefixes.borrow_mut().push(prefix.to_vec());
-        self.state.list_entries(prefix)
-    }
-}
-
 impl StateQuery {
-    fn run_reads(&self, state: &RecordingState) {
+    /// Makes the reads that the proof of this query must cover.
+    pub fn run_reads(&self, state: &impl StateReader) {
         match *self {
             Self::Totals => _ = state.get_totals(),
             Self::Account(key) => _ = state.get_account(key),
@@ -148,28 +129,5 @@ impl StateQuery {
                 );
             }
         }
-    }
-}
-
-impl State {
-    /// Returns one proof of the results of all `queries`, absent entries included.
-    pub fn prove(&self, queries: &[StateQuery]) -> Result<StateProof, Rejection> {
-        check_limit(
-            "the number of state queries",
-            queries.len(),
-            MAX_STATE_QUERIES,
-        )?;
-        let recording = RecordingState {
-            state: self,
-            prefixes: RefCell::default(),
-        };
-        let mut distinct_queries = std::collections::HashSet::new();
-        for query in queries
-            .iter()
-            .filter(|query| distinct_queries.insert(*query))
-        {
-            query.run_reads(&recording);
-        }
-        Ok(StateProof::build(self, &recording.prefixes.into_inner()))
     }
 }

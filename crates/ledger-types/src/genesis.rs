@@ -221,9 +221,9 @@ impl Genesis {
     /// Validates `config`, including every validator's proof of possession (about 1 ms each).
     pub fn new(config: GenesisConfig) -> Result<Self, GenesisError> {
         let genesis = Self::from_trusted(config)?;
-        for (cluster, key) in genesis.list_clusters().zip(&genesis.validator_keys) {
-            let encoded = &genesis.config.clusters[usize::from(cluster.0)].validator_key;
-            if !encoded.verify_possession(key) {
+        let clusters = genesis.list_clusters().zip(&genesis.config.clusters);
+        for ((cluster, entry), key) in clusters.zip(&genesis.validator_keys) {
+            if !entry.validator_key.verify_possession(key) {
                 let reason = "has an invalid proof of possession";
                 return Err(GenesisError::InvalidValidatorKey { cluster, reason });
             }

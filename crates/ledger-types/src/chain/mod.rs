@@ -6,6 +6,4 @@ mod validator_key;
 
 pub use block::{Block, BlockContext, BlockError, Header, MAX_BLOCK_BYTES, MAX_BLOCK_RECORDS};
 pub use finalization::{CertificateError, CertifiedHeader, Finalization, MAX_DESCENDANT_HEADERS};
-#[cfg(feature = "testing")]
-pub(crate) use validator_key::MESSAGE_CIPHERSUITE;
-pub use validator_key::{ValidatorKey, ValidatorPublicKey};
+pub use validator_key::{MESSAGE_CIPHERSUITE, ValidatorKey, ValidatorPublicKey};

@@ -10,14 +10,14 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_plan::DimensionAllowance;
 use tallyhouse_primitives::{ClusterId, Digest, Identity, NodeId};
 
-use super::{runs::RunAllocator, tables::DictionaryUsage, trie::Item};
+use super::{runs::RunAllocator, tables::DictionaryUsage};
 use crate::{
     Account, Contribution, Escrow, Grant, Grantee, Lane, LaneId, Outcome, Privilege, Purchases,
     Rejection, Reservation, Revenue, SegmentHolders, Session, SessionId, TableDefinition,
     TableHead, TableId, TableUsage, Totals, TransactionId, VersionReport, View,
 };
 
-pub(crate) type Path = [u8; 64];
+pub type Path = [u8; 64];
 
 /// A kind of entry in the state tree.
 pub trait Collection {
@@ -50,7 +50,7 @@ macro_rules! define_collections {
         }
 
         impl Entry {
-            pub(crate) fn compute_path(&self) -> Path {
+            pub fn compute_path(&self) -> Path {
                 match self {
                     $(Self::$name(group, key, _) => $name::compute_path(group, key),)*
                 }
@@ -125,14 +125,8 @@ pub struct Upgrade {
     pub deadline_height: Option<u64>,
 }
 
-/// An entry with its path.
-pub(crate) struct Leaf {
-    pub path: Path,
-    pub entry: Entry,
-}
-
 impl Entry {
-    pub(crate) fn compute_digest(&self) -> Digest {
+    pub fn compute_digest(&self) -> Digest {
         let hash = |entry: &Self| Digest::hash_value("tallyhouse/state-entry/v1", entry);
         match self {
             Self::Outcomes((), id, outcome) if outcome.has_unsigned_text => {
@@ -145,7 +139,7 @@ impl Entry {
     }
 
     /// Returns the chain time at which the state deletes this entry, if it ever does by itself.
-    pub(crate) fn get_deletion_time_ms(&self) -> Option<u64> {
+    pub fn get_deletion_time_ms(&self) -> Option<u64> {
         let (expires_at_ms, retention_ms) = match self {
             Self::Outcomes(_, _, outcome) => (outcome.expires_at_ms, crate::OUTCOME_RETENTION_MS),
             Self::Sessions(_, (_, session), _) | Self::Reservations(_, (_, session), _) => {
@@ -157,22 +151,16 @@ impl Entry {
     }
 }
 
-pub(crate) fn hash_leaf(path: &Path, entry_digest: &Digest) -> Digest {
+pub fn hash_leaf(path: &Path, entry_digest: &Digest) -> Digest {
     Digest::hash_value("tallyhouse/state-leaf/v1", &(path.as_slice(), entry_digest))
 }
 
-impl Item for Leaf {
-    type Summary = Digest;
+pub fn hash_branch(bit: u16, children: [&Digest; 2]) -> Digest {
+    Digest::hash_value("tallyhouse/state-branch/v1", &(bit, children))
+}
 
-    fn path(&self) -> &[u8] {
-        &self.path
-    }
-
-    fn summarize_leaf(&self) -> Digest {
-        hash_leaf(&self.path, &self.entry.compute_digest())
-    }
-
-    fn summarize_branch(bit: u16, children: [&Digest; 2]) -> Digest {
-        Digest::hash_value("tallyhouse/state-branch/v1", &(bit, children))
-    }
+/// Returns bit number `bit` of `path`, most significant first, or `None` past its end.
+pub fn get_bit(path: &[u8], bit: u16) -> Option<usize> {
+    let byte = path.get(usize::from(bit / 8))?;
+    Some(usize::from(byte >> (7 - bit % 8) & 1))
 }

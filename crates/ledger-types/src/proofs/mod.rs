@@ -1,24 +1,12 @@
 //! Proofs about a state, built by nodes and verified by clients against a header.
 
-// Verification runs on untrusted input and must not panic.
-#![deny(
-    clippy::indexing_slicing,
-    clippy::unwrap_used,
-    clippy::expect_used,
-    clippy::panic
-)]
-
-mod manifest;
-mod manifest_columns;
-mod query;
-mod state;
+pub mod manifest;
+pub mod manifest_columns;
+pub mod query;
+pub mod state;
 
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::ColumnIndex;
-
-pub use manifest::{Manifest, ManifestProof, ManifestQuery, ManifestUnit, StoredUnit};
-pub use query::{MAX_STATE_QUERIES, StateQuery};
-pub use state::{ProvenState, StateProof};
 
 use crate::{DictionaryHead, TableId};
 

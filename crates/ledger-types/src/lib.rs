@@ -1,0 +1,66 @@
+//! The ledger's types, and the verification of its certificates and proofs.
+//!
+//! A client checks a [`CertifiedHeader`], and then runs [`StateReader`] methods on a [`StateProof`]
+//! with [`StateProof::verify`]. All of that runs on untrusted input and must not panic.
+
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::indexing_slicing,
+        clippy::unwrap_used,
+        clippy::expect_used,
+        clippy::panic
+    )
+)]
+
+mod chain;
+mod genesis;
+mod ids;
+mod inheritance;
+mod placement;
+mod proofs;
+mod records;
+mod rejection;
+mod state;
+
+pub use chain::*;
+pub use genesis::*;
+pub use ids::*;
+pub use inheritance::*;
+pub use proofs::{
+    ProofError,
+    manifest::{Manifest, ManifestProof, ManifestQuery, ManifestUnit},
+    query::{MAX_STATE_QUERIES, StateQuery},
+    state::{ProvenState, StateProof},
+};
+pub use records::*;
+pub use rejection::Rejection;
+pub use state::{
+    access::Access,
+    accounts::{Account, Contribution, Escrow, Purchases, Revenue, Totals},
+    dictionary_quota::DictionaryQuota,
+    lanes::{Lane, SESSION_RETENTION_MS, SegmentHolders, Session, Vote},
+    reader::{Outcome, StateReader},
+    runs::Reservation,
+    tables::{
+        DictionaryHead, MAX_DICTIONARY_VALUES, Table, TableDefinition, TableHead, TableUsage, View,
+    },
+};
+pub use tallyhouse_curve::CompressedPoint;
+
+/// The newest format that this release reads and executes. A network starts in the format of its
+/// genesis file, and each header names the format of its block.
+pub const FORMAT_VERSION: u16 = 2;
+
+/// The structure of the state and of proofs, for `tallyhouse-ledger` only.
+#[doc(hidden)]
+pub mod internal {
+    pub use crate::{
+        proofs::{
+            manifest_columns::{Cell, ColumnProof, ShapeNode},
+            state::{Neighbor, ProofNode},
+        },
+        rejection::check_limit,
+        state::{accounts, entry, manifest, reader, runs},
+    };
+}

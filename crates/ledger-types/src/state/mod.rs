@@ -1,0 +1,11 @@
+//! The entries of the state, and typed reads of them.
+
+pub mod access;
+pub mod accounts;
+pub mod dictionary_quota;
+pub mod entry;
+pub mod lanes;
+pub mod manifest;
+pub mod reader;
+pub mod runs;
+pub mod tables;

@@ -1,0 +1,34 @@
+//! The state of the numbering of a table's segments.
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_schema::DayRange;
+
+use crate::{Grantee, LaneId};
+
+/// The lanes for at most one segment of a load's rows.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reservation {
+    /// One or two lanes, each with the number of consecutive rows that it takes.
+    pub parts: Vec<(LaneId, u32)>,
+    /// Whose quota the reservation counts against.
+    pub grantee: Grantee,
+}
+
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunAllocator {
+    pub run_count: u64,
+    pub sealed_stream_count: u64,
+    /// The number after that of the last streamed segment.
+    pub next_stream_number: u64,
+    /// The runs of loaded segments that have unused numbers, oldest first.
+    pub open_runs: Vec<OpenRun>,
+    /// The lane of the segment that short loads share, and its rows that are not reserved.
+    pub shared_segment: Option<(LaneId, u32)>,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OpenRun {
+    pub next_number: u64,
+    /// The union of its reservations' days.
+    pub days: DayRange,
+}
