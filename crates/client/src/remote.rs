@@ -1,6 +1,12 @@
 //! Tables and answers from the network.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use tallyhouse_ledger::{Operation, StateProof, StateQuery, TableId, TableName};
@@ -9,7 +15,7 @@ use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
     AttemptError, ErrorClass, ErrorKind as RpcErrorKind,
     messages::{
-        query::{AnswerQuery, AnswerTicket, FetchAnswer, QueryRequest},
+        query::{AnswerQuery, AnswerTicket, CLIENT_HEDGE_DELAY, FetchAnswer, QueryRequest},
         state::HeaderChoice,
     },
 };
@@ -34,9 +40,6 @@ use crate::{
     wallet::Wallet,
 };
 
-/// A plan is also sent to the next coordinator after this delay. That one defers a hedge that is too
-/// early for the plan's cost, and workers merge equal requests.
-const COORDINATOR_HEDGE_DELAY: Duration = Duration::from_millis(700);
 /// No answer is fetched that would be stale after this time.
 const DELIVERY_MARGIN: Duration = Duration::from_millis(500);
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -199,14 +202,19 @@ impl<'a> RemoteSource<'a> {
             .await?;
         let mut errors = Vec::new();
         while !coordinators.is_empty() {
-            let start = Instant::now();
-            let attempt = |coordinator| {
-                let waited = Some(start.elapsed()).filter(|x| *x >= COORDINATOR_HEDGE_DELAY);
+            let (start, pending_count, query) = (Instant::now(), &AtomicUsize::new(0), &query);
+            let attempt = |coordinator| async move {
+                let is_hedge = pending_count.fetch_add(1, Ordering::Relaxed) > 0;
+                let waited = Some(start.elapsed()).filter(|x| is_hedge && *x >= CLIENT_HEDGE_DELAY);
                 let waited_ms = waited.unwrap_or_default().as_millis() as u32;
-                self.fetch_reply(coordinator, table, plan, claim_height, waited_ms, &query)
+                let reply =
+                    self.fetch_reply(coordinator, table, plan, claim_height, waited_ms, query);
+                reply
+                    .await
+                    .inspect_err(|_| _ = pending_count.fetch_sub(1, Ordering::Relaxed))
             };
             let result = (self.session.failover())
-                .call_hedged(coordinators.clone(), COORDINATOR_HEDGE_DELAY, attempt)
+                .call_hedged(coordinators.clone(), CLIENT_HEDGE_DELAY, attempt)
                 .await;
             let pending = match result {
                 Ok(Reply::Verified(answer)) => return Ok(answer),
@@ -220,7 +228,7 @@ impl<'a> RemoteSource<'a> {
             drop(self.pending_replies.write().await);
             self.reserve_delivery(table).await?;
             let coordinator = pending.coordinator;
-            match self.fetch_answer(pending, table, &query).await {
+            match self.fetch_answer(pending, table, query).await {
                 Ok(answer) => return Ok(answer),
                 Err(error) => {
                     self.delivery.cancel_reservations();

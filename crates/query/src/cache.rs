@@ -12,14 +12,17 @@ use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::RpcError;
 use tallyhouse_runtime::{Consumer, MemoryPool};
 
-/// The computations in progress, each with a random id.
-type Computations<T> = HashMap<
-    Digest,
-    (
-        u64,
-        WeakShared<BoxFuture<'static, Result<Arc<T>, RpcError>>>,
-    ),
->;
+/// A caller does not wait for the computation of a query whose rank exceeds its own by more than this.
+/// It would be as late as that scan or that greedy key, or be refused with it.
+const MAX_RANK_DIFFERENCE: f64 = 2.0;
+
+type Computations<T> = HashMap<Digest, Computation<T>>;
+
+struct Computation<T> {
+    id: u64,
+    rank: f64,
+    result: WeakShared<BoxFuture<'static, Result<Arc<T>, RpcError>>>,
+}
 
 /// A cache of bounded size that runs one computation for concurrent requests of one key.
 pub(crate) struct ProofCache<T> {
@@ -61,10 +64,11 @@ impl<T: Send + Sync + 'static> ProofCache<T> {
     }
 
     /// Returns the value of `key`. `compute` returns a missing value with its size in bytes, and is
-    /// dropped when the last caller that waits for it leaves.
+    /// dropped when the last caller that waits for it leaves. `rank` is that of the caller's query.
     pub async fn get_or_compute(
         &self,
         key: Digest,
+        rank: f64,
         compute: impl Future<Output = Result<(T, usize), RpcError>> + Send + 'static,
     ) -> Result<Arc<T>, RpcError> {
         let computation = {
@@ -72,7 +76,9 @@ impl<T: Send + Sync + 'static> ProofCache<T> {
             if let Some(value) = self.get_value(&key) {
                 return Ok(value);
             }
-            let running = computations.get(&key).and_then(|(_, weak)| weak.upgrade());
+            let running = (computations.get(&key))
+                .filter(|running| running.rank <= rank + MAX_RANK_DIFFERENCE)
+                .and_then(|running| running.result.upgrade());
             running.unwrap_or_else(|| {
                 let (values, id) = (self.values.clone(), rand::random());
                 let registration = Registration {
@@ -90,7 +96,8 @@ impl<T: Send + Sync + 'static> ProofCache<T> {
                     Ok(value)
                 };
                 let computation = store_value.boxed().shared();
-                computations.extend(computation.downgrade().map(|weak| (key, (id, weak))));
+                let result = computation.downgrade();
+                computations.extend(result.map(|result| (key, Computation { id, rank, result })));
                 computation
             })
         };
@@ -101,7 +108,7 @@ impl<T: Send + Sync + 'static> ProofCache<T> {
 impl<T> Drop for Registration<T> {
     fn drop(&mut self) {
         let mut computations = self.computations.lock();
-        if (computations.get(&self.key)).is_some_and(|(id, _)| *id == self.id) {
+        if (computations.get(&self.key)).is_some_and(|running| running.id == self.id) {
             computations.remove(&self.key);
         }
     }
@@ -124,9 +131,9 @@ mod tests {
     async fn a_computation_outlives_its_first_caller() {
         let cache = build_cache();
         let (sender, receiver) = oneshot::channel();
-        let first = cache.get_or_compute(KEY, async { Ok((receiver.await.unwrap(), 1)) });
+        let first = cache.get_or_compute(KEY, 0.0, async { Ok((receiver.await.unwrap(), 1)) });
         let mut first = Box::pin(first);
-        let mut second = Box::pin(cache.get_or_compute(KEY, async { Ok((2, 1)) }));
+        let mut second = Box::pin(cache.get_or_compute(KEY, 0.0, async { Ok((2, 1)) }));
         assert!(poll!(&mut first).is_pending() && poll!(&mut second).is_pending());
         drop(first);
         sender.send(1).unwrap();
@@ -138,21 +145,30 @@ mod tests {
         let cache = build_cache();
         assert!(
             cache
-                .get_or_compute(KEY, pending())
+                .get_or_compute(KEY, 0.0, pending())
                 .now_or_never()
                 .is_none()
         );
         assert!(!cache.has_key(&KEY));
-        let second = cache.get_or_compute(KEY, async { Ok((2, 1)) });
+        let second = cache.get_or_compute(KEY, 0.0, async { Ok((2, 1)) });
         assert_eq!(second.await, Ok(Arc::new(2)));
+    }
+
+    #[tokio::test]
+    async fn a_caller_does_not_wait_for_a_query_of_a_much_higher_rank() {
+        let cache = build_cache();
+        let mut demoted = Box::pin(cache.get_or_compute(KEY, 10.0, pending()));
+        assert!(poll!(&mut demoted).is_pending());
+        let second = cache.get_or_compute(KEY, 0.0, async { Ok((2, 1)) });
+        assert_eq!(second.now_or_never(), Some(Ok(Arc::new(2))));
     }
 
     #[tokio::test]
     async fn a_panic_fails_its_callers_only() {
         let cache = build_cache();
-        let first = cache.get_or_compute(KEY, async { panic!("expected by the test") });
+        let first = cache.get_or_compute(KEY, 0.0, async { panic!("expected by the test") });
         assert!(first.await.is_err());
-        let second = cache.get_or_compute(KEY, async { Ok((2, 1)) });
+        let second = cache.get_or_compute(KEY, 0.0, async { Ok((2, 1)) });
         assert_eq!(second.await, Ok(Arc::new(2)));
     }
 }

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::{ErrorKind, Pool, RpcError, messages::chain::GetStatus};
 
-/// How long a node is tried last after a failure. Each further one multiplies it by 4.
+/// How long a node is tried last after a failure. Another soon after multiplies it by 4.
 const PENALTY_RANGE: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(64));
 const FORGERY_PENALTY: Duration = Duration::from_secs(600);
 
@@ -65,7 +65,7 @@ pub struct Failover {
 #[derive(Clone, Copy, Default)]
 struct Peer {
     penalized_until: Option<Instant>,
-    /// The last penalty, or 0 if the node has succeeded since.
+    /// The last penalty.
     penalty: Duration,
     /// The start of the first penalty since its last success.
     failing_since: Option<Instant>,
@@ -124,7 +124,10 @@ impl Failover {
         self.access_peer(node, |peer| {
             peer.failing_since.get_or_insert_with(Instant::now);
             if peer.get_penalty_end().is_none() {
-                peer.set_penalty((4 * peer.penalty).clamp(PENALTY_RANGE.0, PENALTY_RANGE.1));
+                let is_repeated =
+                    (peer.penalized_until).is_some_and(|end| end.elapsed() < PENALTY_RANGE.1);
+                let penalty = peer.penalty * if is_repeated { 4 } else { 0 };
+                peer.set_penalty(penalty.clamp(PENALTY_RANGE.0, PENALTY_RANGE.1));
             }
         });
     }
@@ -137,7 +140,7 @@ impl Failover {
         self.access_peer(node, |peer| {
             (peer.succeeded_at, peer.failing_since) = (Some(Instant::now()), None);
             if !peer.is_forger() {
-                peer.set_penalty(Duration::ZERO);
+                peer.penalized_until = peer.penalized_until.min(peer.succeeded_at);
             }
         });
     }

@@ -115,7 +115,8 @@ impl QueryService {
             let byte_count = proved.count_bytes();
             check_reply_size(byte_count).map(|()| (proved, byte_count))
         };
-        let proved = self.answers.get_or_compute(key, proving).await?;
+        let rank = self.scheduler.get_rank(&query.ticket);
+        let proved = self.answers.get_or_compute(key, rank, proving).await?;
         let cost = JobCost {
             memory_bytes: 3 * proved.count_bytes() as u64,
             ..JobCost::SHORT

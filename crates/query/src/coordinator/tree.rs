@@ -190,7 +190,11 @@ impl TreeProver {
         self.service.metrics.piece_requests.inc();
         let (prover, key) = (self.clone(), task.cache_key);
         let leaves = async move { Ok((prover.obtain_piece(task).await?, usize::MAX)) };
-        let leaves = self.service.pending_pieces.get_or_compute(key, leaves);
+        let rank = self.service.scheduler.get_rank(&self.query.ticket);
+        let leaves = self
+            .service
+            .pending_pieces
+            .get_or_compute(key, rank, leaves);
         Ok(Arc::unwrap_or_clone(leaves.await?))
     }
 

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
 use tallyhouse_primitives::{Digest, NodeId};
-use tallyhouse_rpc::RpcError;
+use tallyhouse_rpc::{RpcError, messages::query::CLIENT_HEDGE_DELAY};
 use tokio::time::{Instant, sleep_until};
 
 use super::{
@@ -15,7 +15,7 @@ use super::{
     cost_model::WorkClass,
     intake::QuerySlot,
     jobs::compute_hedge_delay,
-    load::{Capacity, LoadReport},
+    load::{Capacity, LoadReport, RANK_COUNT},
     messages::{GetWorkerLoad, WorkerLoad},
     placement::{Assignment, Candidate, Placement, assign_jobs},
 };
@@ -30,8 +30,8 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 /// A shorter job costs less to run here than to transfer and verify.
 const MAX_LOCAL_SECONDS: f64 = 0.12;
 
-/// The time after which a client sends its first hedge.
-pub const CLIENT_HEDGE_DELAY: Duration = Duration::from_millis(700);
+/// A hedge is not deferred for longer, since its header would expire.
+const MAX_DEFERRAL: Duration = Duration::from_secs(10);
 
 pub struct PeerLoad {
     report: LoadReport,
@@ -51,6 +51,19 @@ impl Scheduler {
     pub fn acquire_slot(&self, ticket: &Ticket) -> Result<QuerySlot<'_>, RpcError> {
         let slot = self.intake.acquire_slot(ticket.accounts[0]);
         slot.inspect_err(|_| _ = self.metrics.refusals.inc())
+    }
+
+    /// Returns the rank of a query, for a comparison with others that need the same result. Until its
+    /// cost is known, it counts as a scan, and a hedge as the last of all since it may be deferred.
+    pub fn get_rank(&self, ticket: &Ticket) -> f64 {
+        let query_seconds = ticket.state.lock().query_seconds;
+        let (seconds, is_deferred) = match query_seconds > 0.0 {
+            true => (query_seconds, false),
+            false => (1e3, !ticket.client_wait.is_zero()),
+        };
+        let rank =
+            (self.queue.lock().demotions()).compute_rank(&ticket.accounts, seconds, seconds, 0.0);
+        rank + if is_deferred { RANK_COUNT as f64 } else { 0.0 }
     }
 
     /// Places the missing `jobs` of a query, or refuses it. `later_steps` follow them, and the last
@@ -79,7 +92,7 @@ impl Scheduler {
             // The client's delays grow with each hedge, and so must these.
             let factor = ticket.client_wait.div_duration_f64(CLIENT_HEDGE_DELAY);
             let delay = compute_hedge_delay(estimate_latency(&forecast)).mul_f64(factor.max(1.0));
-            let start = ticket.arrival + delay.saturating_sub(ticket.client_wait);
+            let start = ticket.arrival + MAX_DEFERRAL.min(delay.saturating_sub(ticket.client_wait));
             if start > Instant::now() {
                 sleep_until(start).await;
                 forecast = self.forecast_jobs(ticket, jobs, later_seconds).await;

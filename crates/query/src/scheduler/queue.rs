@@ -109,6 +109,10 @@ impl RunQueue {
         ((self.speed_sums[0] + 1.0) / (self.speed_sums[1] + 1.0)).min(1.0)
     }
 
+    pub fn demotions(&self) -> &Demotions {
+        &self.demotions
+    }
+
     pub fn add_task(&mut self, spec: TaskSpec, now: Instant) -> Arc<Gate> {
         self.advance_time(now);
         let group = self.groups.entry(spec.group).or_insert_with(|| {

@@ -168,8 +168,9 @@ impl Job for PieceTask {
         self: Arc<Self>,
         service: &Arc<QueryService>,
     ) -> Result<Arc<ProvedPiece>, RpcError> {
+        let rank = service.scheduler.get_rank(&self.query.ticket);
         let (key, proof) = (self.cache_key, self.prove_locally(service.clone()));
-        service.proved_pieces.get_or_compute(key, proof).await
+        service.proved_pieces.get_or_compute(key, rank, proof).await
     }
 
     async fn check(

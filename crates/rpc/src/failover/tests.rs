@@ -125,3 +125,17 @@ async fn refusals_of_one_cluster_count_once() {
         .await;
     assert_eq!(result, Ok(2));
 }
+
+/// A coordinator can prove every answer, and then fail to deliver it.
+#[tokio::test(start_paused = true)]
+async fn successes_between_failures_do_not_keep_the_penalty_short() {
+    let (failover, node) = (Failover::new(1), list_nodes()[0]);
+    for expected_seconds in [4, 16, 64, 64] {
+        failover.report_success(node);
+        failover.report_failure(node);
+        sleep(Duration::from_secs(expected_seconds - 1)).await;
+        assert!(failover.is_penalized(node));
+        sleep(Duration::from_secs(1)).await;
+        assert!(!failover.is_penalized(node));
+    }
+}

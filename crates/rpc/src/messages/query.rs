@@ -1,5 +1,7 @@
 //! The call by which a client asks for a proved answer.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{TableId, Voucher};
@@ -8,6 +10,9 @@ use tallyhouse_primitives::{Digest, NodeId, Signable, Signed};
 
 use crate::Rpc;
 
+/// A client also sends a plan to the next coordinator after this delay. That one defers a hedge that is
+/// too early for the plan's cost, and workers merge equal jobs.
+pub const CLIENT_HEDGE_DELAY: Duration = Duration::from_millis(700);
 /// The limit on an encoded [`QueryRequest`], which is dominated by the plan's look-up tables.
 pub const MAX_QUERY_REQUEST_BYTES: usize = 8 << 20;
 pub const MAX_ANSWER_BYTES: usize = 512 << 20;

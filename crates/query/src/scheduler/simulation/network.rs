@@ -10,13 +10,13 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::TableId;
 use tallyhouse_primitives::{ClusterId, Digest, Identity, NodeId, codec};
 use tallyhouse_rpc::{
-    Failover, Pool, Router, Rpc, RpcError, Transport, messages::chain::GetStatus,
+    Failover, Pool, Router, Rpc, RpcError, Transport,
+    messages::{chain::GetStatus, query::CLIENT_HEDGE_DELAY},
 };
 use tallyhouse_runtime::MemoryPool;
 use tokio::time::{Instant, sleep};
 
 use crate::scheduler::{
-    admission::CLIENT_HEDGE_DELAY,
     messages::{GetWorkerLoad, JobId},
     *,
 };
