@@ -106,7 +106,7 @@ impl QueryService {
                 query.get_max_result_rows(),
             ),
             query.views.compute_digest(),
-            Vec::from_iter(units.iter().map(|unit| unit.content)),
+            Vec::from_iter(units.iter().map(|unit| (unit.content, &unit.views))),
         );
         let key = Digest::hash_value("tallyhouse/answer-cache-key/v2", &content);
         let proving = self.clone().prove_tree(query.clone(), units);
