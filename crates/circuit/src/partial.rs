@@ -31,8 +31,24 @@ pub(crate) struct TableSources<'a> {
 
 pub(crate) struct SourceRows<'a> {
     pub rows: Rows<'a>,
-    /// The `value` and `is_exact` of each extreme's [`ExtremeSource`].
-    pub extremes: Vec<(Wire<'a>, Option<Wire<'a>>)>,
+    /// The value of each extreme on `rows`, or else a bound on it in each of some cells.
+    pub extremes: Vec<(Wire<'a>, Option<ExtremeCells<'a>>)>,
+}
+
+/// Groups of the rows of a [`SourceRows`]. They have the sums that the extreme's bus carries.
+#[derive(Clone)]
+pub(crate) struct ExtremeCells<'a> {
+    pub rows: Rows<'a>,
+    /// See [`ExtremeSource::is_exact`].
+    pub is_exact: Wire<'a>,
+}
+
+impl Partials {
+    /// Returns the index of an extreme over all rows. Its bus can carry every sum, which saves one
+    /// leaf a row.
+    pub fn find_carrier(&self) -> Option<usize> {
+        self.extremes.iter().position(|(_, x)| x.count == 0)
+    }
 }
 
 impl OutputTable {
@@ -71,8 +87,11 @@ impl<'a> TableSources<'a> {
     /// Keeps the keys with the given indexes, so that the groups become coarser.
     pub fn select_keys(&mut self, indexes: &[usize]) {
         self.shape.key_bounds = indexes.iter().map(|x| self.shape.key_bounds[*x]).collect();
-        for SourceRows { rows, .. } in &mut self.sources {
-            rows.keys = indexes.iter().map(|index| rows.keys[*index]).collect();
+        for SourceRows { rows, extremes } in &mut self.sources {
+            let cells = extremes.iter_mut().filter_map(|extreme| extreme.1.as_mut());
+            for rows in cells.map(|cells| &mut cells.rows).chain([rows]) {
+                rows.keys = indexes.iter().map(|index| rows.keys[*index]).collect();
+            }
         }
     }
 
@@ -90,10 +109,15 @@ impl<'a> TableSources<'a> {
         target: &Rows<'a>,
     ) -> Wire<'a> {
         let group_keys = partials.list_group_keys();
-        let sources = Vec::from_iter(self.sources.iter().map(|source| ExtremeSource {
-            rows: source.rows.select_columns(&group_keys, sums),
-            value: source.extremes[index].0,
-            is_exact: source.extremes[index].1,
+        let sources = Vec::from_iter(self.sources.iter().map(|source| {
+            let (value, cells) = (source.extremes[index].0, source.extremes[index].1.as_ref());
+            ExtremeSource {
+                rows: cells
+                    .map_or(&source.rows, |x| &x.rows)
+                    .select_columns(&group_keys, sums),
+                value,
+                is_exact: cells.map(|cells| cells.is_exact),
+            }
         }));
         let target = target.select_columns(&group_keys, sums);
         let (direction, bounds) = (partials.extremes[index].0, self.extreme_bounds[index]);
@@ -110,8 +134,7 @@ pub(crate) fn commit_outputs<'a>(
 ) -> Vec<OutputTable> {
     let commit_output = |input: &TableSources<'a>| {
         let extremes = &partials.extremes[..input.extreme_bounds.len()];
-        // The bus of an extreme over all rows can carry every sum, which saves one leaf a row.
-        let carrier = extremes.iter().position(|(_, sample)| sample.count == 0);
+        let carrier = partials.find_carrier().filter(|_| !extremes.is_empty());
         let sources = input.list_rows();
         let grouping = Grouping::new(builder, &sources, &input.shape);
         let layout = grouping.choose_layout();

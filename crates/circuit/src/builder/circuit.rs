@@ -31,9 +31,24 @@ pub(crate) struct Circuit {
     pub capacity_classes: Vec<u8>,
 }
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+/// The set of strategies from which a program is built. A prover always uses the latest.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum FormatVersion {
     V1,
+    /// Adds comparisons by sums of digits, deferred functions, truncation and widths of gaps.
+    V2,
+}
+
+impl FormatVersion {
+    pub const LATEST: Self = Self::V2;
+
+    /// Keeps a proof from being accepted under another version that builds the same program.
+    fn bind_context(self, context: &[u8]) -> Vec<u8> {
+        match self {
+            Self::V1 => context.to_vec(),
+            Self::V2 => [b"tallyhouse/circuit/v2", context].concat(),
+        }
+    }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,6 +62,7 @@ pub(crate) struct CircuitProof {
 impl CircuitProof {
     pub fn get_verifier_role(&self) -> Role<'_> {
         Role::Verifier {
+            version: self.version,
             capacity_classes: &self.capacity_classes,
         }
     }
@@ -88,7 +104,7 @@ impl Circuit {
         units: &[InputUnit],
     ) -> Result<(CircuitProof, Vec<Vec<CommittedPage>>), CircuitError> {
         let mut proof = CircuitProof {
-            version: FormatVersion::V1,
+            version: FormatVersion::LATEST,
             capacity_classes: self.capacity_classes.clone(),
             proof: None,
         };
@@ -96,7 +112,7 @@ impl Circuit {
             return Ok((proof, Vec::new()));
         }
         let (assignment, inputs) = (self.build_assignment(parts), self.gather_inputs(units));
-        let rng = &mut rand::rng();
+        let (context, rng) = (&proof.version.bind_context(context), &mut rand::rng());
         let output =
             tallyhouse_proof::prove(key, context, &self.program, &assignment, &inputs, rng)?;
         proof.proof = Some(output.proof);
@@ -117,6 +133,7 @@ impl Circuit {
             expected_count,
             proof.capacity_classes.len(),
         )?;
+        let context = &proof.version.bind_context(context);
         match (&proof.proof, self.program.tables.is_empty()) {
             (None, true) => Ok(Vec::new()),
             (Some(proof), false) => {

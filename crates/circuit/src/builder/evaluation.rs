@@ -292,6 +292,26 @@ impl<'a> Evaluator<'a> {
         results
     }
 
+    /// Returns the values of the first wire on `rows`, which need not be adjacent.
+    pub fn sample_rows<L: Lane>(&self, rows: &[usize]) -> Vec<L> {
+        let mut columns: Vec<Vec<L>> = Vec::new();
+        for operation in &self.operations {
+            let mut output = vec![L::default(); rows.len()];
+            let get_operand = |operand: &usize| &columns[*operand][..];
+            match operation {
+                Operation::Constant(value) => output.fill(L::from_wide(*value)),
+                _ if operation.list_operands().is_empty() => {
+                    for (row, value) in rows.iter().zip(output.chunks_mut(1)) {
+                        operation.apply(*row, get_operand, value);
+                    }
+                }
+                _ => operation.apply(0, get_operand, &mut output),
+            }
+            columns.push(output);
+        }
+        columns.swap_remove(self.roots[0])
+    }
+
     /// Returns the first `row_count` values of the first wire.
     pub fn collect_column<L: Lane>(&self, row_count: usize) -> Vec<L> {
         self.map_blocks(row_count, |values, output| {

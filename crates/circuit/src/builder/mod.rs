@@ -14,7 +14,7 @@ use std::{
     sync::Arc,
 };
 
-pub(crate) use circuit::{Circuit, CircuitProof};
+pub(crate) use circuit::{Circuit, CircuitProof, FormatVersion};
 pub(crate) use evaluation::{Evaluator, Lane, copy_runs, split_tasks};
 use rayon::prelude::*;
 use tallyhouse_plan::Interval;
@@ -35,7 +35,10 @@ pub(crate) enum Role<'a> {
     /// `parts` holds the rows of every unit that [`Builder::add_input`] refers to.
     Prover { parts: &'a [IntSlice<'a>] },
     /// `capacity_classes` holds every class that the prover named, in order.
-    Verifier { capacity_classes: &'a [u8] },
+    Verifier {
+        version: FormatVersion,
+        capacity_classes: &'a [u8],
+    },
     /// Assumes typical classes, or else the most expensive ones.
     Estimator { is_worst_case: bool },
 }
@@ -96,6 +99,11 @@ impl<'a> Builder<'a> {
 
     pub fn is_prover(&self) -> bool {
         matches!(self.role, Role::Prover { .. })
+    }
+
+    /// Returns whether the program may use the strategies that `version` added.
+    pub fn has_version(&self, version: FormatVersion) -> bool {
+        !matches!(self.role, Role::Verifier { version: named, .. } if named < version)
     }
 
     /// Adds a table of at least `row_count` rows.
@@ -159,6 +167,21 @@ impl<'a> Builder<'a> {
         usize::from(class).min(max_class)
     }
 
+    /// As [`Self::choose_class`], for `option_count` strategies that pay off only on some rows.
+    /// Estimates and fixed classes use none of them.
+    pub fn choose_option(
+        &self,
+        label: &'static str,
+        option_count: usize,
+        get_option: impl FnOnce() -> Option<usize>,
+    ) -> Option<usize> {
+        if matches!(self.role, Role::Estimator { .. }) {
+            return None;
+        }
+        let class = self.choose_class(label, option_count, || get_option().unwrap_or(option_count));
+        (class < option_count).then_some(class)
+    }
+
     /// If `is_fixed`, every later class is the highest one, which holds any rows. The program then
     /// depends on public data alone.
     pub fn set_fixed_classes(&self, is_fixed: bool) {
@@ -175,7 +198,9 @@ impl<'a> Builder<'a> {
         }
         let class = match self.role {
             Role::Prover { .. } => get_class(),
-            Role::Verifier { capacity_classes } => {
+            Role::Verifier {
+                capacity_classes, ..
+            } => {
                 let index = self.state.borrow().circuit.capacity_classes.len();
                 capacity_classes.get(index).copied().unwrap_or_default()
             }

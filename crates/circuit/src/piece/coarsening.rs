@@ -12,7 +12,8 @@ use tallyhouse_primitives::{I256, IntVector};
 use super::{code_search::CodeSearch, scan::ScanRows};
 use crate::{
     builder::{Builder, Wire},
-    gadgets::{Direction, GroupShape, Grouping, Rows},
+    gadgets::{Direction, GroupShape, Grouping},
+    partial::{ExtremeCells, SourceRows},
     query::Partials,
 };
 
@@ -37,12 +38,6 @@ pub(super) enum Coding {
 /// In the order of their classes. The next class declines.
 const CODINGS: [Coding; 2] = [Coding::Marks, Coding::Offsets];
 
-/// Groups by the group keys and then, for each extreme, by a bound and whether it is exact.
-pub(super) struct CoarseCells<'a> {
-    pub rows: Rows<'a>,
-    group_key_count: usize,
-}
-
 /// Returns whether a piece can use coarse cells.
 pub(super) fn can_coarsen(scans: &[ScanRows], shape: &GroupShape, partials: &Partials) -> bool {
     let (group_bounds, argument_bounds) = shape.key_bounds.split_at(partials.group_key_count);
@@ -55,12 +50,16 @@ pub(super) fn can_coarsen(scans: &[ScanRows], shape: &GroupShape, partials: &Par
 }
 
 /// Returns the cells, or `None` if the prover declines. [`can_coarsen`] must hold.
+///
+/// # Soundness
+///
+/// No scan may have unproved sums: rows that cancel could get different codes.
 pub(super) fn coarsen_rows<'a>(
     builder: &'a Builder<'a>,
     scans: &[ScanRows<'a>],
     shape: &GroupShape,
     partials: &Partials,
-) -> Option<CoarseCells<'a>> {
+) -> Option<SourceRows<'a>> {
     let group_key_count = partials.group_key_count;
     let group_bounds = &shape.key_bounds[..group_key_count];
     let search = OnceCell::new();
@@ -110,10 +109,14 @@ pub(super) fn coarsen_rows<'a>(
         max_group_count: row_count,
     };
     let grouping = Grouping::new(builder, &sources, &shape);
-    Some(CoarseCells {
-        rows: grouping.commit_groups(grouping.choose_layout()).rows,
-        group_key_count,
-    })
+    let mut rows = grouping.commit_groups(grouping.choose_layout()).rows;
+    let bounds = rows.keys.split_off(group_key_count);
+    let to_extreme = |&[bound, is_exact]: &[Wire<'a>; 2]| {
+        let rows = rows.clone();
+        (bound, Some(ExtremeCells { rows, is_exact }))
+    };
+    let extremes = bounds.as_chunks().0.iter().map(to_extreme).collect();
+    Some(SourceRows { rows, extremes })
 }
 
 /// Returns a bound on `value` in `direction`, and a bit that is 1 only if the two are equal.
@@ -159,12 +162,4 @@ fn bound_value<'a>(
         value - (remainder + offset) * sign + remainder * keeps_digit * sign,
         is_exact,
     ]
-}
-
-impl<'a> CoarseCells<'a> {
-    /// Returns each cell's bound on the extreme with index `extreme`, and whether it is exact.
-    pub fn get_extreme(&self, extreme: usize) -> (Wire<'a>, Option<Wire<'a>>) {
-        let keys = &self.rows.keys[self.group_key_count + 2 * extreme..];
-        (keys[0], Some(keys[1]))
-    }
 }

@@ -42,6 +42,42 @@ pub(super) fn choose_index_bits(row_bits: u32) -> u32 {
     (row_bits.saturating_sub(6)).clamp(MIN_INDEX_BITS, MAX_JOINT_INDEX_BITS)
 }
 
+/// Returns the domains of the look-ups for `terms` in a table of `2^row_bits` rows, and the functions
+/// that are too wide for a look-up.
+pub(super) fn plan_lookups<'t>(
+    row_bits: u32,
+    terms: impl IntoIterator<Item = &'t Term>,
+) -> (Vec<VariableSet>, BTreeSet<&'t Term>) {
+    let index_bits = choose_index_bits(row_bits);
+    let single_bits = (row_bits - 1).clamp(index_bits, MAX_SINGLE_INDEX_BITS);
+    let fits_index = |variables: &VariableSet| {
+        let is_single = variables.len() == 1;
+        count_domain_bits(variables) <= if is_single { single_bits } else { index_bits }
+    };
+    let (mut inputs, mut wide_functions) = (BTreeSet::new(), BTreeSet::new());
+    let mut pending = Vec::from_iter(terms);
+    while let Some(term) = pending.pop() {
+        match term.kind() {
+            Kind::Step(..) | Kind::Divide(..) if fits_index(term.variables()) => {
+                inputs.insert((count_domain_bits(term.variables()), term.variables()));
+            }
+            Kind::Step(..) | Kind::Divide(..) if !wide_functions.insert(term) => {}
+            kind => pending.extend(kind.list_operands()),
+        }
+    }
+    // First fit, in decreasing order of width.
+    let mut domains: Vec<VariableSet> = Vec::new();
+    for (_, input) in inputs.into_iter().rev() {
+        if !domains.iter().any(|domain| domain.is_superset(input)) {
+            match domains.iter_mut().find(|x| fits_index(&(&**x | input))) {
+                Some(domain) => domain.extend(input),
+                None => domains.push(input.clone()),
+            }
+        }
+    }
+    (domains, wide_functions)
+}
+
 impl<'a> Emitter<'a> {
     /// Prepares to emit `terms`, over variables that are committed.
     pub fn for_committed<'t>(
@@ -49,32 +85,7 @@ impl<'a> Emitter<'a> {
         variables: BTreeMap<VectorIndex, Wire<'a>>,
         terms: impl IntoIterator<Item = &'t Term>,
     ) -> Self {
-        let index_bits = choose_index_bits(table.row_bits);
-        let single_bits = (table.row_bits - 1).clamp(index_bits, MAX_SINGLE_INDEX_BITS);
-        let fits_index = |variables: &VariableSet| {
-            let is_single = variables.len() == 1;
-            count_domain_bits(variables) <= if is_single { single_bits } else { index_bits }
-        };
-        let mut inputs = BTreeSet::new();
-        let mut pending = Vec::from_iter(terms);
-        while let Some(term) = pending.pop() {
-            match term.kind() {
-                Kind::Step(..) | Kind::Divide(..) if fits_index(term.variables()) => {
-                    inputs.insert((count_domain_bits(term.variables()), term.variables()));
-                }
-                kind => pending.extend(kind.list_operands()),
-            }
-        }
-        // First fit, in decreasing order of width.
-        let mut domains: Vec<VariableSet> = Vec::new();
-        for (_, input) in inputs.into_iter().rev() {
-            if !domains.iter().any(|domain| domain.is_superset(input)) {
-                match domains.iter_mut().find(|x| fits_index(&(&**x | input))) {
-                    Some(domain) => domain.extend(input),
-                    None => domains.push(input.clone()),
-                }
-            }
-        }
+        let (domains, _) = plan_lookups(table.row_bits, terms);
         Self {
             table,
             variables,

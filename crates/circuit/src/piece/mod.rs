@@ -2,8 +2,12 @@
 
 mod coarsening;
 mod code_search;
+mod comparisons;
+mod deferral;
+mod deferral_search;
 mod emitter;
 mod input;
+mod mark_search;
 mod narrowing;
 pub(crate) mod outputs;
 mod rollup;
@@ -11,6 +15,7 @@ mod scan;
 pub(crate) mod secret;
 mod staging;
 mod statement;
+mod truncation;
 
 use std::ops::Range;
 

@@ -10,7 +10,7 @@ use tallyhouse_primitives::{I256, IntVector};
 use tallyhouse_schema::VectorIndex;
 
 use super::{
-    emitter::{Emitter, MAX_JOINT_INDEX_BITS, MIN_INDEX_BITS, choose_index_bits},
+    emitter::{MAX_JOINT_INDEX_BITS, MIN_INDEX_BITS, choose_index_bits},
     scan::{RowTerms, ScanTable},
 };
 use crate::{
@@ -48,8 +48,7 @@ pub(super) fn narrow_comparisons(
         {
             continue;
         }
-        let mut emitter = Emitter::for_committed(table.presence.table, table.variables.clone(), []);
-        let value = emitter.emit_term(part);
+        let value = table.emit_polynomial(part);
         if let Some(bounds) = prove_narrow_range(value) {
             let padding_value = table.evaluate_padding(part);
             table.variables.insert(vector, value);
@@ -65,7 +64,7 @@ pub(super) fn narrow_comparisons(
 /// # Soundness
 ///
 /// `value` must be an integer that does not wrap in the field.
-fn prove_narrow_range(value: Wire) -> Option<Interval> {
+pub(super) fn prove_narrow_range(value: Wire) -> Option<Interval> {
     let to_range = |bits: u32| {
         let length = I256::ONE << bits;
         let min = (-length / 4).max(value.bounds.min.min(I256::ZERO));

@@ -5,8 +5,9 @@ use tallyhouse_primitives::Level;
 
 use super::{
     PieceStatement,
-    coarsening::{CoarseCells, can_coarsen, coarsen_rows},
+    coarsening::{can_coarsen, coarsen_rows},
     scan::ScanRows,
+    truncation::truncate_arguments,
 };
 use crate::{
     VerifiedPiece,
@@ -55,7 +56,7 @@ pub(crate) fn read_scans<'a>(
         scan_rows.push(scan.build_rows(builder, first_part));
         first_part += scan.count_parts();
     }
-    let (sources, coarse_cells) = reduce_rows(builder, &scan_rows, &shape, partials);
+    let (sources, total_sources) = reduce_rows(builder, scan_rows, &shape, partials);
 
     let select_table = |((keys, sums), shape): ((Vec<usize>, Vec<usize>), GroupShape)| {
         let select_source = |source: &Rows<'a>| SourceRows {
@@ -74,16 +75,9 @@ pub(crate) fn read_scans<'a>(
             .zip(statement.list_output_shapes())
             .map(select_table),
     );
-    let totals = &mut tables[0];
-    for (index, (_, sample)) in partials.extremes.iter().enumerate() {
-        (totals.extreme_bounds).push(shape.key_bounds[sample.argument]);
-        for (selected, source) in totals.sources.iter_mut().zip(&sources) {
-            selected.extremes.push(match &coarse_cells {
-                Some(cells) => cells.get_extreme(index),
-                None => (source.keys[sample.argument], None),
-            });
-        }
-    }
+    let arguments = partials.extremes.iter().map(|(_, sample)| sample.argument);
+    tables[0].extreme_bounds = arguments.map(|x| shape.key_bounds[x]).collect();
+    tables[0].sources = total_sources;
     tables
 }
 
@@ -135,21 +129,34 @@ impl PieceStatement {
     }
 }
 
-/// Returns the rows from which the outputs are derived, and the cells if they are coarse.
+/// Returns the rows from which the histograms are derived, and the sources of the totals.
 ///
 /// A compaction groups by all keys and arguments at once, if that leaves far fewer rows. Each
 /// output then costs an interaction on the small result instead of one on the scans.
 fn reduce_rows<'a>(
     builder: &'a Builder<'a>,
-    scans: &[ScanRows<'a>],
+    scans: Vec<ScanRows<'a>>,
     shape: &GroupShape,
     partials: &Partials,
-) -> (Vec<Rows<'a>>, Option<CoarseCells<'a>>) {
+) -> (Vec<Rows<'a>>, Vec<SourceRows<'a>>) {
+    let (group_keys, sums) = (
+        partials.list_group_keys(),
+        Vec::from_iter(0..partials.sum_count),
+    );
+    let select_totals = |rows: &Rows<'a>| SourceRows {
+        rows: rows.select_columns(&group_keys, &sums),
+        extremes: (partials
+            .extremes
+            .iter()
+            .map(|x| (rows.keys[x.1.argument], None)))
+        .collect(),
+    };
     let sources = Vec::from_iter(scans.iter().map(|scan| scan.rows.clone()));
     if shape.key_bounds.len() == partials.group_key_count {
-        return (sources, None);
+        let totals = sources.iter().map(select_totals).collect();
+        return (sources, totals);
     }
-    let has_coarse_cells = can_coarsen(scans, shape, partials);
+    let has_coarse_cells = can_coarsen(&scans, shape, partials);
     let is_large = sources.iter().any(|rows| rows.table.is_large());
     let ratio = match (has_coarse_cells, is_large || partials.extremes.is_empty()) {
         (true, _) => COMPACTION_RATIO_BEFORE_COARSENING,
@@ -160,14 +167,25 @@ fn reduce_rows<'a>(
     if row_count / ratio >= builder.get_least_capacity().min(shape.max_group_count) {
         let grouping = Grouping::new(builder, &sources, shape);
         if let Some(layout) = grouping.choose_small_layout(row_count / ratio) {
-            return (vec![grouping.commit_groups(layout).rows], None);
+            let cells = grouping.commit_groups(layout).rows;
+            return (vec![cells.clone()], vec![select_totals(&cells)]);
         }
     }
-    match has_coarse_cells
-        .then(|| coarsen_rows(builder, scans, shape, partials))
+    let (mut totals, mut remaining) = (Vec::new(), Vec::new());
+    for scan in scans {
+        match truncate_arguments(&scan, shape, partials, has_coarse_cells) {
+            Some(source) => totals.push(source),
+            None if scan.rows.has_unproved_sums => totals.push(select_totals(&scan.rows)),
+            None => remaining.push(scan),
+        }
+    }
+    let coarsen = || coarsen_rows(builder, &remaining, shape, partials);
+    match can_coarsen(&remaining, shape, partials)
+        .then(coarsen)
         .flatten()
     {
-        Some(cells) => (vec![cells.rows.clone()], Some(cells)),
-        None => (sources, None),
+        Some(cells) => totals.push(cells),
+        None => totals.extend(remaining.iter().map(|scan| select_totals(&scan.rows))),
     }
+    (sources, totals)
 }

@@ -1,6 +1,9 @@
 //! One table over committed units, whose rows contribute to the groups of a piece.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use serde::Serialize;
 use tallyhouse_plan::Interval;
@@ -10,12 +13,14 @@ use tallyhouse_schema::VectorIndex;
 
 use super::{
     coarsening::FIRST_NEAR_CODE,
+    comparisons::{merge_low_digits, subtract_digits},
+    deferral::defer_functions,
     emitter::{Emitter, choose_index_bits, multiply_all},
     narrowing::narrow_comparisons,
     staging::choose_stages,
 };
 use crate::{
-    builder::{Builder, Wire},
+    builder::{Builder, FormatVersion, Wire},
     gadgets::{GroupLayout, GroupShape, Grouping, Rows},
     interval::IntervalExt,
     term::{DigitColumn, Kind, Lowering, Term, Variable, VariableSet, VectorFill},
@@ -23,6 +28,8 @@ use crate::{
 
 /// Above this degree, two sumchecks over a large table cost less than one.
 const MAX_LAYER_DEGREE: u32 = 3;
+/// The indexes of the variables that [`ScanTable::bind_variable`] adds. No table has such vectors.
+const BOUND_VECTORS: Range<VectorIndex> = 0xc000..0xc400;
 
 /// Each row adds `filter * sums` to the group `keys`.
 ///
@@ -54,39 +61,43 @@ pub(super) struct ScanRows<'a> {
     /// For each key, its lowest digit or else 0.
     /// Unlike a prover's witness, a digit is known to be within its bounds.
     pub low_digits: Vec<Wire<'a>>,
+    /// Set if `rows` are these terms on the scanned table itself.
+    pub direct_terms: Option<(ScanTable<'a>, RowTerms)>,
 }
 
 /// The table of a scan under construction.
 pub(super) struct ScanTable<'a> {
     /// The end of the last unit's rows.
-    row_count: usize,
+    pub row_count: usize,
     pub presence: Wire<'a>,
     pub variables: BTreeMap<VectorIndex, Wire<'a>>,
     /// The variables' values on padding rows, unless they are zero.
     pub padding: BTreeMap<VectorIndex, I256>,
+    /// The variable that stands for each term of [`Self::bind_variable`].
+    bound_variables: BTreeMap<Term, Term>,
 }
 
 impl RowTerms {
-    pub(super) fn map_terms(&self, map: impl Fn(&Term) -> Term) -> Self {
+    pub(super) fn map_terms(&self, mut map: impl FnMut(&Term) -> Term) -> Self {
         Self {
             filter: map(&self.filter),
-            keys: self.keys.iter().map(&map).collect(),
-            sums: self.sums.iter().map(&map).collect(),
+            keys: self.keys.iter().map(&mut map).collect(),
+            sums: self.sums.iter().map(&mut map).collect(),
         }
     }
 
-    fn iter_terms(&self) -> impl Iterator<Item = &Term> {
+    pub(super) fn iter_terms(&self) -> impl Iterator<Item = &Term> {
         (self.keys.iter().chain(&self.sums)).chain([&self.filter])
     }
 
-    fn list_variables(&self) -> VariableSet {
+    pub(super) fn list_variables(&self) -> VariableSet {
         self.iter_terms()
             .flat_map(Term::variables)
             .copied()
             .collect()
     }
 
-    fn compute_shape(&self, row_count: usize) -> GroupShape {
+    pub(super) fn compute_shape(&self, row_count: usize) -> GroupShape {
         let row_counts = Interval::new(0, row_count as u64);
         let factors = self.filter.list_factors();
         let count_values = |key: &Term| {
@@ -159,14 +170,24 @@ impl Scan {
             return ScanRows::from(self.emit_constant_row(builder));
         }
         let mut table = self.read_variables(builder, first_part);
-        let terms = match table.presence.table.is_large() {
-            true => narrow_comparisons(&mut table, &self.terms, &self.digit_parts),
-            false => self.terms.clone(),
-        };
+        let mut terms = self.terms.clone();
+        if table.has_strategies() {
+            terms = merge_low_digits(&mut table, &terms);
+            if let Some(rows) = defer_functions(&table, &terms) {
+                return ScanRows::from(rows);
+            }
+        }
+        if table.presence.table.is_large() {
+            if table.has_strategies() {
+                terms = subtract_digits(&mut table, &terms);
+            }
+            terms = narrow_comparisons(&mut table, &terms, &self.digit_parts);
+        }
         let Some(stages) = choose_stages(builder.geometry, &terms, self.count_rows()) else {
             return ScanRows {
                 rows: table.emit_terms(&terms),
                 low_digits: terms.keys.iter().map(|x| table.read_low_digit(x)).collect(),
+                direct_terms: Some((table, terms)),
             };
         };
         let inner_rows = [table.emit_terms(&stages.inner)];
@@ -228,23 +249,67 @@ impl Scan {
                 committed[&fill.vector] + !is_stored * fill.value,
             );
         }
-        ScanTable {
-            row_count,
-            presence,
-            variables,
-            padding: (self.fills.iter().map(|x| (x.vector, x.value.into()))).collect(),
-        }
+        let padding = self.fills.iter().map(|x| (x.vector, x.value.into()));
+        ScanTable::new(row_count, presence, variables, padding.collect())
     }
 }
 
 impl<'a> From<Rows<'a>> for ScanRows<'a> {
     fn from(rows: Rows<'a>) -> Self {
         let low_digits = vec![rows.table.add_constant(0); rows.keys.len()];
-        Self { rows, low_digits }
+        Self {
+            rows,
+            low_digits,
+            direct_terms: None,
+        }
     }
 }
 
 impl<'a> ScanTable<'a> {
+    pub fn new(
+        row_count: usize,
+        presence: Wire<'a>,
+        variables: BTreeMap<VectorIndex, Wire<'a>>,
+        padding: BTreeMap<VectorIndex, I256>,
+    ) -> Self {
+        Self {
+            row_count,
+            presence,
+            variables,
+            padding,
+            bound_variables: BTreeMap::new(),
+        }
+    }
+
+    /// Returns whether the strategies of format 2 apply. One page would not repay their tables.
+    pub fn has_strategies(&self) -> bool {
+        let table = self.presence.table;
+        table.builder.has_version(FormatVersion::V2)
+            && table.row_bits > table.builder.geometry.page_bits.into()
+    }
+
+    /// Returns the wire of `term`, which contains no function.
+    pub fn emit_polynomial(&self, term: &Term) -> Wire<'a> {
+        Emitter::for_committed(self.presence.table, self.variables.clone(), []).emit_term(term)
+    }
+
+    /// Returns one variable for the affine `term`, or `None` if there are too many such variables.
+    ///
+    /// # Soundness
+    ///
+    /// `term` must be within `bounds` on every row.
+    pub fn bind_variable(&mut self, term: &Term, bounds: Interval) -> Option<Term> {
+        if let Some(variable) = self.bound_variables.get(term) {
+            return Some(variable.clone());
+        }
+        let vector = BOUND_VECTORS.clone().nth(self.bound_variables.len())?;
+        self.variables.insert(vector, self.emit_polynomial(term));
+        self.padding.insert(vector, self.evaluate_padding(term));
+        let variable = Term::from_vector(vector, bounds);
+        self.bound_variables.insert(term.clone(), variable.clone());
+        Some(variable)
+    }
+
     /// Returns a summand of `term` that is a variable with the least value 0, or else 0.
     fn read_low_digit(&self, term: &Term) -> Wire<'a> {
         let entries = match term.kind() {
@@ -270,7 +335,7 @@ impl<'a> ScanTable<'a> {
         term.evaluate_point(|x| self.padding.get(&x.vector).copied().unwrap_or_default())
     }
 
-    fn emit_terms(&self, terms: &RowTerms) -> Rows<'a> {
+    pub fn emit_terms(&self, terms: &RowTerms) -> Rows<'a> {
         let table = self.presence.table;
         // In a table of a few pages look-ups are committed, and cost more than a range check.
         let terms = terms.map_terms(|term| match table.is_large() {

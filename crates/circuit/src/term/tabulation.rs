@@ -43,7 +43,7 @@ impl Term {
 
     /// Values are clamped to each node's bounds, which only affects combinations of digits that
     /// no row can hold.
-    fn evaluate_points<L: Lane>(
+    pub fn evaluate_points<L: Lane>(
         &self,
         length: usize,
         read_variable: &impl Fn(&Variable) -> Vec<L>,

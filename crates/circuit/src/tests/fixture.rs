@@ -14,7 +14,7 @@ use tallyhouse_proof::{CommittedPage, UnitShape, check_program};
 use tallyhouse_schema::{Dictionaries, EncodedRows, Layout, RowBatch, TableSchema, UnitInfo};
 
 use crate::{
-    builder::{Builder, Circuit, Role, Tamper},
+    builder::{Builder, Circuit, FormatVersion, Role, Tamper},
     merge::reveal::build_final,
     partial::OutputTable,
     piece::outputs::build_outputs,
@@ -264,7 +264,14 @@ pub fn transmit<T: serde::Serialize + serde::de::DeserializeOwned>(message: &T) 
 
 fn create_verifier(prover: &Circuit) -> Builder<'_> {
     let capacity_classes = &prover.capacity_classes;
-    Builder::new(GEOMETRY, Role::Verifier { capacity_classes })
+    let version = FormatVersion::LATEST;
+    Builder::new(
+        GEOMETRY,
+        Role::Verifier {
+            version,
+            capacity_classes,
+        },
+    )
 }
 
 fn check_circuit(

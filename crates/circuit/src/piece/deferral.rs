@@ -1,0 +1,172 @@
+//! Deferred functions: a scan evaluates only some factors of its filter, and groups the rows that
+//! pass them by the inputs of all other functions. Those are then evaluated once for each *cell*.
+
+use std::collections::BTreeMap;
+
+use tallyhouse_plan::Interval;
+use tallyhouse_primitives::I256;
+use tallyhouse_schema::VectorIndex;
+
+use super::{
+    deferral_search::choose_kept_factors,
+    scan::{RowTerms, ScanTable},
+};
+use crate::{
+    gadgets::{GroupLayout, Grouping, Rows},
+    interval::IntervalExt,
+    term::{Kind, Term},
+};
+
+/// A class has one bit for each of this many factors. The scan keeps all later ones.
+const MAX_OPTIONAL_FACTORS: usize = 6;
+/// Cells with more columns would cost more than any functions.
+const MAX_COLUMN_COUNT: usize = 64;
+
+/// Two groupings whose composition equals one.
+pub(super) struct Deferral {
+    /// Over the scan's variables.
+    pub inner: RowTerms,
+    /// Over the keys of `inner` from vector 0 on, and its sums from [`MAX_COLUMN_COUNT`] on.
+    pub outer: RowTerms,
+}
+
+/// Returns the factors of the filter that the prover may keep in the scan or defer.
+pub(super) fn list_optional_factors(terms: &RowTerms) -> Vec<Term> {
+    let factors = terms.filter.list_factors().into_iter();
+    (factors
+        .filter(Term::has_function)
+        .take(MAX_OPTIONAL_FACTORS))
+    .collect()
+}
+
+/// Returns the rows of `terms` as functions of cells, or `None` if the prover declines.
+///
+/// # Soundness
+///
+/// The cells are right only up to cancellation. Each function has at most one provable value for
+/// any input, within its bounds or not, so rows that cancel still do afterwards.
+pub(super) fn defer_functions<'a>(table: &ScanTable<'a>, terms: &RowTerms) -> Option<Rows<'a>> {
+    if !terms.iter_terms().any(Term::has_function) {
+        return None;
+    }
+    // If everything can be deferred, so can every subset.
+    Deferral::new(terms, 0, table.row_count)?;
+    let builder = table.presence.table.builder;
+    let class_count = 1 << list_optional_factors(terms).len();
+    let kept_mask = builder.choose_option("deferral class", class_count, || {
+        choose_kept_factors(table, terms)
+    })?;
+    let Deferral { mut inner, outer } = Deferral::new(terms, kept_mask, table.row_count)?;
+
+    // An unused cell then has the inputs of a padding row, which are within all bounds.
+    let origins = Vec::from_iter(inner.keys.iter().map(|key| table.evaluate_padding(key)));
+    let max_count = inner.compute_shape(table.row_count).max_group_count;
+    for (key, origin) in inner.keys.iter_mut().zip(&origins) {
+        *key = key.clone().subtract(Term::from_constant(*origin));
+    }
+    let (sources, shape) = (
+        [table.emit_terms(&inner)],
+        inner.compute_shape(table.row_count),
+    );
+    let grouping = Grouping::new(builder, &sources, &shape);
+    let capacity = builder.choose_capacity(max_count, || grouping.count_groups());
+    let cells = grouping
+        .commit_groups(GroupLayout::Sparse { capacity })
+        .rows;
+    let keys = cells.keys.iter().zip(&origins).map(|(key, x)| *key + *x);
+    let sums = (MAX_COLUMN_COUNT as VectorIndex..).zip(cells.sums);
+    let cell_table = ScanTable::new(
+        cells.row_count,
+        cells.table.add_constant(1),
+        (0..).zip(keys).chain(sums).collect(),
+        (0..).zip(origins).collect(),
+    );
+    Some(Rows {
+        has_unproved_sums: true,
+        ..cell_table.emit_terms(&outer)
+    })
+}
+
+impl Deferral {
+    /// Keeps the [optional factors](list_optional_factors) whose bits are set in `kept_mask`.
+    pub fn new(terms: &RowTerms, kept_mask: usize, row_count: usize) -> Option<Self> {
+        let optional_factors = list_optional_factors(terms);
+        let is_kept = |factor: &Term| {
+            let index = optional_factors.iter().position(|other| other == factor);
+            index.is_none_or(|index| kept_mask >> index & 1 == 1)
+        };
+        let (kept, deferred): (Vec<_>, Vec<_>) =
+            terms.filter.list_factors().into_iter().partition(is_kept);
+        let (mut inputs, mut inner_sums) = (Inputs::default(), Vec::new());
+        let outer_filter = Term::from_product(deferred.iter().map(|x| inputs.replace_inputs(x)));
+        let outer_keys = Vec::from_iter(terms.keys.iter().map(|x| inputs.replace_inputs(x)));
+        let split_sum = |sum: &Term| {
+            let factors = match sum.kind() {
+                Kind::Linear(I256::ZERO, entries) if let [(scale, product)] = &entries[..] => {
+                    [vec![Term::from_constant(*scale)], product.list_factors()].concat()
+                }
+                _ => sum.list_factors(),
+            };
+            let (functions, others): (Vec<_>, Vec<_>) =
+                factors.into_iter().partition(Term::has_function);
+            let row_counts = Interval::new(0, row_count as u64);
+            let inner_sum = Term::from_product(others);
+            let bounds = inner_sum.bounds().multiply(row_counts);
+            let vector = MAX_COLUMN_COUNT + insert_distinct(&mut inner_sums, inner_sum);
+            let factors = functions.iter().map(|factor| inputs.replace_inputs(factor));
+            Term::from_product(factors.chain([Term::from_vector(vector as VectorIndex, bounds)]))
+                .narrow_bounds(sum.bounds().multiply(row_counts))
+        };
+        let outer = RowTerms {
+            filter: outer_filter,
+            keys: outer_keys,
+            sums: terms.sums.iter().map(split_sum).collect(),
+        };
+        let inner = RowTerms {
+            filter: Term::from_product(kept),
+            keys: inputs.keys,
+            sums: inner_sums,
+        };
+        let is_valid = !inputs.has_variable_divisor
+            && inner.keys.len() + inner.sums.len() <= MAX_COLUMN_COUNT
+            && (terms.filter.list_factors().iter()).all(|factor| factor.bounds().is_boolean());
+        is_valid.then_some(Self { inner, outer })
+    }
+}
+
+/// The largest subterms that contain no function.
+#[derive(Default)]
+struct Inputs {
+    keys: Vec<Term>,
+    replacements: BTreeMap<Term, Term>,
+    /// A quotient is not unique if its divisor is outside its bounds.
+    has_variable_divisor: bool,
+}
+
+impl Inputs {
+    /// Returns `term` over one variable for each of its inputs.
+    fn replace_inputs(&mut self, term: &Term) -> Term {
+        if let Some(replacement) = self.replacements.get(term) {
+            return replacement.clone();
+        }
+        if let Kind::Divide(_, divisor) = term.kind() {
+            self.has_variable_divisor |= divisor.get_constant().is_none();
+        }
+        let replacement = if term.has_function() || term.get_constant().is_some() {
+            term.map_operands(|operand| self.replace_inputs(operand))
+        } else {
+            let vector = insert_distinct(&mut self.keys, term.clone());
+            Term::from_vector(vector as VectorIndex, term.bounds())
+        };
+        self.replacements.insert(term.clone(), replacement.clone());
+        replacement
+    }
+}
+
+/// Returns the index of `term` in `terms`, after appending it if it is new.
+fn insert_distinct(terms: &mut Vec<Term>, term: Term) -> usize {
+    terms.iter().position(|x| *x == term).unwrap_or_else(|| {
+        terms.push(term);
+        terms.len() - 1
+    })
+}
