@@ -51,6 +51,9 @@ struct Options {
     /// The number of single-threaded provers that run at once.
     #[arg(long, default_value = "1")]
     provers: NonZeroUsize,
+    /// Proofs of each query. Each column shows its least value.
+    #[arg(long, default_value = "1")]
+    runs: NonZeroUsize,
     /// Also compares each answer with the reference executor's.
     #[arg(long)]
     check: bool,
@@ -132,13 +135,13 @@ fn main() -> anyhow::Result<()> {
             .num_threads(1)
             .build()?;
         while let Some((label, query)) = { next_query.lock().next() } {
-            match pool.install(|| time_query(&key, &table, query, options.check)) {
-                Ok(figures) => {
-                    let cells = String::from_iter(figures.iter().map(|x| format!(" {x:7.1}")));
-                    println!("{label:24}{cells}");
-                }
-                Err(error) => return Err(error.context(label.clone())),
+            let run_query = || pool.install(|| time_query(&key, &table, query, options.check));
+            let mut figures = run_query().context(label.clone())?;
+            for _ in 1..options.runs.get() {
+                (figures.iter_mut().zip(run_query()?)).for_each(|(x, y)| *x = x.min(y));
             }
+            let cells = String::from_iter(figures.iter().map(|x| format!(" {x:7.1}")));
+            println!("{label:24}{cells}");
         }
         anyhow::Ok(())
     };

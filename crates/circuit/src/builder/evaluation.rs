@@ -76,6 +76,18 @@ implement_lane!(i64, 62, I256::as_i64, |value| value as usize);
 implement_lane!(i128, 126, I256::as_i128, |value| value as usize);
 implement_lane!(I256, MAX_WORD_BITS, std::convert::identity, I256::as_usize);
 
+/// Stores `offset` plus each of `values` in the narrowest type.
+pub(crate) fn collect_narrowest<L: Lane>(
+    values: impl Iterator<Item = L> + Clone,
+    offset: I256,
+) -> IntVector {
+    let to_wide = |value: L| offset.wrapping_add(value.into());
+    let ranges = values.clone().map(|value| [value; 2]);
+    let range = ranges.reduce(|x, y| [x[0].min(y[0]), x[1].max(y[1])]);
+    let [min, max] = range.map_or([I256::ZERO; 2], |range| range.map(to_wide));
+    IntVector::collect_in_range(values.map(to_wide), min, max)
+}
+
 /// One node. Operands are indexes of earlier operations.
 enum Operation<'a> {
     Constant(I256),
@@ -153,13 +165,19 @@ impl<'a> Evaluator<'a> {
     /// Replaces the first wires, one for each of `key_bounds`, with the words that pack them.
     /// Returns the width of each word.
     pub fn pack_keys<L: Lane>(&mut self, key_bounds: &[Interval]) -> Vec<u32> {
-        let (mut words, mut widths) = (Vec::new(), Vec::new());
-        for (range, packing) in Packing::split_narrow_words(key_bounds, L::WORD_BITS) {
-            widths.push(packing.count_bits());
+        let packings = Packing::split_narrow_words(key_bounds, L::WORD_BITS);
+        self.pack_words(packings.iter().map(|x| &x.1));
+        packings.iter().map(|x| x.1.count_bits()).collect()
+    }
+
+    /// Replaces the first wires, one for each field of `packings`, with one word for each packing.
+    pub fn pack_words<'p>(&mut self, packings: impl IntoIterator<Item = &'p Packing>) {
+        let mut roots = std::mem::take(&mut self.roots).into_iter();
+        let mut words = Vec::new();
+        for packing in packings {
             let offset = packing.pack_values(std::iter::repeat(I256::ZERO));
             let mut word = (offset != 0).then(|| self.push_operation(Operation::Constant(offset)));
-            for (field, index) in packing.fields.iter().zip(range) {
-                let mut key = self.roots[index];
+            for (field, mut key) in packing.fields.iter().zip(roots.by_ref()) {
                 if field.shift > 0 {
                     let stride = self.push_operation(Operation::Constant(I256::ONE << field.shift));
                     key = self.push_operation(Operation::Multiply(key, stride));
@@ -168,8 +186,7 @@ impl<'a> Evaluator<'a> {
             }
             words.push(word.unwrap_or_else(|| self.push_operation(Operation::Constant(offset))));
         }
-        self.roots.splice(..key_bounds.len(), words);
-        widths
+        self.roots = words.into_iter().chain(roots).collect();
     }
 
     /// Returns bounds on each wire that follow from the least and greatest values of its inputs.

@@ -15,8 +15,7 @@ use std::{
 };
 
 pub(crate) use circuit::{Circuit, CircuitProof, FormatVersion};
-pub(crate) use evaluation::{Evaluator, Lane, copy_runs, split_tasks};
-use rayon::prelude::*;
+pub(crate) use evaluation::{Evaluator, Lane, collect_narrowest, copy_runs, split_tasks};
 use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{Geometry, I256, IntSlice, IntVector};
 use tallyhouse_proof::{Column, Expr, MIN_ROW_BITS, Table, UnitShape, ValueVector, VectorId};
@@ -84,6 +83,21 @@ fn get_class_capacity(geometry: Geometry, class: u8) -> usize {
 pub(crate) fn find_class_capacity(geometry: Geometry, group_count: usize) -> usize {
     let mut capacities = (0..u8::MAX).map(|class| get_class_capacity(geometry, class));
     (capacities.find(|capacity| *capacity >= group_count)).unwrap_or(usize::MAX)
+}
+
+/// Drops trailing zeros, so that the proof system skips the unused rows of a sparse table.
+fn trim_zeros(vector: &mut IntVector) {
+    fn trim<T: Default + PartialEq>(values: &mut Vec<T>) {
+        let last_row = values.iter().rposition(|value| *value != T::default());
+        values.truncate(last_row.map_or(0, |row| row + 1));
+    }
+    match vector {
+        IntVector::U8(values) => trim(values),
+        IntVector::U16(values) => trim(values),
+        IntVector::I32(values) => trim(values),
+        IntVector::I64(values) => trim(values),
+        IntVector::Wide(values) => trim(values),
+    }
 }
 
 impl<'a> Builder<'a> {
@@ -308,8 +322,11 @@ impl<'a> TableRef<'a> {
         bounds: Interval,
         compute_values: impl FnOnce() -> IntVector,
     ) -> Wire<'a> {
-        let compute = || ValueVector::Int(self.builder.intercept_values(label, compute_values()));
-        self.add_any_witness(row_count, bounds, compute)
+        self.add_any_witness(row_count, bounds, || {
+            let mut values = self.builder.intercept_values(label, compute_values());
+            trim_zeros(&mut values);
+            ValueVector::Int(values)
+        })
     }
 
     /// Adds a committed column that spans the table. See [`Self::add_short_witness`].
@@ -330,12 +347,25 @@ impl<'a> TableRef<'a> {
         inputs: [Wire<'a>; N],
         compute_row: impl Fn([I256; N]) -> I256 + Sync,
     ) -> Wire<'a> {
+        fn map_rows<L: Lane, const N: usize>(
+            evaluator: &Evaluator,
+            row_count: usize,
+            compute_row: impl Fn([I256; N]) -> I256 + Sync,
+        ) -> IntVector {
+            let values = evaluator.map_blocks(row_count, |inputs: &[&[L]], outputs| {
+                for (row, output) in outputs.iter_mut().enumerate() {
+                    *output =
+                        L::from_wide(compute_row(std::array::from_fn(|x| inputs[x][row].into())));
+                }
+            });
+            collect_narrowest(values.iter().copied(), I256::ZERO)
+        }
         self.add_witness(label, bounds, || {
-            let inputs = inputs.map(Wire::evaluate);
-            let read_row = |row| inputs.each_ref().map(|x| x.as_slice().get_padded(row));
-            let rows = (0..self.row_count()).into_par_iter().with_min_len(1 << 12);
-            let values: Vec<I256> = rows.map(|row| compute_row(read_row(row))).collect();
-            IntVector::from_values(&values)
+            let evaluator = Evaluator::new(self, &inputs);
+            match bounds.fits_bits(63) && inputs.iter().all(|x| x.bounds.fits_bits(63)) {
+                true => map_rows::<i64, N>(&evaluator, self.row_count(), compute_row),
+                false => map_rows::<I256, N>(&evaluator, self.row_count(), compute_row),
+            }
         })
     }
 

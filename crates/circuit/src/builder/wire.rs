@@ -3,7 +3,7 @@
 use std::ops::{Add, Mul, Neg, Not, Sub};
 
 use rayon::prelude::*;
-use tallyhouse_field::Backend;
+use tallyhouse_field::{Backend, ScalarExt};
 use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{I256, IntVector};
 use tallyhouse_proof::{Column, Expr, Table, VectorId, program::Node};
@@ -53,6 +53,26 @@ impl<'a> Wire<'a> {
             0 | 1 => self,
             _ => (self.table).read_column(Column::Derived(self.expression), self.bounds),
         }
+    }
+
+    /// Rewrites an affine value as a combination of columns plus one constant. The proof system
+    /// evaluates such a combination once.
+    pub fn flatten_sum(self) -> Self {
+        if self.get_degree() != 1 {
+            return self;
+        }
+        let expression = self.table.edit(|table| {
+            let (constant, terms) = table.expand_affine(self.expression);
+            let columns = Vec::from_iter(table.iterate_columns().map(|column| column.0));
+            let mut sum = table.add_constant(0);
+            for (column, coefficient) in terms {
+                let term = table.scale(columns[column], coefficient.to_i256());
+                sum = table.add(sum, term);
+            }
+            let constant = table.add_constant(constant.to_i256());
+            table.add(sum, constant)
+        });
+        Self { expression, ..self }
     }
 
     /// Constrains the value to 0 on every row.

@@ -5,13 +5,13 @@ use std::{hash::Hash, ops::Range};
 use foldhash::HashMap;
 use rayon::prelude::*;
 use tallyhouse_plan::Interval;
-use tallyhouse_primitives::I256;
+use tallyhouse_primitives::{I256, IntVector};
 
 use super::{GroupShape, Rows, SlotMap, select_rows};
 use crate::{
-    builder::{Evaluator, Lane, Wire, split_tasks},
-    interval::{IntervalExt, count_bits},
-    packing::{MAX_WORD_BITS, Packing},
+    builder::{Evaluator, Lane, Wire, collect_narrowest, split_tasks},
+    interval::IntervalExt,
+    packing::Packing,
 };
 
 /// A large source gives up if its first sixteenth alone has a third of the allowed groups. Parallel
@@ -20,49 +20,14 @@ const MIN_PROBED_ROWS: usize = 1 << 18;
 const PROBE_RATIO: usize = 16;
 const PROBE_GROUP_RATIO: usize = 3;
 
-/// The keys that have a non-zero sum, in increasing order.
+/// The width of the words of a key. A wider key is cut into several.
+const WORD_BITS: u32 = <i64 as Lane>::WORD_BITS;
+
+/// The keys that have a non-zero sum, in increasing order. Each column has its narrowest type.
 pub(super) struct Groups {
-    word_count: usize,
-    stride: usize,
-    /// For each group, the words of its packed key and then its sums.
-    values: Vec<I256>,
-}
-
-impl Groups {
-    /// Returns the words and the sums of each group.
-    pub fn iter_groups(&self) -> impl ExactSizeIterator<Item = (&[I256], &[I256])> + Clone {
-        (self.values.chunks_exact(self.stride)).map(|group| group.split_at(self.word_count))
-    }
-
-    /// Sorts the groups, adds up those with equal keys, and drops those that cancel.
-    fn merge_duplicates(self) -> Self {
-        let get_group = |index: usize| {
-            self.values[index * self.stride..][..self.stride].split_at(self.word_count)
-        };
-        // The high bits of the first word decide most comparisons without an indirection.
-        let first_words = self.iter_groups().map(|(words, _)| words[0]);
-        let shift = count_bits(first_words.clone().max().unwrap_or_default()).saturating_sub(63);
-        let mut order = Vec::from_iter(first_words.map(|word| (word >> shift).as_i64()).zip(0..));
-        order.par_sort_unstable_by(|left, right| {
-            (left.0.cmp(&right.0)).then_with(|| get_group(left.1).0.cmp(get_group(right.1).0))
-        });
-        let mut values = Vec::with_capacity(self.values.len());
-        for run in order.chunk_by(|x, y| x.0 == y.0 && get_group(x.1).0 == get_group(y.1).0) {
-            let start = values.len();
-            values.extend(get_group(run[0].1).0);
-            values.resize(start + self.stride, I256::ZERO);
-            let totals = &mut values[start + self.word_count..];
-            for (_, index) in run {
-                for (total, sum) in totals.iter_mut().zip(get_group(*index).1) {
-                    *total = total.wrapping_add(*sum);
-                }
-            }
-            if totals.iter().all(|total| *total == 0) {
-                values.truncate(start);
-            }
-        }
-        Self { values, ..self }
-    }
+    pub count: usize,
+    pub keys: Vec<IntVector>,
+    pub sums: Vec<IntVector>,
 }
 
 /// Returns the groups of `sources`. It may return `None` early if there are, or seem to be, more
@@ -72,111 +37,220 @@ pub(super) fn compute_groups(
     shape: &GroupShape,
     max_count: usize,
 ) -> Option<Groups> {
-    let word_count = Packing::split_words(&shape.key_bounds).len();
-    let mut values = Vec::new();
-    for source in sources {
-        let fits_lane = |bits| {
-            word_count == 1
-                && shape.key_bounds.iter().all(|key| key.count_bits() < bits)
-                && source.sums.iter().all(|sum| sum.fits_bits(bits))
-        };
-        let has_narrow_rows = fits_lane(63);
-        values.extend(
-            if has_narrow_rows && shape.sum_bounds.iter().all(|x| x.fits_bits(63)) {
-                sum_source::<i64, i64>(source, shape, max_count)
-            } else if has_narrow_rows {
-                sum_source::<i64, i128>(source, shape, max_count)
-            } else if fits_lane(127) {
-                sum_source::<i128, I256>(source, shape, max_count)
-            } else {
-                sum_source::<I256, I256>(source, shape, max_count)
-            }?,
-        );
+    let fits_lane = |bits| (sources.iter().flat_map(|x| &x.sums)).all(|sum| sum.fits_bits(bits));
+    let has_narrow_rows = fits_lane(63);
+    if has_narrow_rows && shape.sum_bounds.iter().all(|x| x.fits_bits(63)) {
+        sum_sources::<i64, i64>(sources, shape, max_count)
+    } else if has_narrow_rows {
+        sum_sources::<i64, i128>(sources, shape, max_count)
+    } else if fits_lane(127) {
+        sum_sources::<i128, I256>(sources, shape, max_count)
+    } else {
+        sum_sources::<I256, I256>(sources, shape, max_count)
     }
-    let groups = Groups {
-        word_count,
-        stride: word_count + shape.sum_bounds.len(),
-        values,
-    };
-    Some(groups.merge_duplicates())
 }
 
-/// Returns the groups of `source` in any order, laid out as in [`Groups`]. A row fits the lane `L`,
-/// and a sum the lane `S`.
-fn sum_source<L: Lane, S: Lane>(
-    source: &Rows,
+/// A row's weights fit the lane `L`, and a group's sums the lane `S`.
+fn sum_sources<L: Lane, S: Lane>(
+    sources: &[Rows],
     shape: &GroupShape,
     max_count: usize,
-) -> Option<Vec<I256>> {
-    let mut evaluator = Evaluator::new(source.table, &[&source.keys[..], &source.sums].concat());
-    let widths = evaluator.pack_keys::<L>(&shape.key_bounds);
-    let (row_count, sum_count) = (source.row_count, source.sums.len());
+) -> Option<Groups> {
+    let packings = Packing::split_narrow_words(&shape.key_bounds, WORD_BITS);
+    let readers = Vec::from_iter(sources.iter().map(|x| SourceReader::new(x, &packings)));
+    let row_count: usize = sources.iter().map(|source| source.row_count).sum();
+    // `rows` is a range of the concatenated sources.
+    let sum_rows = |rows: Range<usize>, max_count: usize| {
+        let word_count = packings.iter().map(|x| count_words(&x.1)).sum();
+        let mut totals = Totals::<S> {
+            slots: SlotMap::new(word_count, shape.pack_keys().count_bits(), rows.len()),
+            sum_count: shape.sum_bounds.len(),
+            sums: Vec::new(),
+        };
+        let mut start = 0;
+        for reader in &readers {
+            let clip_row = |row: usize| row.saturating_sub(start).min(reader.row_count);
+            totals.add_rows::<L>(reader, clip_row(rows.start)..clip_row(rows.end), max_count)?;
+            start += reader.row_count;
+        }
+        Some(totals)
+    };
     if row_count >= MIN_PROBED_ROWS && max_count < row_count {
-        sum_rows::<L, S>(
-            &evaluator,
-            &widths,
-            0..row_count / PROBE_RATIO,
-            max_count / PROBE_GROUP_RATIO,
-        )?;
+        sum_rows(0..row_count / PROBE_RATIO, max_count / PROBE_GROUP_RATIO)?;
     }
-    let merge_tasks = |(mut slots, mut totals): Totals<L, S>,
-                       (other_slots, other_totals): Totals<L, S>| {
-        for (words, sums) in other_slots.iter_keys().zip(other_totals.chunks(sum_count)) {
-            let start = slots.assign_slot(|word| words[word]) * sum_count;
-            totals.resize(totals.len().max(start + sum_count), S::default());
-            (totals[start..].iter_mut().zip(sums))
-                .for_each(|(total, sum)| *total = total.add(*sum));
+    let tasks = split_tasks(row_count.max(1)).into_par_iter();
+    let parts = tasks.map(|rows| sum_rows(rows, max_count));
+    let totals = parts.try_reduce_with(|left, right| left.merge_totals(right, max_count))??;
+    Some(totals.sort_groups(&packings))
+}
+
+fn count_words(packing: &Packing) -> usize {
+    packing.count_bits().div_ceil(WORD_BITS).max(1) as usize
+}
+
+struct SourceReader<'a> {
+    row_count: usize,
+    /// Computes the lowest word of each packing, and then the weights.
+    evaluator: Evaluator<'a>,
+    /// For each packing, its number of words and the evaluator of its whole value.
+    packings: Vec<(usize, Evaluator<'a>)>,
+}
+
+impl<'a> SourceReader<'a> {
+    fn new(source: &Rows<'a>, packings: &[(Range<usize>, Packing)]) -> Self {
+        let mut evaluator =
+            Evaluator::new(source.table, &[&source.keys[..], &source.sums].concat());
+        evaluator.pack_words(packings.iter().map(|x| &x.1));
+        let read_packing = |(keys, packing): &(Range<usize>, Packing)| {
+            let mut evaluator = Evaluator::new(source.table, &source.keys[keys.clone()]);
+            evaluator.pack_words([packing]);
+            (count_words(packing), evaluator)
+        };
+        Self {
+            row_count: source.row_count,
+            evaluator,
+            packings: packings.iter().map(read_packing).collect(),
         }
-        (slots.count_slots() <= max_count).then_some((slots, totals))
-    };
-    let tasks = split_tasks(row_count).into_par_iter();
-    let parts = tasks.map(|rows| sum_rows::<L, S>(&evaluator, &widths, rows, max_count));
-    let Some(totals) = parts.try_reduce_with(merge_tasks) else {
-        return Some(Vec::new());
-    };
-    let (slots, totals) = totals?;
-    let mut values = Vec::with_capacity(totals.len() + slots.count_slots() * widths.len());
-    for (words, totals) in slots.iter_keys().zip(totals.chunks(sum_count)) {
-        let words = words.iter().map(|word| (*word).into());
-        if L::WORD_BITS == MAX_WORD_BITS {
-            values.extend(words);
-        } else {
-            let join = |high: I256, (word, width): (I256, &u32)| (high << width).wrapping_add(word);
-            values.push(words.zip(&widths).fold(I256::ZERO, join));
-        }
-        values.extend(totals.iter().map(|total| (*total).into()));
     }
-    Some(values)
 }
 
 /// Some keys, and their sums by slot.
-type Totals<L, S> = (SlotMap<L>, Vec<S>);
+struct Totals<S> {
+    slots: SlotMap,
+    sum_count: usize,
+    sums: Vec<S>,
+}
 
-/// Returns the keys of `rows`, and their sums by slot. `evaluator` computes one key word for each
-/// of `widths`, followed by the weights.
-fn sum_rows<L: Lane, S: Lane>(
-    evaluator: &Evaluator,
-    widths: &[u32],
-    rows: Range<usize>,
-    max_count: usize,
-) -> Option<Totals<L, S>> {
-    let mut slot_map = SlotMap::new(widths.len(), widths.iter().sum(), rows.len());
-    let (mut totals, mut selected, mut slots) = (Vec::new(), Vec::new(), Vec::new());
-    evaluator.try_visit_blocks(rows, |values: &[&[L]]| {
-        let (words, weights) = values.split_at(widths.len());
-        select_rows(weights, &mut selected);
-        slot_map.assign_slots(words, &selected, &mut slots);
-        totals.resize(slot_map.count_slots() * weights.len(), S::default());
-        for (index, column) in weights.iter().enumerate() {
-            let (totals, stride) = (totals.get_mut(index..).unwrap_or_default(), weights.len());
-            for (row, slot) in selected.iter().zip(&slots) {
-                let total = &mut totals[*slot as usize * stride];
-                *total = total.add(S::from_wide(column[*row as usize].into()));
+impl<S: Lane> Totals<S> {
+    /// Returns `None` as soon as there are more than `max_count` keys.
+    fn add_rows<L: Lane>(
+        &mut self,
+        reader: &SourceReader,
+        rows: Range<usize>,
+        max_count: usize,
+    ) -> Option<()> {
+        let (mut selected, mut slots, mut end) = (Vec::new(), Vec::new(), rows.start);
+        let mut words: Vec<i64> = Vec::new();
+        reader.evaluator.try_visit_blocks(rows, |values: &[&[L]]| {
+            let (low_words, weights) = values.split_at(reader.packings.len());
+            let block = end..end + low_words[0].len();
+            end = block.end;
+            select_rows(weights, &mut selected);
+            words.clear();
+            for (low_word, (word_count, evaluator)) in low_words.iter().zip(&reader.packings) {
+                if *word_count == 1 {
+                    words.extend(low_word.iter().map(|word| word.to_index() as i64));
+                    continue;
+                }
+                evaluator.visit_blocks(block.clone(), |keys: &[&[I256]]| {
+                    for shift in (0..*word_count as u32).rev().map(|x| x * WORD_BITS) {
+                        let start = words.len();
+                        words.resize(start + block.len(), 0);
+                        for row in selected.iter().map(|row| *row as usize) {
+                            words[start + row] =
+                                (keys[0][row] >> shift).as_i64() & ((1 << WORD_BITS) - 1);
+                        }
+                    }
+                });
+            }
+            let columns = Vec::from_iter(words.chunks(block.len()));
+            self.slots.assign_slots(&columns, &selected, &mut slots);
+            (self.sums).resize(self.slots.count_slots() * weights.len(), S::default());
+            for (index, column) in weights.iter().enumerate() {
+                let (sums, stride) = (
+                    self.sums.get_mut(index..).unwrap_or_default(),
+                    weights.len(),
+                );
+                for (row, slot) in selected.iter().zip(&slots) {
+                    let sum = &mut sums[*slot as usize * stride];
+                    *sum = sum.add(S::from_wide(column[*row as usize].into()));
+                }
+            }
+            (self.slots.count_slots() <= max_count).then_some(())
+        })
+    }
+
+    fn merge_totals(mut self, other: Self, max_count: usize) -> Option<Self> {
+        for (words, sums) in other
+            .slots
+            .iter_keys()
+            .zip(other.sums.chunks(self.sum_count))
+        {
+            let start = self.slots.assign_slot(|word| words[word]) * self.sum_count;
+            (self.sums).resize(self.sums.len().max(start + self.sum_count), S::default());
+            (self.sums[start..].iter_mut().zip(sums)).for_each(|(x, y)| *x = x.add(*y));
+        }
+        (self.slots.count_slots() <= max_count).then_some(self)
+    }
+
+    /// Returns the slots whose sums do not cancel, in the order of their keys.
+    fn sort_slots(&self) -> Vec<usize> {
+        // The first bits in which the keys differ decide most comparisons without an indirection.
+        let first_key = self.slots.iter_keys().next().unwrap_or_default();
+        let mut changes = vec![0; first_key.len()];
+        for key in self.slots.iter_keys() {
+            (changes.iter_mut().zip(key).zip(first_key)).for_each(|((x, y), z)| *x |= y ^ z);
+        }
+        let mut free_bits = WORD_BITS;
+        let fields = Vec::from_iter(changes.iter().map(|change: &i64| {
+            let changed_bits = i64::BITS - change.leading_zeros();
+            let width = changed_bits.min(free_bits);
+            free_bits -= width;
+            (changed_bits - width, width)
+        }));
+        let compute_prefix = |key: &[i64]| {
+            key.iter()
+                .zip(&fields)
+                .fold(0, |prefix, (word, (shift, width))| {
+                    prefix << width | word.unbounded_shr(*shift) & ((1 << width) - 1)
+                })
+        };
+        let groups = self
+            .slots
+            .iter_keys()
+            .zip(self.sums.chunks(self.sum_count))
+            .enumerate();
+        let groups = groups.filter(|(_, (_, sums))| sums.iter().any(|x| *x != S::default()));
+        let mut order = Vec::from_iter(groups.map(|(slot, (key, _))| (compute_prefix(key), slot)));
+        order.par_sort_unstable_by_key(|(prefix, _)| *prefix);
+        for run in order.chunk_by_mut(|left, right| left.0 == right.0) {
+            run.sort_unstable_by_key(|(_, slot)| self.slots.get_key(*slot));
+        }
+        order.into_iter().map(|(_, slot)| slot).collect()
+    }
+
+    fn sort_groups(&self, packings: &[(Range<usize>, Packing)]) -> Groups {
+        let (order, mut keys, mut end) = (self.sort_slots(), Vec::new(), 0);
+        for (_, packing) in packings {
+            let words = end..end + count_words(packing);
+            end = words.end;
+            let sorted_keys = order.iter().map(|x| &self.slots.get_key(*x)[words.clone()]);
+            if words.len() == 1 {
+                let packed = Vec::from_iter(sorted_keys.map(|key| key[0]));
+                keys.extend(packing.fields.iter().map(|field| {
+                    let max = field.bounds.get_span().as_i64();
+                    let extract =
+                        |word: &i64| (word >> field.shift & ((1 << field.width) - 1)).min(max);
+                    collect_narrowest(packed.iter().map(extract), field.bounds.min)
+                }));
+            } else {
+                let join = |high: I256, word: &i64| high << WORD_BITS | I256::from(*word);
+                let packed = Vec::from_iter(sorted_keys.map(|x| x.iter().fold(I256::ZERO, join)));
+                keys.extend(packing.fields.iter().map(|field| {
+                    collect_narrowest(packed.iter().map(|x| field.extract_value(*x)), I256::ZERO)
+                }));
             }
         }
-        (slot_map.count_slots() <= max_count).then_some(())
-    })?;
-    Some((slot_map, totals))
+        let collect_sums = |index: usize| {
+            let sums = Vec::from_iter(order.iter().map(|x| self.sums[x * self.sum_count + index]));
+            collect_narrowest(sums.iter().copied(), I256::ZERO)
+        };
+        Groups {
+            count: order.len(),
+            keys,
+            sums: (0..self.sum_count).map(collect_sums).collect(),
+        }
+    }
 }
 
 /// Finds the row of a table of groups that has a given key.

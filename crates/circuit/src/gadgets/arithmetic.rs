@@ -86,6 +86,10 @@ impl<'a> TableRef<'a> {
                         let shift = shift.min(i64::BITS - 1);
                         values.iter().map(|x| (x >> shift) as u16 & mask).collect()
                     }
+                    IntSlice::Wide(values) => values
+                        .iter()
+                        .map(|x| (x >> shift).as_u16() & mask)
+                        .collect(),
                     values => values
                         .iter()
                         .map(|x| (x >> shift).as_u16() & mask)

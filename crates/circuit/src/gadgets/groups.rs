@@ -1,6 +1,6 @@
 //! GROUP BY: one bus between weighted source rows and a committed table of sums.
 
-use std::cell::OnceCell;
+use std::cell::{LazyCell, OnceCell};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::Interval;
@@ -139,7 +139,7 @@ impl<'a, 's> Grouping<'a, 's> {
             let groups = compute_groups(self.sources, self.shape, max_row_count);
             let groups = groups.map(|groups| self.groups.get_or_init(|| groups));
             groups
-                .map_or(usize::MAX, |x| x.iter_groups().len())
+                .map_or(usize::MAX, |groups| groups.count)
                 .min(max_row_count + 1)
         });
         (self.shape.count_rows(layout) <= max_row_count).then_some(layout)
@@ -204,31 +204,19 @@ impl<'a, 's> Grouping<'a, 's> {
 
     /// Returns the number of groups. Only the prover may call it.
     pub fn count_groups(&self) -> usize {
-        self.iter_groups().len()
+        self.get_groups().count
     }
 
     /// Returns each key column of the groups. Only the prover may call it.
     pub fn compute_keys(&self) -> Vec<IntVector> {
-        let words = Packing::split_words(&self.shape.key_bounds).into_iter();
-        let fields = (words.enumerate())
-            .flat_map(|(word, (_, packing))| packing.fields.into_iter().map(move |x| (word, x)));
-        fields
-            .map(|(word, field)| {
-                let values = self
-                    .iter_groups()
-                    .map(|(words, _)| field.extract_value(words[word]));
-                IntVector::from_values(&Vec::from_iter(values))
-            })
-            .collect()
+        self.get_groups().keys.clone()
     }
 
-    fn iter_groups(&self) -> impl ExactSizeIterator<Item = (&[I256], &[I256])> {
-        (self.groups)
-            .get_or_init(|| {
-                compute_groups(self.sources, self.shape, usize::MAX)
-                    .expect("no count exceeds usize::MAX")
-            })
-            .iter_groups()
+    fn get_groups(&self) -> &Groups {
+        self.groups.get_or_init(|| {
+            compute_groups(self.sources, self.shape, usize::MAX)
+                .expect("no count exceeds usize::MAX")
+        })
     }
 
     fn commit_layout(&self, layout: GroupLayout, is_sorted: bool) -> GroupTable<'a> {
@@ -274,14 +262,22 @@ impl<'a, 's> Grouping<'a, 's> {
             has_unproved_sums: false,
         };
         let mut groups = GroupTable { rows, is_active };
+        let dense_rows = LazyCell::new(|| {
+            let (Groups { count, keys, .. }, packing) = (self.get_groups(), self.shape.pack_keys());
+            let read_key = |rank| keys.iter().map(move |key| key.as_slice().get_padded(rank));
+            Vec::from_iter((0..*count).map(|rank| packing.pack_values(read_key(rank)).as_usize()))
+        });
         for (index, bounds) in self.shape.sum_bounds.iter().enumerate() {
-            let sum = groups.add_sum("group sum", *bounds, |sums| {
-                for (rank, (words, totals)) in self.iter_groups().enumerate() {
-                    let row = if is_dense { words[0].as_usize() } else { rank };
-                    if let Some(sum) = sums.get_mut(row) {
-                        *sum = totals[index];
-                    }
+            let sum = groups.add_sum("group sum", *bounds, || {
+                let sums = &self.get_groups().sums[index];
+                if !is_dense {
+                    return sums.clone();
                 }
+                let mut values = vec![I256::ZERO; row_count];
+                for (row, sum) in dense_rows.iter().zip(sums.as_slice().iter()) {
+                    values[*row] = sum;
+                }
+                IntVector::from_values(&values)
             });
             groups.rows.sums.push(sum);
         }
@@ -314,11 +310,13 @@ impl<'a> GroupTable<'a> {
     /// The table's keys must be distinct, and its first sum must be positive in each such group.
     pub fn count_bits(&self, shape: &GroupShape, keys: &[Wire<'a>], bit: Wire<'a>) -> Wire<'a> {
         let bounds = Interval::new(0, bit.table.row_count() as u64);
-        let count = self.add_sum("bit count", bounds, |counts| {
+        let count = self.add_sum("bit count", bounds, || {
+            let mut counts = vec![0; self.rows.row_count];
             let locator = RowLocator::new(&shape.key_bounds, &self.rows.keys, self.rows.sums[0]);
             for row in locator.locate_rows(keys, bit).into_iter().flatten() {
                 counts[row as usize] += 1;
             }
+            IntVector::I32(counts)
         });
         let bus = bit.table.builder.add_bus();
         bit.table.add_interaction(bus, keys, &[bit]);
@@ -331,14 +329,10 @@ impl<'a> GroupTable<'a> {
         &self,
         label: &'static str,
         bounds: Interval,
-        fill_values: impl FnOnce(&mut [I256]),
+        compute_values: impl FnOnce() -> IntVector,
     ) -> Wire<'a> {
         let row_count = self.rows.row_count;
-        let sum = (self.rows.table).add_short_witness(label, row_count, bounds, || {
-            let mut values = vec![I256::ZERO; row_count];
-            fill_values(&mut values);
-            IntVector::from_values(&values)
-        });
+        let sum = (self.rows.table).add_short_witness(label, row_count, bounds, compute_values);
         (sum * !self.is_active).assert_zero("inactive group");
         sum
     }

@@ -7,10 +7,13 @@ use tallyhouse_primitives::{I256, IntVector};
 
 use super::pack_wires;
 use crate::{
-    builder::Wire,
+    builder::{FormatVersion, Wire},
     interval::IntervalExt,
     packing::{MAX_WORD_BITS, Packing},
 };
+
+/// The widths that a prover can name for the gaps between texts: those of 7, 11, 15 and 23 bytes.
+const NAMED_GAP_BITS: [u32; 4] = [64, 96, 128, 192];
 
 /// Proves that the active rows come first, and that their `keys` strictly increase.
 ///
@@ -26,6 +29,9 @@ pub(crate) fn assert_increasing<'a>(bounds: &[Interval], keys: &[Wire<'a>], is_a
     let packings = Packing::split_words(bounds);
     let next_keys = Vec::from_iter(keys.iter().map(|key| key.read_next_row()));
     let has_wide_word = packings.iter().any(|x| x.1.count_bits() > MAX_WORD_BITS);
+    let named_gap = has_wide_word
+        .then(|| choose_wide_gap(bounds, keys))
+        .flatten();
     let mut max_gap = I256::ZERO;
     let mut gap = table.add_constant(0);
     // 1 while the next row is active and equals this one in all words so far.
@@ -33,7 +39,7 @@ pub(crate) fn assert_increasing<'a>(bounds: &[Interval], keys: &[Wire<'a>], is_a
     for (index, (range, packing)) in packings.iter().enumerate() {
         let word = pack_wires(table, packing, &keys[range.clone()]);
         let difference = pack_wires(table, packing, &next_keys[range.clone()]) - word;
-        if has_wide_word {
+        if has_wide_word && named_gap.is_none() {
             // Gaps this wide could add up to the field's order, so the words are bounded too.
             (word * is_active).assert_small(word.bounds.max);
         }
@@ -48,9 +54,29 @@ pub(crate) fn assert_increasing<'a>(bounds: &[Interval], keys: &[Wire<'a>], is_a
             (is_tied * difference).assert_zero("tied words are equal");
         }
         gap = gap + is_first_change * (difference - 1);
-        max_gap = max_gap.max(word.bounds.max);
+        let named_gap = named_gap.filter(|_| packing.count_bits() > MAX_WORD_BITS);
+        max_gap = max_gap.max(named_gap.unwrap_or(word.bounds.max));
     }
     gap.assert_small(max_gap);
+}
+
+/// Lets the prover name a bound on the gaps of the keys that are too wide for a word, such as texts.
+/// It only sets the number of limbs, and fewer limbs prove more.
+fn choose_wide_gap(bounds: &[Interval], keys: &[Wire]) -> Option<I256> {
+    let (table, builder) = (keys.first()?.table, keys.first()?.table.builder);
+    if !builder.has_version(FormatVersion::V2) || table.row_bits < builder.geometry.page_bits.into()
+    {
+        return None;
+    }
+    let class = builder.choose_class("gap class", NAMED_GAP_BITS.len(), || {
+        let wide_keys = keys
+            .iter()
+            .zip(bounds)
+            .filter(|x| x.1.count_bits() > MAX_WORD_BITS);
+        let actual_bits = wide_keys.map(|x| x.0.compute_range().count_bits()).max();
+        NAMED_GAP_BITS.partition_point(|bits| Some(*bits) < actual_bits)
+    });
+    Some((I256::ONE << NAMED_GAP_BITS.get(class)?) - 1)
 }
 
 /// Selects order statistics of each group from a histogram that is sorted by group and value.

@@ -2,8 +2,8 @@
 
 use std::hash::{BuildHasher, Hasher};
 
-use foldhash::fast::RandomState;
-use hashbrown::HashTable;
+use foldhash::quality::RandomState;
+use tallyhouse_field::prefetch;
 
 use crate::builder::Lane;
 
@@ -11,41 +11,43 @@ use crate::builder::Lane;
 const MAX_ARRAY_BITS: u32 = 20;
 const MAX_ARRAY_RATIO: usize = 8;
 const NO_SLOT: u32 = u32::MAX;
+const MIN_BUCKET_COUNT: usize = 1 << 10;
+const EMPTY_BUCKET: Bucket = Bucket {
+    hash: 0,
+    slot: NO_SLOT,
+};
 
 /// Gives each distinct key the next *slot*. A key is a fixed number of words.
-pub(crate) struct SlotMap<L> {
+pub(crate) struct SlotMap {
     word_count: usize,
     /// The words of each slot.
-    keys: Vec<L>,
-    index: Index,
+    keys: Vec<i64>,
+    /// The slot of each one-word key, or [`NO_SLOT`]. Empty if keys are hashed.
+    array: Vec<u32>,
+    /// A power of two, probed linearly. Library tables cannot prefetch the buckets of many keys.
+    buckets: Vec<Bucket>,
+    hash_state: RandomState,
 }
 
-enum Index {
-    /// The slot of each one-word key, or [`NO_SLOT`].
-    Array(Vec<u32>),
-    Hashed(HashTable<u32>, RandomState),
+#[derive(Clone, Copy)]
+struct Bucket {
+    hash: u32,
+    slot: u32,
 }
 
-#[inline(always)]
-fn hash_words<L: Lane>(state: &RandomState, words: impl Iterator<Item = L>) -> u64 {
-    let mut hasher = state.build_hasher();
-    words.for_each(|word| word.hash(&mut hasher));
-    hasher.finish()
-}
-
-impl<L: Lane> SlotMap<L> {
+impl SlotMap {
     /// `key_bits` is the total width of the words, which are not negative if it is small.
     pub fn new(word_count: usize, key_bits: u32, row_count: usize) -> Self {
-        let index = match (word_count, key_bits) {
-            (1, ..=MAX_ARRAY_BITS) if 1 << key_bits <= MAX_ARRAY_RATIO * row_count => {
-                Index::Array(vec![NO_SLOT; 1 << key_bits])
-            }
-            _ => Index::Hashed(HashTable::new(), RandomState::default()),
+        let array_length = match (word_count, key_bits) {
+            (1, ..=MAX_ARRAY_BITS) if 1 << key_bits <= MAX_ARRAY_RATIO * row_count => 1 << key_bits,
+            _ => 0,
         };
         Self {
             word_count,
             keys: Vec::new(),
-            index,
+            array: vec![NO_SLOT; array_length],
+            buckets: vec![EMPTY_BUCKET; MIN_BUCKET_COUNT],
+            hash_state: RandomState::default(),
         }
     }
 
@@ -54,71 +56,118 @@ impl<L: Lane> SlotMap<L> {
     }
 
     /// Returns the words of each slot.
-    pub fn iter_keys(&self) -> impl Iterator<Item = &[L]> {
+    pub fn iter_keys(&self) -> impl Iterator<Item = &[i64]> {
         self.keys.chunks_exact(self.word_count)
+    }
+
+    pub fn get_key(&self, slot: usize) -> &[i64] {
+        &self.keys[slot * self.word_count..][..self.word_count]
     }
 
     /// Returns the slot of the key whose words `read_word` returns by index.
     #[inline(always)]
-    pub fn find_slot(&self, read_word: impl Fn(usize) -> L) -> Option<usize> {
-        let slot = match &self.index {
-            Index::Array(slots) => slots[read_word(0).to_index() & (slots.len() - 1)],
-            Index::Hashed(slots, state) => {
-                let words = || (0..self.word_count).map(&read_word);
-                *slots.find(hash_words(state, words()), |slot| {
-                    let stored = &self.keys[*slot as usize * self.word_count..];
-                    words().zip(stored).all(|(x, y)| x == *y)
-                })?
-            }
+    pub fn find_slot(&self, read_word: impl Fn(usize) -> i64) -> Option<usize> {
+        let slot = match self.array.len().checked_sub(1) {
+            Some(mask) => self.array[read_word(0) as usize & mask],
+            None => self.buckets[self.find_bucket(self.hash_key(&read_word), &read_word)].slot,
         };
         (slot != NO_SLOT).then_some(slot as usize)
     }
 
     /// As [`Self::find_slot`], but gives an unknown key the next slot.
     #[inline(always)]
-    pub fn assign_slot(&mut self, read_word: impl Fn(usize) -> L) -> usize {
-        (self.find_slot(&read_word)).unwrap_or_else(|| self.add_slot(&read_word))
+    pub fn assign_slot(&mut self, read_word: impl Fn(usize) -> i64) -> usize {
+        let Some(mask) = self.array.len().checked_sub(1) else {
+            return self.assign_hashed_slot(self.hash_key(&read_word), read_word) as usize;
+        };
+        let slot = &mut self.array[read_word(0) as usize & mask];
+        if *slot == NO_SLOT {
+            *slot = self.keys.len() as u32;
+            self.keys.push(read_word(0));
+        }
+        *slot as usize
     }
 
     /// Replaces `slots` with the result of [`Self::assign_slot`] for each of `rows` of `words`.
-    pub fn assign_slots(&mut self, words: &[&[L]], rows: &[u32], slots: &mut Vec<u32>) {
+    pub fn assign_slots(&mut self, words: &[&[i64]], rows: &[u32], slots: &mut Vec<u32>) {
         slots.clear();
-        match &self.index {
-            Index::Array(array) => {
-                let (keys, mask) = (words[0], array.len() - 1);
-                slots.extend(
-                    rows.iter()
-                        .map(|row| array[keys[*row as usize].to_index() & mask]),
-                );
+        let read_key = |row: u32| move |word: usize| words[word][row as usize];
+        if let Some(mask) = self.array.len().checked_sub(1) {
+            let keys = words[0];
+            slots.extend(
+                rows.iter()
+                    .map(|x| self.array[keys[*x as usize] as usize & mask]),
+            );
+            if slots.contains(&NO_SLOT) {
+                for (slot, row) in slots.iter_mut().zip(rows).filter(|x| *x.0 == NO_SLOT) {
+                    *slot = self.assign_slot(read_key(*row)) as u32;
+                }
             }
-            Index::Hashed(..) => slots.resize(rows.len(), NO_SLOT),
+            return;
         }
-        if slots.contains(&NO_SLOT) {
-            for (slot, row) in slots.iter_mut().zip(rows).filter(|x| *x.0 == NO_SLOT) {
-                *slot = self.assign_slot(|word| words[word][*row as usize]) as u32;
-            }
+        // Separate loops overlap the cache misses of all rows. `slots` first holds their hashes.
+        let mask = self.buckets.len() - 1;
+        slots.extend(rows.iter().map(|row| self.hash_key(read_key(*row))));
+        (slots.iter()).for_each(|hash| prefetch(&self.buckets, *hash as usize & mask, 1));
+        for hash in &*slots {
+            let slot = self.buckets[*hash as usize & mask].slot as usize;
+            prefetch(&self.keys, (slot * self.word_count).min(self.keys.len()), 1);
+        }
+        for (slot, row) in slots.iter_mut().zip(rows) {
+            *slot = self.assign_hashed_slot(*slot, read_key(*row));
         }
     }
 
-    #[cold]
-    fn add_slot(&mut self, read_word: &dyn Fn(usize) -> L) -> usize {
-        let (slot, word_count) = (self.count_slots(), self.word_count);
-        self.keys.extend((0..word_count).map(read_word));
-        match &mut self.index {
-            Index::Array(slots) => {
-                let mask = slots.len() - 1;
-                slots[read_word(0).to_index() & mask] = slot as u32;
-            }
-            Index::Hashed(slots, state) => {
-                let hash_slot = |slot: &u32| {
-                    let words = &self.keys[*slot as usize * word_count..][..word_count];
-                    hash_words(state, words.iter().copied())
-                };
-                slots.insert_unique(hash_slot(&(slot as u32)), slot as u32, hash_slot);
-            }
-        }
-        slot
+    #[inline(always)]
+    fn hash_key(&self, read_word: impl Fn(usize) -> i64) -> u32 {
+        let mut hasher = self.hash_state.build_hasher();
+        (0..self.word_count).for_each(|word| hasher.write_i64(read_word(word)));
+        hasher.finish() as u32
     }
+
+    /// Returns the index of the key's bucket, or else of the empty one that it would take.
+    #[inline(always)]
+    fn find_bucket(&self, hash: u32, read_word: impl Fn(usize) -> i64) -> usize {
+        probe_buckets(&self.buckets, hash, |bucket| {
+            let words = || self.get_key(bucket.slot as usize).iter().enumerate();
+            bucket.hash == hash && words().all(|(index, word)| *word == read_word(index))
+        })
+    }
+
+    #[inline(always)]
+    fn assign_hashed_slot(&mut self, hash: u32, read_word: impl Fn(usize) -> i64) -> u32 {
+        if 2 * self.keys.len() >= self.buckets.len() * self.word_count {
+            self.grow_buckets();
+        }
+        let index = self.find_bucket(hash, &read_word);
+        if self.buckets[index].slot == NO_SLOT {
+            let slot = self.count_slots() as u32;
+            self.buckets[index] = Bucket { hash, slot };
+            self.keys.extend((0..self.word_count).map(read_word));
+        }
+        self.buckets[index].slot
+    }
+
+    #[cold]
+    fn grow_buckets(&mut self) {
+        let mut buckets = vec![EMPTY_BUCKET; 2 * self.buckets.len()];
+        for bucket in self.buckets.iter().filter(|x| x.slot != NO_SLOT) {
+            let index = probe_buckets(&buckets, bucket.hash, |_| false);
+            buckets[index] = *bucket;
+        }
+        self.buckets = buckets;
+    }
+}
+
+/// Returns the index of the first bucket from that of `hash` on that is empty or matches.
+#[inline(always)]
+fn probe_buckets(buckets: &[Bucket], hash: u32, matches_key: impl Fn(Bucket) -> bool) -> usize {
+    let mask = buckets.len() - 1;
+    let mut index = hash as usize & mask;
+    while buckets[index].slot != NO_SLOT && !matches_key(buckets[index]) {
+        index = (index + 1) & mask;
+    }
+    index
 }
 
 /// Replaces `rows` with the rows of a block on which one of `weights` is not zero.

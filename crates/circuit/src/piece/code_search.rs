@@ -71,7 +71,7 @@ const EMPTY_SUMMARY: Summary = Summary {
 
 /// The summaries of all groups, by slot and extreme.
 struct Summaries {
-    slots: SlotMap<i64>,
+    slots: SlotMap,
     values: Vec<Summary>,
 }
 
@@ -179,7 +179,9 @@ impl Source<'_> {
 impl<'a> CodeSearch<'a> {
     pub fn new(scans: &[ScanRows<'a>], group_bounds: &[Interval], partials: &Partials) -> Self {
         let mut word_count = 0;
-        let create_source = |ScanRows { rows, low_digits, .. }: &ScanRows<'a>| {
+        let create_source = |ScanRows {
+                                 rows, low_digits, ..
+                             }: &ScanRows<'a>| {
             let mut wires = [&rows.keys[..group_bounds.len()], &rows.sums[..1]].concat();
             let mut extremes = Vec::new();
             for (direction, sample) in &partials.extremes {

@@ -8,7 +8,7 @@ use tallyhouse_primitives::I256;
 use tallyhouse_schema::VectorIndex;
 
 use super::{
-    deferral_search::choose_kept_factors,
+    deferral_search::choose_deferral,
     scan::{RowTerms, ScanTable},
 };
 use crate::{
@@ -49,14 +49,12 @@ pub(super) fn defer_functions<'a>(table: &ScanTable<'a>, terms: &RowTerms) -> Op
     if !terms.iter_terms().any(Term::has_function) {
         return None;
     }
-    // If everything can be deferred, so can every subset.
-    Deferral::new(terms, 0, table.row_count)?;
     let builder = table.presence.table.builder;
-    let class_count = 1 << list_optional_factors(terms).len();
-    let kept_mask = builder.choose_option("deferral class", class_count, || {
-        choose_kept_factors(table, terms)
+    let class_count = 2 << list_optional_factors(terms).len();
+    let class = builder.choose_option("deferral class", class_count, || {
+        choose_deferral(table, terms)
     })?;
-    let Deferral { mut inner, outer } = Deferral::new(terms, kept_mask, table.row_count)?;
+    let Deferral { mut inner, outer } = Deferral::new(terms, class, table.row_count)?;
 
     // An unused cell then has the inputs of a padding row, which are within all bounds.
     let origins = Vec::from_iter(inner.keys.iter().map(|key| table.evaluate_padding(key)));
@@ -88,8 +86,10 @@ pub(super) fn defer_functions<'a>(table: &ScanTable<'a>, terms: &RowTerms) -> Op
 }
 
 impl Deferral {
-    /// Keeps the [optional factors](list_optional_factors) whose bits are set in `kept_mask`.
-    pub fn new(terms: &RowTerms, kept_mask: usize, row_count: usize) -> Option<Self> {
+    /// The lowest bit of `class` defers all products too, which pays off if few rows pass. Each
+    /// higher bit keeps one of the [optional factors](list_optional_factors) in the scan.
+    pub fn new(terms: &RowTerms, class: usize, row_count: usize) -> Option<Self> {
+        let (defers_products, kept_mask) = (class & 1 == 1, class >> 1);
         let optional_factors = list_optional_factors(terms);
         let is_kept = |factor: &Term| {
             let index = optional_factors.iter().position(|other| other == factor);
@@ -98,6 +98,7 @@ impl Deferral {
         let (kept, deferred): (Vec<_>, Vec<_>) =
             terms.filter.list_factors().into_iter().partition(is_kept);
         let (mut inputs, mut inner_sums) = (Inputs::default(), Vec::new());
+        inputs.defers_products = defers_products;
         let outer_filter = Term::from_product(deferred.iter().map(|x| inputs.replace_inputs(x)));
         let outer_keys = Vec::from_iter(terms.keys.iter().map(|x| inputs.replace_inputs(x)));
         let split_sum = |sum: &Term| {
@@ -107,8 +108,9 @@ impl Deferral {
                 }
                 _ => sum.list_factors(),
             };
-            let (functions, others): (Vec<_>, Vec<_>) =
-                factors.into_iter().partition(Term::has_function);
+            let (functions, others): (Vec<_>, Vec<_>) = factors
+                .into_iter()
+                .partition(|x| defers_products || x.has_function());
             let row_counts = Interval::new(0, row_count as u64);
             let inner_sum = Term::from_product(others);
             let bounds = inner_sum.bounds().multiply(row_counts);
@@ -134,9 +136,10 @@ impl Deferral {
     }
 }
 
-/// The largest subterms that contain no function.
+/// The largest subterms that contain nothing to defer.
 #[derive(Default)]
 struct Inputs {
+    defers_products: bool,
     keys: Vec<Term>,
     replacements: BTreeMap<Term, Term>,
     /// A quotient is not unique if its divisor is outside its bounds.
@@ -152,7 +155,8 @@ impl Inputs {
         if let Kind::Divide(_, divisor) = term.kind() {
             self.has_variable_divisor |= divisor.get_constant().is_none();
         }
-        let replacement = if term.has_function() || term.get_constant().is_some() {
+        let is_deferred = term.has_function() || (self.defers_products && !term.is_affine());
+        let replacement = if is_deferred || term.get_constant().is_some() {
             term.map_operands(|operand| self.replace_inputs(operand))
         } else {
             let vector = insert_distinct(&mut self.keys, term.clone());

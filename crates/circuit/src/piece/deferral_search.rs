@@ -3,7 +3,8 @@
 
 use std::hash::BuildHasher;
 
-use foldhash::{HashMap, quality::FixedState};
+use foldhash::{HashMap, quality::RandomState};
+use rand::RngExt;
 use tallyhouse_primitives::I256;
 
 use super::{
@@ -14,6 +15,7 @@ use super::{
 };
 use crate::{
     builder::Evaluator,
+    interval::IntervalExt,
     term::{Kind, Term, count_domain_bits},
 };
 
@@ -23,33 +25,49 @@ const MIN_SAMPLE_ROWS: usize = 256;
 const MAX_SAMPLE_ROWS: usize = 4096;
 
 /// The nanoseconds for one row of a look-up, of a comparison by digits, and of any other function.
-const LOOKUP_NS: usize = 55;
+const LOOKUP_NS: usize = 45;
 const COMPARISON_NS: usize = 110;
 const WIDE_FUNCTION_NS: usize = 300;
+/// The nanoseconds for one row of a product, and of a column of the bus. The cost of a bus stops
+/// growing where its lowest levels no longer use integer arithmetic.
+const PRODUCT_NS: usize = 8;
+const BUS_COLUMN_NS: usize = 17;
+const MAX_COSTLY_BUS_COLUMNS: usize = 5;
+/// The nanoseconds to find the cell of a row.
+const HASHED_ROW_NS: usize = 15;
 /// The nanoseconds for one cell, for each of its columns, and for one cell of a dense stage.
-const CELL_NS: usize = 250;
+const CELL_NS: usize = 350;
 const CELL_COLUMN_NS: usize = 100;
 const DENSE_CELL_NS: usize = 300;
 /// With fewer rows to a cell, the cells would exceed the memory that the piece was admitted with.
 const MIN_CELL_ROWS: usize = 5;
 
-/// Returns the mask of the optional factors to keep, or `None` if a deferral does not pay off.
-pub(super) fn choose_kept_factors(table: &ScanTable, terms: &RowTerms) -> Option<usize> {
+/// Returns the class of the cheapest [`Deferral`], or `None` if none pays off.
+pub(super) fn choose_deferral(table: &ScanTable, terms: &RowTerms) -> Option<usize> {
     let (scan, row_count) = (table.presence.table, table.row_count);
-    let estimate_scan = |terms: &RowTerms| row_count * estimate_row(terms, scan.row_bits);
-    let direct_cost = match choose_stages(scan.builder.geometry, terms, row_count) {
-        Some(x) => estimate_scan(&x.inner) + (DENSE_CELL_NS << count_domain_bits(&x.domain)),
-        None => estimate_scan(terms),
+    let estimate_scan = |terms: &RowTerms, key_count: usize| {
+        let column_count = (key_count + terms.sums.len()).min(MAX_COSTLY_BUS_COLUMNS);
+        row_count * (estimate_row(terms, scan.row_bits) + BUS_COLUMN_NS * column_count)
     };
-    if direct_cost < row_count * LOOKUP_NS / 2 {
+    let key_bits: u32 = terms.keys.iter().map(|x| x.bounds().count_bits()).sum();
+    let direct_cost = match choose_stages(scan.builder.geometry, terms, row_count) {
+        Some(x) => estimate_scan(&x.inner, 1) + (DENSE_CELL_NS << count_domain_bits(&x.domain)),
+        None if key_bits <= scan.builder.geometry.page_bits.into() => estimate_scan(terms, 1),
+        None => estimate_scan(terms, terms.keys.len()),
+    };
+    if direct_cost < row_count * (LOOKUP_NS + 2 * BUS_COLUMN_NS) {
         return None;
     }
 
     let sample_size = (row_count / SAMPLE_RATIO).clamp(MIN_SAMPLE_ROWS, MAX_SAMPLE_ROWS);
-    let (stride, hasher) = ((row_count / sample_size).max(1), FixedState::default());
-    // Hashed offsets keep periodic rows from biasing the sample.
+    let (stride, hasher) = ((row_count / sample_size).max(1), RandomState::default());
+    // With a fixed sample, a buyer could find the constant at which one row changes the class.
+    #[cfg(not(test))]
+    let rng = &mut rand::rng();
+    #[cfg(test)]
+    let rng = &mut <rand_chacha::ChaCha8Rng as rand::SeedableRng>::seed_from_u64(0);
     let starts = (0..row_count).step_by(stride);
-    let rows = Vec::from_iter(starts.map(|start| start + hasher.hash_one(start) as usize % stride));
+    let rows = Vec::from_iter(starts.map(|start| start + rng.random_range(0..stride)));
     let sample_wire = |wire| Evaluator::new(scan, &[wire]).sample_rows::<I256>(&rows);
     let vectors = terms.list_variables().into_iter().map(|x| x.vector);
     let columns = HashMap::from_iter(vectors.map(|x| (x, sample_wire(table.variables[&x]))));
@@ -70,9 +88,11 @@ pub(super) fn choose_kept_factors(table: &ScanTable, terms: &RowTerms) -> Option
         }
     }
     let mut hashes_by_key = HashMap::<Term, Vec<u64>>::default();
-    let estimate_deferral = |kept_mask: usize| {
-        let Deferral { inner, outer } = Deferral::new(terms, kept_mask, row_count)?;
-        let scan_cost = Some(estimate_scan(&inner)).filter(|cost| *cost < direct_cost)?;
+    let estimate_deferral = |class: usize| {
+        let kept_mask = class >> 1;
+        let Deferral { inner, outer } = Deferral::new(terms, class, row_count)?;
+        let scan_cost =
+            Some(estimate_scan(&inner, inner.keys.len())).filter(|cost| *cost < direct_cost)?;
         let masks = passed_masks.iter().enumerate();
         let passing = masks.filter(|(_, mask)| mask.is_some_and(|x| x & kept_mask == kept_mask));
         let mut cells = Vec::from_iter(passing.map(|(index, _)| (0u64, index)));
@@ -83,20 +103,21 @@ pub(super) fn choose_kept_factors(table: &ScanTable, terms: &RowTerms) -> Option
             });
             (cells.iter_mut()).for_each(|(hash, index)| *hash = hash.wrapping_add(hashes[*index]));
         }
+        let scan_cost = scan_cost + HASHED_ROW_NS * cells.len() * stride;
         let cell_count = estimate_distinct(cells.into_iter().map(|cell| cell.0).collect(), stride);
         let cell_cost = CELL_NS
             + CELL_COLUMN_NS * (inner.keys.len() + inner.sums.len())
             + estimate_row(&outer, cell_count.max(2).ilog2());
         (cell_count <= row_count / MIN_CELL_ROWS)
-            .then_some((scan_cost + cell_count * cell_cost, kept_mask))
+            .then_some((scan_cost + cell_count * cell_cost, class))
     };
-    let (cost, kept_mask) = (0..1 << optional_factors.len())
+    let (cost, class) = (0..2 << optional_factors.len())
         .filter_map(estimate_deferral)
         .min()?;
-    (cost < direct_cost).then_some(kept_mask)
+    (cost < direct_cost).then_some(class)
 }
 
-/// Returns the nanoseconds for the functions of `terms` on one of `2^row_bits` rows.
+/// Returns the nanoseconds for the functions and products of `terms` on one of `2^row_bits` rows.
 fn estimate_row(terms: &RowTerms, row_bits: u32) -> usize {
     let (domains, wide_functions) = plan_lookups(row_bits, terms.iter_terms());
     let estimate_function = |term: &Term| match term.kind() {
@@ -109,7 +130,11 @@ fn estimate_row(terms: &RowTerms, row_bits: u32) -> usize {
         }
         _ => WIDE_FUNCTION_NS,
     };
-    domains.len() * LOOKUP_NS
+    let filter_count = terms.filter.list_factors().len();
+    let count_products =
+        |x: &Term| (x.list_factors().len() + filter_count.min(1)).saturating_sub(1);
+    PRODUCT_NS * (filter_count + terms.sums.iter().map(count_products).sum::<usize>())
+        + domains.len() * LOOKUP_NS
         + wide_functions
             .into_iter()
             .map(estimate_function)
@@ -119,7 +144,7 @@ fn estimate_row(terms: &RowTerms, row_bits: u32) -> usize {
 /// Estimates the number of distinct values from the `hashes` of one in `stride`. It errs high.
 fn estimate_distinct(mut hashes: Vec<u64>, stride: usize) -> usize {
     /// Chao's estimator is exact for uniform values, and about this many times too low for skewed ones.
-    const SKEW_FACTOR: usize = 4;
+    const SKEW_FACTOR: usize = 5;
     hashes.sort_unstable();
     let frequencies = Vec::from_iter(hashes.chunk_by(u64::eq).map(<[u64]>::len));
     let [single_count, double_count] =

@@ -6,7 +6,7 @@ use tallyhouse_primitives::I256;
 use tallyhouse_schema::VectorIndex;
 
 use crate::{
-    builder::{TableRef, Wire},
+    builder::{FormatVersion, TableRef, Wire},
     gadgets::pack_wires,
     packing::Packing,
     term::{Kind, Term, Variable, VariableSet, count_domain_bits},
@@ -135,10 +135,14 @@ impl<'a> Emitter<'a> {
                 let sums = buckets
                     .into_iter()
                     .map(|x| (I256::ONE, Term::from_sum(0, x)));
-                (sums.chain(rest))
+                let sum = (sums.chain(rest))
                     .fold(self.table.add_constant(*constant), |sum, (factor, term)| {
                         sum + self.emit_term(&term) * factor
-                    })
+                    });
+                match self.table.builder.has_version(FormatVersion::V2) && term.is_affine() {
+                    true => sum.flatten_sum(),
+                    false => sum,
+                }
             }
             Kind::Product(_) => multiply_all(self.table, self.emit_factors(term)),
             Kind::Divide(dividend, divisor) => {

@@ -172,6 +172,11 @@ impl Scan {
         let mut table = self.read_variables(builder, first_part);
         let mut terms = self.terms.clone();
         if table.has_strategies() {
+            terms.sums = (terms
+                .sums
+                .iter()
+                .map(|sum| drop_implied_factors(sum, &terms.filter)))
+            .collect();
             terms = merge_low_digits(&mut table, &terms);
             if let Some(rows) = defer_functions(&table, &terms) {
                 return ScanRows::from(rows);
@@ -403,6 +408,30 @@ fn split_layers<'a>(filter: &mut Vec<Wire<'a>>, sums: &mut [Vec<Wire<'a>>]) {
     if let Some(first) = filter.first() {
         *filter = vec![multiply_all(first.table, filter.clone()).derive_column()];
     }
+}
+
+/// Removes from the entries of the factors of `sum` the conditions that `filter * sum` has as factors
+/// anyway. A difference of nullable timestamps then becomes affine.
+fn drop_implied_factors(sum: &Term, filter: &Term) -> Term {
+    let mut conditions = [sum.list_factors(), filter.list_factors()].concat();
+    conditions.retain(|factor| factor.bounds().is_boolean());
+    let simplify_entry = |(coefficient, entry): &(I256, Term)| {
+        let factors = entry.list_factors().into_iter();
+        (
+            *coefficient,
+            Term::from_product(factors.filter(|x| !conditions.contains(x))),
+        )
+    };
+    let factors = sum
+        .list_factors()
+        .into_iter()
+        .map(|factor| match factor.kind() {
+            Kind::Linear(constant, entries) if !factor.is_affine() && !factor.has_function() => {
+                Term::from_sum(*constant, entries.iter().map(simplify_entry))
+            }
+            _ => factor,
+        });
+    Term::from_product(factors)
 }
 
 /// Returns the value of `term` on a row whose committed vectors are all zero.

@@ -43,6 +43,8 @@ pub struct TestTable {
     pub dictionaries: Dictionaries,
     pub units: Vec<UnitInfo>,
     pub rows: Vec<EncodedRows>,
+    /// The classes that [`Self::check_pieces`] names in place of the prover's, by label.
+    pub forced_classes: Vec<(&'static str, u8)>,
 }
 
 /// How a prover deviates in [`TestTable::check_query`].
@@ -94,7 +96,14 @@ impl TestTable {
             schema,
             dictionaries,
             rows,
+            forced_classes: Vec::new(),
         }
+    }
+
+    /// Makes checked pieces neither defer functions nor truncate arguments.
+    pub fn decline_options(mut self) -> Self {
+        self.forced_classes = vec![("deferral class", u8::MAX), ("truncation class", u8::MAX)];
+        self
     }
 
     pub fn compile_query(&self, plan: &QueryPlan) -> Result<QueryCircuit, CircuitError> {
@@ -142,6 +151,16 @@ impl TestTable {
             let statement = self.build_statement(query, units.clone());
             let parts = self.read_inputs(&statement, units.start);
             let tamper = tamper.filter(|_| units.start == 0);
+            let force_class = |label: &'static str, values: &mut Vec<I256>| {
+                if let Some((_, class)) = self.forced_classes.iter().find(|x| x.0 == label) {
+                    values[0] = (*class).into();
+                }
+                tamper.inspect(|tamper| tamper(label, values));
+            };
+            let tamper = match self.forced_classes.is_empty() {
+                true => tamper,
+                false => Some(&force_class as Tamper),
+            };
             check_outputs(query, &parts, tamper, |x| build_outputs(x, &statement))
         };
         self.list_pieces(piece_size).map(check_piece).collect()

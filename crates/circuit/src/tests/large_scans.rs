@@ -1,6 +1,6 @@
 //! Scans of many pages, in which the prover names ranges and widths.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
@@ -26,7 +26,7 @@ fn build_large_table(
         let rows = UNIT_ROWS * unit..UNIT_ROWS * (unit + 1);
         rows.map(|row| (row * row % 13, get_dwell(row))).collect()
     };
-    build_table(&Vec::from_iter((0..unit_count).map(build_unit)))
+    build_table(&Vec::from_iter((0..unit_count).map(build_unit))).decline_options()
 }
 
 /// Runs `plan` as one piece, in which the first witness with `label` has `value` on row 0.
@@ -129,6 +129,7 @@ fn build_wide_table(get_value: impl Fn(i128) -> i128) -> TestTable {
         TableSchema::new(columns.into()).unwrap(),
         &Vec::from_iter((0..6).map(to_batch)),
     )
+    .decline_options()
 }
 
 #[test]
@@ -223,6 +224,7 @@ fn build_coarse_table() -> TestTable {
     build_table(&Vec::from_iter(
         rows.chunks(UNIT_ROWS as usize).map(<[_]>::to_vec),
     ))
+    .decline_options()
 }
 
 /// Runs `plan` with the coarsening class `class`, and changes the codes.
@@ -325,10 +327,21 @@ fn classes_do_not_depend_on_a_threshold_or_an_offset() {
                 filter: input.apply_step(StepFunction::at_least(threshold.into())),
                 ..build_plan(PORT, &[Count])
             };
-            let answer = table.prove_query(&plan, table.units.len());
-            answer.pieces[0].1.0.capacity_classes.clone()
+            let classes = RefCell::new(Vec::new());
+            let record_class = |label: &'static str, values: &mut Vec<I256>| {
+                if label.ends_with("class") {
+                    classes.borrow_mut().push((label, values[0]));
+                }
+            };
+            let cheat = Cheat {
+                piece: Some(&record_class),
+                ..Cheat::default()
+            };
+            table.check_query(&plan, table.units.len(), cheat).unwrap();
+            classes.take()
         };
-        assert_eq!(list_classes(0, 1), list_classes(0, 100_001));
-        assert_eq!(list_classes(1, 2), list_classes(100_000, 100_001));
+        // `dwell >= 1` is a test of digits for zero, which has no class at all.
+        assert_eq!(list_classes(0, 2), list_classes(0, 100_001));
+        assert_eq!(list_classes(1, 3), list_classes(100_000, 100_002));
     }
 }

@@ -11,3 +11,4 @@ mod merges;
 mod protocol;
 mod secrets;
 mod shipments;
+mod strategies;

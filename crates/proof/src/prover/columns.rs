@@ -173,6 +173,9 @@ fn derive_column(
 
 /// Returns `column` without its first row.
 fn shift_column(column: &ColumnData) -> ValueVector {
+    if let [(0, Values::Int(values))] = column.chunks[..] {
+        return values.slice(1..values.len()).to_vector().into();
+    }
     let mut integers = vec![I256::ZERO; column.get_end()];
     for (start, values) in &column.chunks {
         match values {
@@ -217,24 +220,48 @@ fn compute_indexes(
     }
 }
 
-/// Computes `constant` plus `terms` modulo 2^32, or returns `None` if a column is wider than 64 bits.
+/// A wrapping integer type.
+pub(super) trait Word: Copy + Default + Send + Sync {
+    fn truncate(value: i64) -> Self;
+    fn add_product(self, left: Self, right: Self) -> Self;
+}
+
+macro_rules! implement_word {
+    ($($word:ty),*) => {$(
+        impl Word for $word {
+            #[inline(always)]
+            fn truncate(value: i64) -> Self {
+                value as Self
+            }
+            #[inline(always)]
+            fn add_product(self, left: Self, right: Self) -> Self {
+                self.wrapping_add(left.wrapping_mul(right))
+            }
+        }
+    )*};
+}
+
+implement_word!(i32, i64);
+
+/// Computes `constant` plus `terms` in wrapping arithmetic, or returns `None` if a column or a
+/// coefficient is wider than 64 bits.
 ///
 /// An index that is in range as an integer is equal to its residue. For any other, the proof fails
 /// whatever this function returns.
-fn compute_narrow_sums(
+pub(super) fn compute_narrow_sums<W: Word>(
     backend: Backend,
     constant: Scalar,
     terms: &[(usize, Scalar)],
     columns: &[ColumnData],
     row_count: usize,
-) -> Option<Vec<i32>> {
-    let narrow = |value: &Scalar| i64::try_from(value.to_i256()).ok().map(|x| x as i32);
+) -> Option<Vec<W>> {
+    let narrow = |value: &Scalar| i64::try_from(value.to_i256()).ok().map(W::truncate);
     let constant = narrow(&constant)?;
     let terms = terms
         .iter()
         .map(|(column, x)| Some((&columns[*column], narrow(x)?)));
     let terms: Vec<_> = terms.collect::<Option<_>>()?;
-    let mut differences = vec![0; row_count];
+    let mut differences = vec![W::default(); row_count];
     let blocks = differences
         .par_chunks_mut(BLOCK_ROWS)
         .with_min_len(MIN_TASK_BLOCKS);
@@ -255,16 +282,21 @@ fn compute_narrow_sums(
 
 /// Adds `factor` times the rows from `first_row` on to `sums`, unless the column is wide.
 #[inline(always)]
-fn add_column(sums: &mut [i32], first_row: usize, factor: i32, column: &ColumnData) -> Option<()> {
+fn add_column<W: Word>(
+    sums: &mut [W],
+    first_row: usize,
+    factor: W,
+    column: &ColumnData,
+) -> Option<()> {
     let end = first_row + sums.len();
     let first = (column.chunks).partition_point(|(start, x)| start + x.len() <= first_row);
     for (start, values) in column.chunks[first..].iter().take_while(|x| x.0 < end) {
         let sums = &mut sums[start.saturating_sub(first_row)..];
         match values.slice(first_row.saturating_sub(*start)..end - start) {
-            Values::Int(IntSlice::U8(x)) => add_scaled(sums, factor, x, i32::from),
-            Values::Int(IntSlice::U16(x)) => add_scaled(sums, factor, x, i32::from),
-            Values::Int(IntSlice::I32(x)) => add_scaled(sums, factor, x, |x| x),
-            Values::Int(IntSlice::I64(x)) => add_scaled(sums, factor, x, |x| x as i32),
+            Values::Int(IntSlice::U8(x)) => add_scaled(sums, factor, x),
+            Values::Int(IntSlice::U16(x)) => add_scaled(sums, factor, x),
+            Values::Int(IntSlice::I32(x)) => add_scaled(sums, factor, x),
+            Values::Int(IntSlice::I64(x)) => add_scaled(sums, factor, x),
             Values::Int(IntSlice::Wide(_)) | Values::Field(_) => return None,
         }
     }
@@ -272,10 +304,10 @@ fn add_column(sums: &mut [i32], first_row: usize, factor: i32, column: &ColumnDa
 }
 
 #[inline(always)]
-fn add_scaled<T: Copy>(sums: &mut [i32], factor: i32, values: &[T], narrow: impl Fn(T) -> i32) {
+fn add_scaled<W: Word, T: Copy + Into<i64>>(sums: &mut [W], factor: W, values: &[T]) {
     prefetch(values, BLOCK_ROWS, values.len());
     for (sum, value) in sums.iter_mut().zip(values) {
-        *sum = sum.wrapping_add(factor.wrapping_mul(narrow(*value)));
+        *sum = sum.add_product(factor, W::truncate((*value).into()));
     }
 }
 

@@ -9,9 +9,11 @@ use std::{
 };
 
 use tallyhouse_field::{Backend, Field, Scalar, ScalarExt};
-use tallyhouse_primitives::IntVector;
+use tallyhouse_primitives::{IntSlice, IntVector};
 
+use super::columns::compute_narrow_sums;
 use crate::{
+    Values,
     columns::ColumnData,
     fractions::Combination,
     kernels::evaluate_integers,
@@ -25,6 +27,8 @@ const MIN_COLUMN_COUNT: usize = 3;
 const MIN_STORED_NODES: usize = 8;
 /// Bounds the memory of one table's fused columns.
 const MAX_FUSED_COLUMNS: usize = 6;
+/// Leaves room in a register for the grid of a row sumcheck.
+const MAX_FUSED_BITS: u32 = 48;
 
 /// Returns the linear nodes of `table` that are worth a column: those that read enough columns and
 /// that something other than a linear node uses.
@@ -74,14 +78,57 @@ pub(super) fn fuse_nodes(
 ) -> (Table, Vec<IntVector>) {
     let (mut fused_table, mut vectors) = (table.clone(), Vec::new());
     for node in list_fusible_nodes(table) {
-        let ends = (table.expand_affine(node).1.into_iter()).map(|x| columns[x.0].get_end());
-        let row_count = ends.max().unwrap_or(0);
-        if let Some(values) = evaluate_integers(backend, table, columns, node, row_count) {
+        let (_, terms) = table.expand_affine(node);
+        let row_count = terms
+            .iter()
+            .map(|x| columns[x.0].get_end())
+            .max()
+            .unwrap_or(0);
+        let values = evaluate_integers(backend, table, columns, node, row_count);
+        if let Some(values) =
+            values.or_else(|| evaluate_wide_sum(backend, &terms, columns, row_count))
+        {
             fused_table.redirect_node(node, columns.len() + vectors.len());
             vectors.push(values);
         }
     }
     (fused_table, vectors)
+}
+
+/// Evaluates a combination of columns whose summands may exceed a register, such as a difference of
+/// timestamps. Returns `None` unless every value has at most [`MAX_FUSED_BITS`] bits.
+fn evaluate_wide_sum(
+    backend: Backend,
+    terms: &[(usize, Scalar)],
+    columns: &[ColumnData],
+    row_count: usize,
+) -> Option<IntVector> {
+    fn find_magnitude<T: Copy + Into<i64>>(backend: Backend, values: &[T]) -> u64 {
+        backend.vectorize(
+            #[inline(always)]
+            || {
+                values
+                    .iter()
+                    .fold(0, |max, x| (*x).into().unsigned_abs().max(max))
+            },
+        )
+    }
+    let mut max_sum = 0i64;
+    for (column, coefficient) in terms {
+        let mut magnitude = 0;
+        for (_, values) in &columns[*column].chunks {
+            magnitude = magnitude.max(match *values {
+                Values::Int(IntSlice::U8(values)) => find_magnitude(backend, values),
+                Values::Int(IntSlice::U16(values)) => find_magnitude(backend, values),
+                Values::Int(IntSlice::I32(values)) => find_magnitude(backend, values),
+                _ => return None,
+            });
+        }
+        let coefficient = i64::try_from(coefficient.to_i256().abs()).ok()?;
+        max_sum = max_sum.checked_add(coefficient.checked_mul(magnitude as i64)?)?;
+    }
+    let sums: Vec<i64> = compute_narrow_sums(backend, Scalar::ZERO, terms, columns, row_count)?;
+    (find_magnitude(backend, &sums) >> MAX_FUSED_BITS == 0).then_some(IntVector::I64(sums))
 }
 
 /// Returns the keys and weights of `table` that may be worth a column while the bus tree runs.

@@ -143,41 +143,52 @@ impl<'a> ColumnSource<'a> {
         slot_bits: usize,
         blocks: &mut [Block],
     ) {
-        let mut store = |index: usize, limb: usize, value: i64| {
-            let (vector, lane) = (
-                (first_row + index) / LANE_COUNT,
-                (first_row + index) % LANE_COUNT,
-            );
-            let slot = vector & ((1 << slot_bits) - 1);
-            blocks[limb << slot_bits | slot].0[vector >> slot_bits][lane] = value;
-        };
-        if let (Encoding::Small(_), Values::Int(values)) = (self.encoding, values) {
-            return match_int_slice!(values, values => {
-                for (index, value) in values.iter().enumerate() {
-                    store(index, 0, widen_integer(*value).as_i64());
+        let mut load_limbs = |words: &dyn Fn(usize) -> [u64; 4]| {
+            let limb_count = self.limb_count();
+            for index in 0..values.len() {
+                let limbs = split_limbs(words(index), self.encoding != Encoding::Montgomery);
+                for (limb, value) in limbs.into_iter().enumerate().take(limb_count) {
+                    let mask = if limb + 1 < limb_count { LIMB_MASK } else { -1 };
+                    store_value(blocks, slot_bits, first_row + index, limb, value & mask);
                 }
-            });
-        }
-        for index in 0..values.len() {
-            let mut value = match (self.encoding, values) {
-                (Encoding::Limbs(_), Values::Int(values)) => values.get_padded(index),
-                _ => {
-                    let words = values
-                        .get_padded(index)
-                        .to_montgomery_words()
-                        .map(u128::from);
-                    let join = |low: u128, high: u128| (low | high << 64) as i128;
-                    I256::from_words(join(words[2], words[3]), join(words[0], words[1]))
-                }
-            };
-            let last = self.limb_count() - 1;
-            for limb in 0..last {
-                store(index, limb, value.as_i64() & LIMB_MASK);
-                value >>= REGISTER_BITS;
             }
-            store(index, last, value.as_i64());
+        };
+        match (self.encoding, values) {
+            (Encoding::Small(_), Values::Int(values)) => match_int_slice!(values, values => {
+                for (row, value) in (first_row..).zip(values) {
+                    store_value(blocks, slot_bits, row, 0, widen_integer(*value).as_i64());
+                }
+            }),
+            (Encoding::Limbs(_), Values::Int(values)) => load_limbs(&|index| {
+                let (high, low) = values.get_padded(index).into_words();
+                [low, low >> 64, high, high >> 64].map(|word| word as u64)
+            }),
+            (_, Values::Field(values)) => load_limbs(&|index| values[index].to_montgomery_words()),
+            _ => load_limbs(&|index| values.get_padded(index).to_montgomery_words()),
         }
     }
+}
+
+#[inline(always)]
+fn store_value(blocks: &mut [Block], slot_bits: usize, row: usize, limb: usize, value: i64) {
+    let (vector, lane) = (row / LANE_COUNT, row % LANE_COUNT);
+    let slot = vector & ((1 << slot_bits) - 1);
+    blocks[limb << slot_bits | slot].0[vector >> slot_bits][lane] = value;
+}
+
+/// Returns the 64 bits of a little-endian integer from each multiple of [`REGISTER_BITS`] on.
+#[inline(always)]
+fn split_limbs(words: [u64; 4], is_signed: bool) -> [i64; 6] {
+    let extension = if is_signed {
+        (words[3] as i64 >> 63) as u64
+    } else {
+        0
+    };
+    let read_word = |index: usize| u128::from(words.get(index).copied().unwrap_or(extension));
+    std::array::from_fn(|limb| {
+        let bit = limb * REGISTER_BITS as usize;
+        ((read_word(bit / 64 + 1) << 64 | read_word(bit / 64)) >> (bit % 64)) as i64
+    })
 }
 
 #[inline(always)]
