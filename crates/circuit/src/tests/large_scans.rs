@@ -101,7 +101,7 @@ fn a_named_range_must_hold_on_every_row() {
         // The second threshold lies outside the range, so its comparison becomes a constant.
         for threshold in [100, outlier as i32 + i32::from(outlier < 0), 1 << 30 | 1] {
             let plan = QueryPlan {
-                filter: test_at_least(DWELL, threshold | 1),
+                filter: test_at_least(DWELL, threshold | 3),
                 ..build_plan(PORT, &[Count])
             };
             run_cheat(&table, &plan, "range class", 0).expect_err("the range is too narrow");
@@ -156,7 +156,7 @@ fn wide_columns_are_exact_whichever_digits_have_a_named_range() {
 fn the_range_of_all_digits_but_two_must_hold_on_every_row() {
     let table = build_wide_table(|row| if row == 77 { 1 << 50 } else { row << 18 });
     let plan = QueryPlan {
-        filter: test_at_least(DWELL, 1 << 29 | 1),
+        filter: test_at_least(DWELL, 1 << 29 | 3),
         ..build_plan(PORT, &[Count])
     };
     let class_count = Cell::new(0);

@@ -174,7 +174,7 @@ fn compare_prices(start: i128, end: i128) -> QueryPlan {
 
 #[test]
 fn two_columns_are_compared_exactly_at_every_magnitude() {
-    [3, 6, 9, 11].into_par_iter().for_each(|digit_count| {
+    [3, 6, 8, 11].into_par_iter().for_each(|digit_count| {
         let table = build_table(5, 10i128.pow(digit_count)).decline_options();
         for (start, end) in [(0, 1), (1, 1 << 50), (-999, 1001), (-1_000_000, -1000)] {
             let labels = assert_exact(&table, &compare_prices(start, end));
