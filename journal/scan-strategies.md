@@ -1,0 +1,61 @@
+# Strategies for the scans of other workloads
+
+This continues [scan-cost.md](scan-cost.md), whose kernels were tuned on `freight` alone.
+
+## Problem
+
+`time_sql` proved every template of `dashboards`, `lanes` and `analysts`, and 40 ad hoc queries, as one
+piece and a final step. Scopes and lanes were replaced by a condition that half of the rows pass, as
+in the pages of an index. A count by one dimension took 90 ns a row. The worst were:
+
+| Query, 2^21 rows | ns a row | Cause |
+|---|---|---|
+| Distinct container numbers by port | 2,150, and 3,500 in the final step | 42 limbs a text; grouping in 256-bit integers |
+| `date-picker`, `coverage` | 1,850; 940 | Coarse cells drop one digit, and a timestamp has five. So each extreme took four limbs a row |
+| `converted-tax` | 810 | A join on two keys, by range checks on every row, although 5% pass the filter |
+| A comparison of two columns | 300 to 880 | A bit, a committed limb and two more leaves |
+| `BETWEEN` on a timestamp | 290; 1,500 at 2^16 rows | The inclusive end reads all five digits: five look-ups, or eight limbs |
+| `yard-time`, `reporting-lag` | 270; 230 | A timestamp has 51 bits, so the kernels fell back to field arithmetic |
+
+## What each change gained
+
+Thread CPU milliseconds of one piece. Old and new ran at the same time on a machine with a load of 40
+to 65 on 32 hardware threads, where one figure varies by 30%. Each row is a query that only this change
+affects, unless it says otherwise.
+
+| Change | Query | Rows | Before | After |
+|---|---|---|---|---|
+| One look-up for the sum of the lower digits | `alliance-subtotals` | 2^21 | 743 | 348 |
+| | | 2^16 | 150 | 52 |
+| Differences of digits | `amount < amount_usd`, with a percentile (and faster grouping) | 2^21 | 1,106 | 739 |
+| Deferred functions | `dwell-histogram` | 2^21 | 760 | 332 |
+| | Two columns compared, for one carrier | 2^21 | 984 | 349 |
+| | `converted-tax` (and the sum of digits) | 2^21 | 1,707 | 566 |
+| Truncation | `date-picker` | 2^21 | 4,661 (283 KB) | 658 (53 KB) |
+| | | 2^16 | 230 | 60 |
+| | `coverage` | 2^21 | 2,011 | 444 |
+| Durations as one fused column | `yard-time` | 2^21 | 614 | 318 |
+| Grouping in 64-bit words, with prefetched buckets | Witnesses of distinct container numbers | 2^21 | 3,331 | 669 |
+| Gap classes (and that grouping) | Their final step | 2^21 | 7,714 | 3,392 |
+
+## Failures and wrong guesses
+
+- **The first cost model of deferrals** counted only look-ups and cells, and made some queries three
+  times slower. A bus with five columns costs 55 to 85 ns a row where one with two costs 25 to 45,
+  because its lowest levels lose integer arithmetic. A new cell cost up to 2 µs in the old hash table.
+  Chao's estimator was several times too low on Zipf keys.
+- **Deferring a filter made correlations slower** (904 to 1,350 ms), because the filter then multiplied
+  five wide products on every row. Deferring the products too gave 562.
+- **A sample of runs of rows** would be cheaper, but misses the distinct values of sorted rows. **A fixed
+  sample** would let a buyer search for the constant at which one row changes the class.
+
+## Options not taken
+
+All were counted, and none was built.
+
+- **Range checks as virtual look-ups.** One costs 33 ns a row, and a leaf of the bus 35 to 45.
+- **Marks in place of the last look-up** of a selective filter or a threshold. The wider bus and the
+  hashing of every row cost what the look-up does.
+- **Percentiles in two passes**, a coarse histogram and then one bucket. It would take about 300 ns a
+  row in place of 1,500 where nearly all values are distinct, but twice the time where few are. The
+  second pass depends on the merged first one, so none of its pieces could be cached.
