@@ -5,14 +5,14 @@ This continues [scan-cost.md](scan-cost.md), whose kernels were tuned on `freigh
 ## Problem
 
 `time_sql` proved every template of `dashboards`, `lanes` and `analysts`, and 40 ad hoc queries, as one
-piece and a final step. Scopes and lanes were replaced by a condition that half of the rows pass, as
+piece and a final step. Scopes and lanes were replaced by a condition that many rows pass, as
 in the pages of an index. A count by one dimension took 90 ns a row. The worst were:
 
 | Query, 2^21 rows | ns a row | Cause |
 |---|---|---|
 | Distinct container numbers by port | 2,150, and 3,500 in the final step | 42 limbs a text; grouping in 256-bit integers |
 | `date-picker`, `coverage` | 1,850; 940 | Coarse cells drop one digit, and a timestamp has five. So each extreme took four limbs a row |
-| `converted-tax` | 810 | A join on two keys, by range checks on every row, although 5% pass the filter |
+| `converted-tax` | 810 | A join on two keys, by range checks on every row, although few pass the filter |
 | A comparison of two columns | 300 to 880 | A bit, a committed limb and two more leaves |
 | `BETWEEN` on a timestamp | 290; 1,500 at 2^16 rows | The inclusive end reads all five digits: five look-ups, or eight limbs |
 | `yard-time`, `reporting-lag` | 270; 230 | A timestamp has 51 bits, so the kernels fell back to field arithmetic |
