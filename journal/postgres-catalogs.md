@@ -24,3 +24,21 @@ rule answers all of `\d`'s follow-up queries without knowing any of them.
   `ON` would have returned too many rows. Conditions of inner joins are now filters.
 - With `pg_type` empty, the common join from `pg_attribute` would have returned no columns, and no error. It now
   has a row for each column.
+
+## Second design: an interpreter with real joins
+
+Logging what JDBC, ADBC, DuckDB and psql 18 send to PostgreSQL showed that natural keys cannot serve
+them. They use derived tables, `row_number`, `UNION`, `WITH`, one relation under two aliases, arrays
+and all of `pg_type`. The first design also ignored casts, and made every subquery NULL.
+
+| Option | Verdict |
+|---|---|
+| Rewrite each query for the SQL crate, with catalogs as `VALUES` | Not built: its binder must type every expression. JDBC's `getImportedKeys` alone would need `pg_constraint`'s columns and typed arrays, to return no rows |
+| An interpreter that resolves names and types per row | Chosen. An expression that no row reaches needs no implementation. Operators and text functions are the SQL crate's |
+
+Result types come from one run over a sample row of each relation. Joins hash on one equality, and an
+empty inner relation ends a join before it starts: `getImportedKeys` lists six relations before
+`pg_constraint`.
+
+Reading the queries was not enough. Only running Superset showed that SQL Lab calls `pg_backend_pid()`.
+Grafana was not run: the tests cover the SQL features that its version and table queries are known to use.

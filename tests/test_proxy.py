@@ -2,6 +2,8 @@
 
 import subprocess
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import ExitStack
 from datetime import date, datetime, timedelta, timezone
 from decimal import Decimal
 from pathlib import Path
@@ -16,6 +18,9 @@ from network import REPOSITORY, TIMEOUT_SECONDS, User
 
 Connection = psycopg.Connection[tuple[Any, ...]]
 PSQL = str(REPOSITORY / ".postgres/bin/psql")
+# Unless it is stopped, this evaluates until it exceeds the limit on steps.
+UNBOUNDED_QUERY = f"""WITH t(n) AS (VALUES {", ".join(f"({n})" for n in range(20_000))})
+    SELECT count(*) FROM t a, t b WHERE a.n + b.n < 0""".encode()
 
 
 @pytest.fixture(scope="module")
@@ -61,6 +66,73 @@ def test_catalogs_describe_columns(connection: Connection) -> None:
     required = """SELECT column_name, data_type FROM information_schema.columns
         WHERE table_name LIKE 'ship%' AND is_nullable = 'NO'"""
     assert connection.execute(required).fetchall() == [("id", "bigint")]
+
+
+def test_catalog_queries_join_and_aggregate(connection: Connection) -> None:
+    counts = """SELECT attrelid::regclass, count(*), max(attname) FROM pg_attribute
+        LEFT JOIN pg_type t ON t.oid = atttypid AND typname = 'int8'
+        WHERE attrelid = 'public.shipments'::regclass AND t.oid IS NULL GROUP BY 1"""
+    assert connection.execute(counts).fetchall() == [("shipments", 4, "port")]
+    assert connection.execute("SELECT count(*) FROM pg_catalog.pg_trigger").fetchall() == [(0,)]
+
+
+def test_psql_lists_privileges_schemas_and_databases(uri: str, buyer: User) -> None:
+    assert run_psql(uri, r"\dp shipments") == [
+        "public|shipments|table|tallyhouse=ar/tallyhouse",
+        f"{buyer.get_identity()}=g/tallyhouse||",
+    ]
+    assert run_psql(uri, r"\dn") == ["public|tallyhouse"]
+    assert run_psql(uri, r"\l") == ["tallyhouse|tallyhouse|UTF8|libc|C|C|||"]
+
+
+def test_local_evaluation_ends_at_the_timeout(connection: Connection) -> None:
+    connection.execute("SET statement_timeout = 100")
+    with pytest.raises(psycopg.errors.QueryCanceled):
+        connection.execute(UNBOUNDED_QUERY)
+
+
+def test_full_proxy_refuses_connections_and_still_cancels(owner: User) -> None:
+    with owner.run_proxy("--no-password", "--timeout", 3600) as uri, ExitStack() as stack:
+        connections = [stack.enter_context(psycopg.connect(uri)) for _ in range(256)]
+        with pytest.raises(psycopg.OperationalError, match="too many connections"):
+            psycopg.connect(uri, connect_timeout=TIMEOUT_SECONDS)
+        with ThreadPoolExecutor() as executor:
+            statement = executor.submit(lambda: connections[0].execute(UNBOUNDED_QUERY))
+            while wait([statement], timeout=0.05).not_done:
+                connections[0].cancel_safe()
+        assert isinstance(statement.exception(), psycopg.errors.QueryCanceled)
+
+
+@pytest.mark.parametrize(
+    ("options", "expected"),
+    [
+        ("", b'a,"b\\t\\\\\\n\t\\N\t\t1.50\tt\n'),
+        ("(DELIMITER ',', NULL 'nil')", b'a\\,"b\\t\\\\\\n,nil,,1.50,t\n'),
+        ("WITH CSV HEADER", b'a,"b,)",c,d,e\n"a,""b\t\\\n",,"",1.50,t\n'),
+        ("(FORMAT csv, ESCAPE '\\', NULL 't')", b'"a,\\"b\t\\\\\n",t,,1.50,"t"\n'),
+    ],
+)
+def test_copy_writes_text_and_csv(connection: Connection, options: str, expected: bytes) -> None:
+    query = """SELECT 'a,"b\t\\\n' AS a, NULL AS "b,)", '' AS c, (1.50) AS d, true AS e"""
+    cursor = connection.cursor()
+    with cursor.copy(f"/* ż */ COPY ({query}) TO STDOUT {options}".encode()) as copy:
+        assert b"".join(copy) == expected
+    assert cursor.rowcount == 1
+
+
+def test_copy_refuses_a_partial_result(buyer: User) -> None:
+    sql = "COPY (SELECT rank() OVER (ORDER BY avg(cost)) FROM shipments GROUP BY port) TO STDOUT"
+    with buyer.run_proxy("--timeout", TIMEOUT_SECONDS) as uri, psycopg.connect(uri) as connection:
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="partial_results"):
+            connection.execute(sql)
+        assert run_psql(uri, "COPY (SELECT count(*) FROM shipments) TO STDOUT") == ["34"]
+
+
+def test_buyer_gets_columns_without_rows_for_free(buyer: User) -> None:
+    for clause in ["LIMIT 0", "WHERE 1 = 0", "a JOIN shipments b USING (id) WHERE false"]:
+        answer = buyer.query_json(f"SELECT * FROM shipments {clause}")
+        assert (answer["rows"], answer["price"]) == ([], 0)
+        assert len(answer["columns"]) >= 5
 
 
 def test_password_is_required_by_default(owner: User, uri: str) -> None:
@@ -152,7 +224,12 @@ def test_rollback_warns_that_writes_stay(connection: Connection) -> None:
         ("SELECT 1 / 0", "22012"),
         ("DELETE FROM shipments", "0A000"),
         ("SET TIME ZONE 'Europe/Amsterdam'", "0A000"),
-        ("SELECT count(*) FROM pg_catalog.pg_class", "0A000"),
+        ("SELECT 1 FROM pg_class FULL JOIN pg_type ON true", "0A000"),
+        ("SELECT missing FROM pg_catalog.pg_class", "42703"),
+        ("COPY shipments FROM STDIN", "0A000"),
+        ("COPY (DROP TABLE shipments) TO STDOUT", "0A000"),
+        ("COPY shipments TO STDOUT (FORMAT binary, HEADER)", "0A000"),
+        ("COPY shipments TO STDOUT (DELIMITER 'ab')", "22023"),
     ],
 )
 def test_errors_have_sqlstates(connection: Connection, sql: str, sqlstate: str) -> None:

@@ -67,6 +67,8 @@ pub(crate) struct QueryRecord {
 /// The [`Catalog`] of one query. It records what it reads from `source`.
 pub(crate) struct RecordingCatalog<S> {
     pub source: S,
+    /// The deadline of local evaluation. Without one, that runs on the calling task.
+    pub deadline: Option<tokio::time::Instant>,
     default_namespace: Identity,
     record: Mutex<QueryRecord>,
 }
@@ -156,6 +158,7 @@ impl<S: AnswerSource> RecordingCatalog<S> {
     pub fn new(source: S, default_namespace: Identity) -> Self {
         Self {
             source,
+            deadline: None,
             default_namespace,
             record: Mutex::default(),
         }
@@ -207,6 +210,16 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
         let (query, proof) = self.source.read_view(&name).await?.ok_or(error)?;
         self.record.lock().views.insert(name, proof);
         Ok(NamedRelation::View(query))
+    }
+
+    async fn run_blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, ClientError> {
+        match self.deadline {
+            Some(deadline) => crate::Client::run_local_work(deadline, work).await,
+            None => Ok(work()),
+        }
     }
 
     fn can_execute_plan(&self, name: &tallyhouse_sql::TableName, plan: &QueryPlan) -> bool {

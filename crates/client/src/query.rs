@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyhouse_sql::{Bindings, Query, QueryOutput, TableName};
+use tallyhouse_sql::{Bindings, CancellationGuard, Query, QueryOutput, SqlState, TableName};
 use tallyhouse_verifier::check_freshness;
 use tokio::time::Instant;
 
@@ -62,6 +62,23 @@ async fn has_equal_tables(
 }
 
 impl Client {
+    /// Runs `work` outside the runtime's worker threads. Its SQL evaluation stops at `deadline`, or
+    /// when the returned future is dropped.
+    pub async fn run_local_work<T: Send + 'static>(
+        deadline: Instant,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, ClientError> {
+        let guard = CancellationGuard::default();
+        let task = tokio::task::spawn_blocking(guard.attach_work(work));
+        match tokio::time::timeout_at(deadline, task).await {
+            Ok(Ok(result)) => Ok(result),
+            Ok(Err(error)) => Err(SqlState::Internal.with_message(error.to_string()).into()),
+            Err(_) => Err(SqlState::Cancelled
+                .with_message("timed out while the client evaluated the statement")
+                .into()),
+        }
+    }
+
     /// Runs `evaluate` on a catalog at one header, and retries at newer ones after a failure.
     pub(crate) async fn evaluate_at_header<'a, T, F>(
         &'a self,
@@ -87,7 +104,9 @@ impl Client {
                     start,
                 };
                 let source = RemoteSource::new(self, attempt, deadline);
-                let catalog = Arc::new(RecordingCatalog::new(source, self.namespace()));
+                let mut catalog = RecordingCatalog::new(source, self.namespace());
+                catalog.deadline = Some(deadline);
+                let catalog = Arc::new(catalog);
                 let result = evaluate(catalog.clone()).await;
                 match result.inspect_err(|_| delivery.end_attempt()) {
                     Err(error) if error.sqlstate == OVERTAKEN_SQLSTATE => delivery.begin_retry(),

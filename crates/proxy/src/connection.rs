@@ -10,13 +10,15 @@ use sqlparser::{
 use tallyhouse_client::{
     Client, ClientError, InsertBuffer, QueryResponse, Response, StatementOptions,
     sql::{
-        Datum, Description, OutputColumn, QueryOutput, SqlError, SqlState, SqlType, parse_statement,
+        Datum, Description, OutputColumn, QueryOutput, SqlError, SqlState, SqlType,
+        parse_query_syntax, parse_statement,
     },
 };
 use tokio::time::Instant;
 
 use crate::{
-    catalog::{CatalogQuery, CatalogState},
+    catalog::{CatalogQuery, CatalogState, TableDescription},
+    copy::{CopyFormat, parse_copy},
     settings::Settings,
 };
 
@@ -28,6 +30,8 @@ pub(crate) enum Request {
     /// SQL for the verifying client.
     Statement(String),
     Catalog(Arc<CatalogQuery>),
+    /// `COPY (query) TO STDOUT`.
+    Copy(Arc<Request>, CopyFormat),
     Begin,
     Commit,
     Rollback {
@@ -62,6 +66,8 @@ pub(crate) struct Connection {
 
 struct State {
     settings: Settings,
+    /// The number that a cancel request names.
+    process_id: i32,
     /// Without its rows and proofs.
     last_answer: QueryResponse,
     has_written_in_transaction: bool,
@@ -78,7 +84,15 @@ impl Request {
             .tokenize()
             .map_err(SqlError::from)?;
         tokens.retain(|token| !matches!(token, Token::Whitespace(_) | Token::SemiColon));
-        if let Some(query) = CatalogQuery::parse(&tokens)? {
+        if tokens
+            .first()
+            .is_some_and(|token| get_token_text(token) == "copy")
+        {
+            let (query, format) = parse_copy(sql)?;
+            parse_query_syntax(&query)?;
+            return Ok(Self::Copy(Self::parse(&query)?.into(), format));
+        }
+        if let Some(query) = CatalogQuery::parse(sql, &tokens)? {
             return Ok(Self::Catalog(Arc::new(query)));
         }
         match client_error {
@@ -88,13 +102,7 @@ impl Request {
     }
 
     fn parse_session_command(tokens: &[Token]) -> Option<Self> {
-        let to_text = |token: &Token| match token {
-            Token::Word(word) if word.quote_style.is_none() => word.value.to_ascii_lowercase(),
-            Token::Word(word) => word.value.clone(),
-            Token::SingleQuotedString(text) => text.clone(),
-            _ => token.to_string(),
-        };
-        let texts = Vec::from_iter(tokens.iter().map(to_text));
+        let texts = Vec::from_iter(tokens.iter().map(get_token_text));
         let mut words = Vec::from_iter(texts.iter().map(String::as_str));
         if let ["set", "session" | "local", ..] | ["deallocate", "prepare", ..] = words[..] {
             words.remove(1);
@@ -129,6 +137,16 @@ impl Request {
     }
 }
 
+/// Returns the text of `token` without quotes. An unquoted word is folded to lower case.
+pub(crate) fn get_token_text(token: &Token) -> String {
+    match token {
+        Token::Word(word) if word.quote_style.is_none() => word.value.to_ascii_lowercase(),
+        Token::Word(word) => word.value.clone(),
+        Token::SingleQuotedString(text) => text.clone(),
+        _ => token.to_string(),
+    }
+}
+
 fn describe_setting(name: &str) -> Vec<OutputColumn> {
     vec![OutputColumn {
         name: name.to_owned(),
@@ -140,6 +158,7 @@ impl Connection {
     pub fn new(client: Arc<Client>, timeout: Duration) -> Self {
         let state = State {
             settings: Settings::new(timeout),
+            process_id: 0,
             last_answer: QueryResponse::default(),
             has_written_in_transaction: false,
             statement_names: BTreeSet::new(),
@@ -149,6 +168,10 @@ impl Connection {
             state: Mutex::new(state),
             pipeline: Default::default(),
         }
+    }
+
+    pub fn set_process_id(&self, process_id: i32) {
+        self.state.lock().process_id = process_id;
     }
 
     /// Remembers `name` for `DEALLOCATE ALL`.
@@ -243,22 +266,16 @@ impl Connection {
                     .await;
             }
             Request::Catalog(query) => {
-                let tables = match query.reads_tables() {
-                    true => {
-                        self.client
-                            .list_tables(Instant::now() + self.get_timeout())
-                            .await?
-                    }
-                    false => Vec::new(),
-                };
-                let state = self.state.lock();
-                let catalog = CatalogState {
-                    tables: &tables,
-                    last_answer: &state.last_answer,
-                    settings: &state.settings,
-                    parameters: &options.parameters,
-                };
-                Outcome::Rows(query.execute(&catalog)?)
+                Outcome::Rows(self.execute_catalog_query(query.clone(), options).await?)
+            }
+            Request::Copy(query, _) => {
+                return Box::pin(self.execute_request(
+                    query,
+                    options.parameters,
+                    types,
+                    is_in_transaction,
+                ))
+                .await;
             }
             Request::Begin => Outcome::TransactionStart("BEGIN"),
             Request::Commit => {
@@ -296,6 +313,40 @@ impl Connection {
             Request::Ignored(tag) => Outcome::Command((*tag).to_owned()),
         };
         Ok((outcome, None))
+    }
+
+    async fn execute_catalog_query(
+        &self,
+        query: Arc<CatalogQuery>,
+        options: StatementOptions,
+    ) -> Result<QueryOutput, ClientError> {
+        let deadline = Instant::now() + options.timeout;
+        let (mut tables, mut grants) = (Vec::new(), Vec::new());
+        if query.reads_tables {
+            tables = self.client.list_tables(deadline).await?;
+            if query.reads_grants {
+                grants = self
+                    .client
+                    .query("SHOW GRANTS", &options)
+                    .await?
+                    .output
+                    .rows;
+            }
+        }
+        let catalog = {
+            let state = self.state.lock();
+            CatalogState {
+                tables: tables
+                    .iter()
+                    .map(|table| TableDescription::new(table, &grants))
+                    .collect(),
+                last_answer: state.last_answer.clone(),
+                settings: state.settings.clone(),
+                process_id: state.process_id,
+                parameters: options.parameters,
+            }
+        };
+        Client::run_local_work(deadline, move || query.execute(&catalog)).await?
     }
 
     async fn execute_statement(

@@ -2,6 +2,7 @@
 
 mod catalog;
 mod connection;
+mod copy;
 mod protocol;
 mod server;
 mod settings;

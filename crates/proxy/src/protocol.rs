@@ -7,6 +7,7 @@ use futures::{Sink, SinkExt, stream};
 use pgwire::{
     api::{
         ClientInfo, ClientPortalStore, DEFAULT_NAME, Type,
+        copy::send_copy_out_response,
         portal::{Format, Portal},
         query::{
             ExtendedQueryHandler, SimpleQueryHandler, send_execution_response, send_query_response,
@@ -52,7 +53,7 @@ fn build_error_info(severity: &str, sqlstate: &str, message: &str) -> ErrorInfo 
     )
 }
 
-fn convert_error(error: impl Into<ClientError>) -> PgWireError {
+pub(crate) fn convert_error(error: impl Into<ClientError>) -> PgWireError {
     let error = error.into();
     PgWireError::UserError(Box::new(build_error_info(
         "ERROR",
@@ -141,6 +142,7 @@ impl QueryHandler {
         PgWireError: From<C::Error>,
     {
         let types = prepared.map_or(&[][..], |description| &description.parameter_types);
+        self.0.set_process_id(socket.pid_and_secret_key().0);
         let is_in_transaction = socket.transaction_status() != TransactionStatus::Idle;
         let (outcome, warning) = self
             .0
@@ -155,6 +157,10 @@ impl QueryHandler {
                 .await?;
         }
         Ok(match outcome {
+            Outcome::Rows(output) if let Request::Copy(_, format) = request => {
+                let fields = describe_columns(&output.columns, &Format::UnifiedBinary)?;
+                Response::CopyOut(format.clone().build_response(fields, output.rows))
+            }
             Outcome::Rows(output)
                 if prepared.is_some_and(|description| description.columns != output.columns) =>
             {
@@ -219,6 +225,10 @@ impl SimpleQueryHandler for QueryHandler {
             let (tag, status) = match response? {
                 Response::Query(rows) => {
                     send_query_response(socket, rows, true).await?;
+                    continue;
+                }
+                Response::CopyOut(rows) => {
+                    send_copy_out_response(socket, rows).await?;
                     continue;
                 }
                 Response::Execution(tag) => (tag, status),

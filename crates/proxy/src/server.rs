@@ -23,12 +23,22 @@ use pgwire::{
     tokio::process_socket,
 };
 use tallyhouse_client::{Client, ClientError};
-use tokio::{net::TcpListener, task::JoinSet};
+use tokio::{
+    net::TcpListener,
+    sync::{OwnedSemaphorePermit, Semaphore},
+    task::JoinSet,
+};
 
-use crate::{connection::Connection, protocol::QueryHandler, settings::SERVER_VERSION};
+use crate::{
+    connection::Connection,
+    protocol::{QueryHandler, convert_error},
+    settings::SERVER_VERSION,
+};
 
-/// Further connections wait in the listener's backlog.
 const MAX_CONNECTIONS: usize = 256;
+/// Sockets beyond the connections can still cancel a statement or receive an error. Those beyond
+/// this limit are closed at once.
+const MAX_SOCKETS: usize = 2 * MAX_CONNECTIONS;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 /// Serves any number of connections with one client, and so with one key.
@@ -37,6 +47,7 @@ pub struct Proxy {
     password: Option<Arc<SaltedPassword>>,
     timeout: Duration,
     connections: Arc<ConnectionManager>,
+    permits: Arc<Semaphore>,
 }
 
 struct SaltedPassword {
@@ -51,9 +62,15 @@ enum Authenticator {
     Trust(Trust),
 }
 
+struct Startup {
+    authenticator: Authenticator,
+    /// `None` if there were too many connections when the socket was accepted.
+    permit: Option<OwnedSemaphorePermit>,
+}
+
 /// The handlers of one connection.
 struct Handlers {
-    authenticator: Arc<Authenticator>,
+    startup: Arc<Startup>,
     queries: Arc<QueryHandler>,
     connections: Arc<ConnectionManager>,
 }
@@ -76,6 +93,7 @@ impl Proxy {
             password: password.map(salt_password).transpose()?,
             timeout,
             connections: Arc::new(ConnectionManager::new()),
+            permits: Arc::new(Semaphore::new(MAX_CONNECTIONS)),
         })
     }
 
@@ -85,7 +103,8 @@ impl Proxy {
         loop {
             tokio::select! {
                 Some(result) = tasks.join_next() => tracing::debug!(?result, "a connection ended"),
-                accepted = listener.accept(), if tasks.len() < MAX_CONNECTIONS => match accepted {
+                accepted = listener.accept() => match accepted {
+                    Ok(_) if tasks.len() >= MAX_SOCKETS => tracing::debug!("closed an excess socket"),
                     Ok((socket, _)) => drop(tasks.spawn(process_socket(socket, None, self.build_handlers()))),
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");
@@ -110,7 +129,10 @@ impl Proxy {
             None => Authenticator::Trust(Trust(self.connections.clone())),
         };
         Handlers {
-            authenticator: Arc::new(authenticator),
+            startup: Arc::new(Startup {
+                authenticator,
+                permit: self.permits.clone().try_acquire_owned().ok(),
+            }),
             queries: Arc::new(QueryHandler(Arc::new(Connection::new(
                 self.client.clone(),
                 self.timeout,
@@ -140,7 +162,7 @@ impl NoopStartupHandler for Trust {
 }
 
 #[async_trait]
-impl StartupHandler for Authenticator {
+impl StartupHandler for Startup {
     async fn on_startup<C>(
         &self,
         socket: &mut C,
@@ -151,9 +173,15 @@ impl StartupHandler for Authenticator {
         C::Error: fmt::Debug,
         PgWireError: From<C::Error>,
     {
-        let result = match self {
-            Self::Password(handler) => handler.on_startup(socket, message).await,
-            Self::Trust(handler) => handler.on_startup(socket, message).await,
+        let result = match &self.authenticator {
+            _ if self.permit.is_none() => {
+                let message = format!("too many connections: the limit is {MAX_CONNECTIONS}");
+                Err(convert_error(
+                    ClientError::unavailable(message).with_sqlstate("53300"),
+                ))
+            }
+            Authenticator::Password(handler) => handler.on_startup(socket, message).await,
+            Authenticator::Trust(handler) => handler.on_startup(socket, message).await,
         };
         // After any lesser error the library accepts queries, authenticated or not.
         result.map_err(|error| {
@@ -166,7 +194,7 @@ impl StartupHandler for Authenticator {
 
 impl PgWireServerHandlers for Handlers {
     fn startup_handler(&self) -> Arc<impl StartupHandler> {
-        self.authenticator.clone()
+        self.startup.clone()
     }
 
     fn simple_query_handler(&self) -> Arc<impl SimpleQueryHandler> {

@@ -7,14 +7,14 @@ use tallyhouse_client::{
     sql::{QueryOutput, SqlState, WindowScope},
 };
 
-pub(crate) const SERVER_VERSION: &str = "15.0";
+pub(crate) const SERVER_VERSION: &str = "18.0";
 const PARTIAL_RESULTS: &str = "partial_results";
 const MAX_SETTINGS: usize = 256;
 const MAX_VALUE_BYTES: usize = 1_024;
 
 /// The settings that cannot change: the name, the value, and its other spellings in lower case
 /// without spaces.
-const FIXED_SETTINGS: [(&str, &str, &[&str]); 15] = [
+const FIXED_SETTINGS: [(&str, &str, &[&str]); 16] = [
     ("client_encoding", "UTF8", &["utf-8", "unicode"]),
     ("datestyle", "ISO, YMD", &["iso", "iso,mdy", "iso,dmy"]),
     ("default_table_access_method", "heap", &[]),
@@ -23,6 +23,7 @@ const FIXED_SETTINGS: [(&str, &str, &[&str]); 15] = [
     ("integer_datetimes", "on", &[]),
     ("intervalstyle", "postgres", &[]),
     ("max_identifier_length", "63", &[]),
+    ("max_index_keys", "32", &[]),
     (
         "search_path",
         "public",
@@ -30,12 +31,13 @@ const FIXED_SETTINGS: [(&str, &str, &[&str]); 15] = [
     ),
     ("server_encoding", "UTF8", &[]),
     ("server_version", SERVER_VERSION, &[]),
-    ("server_version_num", "150000", &[]),
+    ("server_version_num", "180000", &[]),
     ("standard_conforming_strings", "on", &["true"]),
     ("timezone", "UTC", &["etc/utc", "gmt", "0", "+00:00"]),
     ("transaction_isolation", "read committed", &[]),
 ];
 
+#[derive(Clone)]
 pub(crate) struct Settings {
     default_timeout: Duration,
     values: BTreeMap<String, String>,
@@ -100,6 +102,18 @@ impl Settings {
             .get("window_scope")
             .and_then(|text| text.parse().ok())
             .unwrap_or_default()
+    }
+
+    /// Returns the name and the value of each setting.
+    pub fn list_values(&self) -> impl Iterator<Item = (&str, &str)> {
+        let changed = self
+            .values
+            .iter()
+            .map(|(name, value)| (name.as_str(), value.as_str()));
+        FIXED_SETTINGS
+            .into_iter()
+            .map(|(name, value, _)| (name, value))
+            .chain(changed)
     }
 
     pub fn get_value(&self, name: &str) -> Result<String, ClientError> {

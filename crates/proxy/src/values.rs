@@ -20,7 +20,7 @@ const EPOCH_MICROSECONDS: i64 = EPOCH_DAY as i64 * MICROSECONDS_PER_DAY;
 const NEGATIVE_SIGN: i16 = 0x4000;
 
 /// Each type with its wire type and its size in bytes. A type's first entry describes results.
-const WIRE_TYPES: [(SqlType, Type, i16); 15] = [
+pub(crate) const WIRE_TYPES: [(SqlType, Type, i16); 15] = [
     (SqlType::Text, Type::TEXT, -1),
     (SqlType::Text, Type::VARCHAR, -1),
     (SqlType::Text, Type::BPCHAR, -1),
@@ -221,7 +221,7 @@ fn decode_binary(bytes: &[u8], sql_type: SqlType) -> Option<Datum> {
         )
         .ok()
     };
-    let build_double = |number: f64| number.is_finite().then_some(Datum::Double(number + 0.0));
+    let build_double = |number: f64| number.is_finite().then_some(Datum::Double(number));
     match (sql_type, bytes.len()) {
         (SqlType::Boolean, 1) => Some(Datum::Boolean(bytes != [0])),
         (SqlType::SmallInt, 2) | (SqlType::Integer, 4) | (SqlType::BigInt, 8) => {

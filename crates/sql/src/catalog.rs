@@ -38,6 +38,15 @@ pub trait Catalog: Sync {
         true
     }
 
+    /// Runs planning or local evaluation, which can take seconds of CPU time. By default it runs on
+    /// the calling task.
+    fn run_blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> impl Future<Output = Result<T, Self::Error>> + Send {
+        async { Ok(work()) }
+    }
+
     /// Returns the verified result of a plan that is valid and that the table's grant allows.
     /// Independent plans of one statement are executed concurrently.
     fn execute_plan(

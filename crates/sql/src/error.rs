@@ -37,6 +37,8 @@ pub enum SqlState {
     UndefinedParameter,
     InvalidDefinition,
     LimitExceeded,
+    /// By the caller, or at its timeout.
+    Cancelled,
     /// A bug in this crate, or a result that does not match its plan.
     Internal,
 }
@@ -65,6 +67,7 @@ impl SqlState {
             Self::UndefinedParameter => "42P02",
             Self::InvalidDefinition => "42P16",
             Self::LimitExceeded => "54000",
+            Self::Cancelled => "57014",
             Self::Internal => "XX000",
         }
     }

@@ -5,6 +5,7 @@
 //! results (`local`). This crate performs no I/O.
 
 mod bind;
+mod cancellation;
 mod catalog;
 mod error;
 mod explain;
@@ -16,6 +17,8 @@ mod query;
 mod statement;
 mod value;
 
+pub use bind::{TypeName, bind_type, call_function, derive_column_name};
+pub use cancellation::{CancellationGuard, check_cancellation};
 pub use catalog::{
     Access, Bindings, Catalog, NamedRelation, PlanOutput, TableInfo, TableName, WindowScope,
 };
@@ -25,6 +28,6 @@ pub use lower::MAX_FULL_READ_ROWS;
 pub use output::{Description, Explanation, OutputColumn, QueryOutput};
 pub use statement::{
     GrantStatement, IndexKey, Insert, MAX_STATEMENT_BYTES, Query, Statement, describe_options,
-    parse_statement, split_statements,
+    normalize_identifier, parse_query_syntax, parse_statement, split_statements,
 };
 pub use value::{Datum, SqlType, TimeInterval};

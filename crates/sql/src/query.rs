@@ -1,6 +1,6 @@
 //! The entry points for queries.
 
-use std::sync::Arc;
+use std::{ops::ControlFlow, sync::Arc};
 
 use futures::future::try_join_all;
 use indexmap::IndexSet;
@@ -14,7 +14,8 @@ use crate::{
     explain,
     local::{Context, Evaluator, Rows},
     logical::{
-        ColumnId, ColumnSet, Node, Relation, fold, limit::narrow_limits, prune::prune_columns,
+        ColumnId, ColumnSet, Node, Relation, empty::remove_empty_relations, fold,
+        limit::narrow_limits, prune::prune_columns,
     },
     lower::{Planner, Request, rewrite_totals},
 };
@@ -29,6 +30,8 @@ struct Execution {
     window_scope: WindowScope,
     /// The decoded result of each request so far.
     results: Vec<Rows>,
+    /// The later requests, which are answered but not yet decoded.
+    answers: Vec<(Arc<Request>, Arc<PlanOutput>)>,
     /// The flags so far.
     output: QueryOutput,
 }
@@ -43,7 +46,7 @@ impl Query {
         Ok(self.bind(catalog, declared_types).await?.description)
     }
 
-    /// Executes the provable parts through `catalog`, and the remainder on the calling task.
+    /// Executes the provable parts through `catalog`, and then the remainder.
     pub async fn execute<C: Catalog>(
         &self,
         catalog: &C,
@@ -84,7 +87,11 @@ impl Query {
         execution.prepare(Some(bindings))?;
         let (tables, mut plans) = (execution.tables.clone(), Vec::new());
         loop {
-            let requests = execution.plan_round(false)?;
+            let requests;
+            (requests, execution) = catalog
+                .run_blocking(move || (execution.plan_round(false), execution))
+                .await?;
+            let requests = requests?;
             plans.extend(
                 requests
                     .iter()
@@ -97,7 +104,7 @@ impl Query {
                 });
             }
             execution
-                .execute_requests(catalog, &requests, |name| {
+                .execute_requests(catalog, requests, |name| {
                     tables[name].access == Access::Select
                 })
                 .await?;
@@ -169,6 +176,7 @@ impl Query {
                     allocator,
                     window_scope: WindowScope::default(),
                     results: Vec::new(),
+                    answers: Vec::new(),
                     output: QueryOutput::default(),
                 });
             };
@@ -188,17 +196,26 @@ impl Execution {
         is_available: impl Fn(&Request) -> bool,
     ) -> Result<Result<QueryOutput, SqlError>, C::Error> {
         loop {
-            let requests = match self.plan_round(false) {
-                Ok(requests) if requests.is_empty() => return Ok(self.evaluate_remainder()),
-                Ok(requests) if requests.iter().all(&is_available) => requests,
-                Ok(_) => {
-                    return Ok(Err(
-                        SqlState::Unsupported.with_message("a plan has no answer")
-                    ));
-                }
-                Err(error) => return Ok(Err(error)),
+            let requests;
+            (self, requests) = match catalog.run_blocking(move || self.run_round()).await? {
+                ControlFlow::Continue(next) => next,
+                ControlFlow::Break(result) => return Ok(result),
             };
-            self.execute_requests(catalog, &requests, |_| true).await?;
+            if !requests.iter().all(&is_available) {
+                return Ok(Err(
+                    SqlState::Unsupported.with_message("a plan has no answer")
+                ));
+            }
+            self.execute_requests(catalog, requests, |_| true).await?;
+        }
+    }
+
+    /// Returns the next requests, or the result if there are none.
+    fn run_round(mut self) -> ControlFlow<Result<QueryOutput, SqlError>, (Self, Vec<Request>)> {
+        match self.plan_round(false) {
+            Ok(requests) if requests.is_empty() => ControlFlow::Break(self.evaluate_remainder()),
+            Ok(requests) => ControlFlow::Continue((self, requests)),
+            Err(error) => ControlFlow::Break(Err(error)),
         }
     }
 
@@ -221,6 +238,9 @@ impl Execution {
         self.window_scope = bindings
             .map(|bindings| bindings.window_scope)
             .unwrap_or_default();
+        if bindings.is_some() {
+            remove_empty_relations(&mut self.relation);
+        }
         narrow_limits(&mut self.relation, &mut self.allocator);
         let columns = ColumnSet::from_iter(self.relation.list_columns());
         prune_columns(&mut self.relation, &columns);
@@ -228,6 +248,9 @@ impl Execution {
     }
 
     fn plan_round(&mut self, is_view: bool) -> Result<Vec<Request>, SqlError> {
+        for (request, output) in self.answers.drain(..) {
+            self.results.push(request.decode_result(&output)?);
+        }
         let planner = Planner::new(
             &self.results,
             &mut self.allocator,
@@ -244,9 +267,10 @@ impl Execution {
     async fn execute_requests<C: Catalog>(
         &mut self,
         catalog: &C,
-        requests: &[Request],
+        requests: Vec<Request>,
         is_executed: impl Fn(&TableName) -> bool,
     ) -> Result<(), C::Error> {
+        let requests = Vec::from_iter(requests.into_iter().map(Arc::new));
         let plans: IndexSet<_> = requests
             .iter()
             .filter(|request| is_executed(&request.table))
@@ -261,7 +285,7 @@ impl Execution {
             try_join_all(futures).await?,
             Arc::new(PlanOutput::default()),
         );
-        for request in requests {
+        for request in &requests {
             let output = plans
                 .get_index_of(&(&request.table, &request.plan))
                 .map_or(&empty, |index| &outputs[index]);
@@ -271,7 +295,7 @@ impl Execution {
                 .rows
                 .iter()
                 .any(|row| row.cells.contains(&Cell::Withheld));
-            self.results.push(request.decode_result(output)?);
+            self.answers.push((request.clone(), output.clone()));
         }
         Ok(())
     }

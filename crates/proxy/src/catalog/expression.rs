@@ -1,85 +1,75 @@
 //! The expressions of catalog queries.
 
-use std::{cell::Cell, cmp::Ordering};
+use std::cmp::Ordering;
 
-use regex::RegexBuilder;
 use sqlparser::ast::{
-    self, BinaryOperator, Expr, FunctionArg, FunctionArgExpr, FunctionArguments, Ident, ObjectName,
-    UnaryOperator,
+    self, AccessExpr, BinaryOperator, DataType, Expr, FunctionArg, FunctionArgExpr,
+    FunctionArguments, ObjectName, Subscript, UnaryOperator,
 };
 use tallyhouse_client::{
     ClientError,
-    sql::{Datum, SqlType},
+    sql::{
+        Datum, SqlType, bind_type, call_function, check_cancellation, derive_column_name,
+        normalize_identifier,
+    },
 };
 
 use super::{
-    CatalogState, Source,
-    relations::{DATABASE_NAME, Record, SCHEMA_NAME, Subject, format_type},
+    Interpreter, Result,
+    array::{format_array, parse_array},
+    from::{Row, Scope},
+    functions::ObjectKind,
     report_unsupported,
 };
-use crate::settings::SERVER_VERSION;
 
-/// A query without `FROM` that names one of these is a catalog query.
-pub(super) const SESSION_FUNCTIONS: [&str; 7] = [
-    "current_catalog",
-    "current_database",
-    "current_schema",
-    "current_setting",
-    "current_user",
-    "session_user",
-    "version",
-];
-const MAX_DEPTH: usize = 64;
-const MAX_PATTERN_BYTES: usize = 1 << 20;
-
-/// One row of the joined sources.
-pub(super) struct Row<'a> {
-    /// Each source's alias, and its columns unless it is an empty relation.
-    records: Vec<(&'a str, Option<Record>)>,
-    subject: Subject<'a>,
-    state: &'a CatalogState<'a>,
-    depth: Cell<usize>,
-}
+#[rustfmt::skip]
+const AGGREGATES: [&str; 9] = ["array_agg", "bool_and", "bool_or", "count", "json_agg", "max", "min", "string_agg", "sum"];
 
 pub(super) fn get_last_name(name: &ObjectName) -> String {
     let last = name.0.last().and_then(|part| part.as_ident());
-    last.map(|name| name.value.to_ascii_lowercase())
-        .unwrap_or_default()
+    last.map(normalize_identifier).unwrap_or_default()
+}
+
+/// Returns the table and the name of a column reference.
+pub(super) fn split_column_name(syntax: &Expr) -> Option<(Option<String>, String)> {
+    match syntax {
+        Expr::Identifier(name) => Some((None, normalize_identifier(name))),
+        Expr::CompoundIdentifier(names) if let [.., table, name] = &names[..] => Some((
+            Some(normalize_identifier(table)),
+            normalize_identifier(name),
+        )),
+        _ => None,
+    }
 }
 
 /// Literals and parameters are text until they meet a value of another type.
-fn compare_values(left: &Datum, right: &Datum) -> Option<Ordering> {
-    let convert = |value: &Datum, other: &Datum| match other {
-        Datum::Integer(_) => value.cast(SqlType::BigInt).ok(),
-        Datum::Boolean(_) => value.cast(SqlType::Boolean).ok(),
-        Datum::TimestampTz(_) => value.cast(SqlType::TimestampTz).ok(),
-        _ => Some(value.clone()),
+fn compare_values(left: &Datum, right: &Datum) -> Ordering {
+    let convert = |value: &Datum, other: &Datum| match value {
+        Datum::Text(_) => value
+            .cast(other.get_type())
+            .unwrap_or_else(|_| value.clone()),
+        _ => value.clone(),
     };
-    let (left, right) = (convert(left, right)?, convert(right, left)?);
-    (!left.is_null() && !right.is_null()).then(|| left.cmp(&right))
+    convert(left, right).cmp(&convert(right, left))
 }
 
-fn to_datum(truth: Option<bool>) -> Datum {
-    truth.map_or(Datum::Null, Datum::Boolean)
+fn negate_if(is_negated: bool, value: Datum) -> Datum {
+    match value {
+        Datum::Boolean(truth) => Datum::Boolean(truth != is_negated),
+        _ => Datum::Null,
+    }
 }
 
-fn match_pattern(text: &Datum, pattern: &str, is_negated: bool) -> Result<Datum, ClientError> {
-    let regex = RegexBuilder::new(pattern)
-        .size_limit(MAX_PATTERN_BYTES)
-        .build()
-        .map_err(ClientError::invalid)?;
-    Ok(to_datum(
-        (!text.is_null()).then(|| regex.is_match(&text.to_string()) != is_negated),
-    ))
-}
-
-fn apply_operator(
-    left: &Datum,
-    operator: &BinaryOperator,
-    right: &Datum,
-) -> Result<Datum, ClientError> {
+fn apply_operator(left: &Datum, operator: &BinaryOperator, right: &Datum) -> Result<Datum> {
     use BinaryOperator::*;
-    let compare = |test: fn(Ordering) -> bool| to_datum(compare_values(left, right).map(test));
+    let compare = |test: fn(Ordering) -> bool| Datum::Boolean(test(compare_values(left, right)));
+    let call_operator =
+        |symbol: &str| match (symbol.strip_prefix('!'), [left.clone(), right.clone()]) {
+            (Some(positive), operands) => {
+                call_function(positive, &operands).map(|result| negate_if(true, result))
+            }
+            (None, operands) => call_function(symbol, &operands),
+        };
     Ok(match operator {
         And | Or if [left, right].contains(&&Datum::Boolean(*operator == Or)) => {
             Datum::Boolean(*operator == Or)
@@ -92,95 +82,180 @@ fn apply_operator(
         LtEq => compare(Ordering::is_le),
         Gt => compare(Ordering::is_gt),
         GtEq => compare(Ordering::is_ge),
-        StringConcat => format!("{left}{right}").into(),
-        PGRegexMatch | PGRegexNotMatch => {
-            match_pattern(left, &right.to_string(), *operator == PGRegexNotMatch)?
-        }
-        PGCustomBinaryOperator(names) if names.last().is_some_and(|name| name == "~") => {
-            match_pattern(left, &right.to_string(), false)?
-        }
-        _ => return Err(report_unsupported(operator)),
+        PGCustomBinaryOperator(names) if let Some(symbol) = names.last() => call_operator(symbol)?,
+        _ => call_operator(&operator.to_string())?,
     })
 }
 
-impl<'a> Row<'a> {
-    pub fn new(sources: &'a [Source], subject: Subject<'a>, state: &'a CatalogState<'a>) -> Self {
-        let build_record = |source: &'a Source| {
-            (
-                source.alias.as_str(),
-                source
-                    .relation
-                    .as_ref()
-                    .map(|relation| subject.build_record(relation)),
+/// Evaluates `value operator ANY (elements)`, or `ALL` if `needs_all`.
+fn compare_elements(
+    value: &Datum,
+    operator: &BinaryOperator,
+    elements: &[Datum],
+    needs_all: bool,
+) -> Result<Datum> {
+    let connective = if needs_all {
+        BinaryOperator::And
+    } else {
+        BinaryOperator::Or
+    };
+    elements
+        .iter()
+        .try_fold(Datum::Boolean(needs_all), |result, element| {
+            apply_operator(
+                &result,
+                &connective,
+                &apply_operator(value, operator, element)?,
             )
-        };
-        Self {
-            records: sources.iter().map(build_record).collect(),
-            subject,
-            state,
-            depth: Cell::new(0),
+        })
+}
+
+impl Interpreter<'_> {
+    pub(super) fn evaluate(&self, syntax: &Expr, scope: &Scope) -> Result<Datum> {
+        match self.evaluate_node(syntax, &scope.descend()?) {
+            Err(_) if self.is_sample => Ok(Datum::Null),
+            result => result,
         }
     }
 
-    pub fn evaluate(&self, expression: &Expr) -> Result<Datum, ClientError> {
-        let depth = self.depth.replace(self.depth.get() + 1);
-        let result = if depth < MAX_DEPTH {
-            self.evaluate_node(expression)
-        } else {
-            Err(report_unsupported("expressions that are nested so deeply"))
+    /// As [`Self::evaluate`], but a `regclass` or `regtype` is its name instead of its OID.
+    pub(super) fn evaluate_output(&self, syntax: &Expr, scope: &Scope) -> Result<Datum> {
+        let kind = match syntax {
+            Expr::Cast { data_type, .. } => ObjectKind::from_type_name(&data_type.to_string()),
+            Expr::Function(function) => get_last_name(&function.name)
+                .strip_prefix("to_")
+                .and_then(ObjectKind::from_type_name),
+            _ => None,
         };
-        self.depth.set(depth);
-        result
+        let value = self.evaluate(syntax, scope)?;
+        Ok(match (kind, value) {
+            (Some(kind), Datum::Integer(oid)) => self
+                .find_object_name(kind, oid)
+                .unwrap_or(oid.to_string())
+                .into(),
+            (_, value) => value,
+        })
     }
 
-    fn evaluate_node(&self, expression: &Expr) -> Result<Datum, ClientError> {
-        Ok(match expression {
-            Expr::Identifier(name) => self.read_column(None, name)?,
-            Expr::CompoundIdentifier(names) if let [.., alias, name] = &names[..] => {
-                self.read_column(Some(alias), name)?
+    pub(super) fn evaluate_all<'e>(
+        &self,
+        list: impl IntoIterator<Item = &'e Expr>,
+        scope: &Scope,
+    ) -> Result<Vec<Datum>> {
+        list.into_iter()
+            .map(|syntax| self.evaluate(syntax, scope))
+            .collect()
+    }
+
+    pub(super) fn accepts(&self, condition: Option<&Expr>, scope: &Scope) -> Result<bool> {
+        check_cancellation()?;
+        match condition {
+            Some(condition) if !self.is_sample => {
+                Ok(self.evaluate(condition, scope)? == Datum::Boolean(true))
+            }
+            _ => Ok(true),
+        }
+    }
+
+    fn evaluate_node(&self, syntax: &Expr, scope: &Scope) -> Result<Datum> {
+        let evaluate = |operand| self.evaluate(operand, scope);
+        let test_membership = |operand, elements: Vec<Datum>, is_negated| {
+            compare_elements(&evaluate(operand)?, &BinaryOperator::Eq, &elements, false)
+                .map(|result| negate_if(is_negated, result))
+        };
+        Ok(match syntax {
+            _ if let Some((table, name)) = split_column_name(syntax) => {
+                match scope.find_value(table.as_deref(), &name) {
+                    Some(value) => value,
+                    None if name.starts_with("current_") => self.call_function(&name, &[])?,
+                    None => {
+                        return Err(ClientError::invalid(format!(
+                            "column {syntax} does not exist"
+                        ))
+                        .with_sqlstate("42703"));
+                    }
+                }
             }
             Expr::Value(value) => self.read_literal(&value.value)?,
-            Expr::Nested(expr) | Expr::Cast { expr, .. } | Expr::Collate { expr, .. } => {
-                self.evaluate(expr)?
-            }
-            // Clients use subqueries for defaults, collations, comments and sequences.
-            Expr::Subquery(query) if query.to_string().contains("pg_") => Datum::Null,
-            Expr::IsNull(operand) => Datum::Boolean(self.evaluate(operand)?.is_null()),
-            Expr::IsNotNull(operand) => Datum::Boolean(!self.evaluate(operand)?.is_null()),
-            Expr::UnaryOp { op, expr } => match (op, self.evaluate(expr)?) {
-                (UnaryOperator::Not, Datum::Boolean(truth)) => Datum::Boolean(!truth),
-                (UnaryOperator::Minus, Datum::Integer(integer)) => {
-                    Datum::Integer(integer.wrapping_neg())
-                }
-                _ => Datum::Null,
+            Expr::Nested(expr) | Expr::Collate { expr, .. } => evaluate(expr)?,
+            Expr::Cast {
+                expr, data_type, ..
+            } => self.evaluate_cast(expr, data_type, scope)?,
+            Expr::IsNull(operand) => Datum::Boolean(evaluate(operand)?.is_null()),
+            Expr::IsNotNull(operand) => Datum::Boolean(!evaluate(operand)?.is_null()),
+            Expr::UnaryOp {
+                op: UnaryOperator::Not,
+                expr,
+            } => negate_if(true, evaluate(expr)?),
+            Expr::UnaryOp {
+                op: UnaryOperator::Minus,
+                expr,
+            } => call_function("-", &[Datum::Integer(0), evaluate(expr)?])?,
+            Expr::BinaryOp { left, op, right } => match (evaluate(left)?, op) {
+                (left @ Datum::Boolean(false), BinaryOperator::And)
+                | (left @ Datum::Boolean(true), BinaryOperator::Or) => left,
+                (left, _) => apply_operator(&left, op, &evaluate(right)?)?,
             },
-            Expr::BinaryOp { left, op, right } => {
-                apply_operator(&self.evaluate(left)?, op, &self.evaluate(right)?)?
-            }
             Expr::InList {
                 expr,
                 list,
                 negated,
-            } => self.test_membership(expr, list, *negated)?,
+            } => test_membership(expr, self.evaluate_all(list, scope)?, *negated)?,
+            Expr::InSubquery {
+                expr,
+                subquery,
+                negated,
+            } => test_membership(expr, self.list_values(subquery, scope)?, *negated)?,
             Expr::AnyOp {
                 left,
-                compare_op: BinaryOperator::Eq,
+                compare_op,
                 right,
                 ..
-            } if let Expr::Array(array) = right.as_ref() => {
-                self.test_membership(left, &array.elem, false)?
+            }
+            | Expr::AllOp {
+                left,
+                compare_op,
+                right,
+            } => {
+                let elements = parse_array(&evaluate(right)?)?;
+                compare_elements(
+                    &evaluate(left)?,
+                    compare_op,
+                    &elements,
+                    matches!(syntax, Expr::AllOp { .. }),
+                )?
             }
             Expr::Like {
                 negated,
+                any: false,
                 expr,
                 pattern,
-                ..
+                escape_char,
+            }
+            | Expr::ILike {
+                negated,
+                any: false,
+                expr,
+                pattern,
+                escape_char,
             } => {
-                let pattern = regex::escape(&self.evaluate(pattern)?.to_string())
-                    .replace('%', ".*")
-                    .replace('_', ".")
-                    .replace(r"\\.", "_");
-                match_pattern(&self.evaluate(expr)?, &format!("^{pattern}$"), *negated)?
+                let name = if matches!(syntax, Expr::Like { .. }) {
+                    "LIKE"
+                } else {
+                    "ILIKE"
+                };
+                let escape = escape_char.as_deref().map_or(Ok("\\".into()), evaluate)?;
+                negate_if(
+                    *negated,
+                    call_function(name, &[evaluate(expr)?, evaluate(pattern)?, escape])?,
+                )
+            }
+            Expr::Trim {
+                expr, trim_what, ..
+            } => {
+                let operands =
+                    self.evaluate_all([&**expr].into_iter().chain(trim_what.as_deref()), scope)?;
+                call_function(&derive_column_name(syntax), &operands)?
             }
             Expr::Case {
                 operand,
@@ -189,42 +264,89 @@ impl<'a> Row<'a> {
                 ..
             } => {
                 let expected = operand
-                    .as_ref()
-                    .map_or(Ok(Datum::Boolean(true)), |operand| self.evaluate(operand))?;
+                    .as_deref()
+                    .map_or(Ok(Datum::Boolean(true)), evaluate)?;
                 for branch in conditions {
-                    if compare_values(&expected, &self.evaluate(&branch.condition)?)
-                        == Some(Ordering::Equal)
+                    if apply_operator(
+                        &expected,
+                        &BinaryOperator::Eq,
+                        &evaluate(&branch.condition)?,
+                    )? == Datum::Boolean(true)
                     {
-                        return self.evaluate(&branch.result);
+                        return evaluate(&branch.result);
                     }
                 }
-                else_result
-                    .as_ref()
-                    .map_or(Ok(Datum::Null), |result| self.evaluate(result))?
+                else_result.as_deref().map_or(Ok(Datum::Null), evaluate)?
             }
-            Expr::Function(function) => {
-                self.call_function(&get_last_name(&function.name), &function.args)?
+            Expr::Array(array) => format_array(self.evaluate_all(&array.elem, scope)?),
+            Expr::CompoundFieldAccess { root, access_chain }
+                if let [AccessExpr::Subscript(Subscript::Index { index })] = &access_chain[..] =>
+            {
+                let index = evaluate(index)?.cast(SqlType::Integer)?;
+                let mut elements = (1..)
+                    .map(Datum::Integer)
+                    .zip(parse_array(&evaluate(root)?)?);
+                elements
+                    .find(|element| element.0 == index)
+                    .map_or(Datum::Null, |element| element.1)
             }
-            _ => return Err(report_unsupported(expression)),
+            Expr::Exists { subquery, negated } => {
+                Datum::Boolean(self.list_values(subquery, scope)?.is_empty() == *negated)
+            }
+            Expr::Subquery(query) => match &self.list_values(query, scope)?[..] {
+                [] => Datum::Null,
+                [value] => value.clone(),
+                _ => {
+                    return Err(ClientError::invalid(
+                        "more than one row returned by a subquery used as an expression",
+                    )
+                    .with_sqlstate("21000"));
+                }
+            },
+            Expr::Function(function) if function.over.is_none() && function.filter.is_none() => {
+                self.evaluate_call(function, scope)?
+            }
+            _ => return Err(report_unsupported(syntax)),
         })
     }
 
-    fn test_membership(
-        &self,
-        operand: &Expr,
-        list: &[Expr],
-        is_negated: bool,
-    ) -> Result<Datum, ClientError> {
-        let (value, mut is_member) = (self.evaluate(operand)?, false);
-        for item in list {
-            is_member |= compare_values(&value, &self.evaluate(item)?) == Some(Ordering::Equal);
+    /// Returns the first column of `query`.
+    fn list_values(&self, query: &ast::Query, scope: &Scope) -> Result<Vec<Datum>> {
+        if scope.skips_subqueries {
+            return Ok(Vec::new());
         }
-        Ok(to_datum(
-            (!value.is_null()).then_some(is_member != is_negated),
-        ))
+        let rows = self.run_query(query, scope)?.rows;
+        Ok(rows
+            .iter()
+            .map(|row| row.first().cloned().unwrap_or(Datum::Null))
+            .collect())
     }
 
-    fn read_literal(&self, literal: &ast::Value) -> Result<Datum, ClientError> {
+    fn evaluate_cast(&self, operand: &Expr, target: &DataType, scope: &Scope) -> Result<Datum> {
+        let name = target.to_string().to_ascii_lowercase();
+        if let Some(kind) = ObjectKind::from_type_name(&name) {
+            let value = self.evaluate(operand, scope)?;
+            let oid = self.find_oid(kind, &value);
+            return oid.ok_or_else(|| {
+                ClientError::invalid(format!("the {name} {value} does not exist"))
+                    .with_sqlstate("42P01")
+            });
+        }
+        let sql_type = match name.trim_start_matches("pg_catalog.") {
+            "oid" | "int2" | "int4" | "int8" => SqlType::BigInt,
+            "text" | "name" | "char" | "\"char\"" => SqlType::Text,
+            _ if matches!(target, DataType::Array(_)) => SqlType::Text,
+            _ => bind_type(target)?.sql_type,
+        };
+        let evaluate = if sql_type == SqlType::Text {
+            Self::evaluate_output
+        } else {
+            Self::evaluate
+        };
+        Ok(evaluate(self, operand, scope)?.cast(sql_type)?)
+    }
+
+    fn read_literal(&self, literal: &ast::Value) -> Result<Datum> {
         Ok(match literal {
             ast::Value::Null => Datum::Null,
             ast::Value::Boolean(boolean) => Datum::Boolean(*boolean),
@@ -246,63 +368,55 @@ impl<'a> Row<'a> {
         })
     }
 
-    fn read_column(&self, alias: Option<&Ident>, name: &Ident) -> Result<Datum, ClientError> {
-        let name = name.value.to_ascii_lowercase();
-        let records = self.records.iter().filter(|(candidate, _)| {
-            alias.is_none_or(|alias| alias.value.eq_ignore_ascii_case(candidate))
-        });
-        let mut columns = records
-            .clone()
-            .filter_map(|(_, record)| record.as_ref())
-            .flatten();
-        match columns.find(|(candidate, _)| *candidate == name) {
-            Some((_, value)) => Ok(value.clone()),
-            None if name.starts_with("current_") => {
-                self.call_function(&name, &FunctionArguments::None)
-            }
-            None if records.clone().any(|(_, record)| record.is_none()) => Ok(Datum::Null),
-            None => Err(
-                ClientError::invalid(format!("column {name:?} does not exist"))
-                    .with_sqlstate("42703"),
-            ),
-        }
+    /// `*` is the value true.
+    pub(super) fn evaluate_arguments(
+        &self,
+        arguments: &[FunctionArg],
+        scope: &Scope,
+    ) -> Result<Vec<Datum>> {
+        let evaluate_argument = |argument: &FunctionArg| match argument {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(syntax)) => self.evaluate(syntax, scope),
+            FunctionArg::Unnamed(FunctionArgExpr::Wildcard) => Ok(Datum::Boolean(true)),
+            _ => Err(report_unsupported(argument)),
+        };
+        arguments.iter().map(evaluate_argument).collect()
     }
 
-    fn call_function(
-        &self,
-        name: &str,
-        arguments: &FunctionArguments,
-    ) -> Result<Datum, ClientError> {
-        let get_first_argument = || match arguments {
-            FunctionArguments::List(list)
-                if let Some(FunctionArg::Unnamed(FunctionArgExpr::Expr(first))) =
-                    list.args.first() =>
-            {
-                self.evaluate(first)
+    fn evaluate_call(&self, function: &ast::Function, scope: &Scope) -> Result<Datum> {
+        let name = get_last_name(&function.name);
+        let list = match &function.args {
+            FunctionArguments::None => return self.call_function(&name, &[]),
+            FunctionArguments::Subquery(query) => {
+                return self.list_values(query, scope).map(format_array);
             }
-            _ => Err(report_unsupported(format!("{name}{arguments}"))),
+            FunctionArguments::List(list) => list,
         };
-        Ok(match name {
-            "version" => format!(
-                "PostgreSQL {SERVER_VERSION} (Tallyhouse {})",
-                env!("CARGO_PKG_VERSION")
-            )
-            .into(),
-            "current_schema" => SCHEMA_NAME.into(),
-            "current_catalog" | "current_database" | "current_user" | "session_user"
-            | "pg_get_userbyid" => DATABASE_NAME.into(),
-            "current_setting" => self
-                .state
-                .settings
-                .get_value(&get_first_argument()?.to_string())?
-                .into(),
-            "pg_table_is_visible" => Datum::Boolean(true),
-            "format_type" => format_type(self.subject.data_type()).into(),
-            "array_to_string" | "col_description" | "obj_description" | "pg_size_pretty" => {
-                Datum::Null
+        let Some((rows, is_aggregated)) =
+            scope.group.filter(|_| AGGREGATES.contains(&name.as_str()))
+        else {
+            return self.call_function(&name, &self.evaluate_arguments(&list.args, scope)?);
+        };
+        is_aggregated.set(true);
+        let evaluate_row =
+            |row: &Row| self.evaluate_arguments(&list.args, &scope.with_row(scope.columns, row));
+        let mut values = rows
+            .iter()
+            .map(evaluate_row)
+            .collect::<Result<Vec<_>>>()?
+            .concat();
+        values.retain(|value| !value.is_null());
+        Ok(match (name.as_str(), values.split_first()) {
+            (_, Some(_)) if list.duplicate_treatment.is_some() => {
+                return Err(report_unsupported(function));
             }
-            _ if name.starts_with("pg_get_") => Datum::Null,
-            _ => return Err(report_unsupported(format!("the function {name}"))),
+            ("count", _) => Datum::Integer(values.len() as i64),
+            (_, None) => Datum::Null,
+            ("min", Some((first, rest))) => rest.iter().fold(first, Ord::min).clone(),
+            ("max", Some((first, rest))) => rest.iter().fold(first, Ord::max).clone(),
+            ("sum", Some((first, rest))) => rest.iter().try_fold(first.clone(), |sum, value| {
+                apply_operator(&sum, &BinaryOperator::Plus, value)
+            })?,
+            _ => return Err(report_unsupported(function)),
         })
     }
 }

@@ -1,222 +1,246 @@
 //! The rows of the system relations.
 
+use std::collections::BTreeMap;
+
+use pgwire::api::Type;
 use tallyhouse_client::{
     QueryResponse, TableCommitment,
-    sql::{Datum, SqlType},
+    sql::Datum::{self, Boolean, Integer, Null},
 };
 use tallyhouse_ledger::Table;
 use tallyhouse_schema::{Column, DataType, Role};
 
-use crate::values::to_wire_type;
+use super::{CatalogState, array::format_array, from::Frame};
+use crate::values::{WIRE_TYPES, to_wire_type};
 
 pub(super) const DATABASE_NAME: &str = "tallyhouse";
 pub(super) const SCHEMA_NAME: &str = "public";
 const SCHEMA_OID: i64 = 2_200;
+const SYSTEM_SCHEMA_OID: i64 = 11;
 const FIRST_TABLE_OID: i64 = 16_384;
+/// PostgreSQL adds this to every length and precision in a type modifier.
+const MODIFIER_OFFSET: i64 = 4;
 
-/// The columns of one row of one relation.
-pub(super) type Record = Vec<(&'static str, Datum)>;
+/// One row of one relation. Each value has the names of the columns that hold it, separated by spaces.
+type Record = Vec<(&'static str, Datum)>;
 
-/// What one row of a relation stands for. A join has one row for each item of its finest level.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Level {
-    Schema,
-    Table,
-    Column,
-    Commitment,
-}
-
-/// The objects that one joined row describes.
-#[derive(Clone)]
-pub(super) struct Subject<'a> {
-    table_oid: i64,
-    table_name: &'a str,
+pub(crate) struct TableDescription {
+    pub oid: i64,
+    pub name: String,
     row_count: u64,
-    column_number: i64,
-    column: Column,
-    answer: Option<(&'a QueryResponse, &'a TableCommitment)>,
+    columns: Vec<Column>,
+    access_list: Datum,
 }
 
-/// Returns `None` for a system relation that is always empty here, such as `pg_index`.
-pub(super) fn find_level(relation: &str) -> Option<Level> {
-    Some(match relation {
-        "pg_namespace" | "schemata" => Level::Schema,
-        "pg_class" | "pg_tables" | "tables" => Level::Table,
-        "pg_attribute" | "pg_type" | "columns" => Level::Column,
-        "last_answer" => Level::Commitment,
+impl TableDescription {
+    /// `grants` has rows of `SHOW GRANTS`.
+    pub fn new(table: &Table, grants: &[Vec<Datum>]) -> Self {
+        let name = table.definition.name.name.clone();
+        let mut privileges = BTreeMap::<_, String>::new();
+        for grant in grants.iter().filter(|grant| grant[0].to_string() == name) {
+            let grantee = grant[1].to_string().replace("PUBLIC", "");
+            privileges
+                .entry(grantee)
+                .or_default()
+                .push(match grant[2].to_string().as_str() {
+                    "INSERT" => 'a',
+                    "SELECT" => 'r',
+                    _ => 'g',
+                });
+        }
+        let owner = (!privileges.is_empty()).then(|| (DATABASE_NAME.into(), "ar".into()));
+        let format_item =
+            |(grantee, letters)| format!("{grantee}={letters}/{DATABASE_NAME}").into();
+        Self {
+            oid: FIRST_TABLE_OID + table.id.0 as i64,
+            row_count: table.head.row_count,
+            columns: table.definition.schema.columns().to_vec(),
+            access_list: owner.map_or(Null, |owner| {
+                format_array([owner].into_iter().chain(privileges).map(format_item))
+            }),
+            name,
+        }
+    }
+
+    fn build_sample() -> Self {
+        let data_type = DataType::Decimal {
+            precision: 1,
+            scale: 0,
+        };
+        Self {
+            oid: 0,
+            name: String::new(),
+            row_count: 0,
+            columns: vec![Column::new("", data_type, Role::Plain)],
+            access_list: Null,
+        }
+    }
+}
+
+/// Returns `None` for a system relation that is always empty here, such as `pg_trigger`. A sample
+/// has one row, with values of the right types.
+pub(super) fn build_relation(name: &str, state: &CatalogState, is_sample: bool) -> Option<Frame> {
+    let sample = match name {
+        "last_answer" => describe_commitment(&state.last_answer, None),
+        _ => list_records(name, &[TableDescription::build_sample()], state)?.swap_remove(0),
+    };
+    let names = Vec::from_iter(sample.iter().flat_map(|(names, _)| names.split(' ')));
+    let records = if is_sample {
+        vec![sample]
+    } else {
+        list_records(name, &state.tables, state)?
+    };
+    let to_row = |record: Record| {
+        record
+            .iter()
+            .flat_map(|(names, value)| names.split(' ').map(|_| value.clone()))
+            .collect()
+    };
+    Some(Frame::new(names, records.into_iter().map(to_row).collect()))
+}
+
+#[rustfmt::skip]
+fn list_records(name: &str, tables: &[TableDescription], state: &CatalogState) -> Option<Vec<Record>> {
+    let map_tables = |describe: fn(&TableDescription) -> Record| tables.iter().map(describe).collect();
+    let map_columns = |describe: fn(&TableDescription, i64, &Column) -> Record| {
+        tables.iter().flat_map(|table| (1..).zip(&table.columns).map(move |(number, column)| describe(table, number, column))).collect()
+    };
+    let schemas = [(SYSTEM_SCHEMA_OID, "pg_catalog"), (SCHEMA_OID, SCHEMA_NAME)];
+    Some(match name {
+        "pg_database" => vec![vec![
+            ("oid", Integer(1)), ("datname", DATABASE_NAME.into()), ("datdba", Integer(0)), ("encoding", Integer(6)),
+            ("datlocprovider", "c".into()), ("datcollate datctype", "C".into()), ("datallowconn", Boolean(true)),
+            ("datistemplate", Boolean(false)), ("datlocale daticurules datacl", Null),
+        ]],
+        "pg_namespace" => schemas.map(|(oid, name)| vec![("oid", Integer(oid)), ("nspname", name.into()), ("nspowner", Integer(0)), ("nspacl", Null)]).into(),
+        "schemata" => schemas.map(|(_, name)| vec![("catalog_name", DATABASE_NAME.into()), ("schema_name", name.into())]).into(),
+        "pg_settings" => state.settings.list_values().map(|(name, value)| vec![("name", name.into()), ("setting", value.into())]).collect(),
+        "pg_type" => WIRE_TYPES.map(|(_, wire_type, size)| describe_type(&wire_type, size)).into(),
+        "pg_class" => map_tables(describe_class),
+        "pg_tables" => map_tables(|table| vec![("schemaname", SCHEMA_NAME.into()), ("tablename", table.name.as_str().into()), ("tableowner", DATABASE_NAME.into())]),
+        "tables" => map_tables(|table| [qualify_table(table), vec![("table_type", "BASE TABLE".into())]].concat()),
+        "pg_attribute" => map_columns(describe_attribute),
+        "columns" => map_columns(describe_column),
+        "last_answer" => state.last_answer.commitments.iter().map(|commitment| describe_commitment(&state.last_answer, Some(commitment))).collect(),
         _ => return None,
     })
 }
 
-pub(super) fn list_subjects<'a>(
-    level: Level,
-    tables: &'a [Table],
-    last_answer: &'a QueryResponse,
-) -> Vec<Subject<'a>> {
-    let describe_table = |table: &'a Table| Subject {
-        table_oid: FIRST_TABLE_OID + table.id.0 as i64,
-        table_name: &table.definition.name.name,
-        row_count: table.head.row_count,
-        ..Subject::build_sample()
-    };
-    let describe_columns = |table: &'a Table| {
-        let columns = (1..).zip(table.definition.schema.columns().iter().cloned());
-        columns.map(move |(column_number, column)| Subject {
-            column_number,
-            column,
-            ..describe_table(table)
-        })
-    };
-    let describe_commitment = |commitment| Subject {
-        answer: Some((last_answer, commitment)),
-        ..Subject::build_sample()
-    };
-    match level {
-        Level::Schema => vec![Subject::build_sample()],
-        Level::Table => tables.iter().map(describe_table).collect(),
-        Level::Column => tables.iter().flat_map(describe_columns).collect(),
-        Level::Commitment => last_answer
-            .commitments
-            .iter()
-            .map(describe_commitment)
-            .collect(),
-    }
-}
-
-/// Returns the type's name as `format_type` prints it.
-pub(super) fn format_type(data_type: DataType) -> String {
+/// Returns a column's type, its size in bytes and its modifier.
+fn encode_type(data_type: DataType) -> (Type, i16, i64) {
+    let (wire_type, size) = to_wire_type(data_type.into());
     match data_type {
-        DataType::Decimal { precision, scale } => format!("numeric({precision},{scale})"),
-        DataType::Varchar {
-            max_length: Some(length),
-        } => format!("character varying({length})"),
-        DataType::Varchar { max_length: None } => "character varying".to_owned(),
-        _ => SqlType::from(data_type).to_string(),
+        DataType::Varchar { max_length } => (
+            Type::VARCHAR,
+            size,
+            max_length.map_or(-1, |length| i64::from(length) + MODIFIER_OFFSET),
+        ),
+        DataType::Decimal { precision, scale } => (
+            wire_type,
+            size,
+            (i64::from(precision) << 16) + i64::from(scale) + MODIFIER_OFFSET,
+        ),
+        _ => (wire_type, size, -1),
     }
 }
 
-impl Subject<'_> {
-    /// Returns a subject whose records have a value of the right type in each typed column.
-    pub fn build_sample() -> Self {
-        let column = Column::new("", DataType::Integer, Role::Plain);
-        Self {
-            table_oid: 0,
-            table_name: "",
-            row_count: 0,
-            column_number: 1,
-            column,
-            answer: None,
-        }
-    }
+/// Returns a type's name as `format_type` prints it.
+pub(super) fn format_type(oid: i64, modifier: i64) -> Option<String> {
+    let (sql_type, wire_type, _) = WIRE_TYPES
+        .into_iter()
+        .find(|entry| i64::from(entry.1.oid()) == oid)?;
+    Some(
+        match (wire_type, modifier.saturating_sub(MODIFIER_OFFSET)) {
+            (Type::NUMERIC, digits @ 0..) => {
+                format!("numeric({},{})", digits >> 16, digits & 0xffff)
+            }
+            (Type::VARCHAR, length @ 0..) => format!("character varying({length})"),
+            (Type::VARCHAR, _) => "character varying".into(),
+            (Type::BPCHAR, _) => "character".into(),
+            (Type::NAME, _) => "name".into(),
+            (Type::FLOAT4, _) => "real".into(),
+            _ => sql_type.to_string(),
+        },
+    )
+}
 
-    pub fn data_type(&self) -> DataType {
-        self.column.data_type
-    }
+#[rustfmt::skip]
+fn describe_type(wire_type: &Type, size: i16) -> Record {
+    // ADBC identifies a type by the name of its binary input function.
+    let name = wire_type.name();
+    let has_underscore = matches!(*wire_type, Type::NUMERIC | Type::DATE | Type::TIMESTAMP | Type::TIMESTAMPTZ | Type::INTERVAL);
+    let name_function = |suffix| format!("{name}{}{suffix}", if has_underscore { "_" } else { "" }).into();
+    vec![
+        ("oid", Integer(wire_type.oid().into())), ("typname", name.into()), ("typnamespace", Integer(SYSTEM_SCHEMA_OID)),
+        ("typlen", Integer(size.into())), ("typtype", "b".into()), ("typdelim", ",".into()), ("typinput", name_function("in")),
+        ("typreceive", name_function("recv")), ("typsend", name_function("send")), ("typnotnull", Boolean(false)), ("typtypmod", Integer(-1)),
+        ("typowner typrelid typelem typarray typbasetype typndims typcollation", Integer(0)), ("typdefault", Null),
+    ]
+}
 
-    pub fn build_record(&self, relation: &str) -> Record {
-        use Datum::{Boolean, Integer, Null};
-        let (table_name, column) = (Datum::from(self.table_name), &self.column);
-        let table_record = || {
-            vec![
-                ("table_catalog", DATABASE_NAME.into()),
-                ("table_schema", SCHEMA_NAME.into()),
-                ("table_name", table_name.clone()),
-            ]
-        };
-        let fill = |names: &'static str, value: Datum| {
-            Vec::from_iter(names.split(' ').map(|name| (name, value.clone())))
-        };
-        let (wire_type, _) = to_wire_type(column.data_type.into());
-        match relation {
-            "pg_type" => vec![("oid", Integer(wire_type.oid().into())), ("typname", wire_type.name().into()), ("typtype", "b".into()), ("typcollation", Integer(0))],
-            "pg_namespace" => vec![("oid", Integer(SCHEMA_OID)), ("nspname", SCHEMA_NAME.into()), ("nspowner", Integer(0)), ("nspacl", Null)],
-            "schemata" => vec![("catalog_name", DATABASE_NAME.into()), ("schema_name", SCHEMA_NAME.into())],
-            "pg_tables" => vec![("schemaname", SCHEMA_NAME.into()), ("tablename", table_name), ("tableowner", DATABASE_NAME.into())],
-            "tables" => [table_record(), vec![("table_type", "BASE TABLE".into())]].concat(),
-            "pg_class" => [
-                vec![("oid", Integer(self.table_oid)), ("relname", table_name), ("relnamespace", Integer(SCHEMA_OID)), ("reltuples", Integer(self.row_count as i64))],
-                vec![("relkind", "r".into()), ("relpersistence", "p".into()), ("relreplident", "d".into())],
-                fill("relowner relam relchecks reltablespace reloftype reltoastrelid", Integer(0)),
-                fill("relhasindex relhasrules relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition", Boolean(false)),
-                fill("reloptions relacl relpartbound", Null),
-            ]
-            .concat(),
-            "pg_attribute" => [
-                vec![("attrelid", Integer(self.table_oid)), ("attname", column.name.as_str().into()), ("attnum", Integer(self.column_number))],
-                vec![("atttypid", Integer(wire_type.oid().into())), ("attnotnull", Boolean(!column.is_nullable))],
-                vec![("attstorage", "p".into()), ("attcollation", Integer(0))],
-                fill("atttypmod attstattarget", Integer(-1)),
-                fill("attisdropped atthasdef", Boolean(false)),
-                fill("attidentity attgenerated attcompression", "".into()),
-            ]
-            .concat(),
-            "columns" => [
-                table_record(),
-                vec![("column_name", column.name.as_str().into()), ("ordinal_position", Integer(self.column_number)), ("column_default", Null)],
-                vec![("is_nullable", if column.is_nullable { "YES" } else { "NO" }.into())],
-                vec![("data_type", format_type(column.data_type).split('(').next().unwrap_or_default().into())],
-            ]
-            .concat(),
-            _ => self.build_answer_record(),
-        }
-    }
+#[rustfmt::skip]
+fn describe_class(table: &TableDescription) -> Record {
+    vec![
+        ("oid", Integer(table.oid)), ("relname", table.name.as_str().into()), ("relnamespace", Integer(SCHEMA_OID)),
+        ("reltuples", Integer(table.row_count as i64)), ("relnatts", Integer(table.columns.len() as i64)),
+        ("relkind", "r".into()), ("relpersistence", "p".into()), ("relreplident", "d".into()), ("relacl", table.access_list.clone()),
+        ("relowner relam relchecks relpages reltablespace reltype reloftype reltoastrelid", Integer(0)), ("reloptions relpartbound", Null),
+        ("relhasindex relhasrules relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition", Boolean(false)),
+    ]
+}
 
-    fn build_answer_record(&self) -> Record {
-        let get_text = |get: fn(&TableCommitment) -> String| {
-            self.answer
-                .map_or(String::new(), |(_, commitment)| get(commitment))
-                .into()
-        };
-        let get_number = |get: fn(&QueryResponse, &TableCommitment) -> u64| {
-            self.answer
-                .map_or(0, |(response, commitment)| get(response, commitment) as i64)
-        };
-        let output = self.answer.map(|(response, _)| &response.output);
-        vec![
-            (
-                "table_name",
-                get_text(|commitment| commitment.table.name.clone()),
-            ),
-            (
-                "namespace",
-                get_text(|commitment| commitment.table.namespace.to_string()),
-            ),
-            (
-                "version",
-                Datum::Integer(get_number(|_, commitment| commitment.version)),
-            ),
-            (
-                "row_count",
-                Datum::Integer(get_number(|_, commitment| commitment.row_count)),
-            ),
-            (
-                "digest",
-                get_text(|commitment| commitment.digest.to_string()),
-            ),
-            (
-                "height",
-                Datum::Integer(get_number(|_, commitment| commitment.height)),
-            ),
-            (
-                "signed_at",
-                Datum::TimestampTz(get_number(|_, commitment| commitment.signed_at_ms) * 1_000),
-            ),
-            (
-                "has_suppressed_groups",
-                Datum::Boolean(output.is_some_and(|output| output.has_suppressed_groups)),
-            ),
-            (
-                "has_withheld_values",
-                Datum::Boolean(output.is_some_and(|output| output.has_withheld_values)),
-            ),
-            (
-                "price",
-                Datum::Integer(get_number(|response, _| response.price)),
-            ),
-            (
-                "proof_bytes",
-                Datum::Integer(get_number(|response, _| response.proof_bytes as u64)),
-            ),
-        ]
-    }
+#[rustfmt::skip]
+fn describe_attribute(table: &TableDescription, number: i64, column: &Column) -> Record {
+    let (wire_type, size, modifier) = encode_type(column.data_type);
+    vec![
+        ("attrelid", Integer(table.oid)), ("attname", column.name.as_str().into()), ("attnum", Integer(number)),
+        ("atttypid", Integer(wire_type.oid().into())), ("attlen", Integer(size.into())), ("atttypmod", Integer(modifier)),
+        ("attnotnull", Boolean(!column.is_nullable)), ("attstorage", "p".into()), ("attcollation attndims", Integer(0)),
+        ("attisdropped atthasdef", Boolean(false)), ("attidentity attgenerated attcompression", "".into()), ("attstattarget attacl", Null),
+    ]
+}
+
+fn qualify_table(table: &TableDescription) -> Record {
+    vec![
+        ("table_catalog", DATABASE_NAME.into()),
+        ("table_schema", SCHEMA_NAME.into()),
+        ("table_name", table.name.as_str().into()),
+    ]
+}
+
+#[rustfmt::skip]
+fn describe_column(table: &TableDescription, number: i64, column: &Column) -> Record {
+    let (wire_type, size, _) = encode_type(column.data_type);
+    let (max_length, precision, scale) = match column.data_type {
+        DataType::Varchar { max_length: Some(length) } => (Integer(length.into()), Null, Null),
+        DataType::Decimal { precision, scale } => (Null, Integer(precision.into()), Integer(scale.into())),
+        DataType::SmallInt | DataType::Integer | DataType::BigInt => (Null, Integer(8 * i64::from(size)), Integer(0)),
+        _ => (Null, Null, Null),
+    };
+    let record = vec![
+        ("column_name", column.name.as_str().into()), ("ordinal_position", Integer(number)), ("column_default", Null),
+        ("is_nullable", if column.is_nullable { "YES" } else { "NO" }.into()),
+        ("data_type", format_type(wire_type.oid().into(), -1).map_or(Null, Datum::from)), ("udt_name", wire_type.name().into()),
+        ("character_maximum_length", max_length), ("numeric_precision", precision), ("numeric_scale", scale),
+    ];
+    [qualify_table(table), record].concat()
+}
+
+#[rustfmt::skip]
+fn describe_commitment(answer: &QueryResponse, commitment: Option<&TableCommitment>) -> Record {
+    let get_text = |get: fn(&TableCommitment) -> String| commitment.map(get).unwrap_or_default().into();
+    let get_number = |get: fn(&TableCommitment) -> u64| commitment.map_or(0, get) as i64;
+    vec![
+        ("table_name", get_text(|commitment| commitment.table.name.clone())),
+        ("namespace", get_text(|commitment| commitment.table.namespace.to_string())),
+        ("version", Integer(get_number(|commitment| commitment.version))),
+        ("row_count", Integer(get_number(|commitment| commitment.row_count))),
+        ("digest", get_text(|commitment| commitment.digest.to_string())),
+        ("height", Integer(get_number(|commitment| commitment.height))),
+        ("signed_at", Datum::TimestampTz(get_number(|commitment| commitment.signed_at_ms) * 1_000)),
+        ("has_suppressed_groups", Boolean(answer.output.has_suppressed_groups)),
+        ("has_withheld_values", Boolean(answer.output.has_withheld_values)),
+        ("price", Integer(answer.price as i64)),
+        ("proof_bytes", Integer(answer.proof_bytes as i64)),
+    ]
 }

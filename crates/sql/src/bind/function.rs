@@ -5,10 +5,11 @@ use std::cmp::Ordering;
 use bigdecimal::RoundingMode;
 use sqlparser::ast::{self, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArguments};
 
-use super::{Binder, intern};
+use super::{Binder, Tables, intern};
 use crate::{
-    SqlType,
+    Datum, SqlType,
     error::{Result, bail},
+    local::Evaluator,
     logical::{Comparison, Function, Operator, Scalar},
     statement::normalize_identifier,
 };
@@ -156,6 +157,16 @@ impl<'a> Binder<'a> {
             *result,
         ))
     }
+}
+
+/// Applies the function or operator `name`. A text argument is untyped, as a literal is.
+pub fn call_function(name: &str, arguments: &[Datum]) -> Result<Datum> {
+    let operands = arguments.iter().map(|argument| match argument.get_type() {
+        SqlType::Text => Scalar::from_datum(argument.clone(), SqlType::Unknown),
+        sql_type => Scalar::from_datum(argument.clone(), sql_type),
+    });
+    let call = Binder::new(&Tables::new(), &[]).resolve_call(name, operands.collect())?;
+    Evaluator::default().evaluate_constant(&call)
 }
 
 pub(super) fn parse_call(syntax: &ast::Function) -> Result<Call<'_>> {

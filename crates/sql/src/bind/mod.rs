@@ -19,7 +19,9 @@ use std::{
 use sqlparser::ast;
 use tallyhouse_schema::{DataType, TableSchema};
 
-pub use type_name::bind_type;
+pub use function::call_function;
+pub use select::derive_column_name;
+pub use type_name::{TypeName, bind_type};
 
 use crate::{
     OutputColumn, SqlType, TableInfo, TableName,

@@ -152,7 +152,7 @@ impl<'a> Binder<'a> {
             let qualifier = match item {
                 SelectItem::UnnamedExpr(syntax) => {
                     outputs.push(ScopeColumn::new(
-                        derive_name(syntax),
+                        derive_column_name(syntax),
                         self.bind_expression(syntax)?,
                     ));
                     continue;
@@ -219,9 +219,9 @@ fn check_distinct_order(distinct_keys: &[Scalar], sort_keys: &[SortKey]) -> Resu
 }
 
 /// Returns the name that PostgreSQL gives to a column without an alias.
-fn derive_name(syntax: &Expr) -> String {
+pub fn derive_column_name(syntax: &Expr) -> String {
     find_strong_name(syntax).unwrap_or_else(|| match syntax {
-        Expr::Nested(inner) => derive_name(inner),
+        Expr::Nested(inner) => derive_column_name(inner),
         Expr::Cast { data_type, .. } | Expr::TypedString(ast::TypedString { data_type, .. }) => {
             super::type_name::get_internal_name(data_type).into()
         }
@@ -250,7 +250,7 @@ fn find_strong_name(syntax: &Expr) -> Option<String> {
         }
         Expr::Subquery(query) => {
             return match query.body.as_select()?.projection.first()? {
-                SelectItem::UnnamedExpr(inner) => Some(derive_name(inner)),
+                SelectItem::UnnamedExpr(inner) => Some(derive_column_name(inner)),
                 SelectItem::ExprWithAlias { alias, .. } => Some(normalize_identifier(alias)),
                 _ => None,
             };

@@ -30,6 +30,7 @@ const MAX_ROWS: usize = 1 << 22;
 const MAX_CELLS: usize = 1 << 25;
 /// The most operator applications in one evaluation: some seconds of CPU time.
 const MAX_STEPS: u64 = 1 << 28;
+const STEPS_PER_CANCELLATION_CHECK: u64 = 1 << 10;
 
 pub type Row = Vec<Datum>;
 
@@ -102,7 +103,14 @@ impl<'a> Evaluator<'a> {
     }
 
     fn count_steps(&self, count: usize) -> Result<()> {
-        self.step_count.set(self.step_count.get() + count as u64);
+        let previous_count = self
+            .step_count
+            .replace(self.step_count.get() + count as u64);
+        if previous_count / STEPS_PER_CANCELLATION_CHECK
+            != self.step_count.get() / STEPS_PER_CANCELLATION_CHECK
+        {
+            crate::check_cancellation()?;
+        }
         if self.step_count.get() > MAX_STEPS {
             bail!(
                 LimitExceeded,

@@ -1,5 +1,6 @@
 //! Typed, name-resolved queries.
 
+pub mod empty;
 pub mod fold;
 pub mod limit;
 pub mod predicate;

@@ -16,8 +16,11 @@ use tallyhouse_schema::TableSchema;
 pub use grant::{GrantStatement, describe_options};
 pub use index::IndexKey;
 pub use insert::Insert;
-pub use parser::{MAX_STATEMENT_BYTES, parse_statement, split_statements};
-pub(crate) use parser::{normalize_identifier, parse_table_name};
+pub(crate) use parser::parse_table_name;
+pub use parser::{
+    MAX_STATEMENT_BYTES, normalize_identifier, parse_query_syntax, parse_statement,
+    split_statements,
+};
 
 use crate::TableName;
 

@@ -35,6 +35,14 @@ pub fn parse_statement(sql: &str) -> Result<Statement> {
     })
 }
 
+/// Parses a query for a caller that interprets it itself.
+pub fn parse_query_syntax(sql: &str) -> Result<Box<ast::Query>> {
+    match parse_statement(sql)? {
+        Statement::Query(query) => Ok(query.syntax),
+        _ => bail!(Unsupported, "the statement \"{sql:.40}\" is not a query"),
+    }
+}
+
 /// Splits a script at its semicolons, and omits statements that have only whitespace and comments.
 pub fn split_statements(script: &str) -> Result<Vec<&str>> {
     let mut characters = script.char_indices().peekable();
@@ -242,7 +250,7 @@ pub(super) fn parse_name(parser: &mut Parser) -> Result<TableName> {
 }
 
 /// Folds an unquoted identifier to lower case.
-pub(crate) fn normalize_identifier(identifier: &Ident) -> String {
+pub fn normalize_identifier(identifier: &Ident) -> String {
     match identifier.quote_style {
         Some(_) => identifier.value.clone(),
         None => identifier.value.to_ascii_lowercase(),

@@ -50,6 +50,23 @@ impl Datum {
         matches!(self, Self::Withheld)
     }
 
+    /// Returns the type that a constant with this value has.
+    pub fn get_type(&self) -> SqlType {
+        match self {
+            Self::Null | Self::Withheld => SqlType::Unknown,
+            Self::Boolean(_) => SqlType::Boolean,
+            Self::Integer(integer) if i32::try_from(*integer).is_ok() => SqlType::Integer,
+            Self::Integer(_) => SqlType::BigInt,
+            Self::Numeric(_) => SqlType::Numeric,
+            Self::Double(_) => SqlType::Double,
+            Self::Text(_) => SqlType::Text,
+            Self::Date(_) => SqlType::Date,
+            Self::Timestamp(_) => SqlType::Timestamp,
+            Self::TimestampTz(_) => SqlType::TimestampTz,
+            Self::Interval(_) => SqlType::Interval,
+        }
+    }
+
     pub(crate) fn is_true(&self) -> bool {
         matches!(self, Self::Boolean(true))
     }

@@ -1,0 +1,215 @@
+//! The functions that only catalog queries have.
+
+use pgwire::api::Type;
+use sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
+use tallyhouse_client::{
+    parse_table_name,
+    sql::{Datum, SqlError, SqlType, call_function, normalize_identifier},
+};
+
+use super::{
+    Interpreter, Result,
+    array::{format_array, parse_array},
+    relations::{DATABASE_NAME, SCHEMA_NAME, format_type},
+};
+use crate::{settings::SERVER_VERSION, values::WIRE_TYPES};
+
+/// A query without `FROM` that names one of these is a catalog query.
+#[rustfmt::skip]
+pub(super) const SESSION_FUNCTIONS: [&str; 12] = [
+    "current_catalog", "current_database", "current_schema", "current_schemas", "current_setting", "current_user",
+    "pg_advisory_unlock_all", "pg_backend_pid", "pg_is_in_recovery", "session_user", "to_regclass", "version",
+];
+/// The words that cannot name a table or column without quotes.
+const RESERVED_WORDS: &str = "all analyse analyze and any array as asc asymmetric authorization between binary both case cast \
+    check collate collation column concurrently constraint create cross current_catalog current_date current_role current_schema \
+    current_time current_timestamp current_user default deferrable desc distinct do else end except exists false fetch for foreign \
+    freeze from full grant group having ilike in initially inner intersect interval into is isnull join lateral leading left like \
+    limit localtime localtimestamp natural not notnull null offset on only or order outer overlaps placing primary references \
+    returning right select session_user similar some symmetric system_user table tablesample then time timestamp to trailing true \
+    union unique user using values variadic verbose when where window with";
+
+/// What an OID alias type identifies.
+#[derive(Clone, Copy)]
+pub(super) enum ObjectKind {
+    Table,
+    Type,
+}
+
+impl ObjectKind {
+    pub fn from_type_name(name: &str) -> Option<Self> {
+        match name.to_ascii_lowercase().trim_start_matches("pg_catalog.") {
+            "regclass" => Some(Self::Table),
+            "regtype" => Some(Self::Type),
+            _ => None,
+        }
+    }
+}
+
+fn quote_identifier(name: &str) -> String {
+    let is_plain = name.starts_with(|first: char| !first.is_ascii_digit())
+        && name
+            .bytes()
+            .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+        && !RESERVED_WORDS.split(' ').any(|word| word == name);
+    if is_plain {
+        name.into()
+    } else {
+        format!("\"{}\"", name.replace('"', "\"\""))
+    }
+}
+
+fn split_qualified_name(text: &str) -> std::result::Result<Vec<Datum>, SqlError> {
+    let parts = Parser::new(&PostgreSqlDialect {})
+        .try_with_sql(text)?
+        .parse_multipart_identifier()?;
+    Ok(parts
+        .iter()
+        .map(|part| normalize_identifier(part).into())
+        .collect())
+}
+
+impl Interpreter<'_> {
+    pub(super) fn call_function(&self, name: &str, arguments: &[Datum]) -> Result<Datum> {
+        use Datum::{Boolean, Integer, Null, Text};
+        Ok(match (name, arguments) {
+            ("version", []) => format!(
+                "PostgreSQL {SERVER_VERSION} (Tallyhouse {})",
+                env!("CARGO_PKG_VERSION")
+            )
+            .into(),
+            ("current_schema", []) => SCHEMA_NAME.into(),
+            ("current_schemas", [Boolean(has_implicit)]) => format_array(
+                has_implicit
+                    .then_some("pg_catalog")
+                    .into_iter()
+                    .chain([SCHEMA_NAME])
+                    .map(Datum::from),
+            ),
+            (
+                "current_catalog" | "current_database" | "current_user" | "session_user" | "user"
+                | "pg_get_userbyid",
+                _,
+            ) => DATABASE_NAME.into(),
+            ("current_setting", [Text(name)]) => self.state.settings.get_value(name)?.into(),
+            ("current_setting", [Text(name), Boolean(true)]) => self
+                .state
+                .settings
+                .get_value(name)
+                .map_or(Null, Datum::from),
+            ("pg_advisory_unlock_all", []) => "".into(),
+            ("pg_backend_pid", []) => Integer(self.state.process_id.into()),
+            ("pg_encoding_to_char", [_]) => "UTF8".into(),
+            ("pg_is_in_recovery", []) => Boolean(false),
+            ("pg_my_temp_schema", []) => Integer(0),
+            ("pg_table_is_visible" | "pg_type_is_visible", [_]) => Boolean(true),
+            // There are no comments, defaults, sequences or known sizes.
+            (
+                "col_description" | "obj_description" | "shobj_description" | "pg_table_size"
+                | "pg_size_pretty",
+                _,
+            ) => Null,
+            _ if name.starts_with("pg_get_") => Null,
+            ("coalesce", _) => arguments
+                .iter()
+                .find(|value| !value.is_null())
+                .cloned()
+                .unwrap_or(Null),
+            ("nullif", [value, other]) => {
+                if value == other {
+                    Null
+                } else {
+                    value.clone()
+                }
+            }
+            ("format_type", [Integer(oid), modifier]) => {
+                let modifier = if let Integer(modifier) = modifier {
+                    *modifier
+                } else {
+                    -1
+                };
+                format_type(*oid, modifier).unwrap_or("-".into()).into()
+            }
+            _ if arguments.contains(&Null) => Null,
+            (_, [value])
+                if let Some(kind) = name
+                    .strip_prefix("to_")
+                    .and_then(ObjectKind::from_type_name) =>
+            {
+                self.find_oid(kind, value).unwrap_or(Null)
+            }
+            ("quote_ident", [Text(name)]) => quote_identifier(name).into(),
+            ("parse_ident", [Text(text)]) => format_array(split_qualified_name(text)?),
+            ("string_to_array", [Text(text), Text(separator)])
+                if !text.is_empty() && !separator.is_empty() =>
+            {
+                format_array(text.split(&**separator).map(Datum::from))
+            }
+            ("array_to_string", [array, Text(separator)]) => {
+                let elements = parse_array(array)?;
+                Vec::from_iter(
+                    elements
+                        .iter()
+                        .filter(|element| !element.is_null())
+                        .map(Datum::to_string),
+                )
+                .join(separator)
+                .into()
+            }
+            ("array_lower" | "array_upper" | "array_length", [array, Integer(1)]) => {
+                match parse_array(array)?.len() {
+                    0 => Null,
+                    _ if name == "array_lower" => Integer(1),
+                    length => Integer(length as i64),
+                }
+            }
+            _ => call_function(name, arguments)?,
+        })
+    }
+
+    /// Returns the OID of the object whose name or OID is `value`. NULL stays NULL.
+    pub(super) fn find_oid(&self, kind: ObjectKind, value: &Datum) -> Option<Datum> {
+        if let Ok(oid) = value.cast(SqlType::BigInt) {
+            return Some(oid);
+        }
+        let name = value.to_string();
+        Some(Datum::Integer(match kind {
+            // No row refers to a system relation.
+            ObjectKind::Table if name.starts_with("pg_") => 0,
+            ObjectKind::Table => {
+                let name = parse_table_name(&name)
+                    .ok()
+                    .filter(|name| name.namespace.is_none())?;
+                self.state
+                    .tables
+                    .iter()
+                    .find(|table| table.name == name.name)?
+                    .oid
+            }
+            ObjectKind::Type => {
+                let has_name = |wire_type: &Type| {
+                    wire_type.name() == name
+                        || format_type(wire_type.oid().into(), -1).as_ref() == Some(&name)
+                };
+                WIRE_TYPES
+                    .into_iter()
+                    .map(|entry| entry.1)
+                    .find(has_name)?
+                    .oid()
+                    .into()
+            }
+        }))
+    }
+
+    pub(super) fn find_object_name(&self, kind: ObjectKind, oid: i64) -> Option<String> {
+        match kind {
+            ObjectKind::Table => self
+                .state
+                .tables
+                .iter()
+                .find(|table| table.oid == oid)
+                .map(|table| quote_identifier(&table.name)),
+            ObjectKind::Type => format_type(oid, -1),
+        }
+    }
+}

@@ -1,0 +1,343 @@
+//! The clauses of catalog queries other than `FROM`.
+
+use std::{
+    cell::Cell,
+    cmp::Ordering,
+    collections::{BTreeMap, HashMap, HashSet},
+};
+
+use sqlparser::ast::{
+    self, Distinct, Expr, GroupByExpr, LimitClause, OrderByExpr, OrderByKind, OrderBySort,
+    SelectItem, SelectItemQualifiedWildcardKind, SetExpr, SetOperator, SetQuantifier, WindowType,
+};
+use tallyhouse_client::sql::{Datum, SqlType, derive_column_name, normalize_identifier};
+
+use super::{
+    Interpreter, Result,
+    expression::get_last_name,
+    from::{Frame, Row, Scope},
+    report_unsupported,
+};
+
+/// The definition of an output column.
+enum Output<'a> {
+    Input(usize),
+    Expression(&'a Expr),
+    RowNumber(&'a ast::WindowSpec),
+}
+
+fn list_outputs<'a>(items: &'a [SelectItem], input: &Frame) -> Result<Vec<(String, Output<'a>)>> {
+    let define_output = |syntax: &'a Expr| match syntax {
+        Expr::Function(ast::Function {
+            name,
+            over: Some(WindowType::WindowSpec(window)),
+            ..
+        }) if get_last_name(name) == "row_number" && window.window_name.is_none() => {
+            Output::RowNumber(window)
+        }
+        _ => Output::Expression(syntax),
+    };
+    let list_inputs = |table: Option<String>| {
+        let columns = input.columns.iter().enumerate();
+        columns
+            .filter(move |(_, column)| table.as_ref().is_none_or(|table| column.table == *table))
+            .map(|(index, column)| (column.name.clone(), Output::Input(index)))
+    };
+    let mut outputs = Vec::new();
+    for item in items {
+        match item {
+            SelectItem::UnnamedExpr(expr) => {
+                outputs.push((derive_column_name(expr), define_output(expr)))
+            }
+            SelectItem::ExprWithAlias { expr, alias } => {
+                outputs.push((normalize_identifier(alias), define_output(expr)))
+            }
+            SelectItem::Wildcard(_) => outputs.extend(list_inputs(None)),
+            SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), _) => {
+                outputs.extend(list_inputs(Some(get_last_name(name))))
+            }
+            _ => return Err(report_unsupported(item)),
+        }
+    }
+    Ok(outputs)
+}
+
+/// Returns the index of the output column whose position or name is `key`.
+fn find_output(key: &Expr, names: &[String]) -> Option<usize> {
+    match key {
+        Expr::Identifier(name) => names
+            .iter()
+            .position(|output| *output == normalize_identifier(name)),
+        Expr::Value(number) => number
+            .to_string()
+            .parse::<usize>()
+            .ok()?
+            .checked_sub(1)
+            .filter(|index| *index < names.len()),
+        _ => None,
+    }
+}
+
+/// Returns the row indexes below `row_count` in the order of `keys`. `values` has a column for each key.
+fn sort_indexes(row_count: usize, keys: &[OrderByExpr], values: &[Vec<Datum>]) -> Vec<usize> {
+    let mut indexes = Vec::from_iter(0..row_count);
+    indexes.sort_by(|left, right| {
+        let compare = |(key, column): (&OrderByExpr, &Vec<Datum>)| {
+            let (left, right) = (&column[*left], &column[*right]);
+            let is_descending = key.options.sort == Some(OrderBySort::Desc);
+            let has_nulls_first = key
+                .options
+                .nulls_first
+                .filter(|_| left.is_null() || right.is_null());
+            if has_nulls_first.unwrap_or(is_descending) {
+                right.cmp(left)
+            } else {
+                left.cmp(right)
+            }
+        };
+        keys.iter()
+            .zip(values)
+            .map(compare)
+            .fold(Ordering::Equal, Ordering::then)
+    });
+    indexes
+}
+
+fn remove_duplicates(frame: &mut Frame) {
+    let mut seen = HashSet::new();
+    frame.rows.retain(|row| seen.insert(row.clone()));
+}
+
+impl Interpreter<'_> {
+    pub(super) fn run_query(&self, query: &ast::Query, scope: &Scope) -> Result<Frame> {
+        let mut common_tables = scope.common_tables.to_vec();
+        for table in query.with.iter().flat_map(|with| &with.cte_tables) {
+            let frame = self.run_query(
+                &table.query,
+                &Scope {
+                    common_tables: &common_tables,
+                    ..*scope
+                },
+            )?;
+            common_tables.push((
+                normalize_identifier(&table.alias.name),
+                frame.rename("", Some(&table.alias)),
+            ));
+        }
+        let scope = Scope {
+            common_tables: &common_tables,
+            ..*scope
+        };
+        let order = match query.order_by.as_ref().map(|order| &order.kind) {
+            Some(OrderByKind::Expressions(keys)) => keys.as_slice(),
+            _ => &[],
+        };
+        let mut frame = self.run_body(&query.body, order, &scope)?;
+        let (offset, limit) = match (&query.limit_clause, &query.fetch) {
+            _ if self.is_sample => (0, 1),
+            (None, None) => (0, usize::MAX),
+            (Some(LimitClause::LimitOffset { limit, offset, .. }), None) => (
+                self.evaluate_count(offset.as_ref().map(|offset| &offset.value), &scope)?
+                    .unwrap_or(0),
+                self.evaluate_count(limit.as_ref(), &scope)?
+                    .unwrap_or(usize::MAX),
+            ),
+            _ => return Err(report_unsupported("FETCH")),
+        };
+        frame.rows = frame.rows.into_iter().skip(offset).take(limit).collect();
+        Ok(frame)
+    }
+
+    fn evaluate_count(&self, syntax: Option<&Expr>, scope: &Scope) -> Result<Option<usize>> {
+        match syntax
+            .map_or(Ok(Datum::Null), |syntax| self.evaluate(syntax, scope))?
+            .cast(SqlType::BigInt)?
+        {
+            Datum::Null => Ok(None),
+            Datum::Integer(count @ 0..) => Ok(Some(count as usize)),
+            count => Err(report_unsupported(format!("the LIMIT or OFFSET {count}"))),
+        }
+    }
+
+    fn run_body(&self, body: &SetExpr, order: &[OrderByExpr], scope: &Scope) -> Result<Frame> {
+        let scope = &scope.descend()?;
+        let frame = match body {
+            SetExpr::Select(select) => return self.run_select(select, order, scope),
+            SetExpr::Query(query) => self.run_query(query, scope)?,
+            SetExpr::SetOperation {
+                left,
+                op: SetOperator::Union,
+                set_quantifier,
+                right,
+            } => {
+                let (mut left, right) = (
+                    self.run_body(left, &[], scope)?,
+                    self.run_body(right, &[], scope)?,
+                );
+                if left.columns.len() != right.columns.len() {
+                    return Err(report_unsupported(
+                        "a UNION of different numbers of columns",
+                    ));
+                }
+                left.rows.extend(right.rows);
+                if *set_quantifier != SetQuantifier::All {
+                    remove_duplicates(&mut left);
+                }
+                left
+            }
+            _ => return Err(report_unsupported(body)),
+        };
+        let scopes = Vec::from_iter(
+            frame
+                .rows
+                .iter()
+                .map(|row| scope.with_row(&frame.columns, row)),
+        );
+        self.sort_frame(frame.clone(), order, &scopes)
+    }
+
+    fn run_select(
+        &self,
+        select: &ast::Select,
+        order: &[OrderByExpr],
+        outer: &Scope,
+    ) -> Result<Frame> {
+        let input = self.run_from(&select.from, select.selection.as_ref(), outer)?;
+        let (names, outputs): (Vec<_>, Vec<_>) = list_outputs(&select.projection, &input)?
+            .into_iter()
+            .unzip();
+        // Evaluating the outputs for an empty group shows whether one of them has an aggregate.
+        let (nulls, is_aggregated) = (
+            vec![Datum::Null; input.columns.len()],
+            Cell::new(select.having.is_some()),
+        );
+        let empty_group = Scope {
+            group: Some((&[], &is_aggregated)),
+            ..outer.with_row(&input.columns, &nulls)
+        };
+        for output in &outputs {
+            if let Output::Expression(syntax) = output {
+                drop(self.evaluate(
+                    syntax,
+                    &Scope {
+                        skips_subqueries: true,
+                        ..empty_group
+                    },
+                ));
+            }
+        }
+        let groups = match &select.group_by {
+            GroupByExpr::Expressions(keys, _) if keys.is_empty() => {
+                is_aggregated.get().then(|| vec![input.rows.clone()])
+            }
+            GroupByExpr::Expressions(keys, _) => {
+                let keys = keys.iter().map(|key| {
+                    match find_output(key, &names).map(|index| &outputs[index]) {
+                        Some(Output::Expression(syntax)) => syntax,
+                        _ => key,
+                    }
+                });
+                Some(self.group_rows(&input, &Vec::from_iter(keys), outer)?)
+            }
+            syntax => return Err(report_unsupported(syntax)),
+        };
+        let mut scopes = Vec::new();
+        match &groups {
+            None => scopes.extend(
+                input
+                    .rows
+                    .iter()
+                    .map(|row| outer.with_row(&input.columns, row)),
+            ),
+            Some(groups) => {
+                for rows in groups {
+                    let scope = Scope {
+                        row: rows.first().map_or(&nulls[..], |row| row),
+                        group: Some((rows, &is_aggregated)),
+                        ..empty_group
+                    };
+                    if self.accepts(select.having.as_ref(), &scope)? {
+                        scopes.push(scope);
+                    }
+                }
+            }
+        }
+        let columns = outputs.iter().map(|output| match output {
+            Output::Input(index) => Ok(scopes
+                .iter()
+                .map(|scope| scope.row[*index].clone())
+                .collect()),
+            Output::Expression(syntax) => scopes
+                .iter()
+                .map(|scope| self.evaluate_output(syntax, scope))
+                .collect(),
+            Output::RowNumber(window) => self.number_rows(window, &scopes),
+        });
+        let columns = columns.collect::<Result<Vec<Vec<Datum>>>>()?;
+        let rows = (0..scopes.len())
+            .map(|index| columns.iter().map(|column| column[index].clone()).collect());
+        let mut frame = self.sort_frame(Frame::new(names, rows.collect()), order, &scopes)?;
+        match &select.distinct {
+            Some(Distinct::Distinct) => remove_duplicates(&mut frame),
+            Some(syntax @ Distinct::On(_)) if frame.rows.len() > 1 => {
+                return Err(report_unsupported(syntax));
+            }
+            _ => {}
+        }
+        Ok(frame)
+    }
+
+    fn group_rows(&self, input: &Frame, keys: &[&Expr], outer: &Scope) -> Result<Vec<Vec<Row>>> {
+        let mut groups = BTreeMap::<_, Vec<_>>::new();
+        for row in &input.rows {
+            let key =
+                self.evaluate_all(keys.iter().copied(), &outer.with_row(&input.columns, row))?;
+            groups.entry(key).or_default().push(row.clone());
+        }
+        Ok(groups.into_values().collect())
+    }
+
+    fn evaluate_column(&self, syntax: &Expr, scopes: &[Scope]) -> Result<Vec<Datum>> {
+        scopes
+            .iter()
+            .map(|scope| self.evaluate(syntax, scope))
+            .collect()
+    }
+
+    /// `scopes` has the input of each row of `frame`.
+    fn sort_frame(&self, frame: Frame, keys: &[OrderByExpr], scopes: &[Scope]) -> Result<Frame> {
+        let names = Vec::from_iter(frame.columns.iter().map(|column| column.name.clone()));
+        let values = keys.iter().map(|key| match find_output(&key.expr, &names) {
+            Some(index) => Ok(frame.rows.iter().map(|row| row[index].clone()).collect()),
+            None => self.evaluate_column(&key.expr, scopes),
+        });
+        let indexes = sort_indexes(scopes.len(), keys, &values.collect::<Result<Vec<_>>>()?);
+        Ok(Frame {
+            rows: indexes
+                .into_iter()
+                .map(|index| frame.rows[index].clone())
+                .collect(),
+            ..frame
+        })
+    }
+
+    fn number_rows(&self, window: &ast::WindowSpec, scopes: &[Scope]) -> Result<Vec<Datum>> {
+        let values = window
+            .order_by
+            .iter()
+            .map(|key| self.evaluate_column(&key.expr, scopes));
+        let (mut numbers, mut row_counts) = (vec![Datum::Null; scopes.len()], HashMap::new());
+        for index in sort_indexes(
+            scopes.len(),
+            &window.order_by,
+            &values.collect::<Result<Vec<_>>>()?,
+        ) {
+            let row_count = row_counts
+                .entry(self.evaluate_all(&window.partition_by, &scopes[index])?)
+                .or_insert(0);
+            *row_count += 1;
+            numbers[index] = Datum::Integer(*row_count);
+        }
+        Ok(numbers)
+    }
+}

@@ -1,0 +1,38 @@
+import java.sql.Connection;
+import java.sql.DatabaseMetaData;
+import java.sql.DriverManager;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+
+/** Prints what the JDBC driver reports about the table `shipments` at the URL in the argument. */
+public class JdbcMetadata {
+    public static void main(String[] arguments) throws SQLException {
+        try (Connection connection = DriverManager.getConnection(arguments[0])) {
+            DatabaseMetaData metadata = connection.getMetaData();
+            printRows("schema", metadata.getSchemas(), "TABLE_SCHEM");
+            printRows("catalog", metadata.getCatalogs(), "TABLE_CAT");
+            printRows("table", metadata.getTables(null, "public", "shipments", null), "TABLE_NAME", "TABLE_TYPE");
+            printRows("column", metadata.getColumns(null, "public", "shipments", "%"),
+                "ORDINAL_POSITION", "COLUMN_NAME", "TYPE_NAME", "COLUMN_SIZE", "DECIMAL_DIGITS", "IS_NULLABLE");
+            printRows("imported key", metadata.getImportedKeys(null, "public", "shipments"));
+            printRows("exported key", metadata.getExportedKeys(null, "public", "shipments"));
+            printRows("primary key", metadata.getPrimaryKeys(null, "public", "shipments"));
+            printRows("index", metadata.getIndexInfo(null, "public", "shipments", false, true));
+            PreparedStatement statement = connection.prepareStatement(
+                "SELECT count(*), sum(cost) FROM shipments WHERE port = ?");
+            statement.setString(1, "SGSIN");
+            printRows("result", statement.executeQuery(), "count", "sum");
+        }
+    }
+
+    static void printRows(String label, ResultSet rows, String... columns) throws SQLException {
+        while (rows.next()) {
+            StringBuilder line = new StringBuilder(label);
+            for (String column : columns) {
+                line.append(' ').append(rows.getString(column));
+            }
+            System.out.println(line);
+        }
+    }
+}
