@@ -61,6 +61,7 @@ pub(crate) fn evaluate_rows(
     let evaluate = |operand: &Expr| evaluate_rows(operand, columns, row_count);
     match expression {
         Expr::Constant(value) => vec![I256::from(*value); row_count],
+        Expr::RowSample(_) => evaluate(&Expr::TRUE),
         Expr::Value(column) => columns[column].values.clone(),
         Expr::IsValid(column) => columns[column]
             .validity

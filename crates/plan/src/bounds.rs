@@ -139,6 +139,7 @@ impl TableBounds {
         let bound = |operand: &Expr| self.bound_expression(operand);
         match expression {
             Expr::Constant(value) => Ok(Interval::from_point(*value)),
+            Expr::RowSample(_) => Ok(Interval::from_point(1)),
             Expr::Value(column) => Ok(self.get_column(*column)?.value),
             Expr::IsValid(column) => Ok(self.get_column(*column)?.validity),
             Expr::Add(left, right) => {

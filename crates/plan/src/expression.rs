@@ -31,6 +31,9 @@ pub enum Expr {
     And(Vec<Operand>),
     /// The negation of a predicate.
     Not(Operand),
+    /// True. As the whole filter of a plan without suppression, it lets the result cover only some of
+    /// the table's rows, which are at least this many. That serves a `LIMIT` without an order.
+    RowSample(u32),
 }
 
 /// A boxed [`Expr`] whose decoder limits the nesting depth.
@@ -106,7 +109,9 @@ impl Expr {
 
     pub fn list_operands(&self) -> Vec<&Self> {
         match self {
-            Self::Constant(_) | Self::Value(_) | Self::IsValid(_) => Vec::new(),
+            Self::Constant(_) | Self::Value(_) | Self::IsValid(_) | Self::RowSample(_) => {
+                Vec::new()
+            }
             Self::Add(left, right)
             | Self::Subtract(left, right)
             | Self::Multiply(left, right)
@@ -119,7 +124,9 @@ impl Expr {
     /// Rebuilds this node, through the constructor functions, over `map` of each operand.
     pub fn map_operands(&self, mut map: impl FnMut(&Self) -> Self) -> Self {
         match self {
-            Self::Constant(_) | Self::Value(_) | Self::IsValid(_) => self.clone(),
+            Self::Constant(_) | Self::Value(_) | Self::IsValid(_) | Self::RowSample(_) => {
+                self.clone()
+            }
             Self::Add(left, right) => map(left) + map(right),
             Self::Subtract(left, right) => map(left) - map(right),
             Self::Multiply(left, right) => map(left) * map(right),
@@ -155,6 +162,7 @@ impl Expr {
         match self {
             Self::Constant(value) => I256::from(*value),
             Self::Value(column) => read_column(*column).unwrap_or_default(),
+            Self::RowSample(_) => I256::ONE,
             Self::IsValid(column) => read_column(*column).is_some().into(),
             Self::Add(left, right) => evaluate(left) + evaluate(right),
             Self::Subtract(left, right) => evaluate(left) - evaluate(right),

@@ -116,11 +116,13 @@ impl QueryService {
 }
 
 impl AdmittedQuery {
-    /// Returns the units of the query's manifest, sorted by id.
+    /// Returns the units that the answer covers, sorted by id.
     pub fn list_units(&self) -> Result<Vec<Arc<Unit>>, RpcError> {
         let manifest = self.compiled.manifest_query();
         let units = self.block.state.list_selected_units(manifest)?;
-        Ok(units.iter().map(|stored| stored.unit.clone()).collect())
+        let mut units = Vec::from_iter(units.iter().map(|stored| stored.unit.clone()));
+        (self.compiled).retain_covered_units(&mut units, |unit| unit.info());
+        Ok(units)
     }
 
     /// Returns the other nodes that may have a piece of one segment: its signers, and the nodes to

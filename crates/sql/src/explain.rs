@@ -132,6 +132,7 @@ pub fn describe_expression(expression: &Expr, schema: &TableSchema) -> String {
     let get_name = |index: &u16| schema.get_column(*index).map_or("?", |column| &column.name);
     match expression {
         Expr::Constant(constant) => constant.to_string(),
+        Expr::RowSample(row_count) => format!("sample({row_count} rows)"),
         Expr::Value(index) => get_name(index).into(),
         Expr::IsValid(index) => format!("valid({})", get_name(index)),
         Expr::Add(..) => format!("({})", operands.join(" + ")),

@@ -6,7 +6,7 @@ use tallyhouse_circuit::{CircuitError, QueryCircuit};
 use tallyhouse_ledger_types::{Genesis, MAX_DEFAULT_INDEXES, ManifestQuery, Table};
 use tallyhouse_plan::{Expr, QueryPlan, QueryResult};
 use tallyhouse_primitives::{Digest, Geometry, I256};
-use tallyhouse_schema::{Dictionaries, Encoding, Layout, VectorIndex, decode_short_text};
+use tallyhouse_schema::{Dictionaries, Encoding, Layout, UnitInfo, VectorIndex, decode_short_text};
 use tallyhouse_views::RowFilter;
 
 /// A validated plan, bound to one version of a table.
@@ -111,6 +111,23 @@ impl CompiledQuery {
     /// Selects the units and vectors that the plan reads.
     pub fn manifest_query(&self) -> &ManifestQuery {
         &self.manifest_query
+    }
+
+    /// Keeps those of the manifest's `units` that an answer must cover: all, or for a
+    /// [sample](Expr::RowSample) the first of the lowest levels that have enough rows.
+    pub fn retain_covered_units<T>(&self, units: &mut Vec<T>, get_info: impl Fn(&T) -> UnitInfo) {
+        let plan = self.circuit.plan();
+        let (&Expr::RowSample(mut missing_count), None) = (&plan.filter, plan.suppression) else {
+            return;
+        };
+        let mut sample = Vec::from_iter(std::mem::take(units).into_iter().enumerate());
+        sample.sort_by_key(|(_, unit)| get_info(unit).level);
+        sample.retain(|(_, unit)| {
+            let remaining_count = missing_count.saturating_sub(get_info(unit).row_count);
+            std::mem::replace(&mut missing_count, remaining_count) > 0
+        });
+        sample.sort_by_key(|(index, _)| *index);
+        units.extend(sample.into_iter().map(|(_, unit)| unit));
     }
 
     pub fn head_digest(&self) -> Digest {

@@ -55,7 +55,7 @@ pub fn verify_answer(
     let query = refined.as_ref().unwrap_or(query);
     let vectors = std::mem::take(&mut answer.vectors);
     let manifest_query = query.build_manifest_query(vectors, !answer.views.is_empty());
-    let manifest = answer.manifest.verify_sparse(header, &manifest_query)?;
+    let mut manifest = answer.manifest.verify_sparse(header, &manifest_query)?;
     let (expected, actual) = (query.head_digest(), manifest.head.compute_digest());
     if actual != expected {
         return Err(AnswerError::WrongCommitment { expected, actual });
@@ -75,6 +75,7 @@ pub fn verify_answer(
     if let FinalStep::Whole(step) = &answer.final_step {
         scans.push((&step.unit_indexes, &step.covers));
     }
+    query.retain_covered_units(&mut manifest.units, |unit| unit.info);
     let cover = resolve_cover(scans.iter().map(|(indexes, _)| *indexes), &manifest.units)?;
     let mut statements = Vec::new();
     for ((_, covers), units) in scans.into_iter().zip(cover) {

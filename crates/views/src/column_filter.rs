@@ -135,7 +135,7 @@ fn convert_to_steps(
     };
     match expression {
         Expr::Constant(value) => Some(StepFunction::new(*value, [])),
-        Expr::IsValid(_) => convert(&Expr::TRUE),
+        Expr::IsValid(_) | Expr::RowSample(_) => convert(&Expr::TRUE),
         Expr::Value(_) => is_boolean.then(|| StepFunction::at_least(I256::ONE)),
         Expr::Step(input, function) => Some(match input.match_divided_column(column) {
             Some(divisor) => {

@@ -116,6 +116,7 @@ impl<'a> Lowering<'a> {
         }
         let lower = |operand: &Expr| self.lower_expression(operand);
         match expression {
+            Expr::RowSample(_) => Term::from_constant(1),
             Expr::Constant(value) => Term::from_constant(*value),
             Expr::Value(column) => self.lower_value(*column),
             Expr::IsValid(column) if let Some((_, validity)) = self.times.get(column) => {

@@ -32,7 +32,7 @@ struct FlatTree {
     merges: Vec<Merge>,
     /// The vectors that are read from units without a cover.
     vectors: BTreeSet<VectorIndex>,
-    unit_views: BTreeMap<UnitId, ViewId>,
+    unit_views: BTreeMap<UnitId, Option<ViewId>>,
     byte_count: usize,
 }
 
@@ -45,7 +45,7 @@ impl FlatTree {
         proof: P,
     ) -> Piece<P> {
         let views = (scan.units.iter().zip(&covers))
-            .filter_map(|(unit, cover)| Some((unit.id, cover.as_ref()?.view)));
+            .map(|(unit, cover)| (unit.id, cover.as_ref().map(|cover| cover.view)));
         self.unit_views.extend(views);
         let indexes = scan.units.iter().filter_map(|unit| find_unit(units, unit));
         Piece {
@@ -129,14 +129,15 @@ impl ProvedAnswer {
     /// Adds the manifest at the header of `query`.
     pub fn build_answer(&self, query: &AdmittedQuery) -> Result<Answer<&EncodedResult>, RpcError> {
         let tree = &self.tree;
-        let view_ids = BTreeSet::from_iter(tree.unit_views.values());
+        let view_ids = BTreeSet::from_iter(tree.unit_views.values().flatten());
         let views = (query.views.bound.iter()).filter(|(id, _)| view_ids.contains(id));
         let manifest_query =
             (query.compiled).build_manifest_query(tree.vectors.clone(), !view_ids.is_empty());
+        // A unit outside a sample needs no commitments, as if it had a view.
+        let find_view = |id| *tree.unit_views.get(&id).unwrap_or(&Some(ViewId(0)));
         Ok(Answer {
             format_version: ANSWER_FORMAT_VERSION,
-            manifest: (query.block.state)
-                .prove_sparse_manifest(&manifest_query, |id| tree.unit_views.get(&id).copied())?,
+            manifest: (query.block.state).prove_sparse_manifest(&manifest_query, find_view)?,
             vectors: manifest_query.vectors,
             views: views.map(|(id, x)| (*id, x.layout().clone())).collect(),
             source_plan: query.request.message.source_plan.clone(),

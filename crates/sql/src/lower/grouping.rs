@@ -22,6 +22,8 @@ pub struct SourcePlanner<'a> {
     pub is_view: bool,
     /// What reads the rows if they are not aggregated, for error messages.
     pub consumer: &'static str,
+    /// The number of rows that is enough for it, if any of the table's will do.
+    pub sample_size: Option<u32>,
 }
 
 impl SourcePlanner<'_> {
@@ -50,6 +52,7 @@ impl SourcePlanner<'_> {
             .then(|| source.attach_sides(&mut lowerer, self.allocator))
             .flatten();
         let (filter, filter_failure) = source.take_filter(&lowerer);
+        let filter = self.sample_size.map_or(filter, Expr::RowSample);
         let mut failure = join_failure.or(filter_failure);
         let mut planned = None;
         if let (Node::Aggregate(grouping @ Grouping { sets, .. }), None, true) =

@@ -12,7 +12,7 @@ use super::{
     weights::group_by_weights,
 };
 use crate::{
-    Access, Datum, SqlState, WindowScope,
+    Access, Datum, SqlState, TableInfo, WindowScope,
     error::{Result, bail},
     local::{Context, Evaluator, PartialOperation, Rows, refuse_withheld_input},
     logical::{
@@ -22,6 +22,9 @@ use crate::{
 
 /// The most plans of one statement. Under an aggregate grant, each is a paid answer.
 const MAX_REQUESTS: usize = 128;
+
+/// Every `LIMIT` up to this reads the same sample, so that successive offsets continue one order.
+const SAMPLE_ROWS: u32 = 4_096;
 
 const RAW_SELECT: &str = "a SELECT without aggregation";
 const LARGE_JOIN: &str = "a join of two large tables, or with the large table on the nullable side";
@@ -89,6 +92,13 @@ impl<'a> Planner<'a> {
             Node::Aggregate(_) | Node::Project(_) if is_source(&relation.inputs[0]) => {
                 if self.resolve_source(&mut relation.inputs[0])? && is_ready {
                     *relation = self.request_with_fallback(relation.take(), consumer)?;
+                }
+                Ok(false)
+            }
+            Node::Limit { .. } if !self.is_view && needs_only_sample(relation) => {
+                let input = &mut relation.inputs[0];
+                if self.resolve_scalars(input)? {
+                    *input = self.request_source(input.take(), consumer, Some(SAMPLE_ROWS))?;
                 }
                 Ok(false)
             }
@@ -166,7 +176,7 @@ impl<'a> Planner<'a> {
         relation: Relation,
         consumer: &'static str,
     ) -> Result<Relation> {
-        self.request_source(relation.clone(), consumer)
+        self.request_source(relation.clone(), consumer, None)
             .or_else(|error| {
                 if let (Node::Aggregate(grouping), SqlState::Denied | SqlState::Unsupported) =
                     (&relation.node, error.state)
@@ -213,6 +223,7 @@ impl<'a> Planner<'a> {
         &mut self,
         mut relation: Relation,
         consumer: &'static str,
+        sample_size: Option<u32>,
     ) -> Result<Relation> {
         let request_index = self.result_count + self.requests.len();
         if request_index >= MAX_REQUESTS {
@@ -238,11 +249,34 @@ impl<'a> Planner<'a> {
             request_index,
             is_view: self.is_view,
             consumer,
+            sample_size,
         };
         let (request, remainder) = planner.plan_node(source, &relation.node)?;
         self.requests.push(request);
         Ok(remainder)
     }
+}
+
+/// Returns whether `relation` is a small `LIMIT` of a large table's rows, without a filter or an order.
+fn needs_only_sample(relation: &Relation) -> bool {
+    let (Node::Limit { offset, limit }, input) = (&relation.node, &relation.inputs[0]) else {
+        return false;
+    };
+    let row_count = match [offset, limit].map(Scalar::as_literal) {
+        [Some(Datum::Null), Some(Datum::Integer(limit))] => *limit,
+        [Some(Datum::Integer(offset)), Some(Datum::Integer(limit))] => {
+            offset.saturating_add(*limit)
+        }
+        _ => return false,
+    };
+    let is_large = |table: &TableInfo| {
+        table.format_version >= 2
+            && table.access == Access::Select
+            && table.row_count > 2 * u64::from(SAMPLE_ROWS)
+    };
+    row_count <= SAMPLE_ROWS.into()
+        && matches!(input.node, Node::Project(_))
+        && matches!(&input.inputs[0].node, Node::Scan(scan) if is_large(&scan.table))
 }
 
 pub(super) fn has_aggregate_grant(relation: &Relation) -> bool {
