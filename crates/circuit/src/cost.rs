@@ -53,8 +53,18 @@ pub(crate) fn estimate_cost(
     geometry: Geometry,
     build: impl for<'a> Fn(&'a Builder<'a>) -> Result<(), CircuitError>,
 ) -> Result<Cost, CircuitError> {
+    estimate_bounded_cost(geometry, usize::MAX, build)
+}
+
+/// As [`estimate_cost`], for a prover that stops at more than `max_group_count` groups.
+pub(crate) fn estimate_bounded_cost(
+    geometry: Geometry,
+    max_group_count: usize,
+    build: impl for<'a> Fn(&'a Builder<'a>) -> Result<(), CircuitError>,
+) -> Result<Cost, CircuitError> {
     let build_circuit = |is_worst_case: bool| -> Result<Circuit, CircuitError> {
-        let builder = Builder::new(geometry, Role::Estimator { is_worst_case });
+        let mut builder = Builder::new(geometry, Role::Estimator { is_worst_case });
+        builder.max_group_count = max_group_count;
         build(&builder)?;
         Ok(builder.finish())
     };

@@ -37,6 +37,8 @@ pub enum CircuitError {
         "the source plan lacks the filter, the suppression rule, a key or an aggregate of the plan"
     )]
     ForeignSourcePlan,
+    #[error("the piece has more than {0} groups or distinct values")]
+    TooManyGroups(usize),
     #[error("piece {index} belongs to a query with other keys or aggregates")]
     ForeignPiece { index: usize },
 }

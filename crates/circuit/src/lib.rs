@@ -26,6 +26,6 @@ pub use merge::{
 };
 pub use piece::{
     InputData, InputId, PieceProof, PieceSecret, PieceStatement, Rollup, VerifiedPiece,
-    check_secret, prove_piece, verify_piece,
+    check_secret, prove_bounded_piece, prove_piece, verify_piece,
 };
 pub use query::QueryCircuit;

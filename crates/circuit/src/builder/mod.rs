@@ -8,7 +8,7 @@ mod evaluation;
 mod wire;
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::{BTreeMap, HashMap},
     ops::Range,
     sync::Arc,
@@ -48,6 +48,10 @@ pub(crate) type Tamper<'a> = &'a dyn Fn(&'static str, &mut Vec<I256>);
 
 pub(crate) struct Builder<'a> {
     pub geometry: Geometry,
+    /// The most groups of an output table for which the prover has memory.
+    pub max_group_count: usize,
+    /// Set by a prover that has found more. Its witnesses are then meaningless.
+    pub has_excess_groups: Cell<bool>,
     role: Role<'a>,
     state: RefCell<State>,
     #[cfg(test)]
@@ -104,6 +108,8 @@ impl<'a> Builder<'a> {
     pub fn new(geometry: Geometry, role: Role<'a>) -> Self {
         Self {
             geometry,
+            max_group_count: usize::MAX,
+            has_excess_groups: Cell::new(false),
             role,
             state: RefCell::default(),
             #[cfg(test)]

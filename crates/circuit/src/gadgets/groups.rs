@@ -13,7 +13,7 @@ use super::{
     pack_wires,
 };
 use crate::{
-    builder::{Builder, TableRef, Wire},
+    builder::{Builder, TableRef, Wire, find_class_capacity},
     interval::{IntervalExt, add_bounds, interval_list, unite_bounds},
     packing::Packing,
 };
@@ -130,7 +130,32 @@ impl<'a, 's> Grouping<'a, 's> {
     /// Returns the cheaper layout. A domain of at most one page is always dense, and so reveals
     /// nothing about the number of groups.
     pub fn choose_layout(&self) -> GroupLayout {
-        self.choose_layout_for(|| self.count_groups())
+        let limit = self.builder.max_group_count;
+        if self.shape.count_possible_groups() <= limit || self.builder.has_fixed_classes() {
+            return self.choose_layout_for(|| self.count_groups());
+        }
+        let layout = self.choose_layout_for(|| {
+            let groups = compute_groups(self.sources, self.shape, limit).or_else(|| {
+                self.builder.has_excess_groups.set(true);
+                compute_groups(&[], self.shape, limit)
+            });
+            _ = groups.map(|groups| self.groups.set(groups));
+            self.builder
+                .has_excess_groups
+                .update(|x| x || self.count_groups() > limit);
+            self.count_groups().min(limit)
+        });
+        // Only an estimator names a class that `limit` groups would not need.
+        let capacity = find_class_capacity(self.builder.geometry, limit);
+        let max_row_count = if layout == GroupLayout::Dense {
+            4 * capacity
+        } else {
+            capacity
+        };
+        match self.shape.count_rows(layout) > max_row_count {
+            true => GroupLayout::Sparse { capacity },
+            false => layout,
+        }
     }
 
     /// Returns the cheaper layout, unless it has more than `max_row_count` rows.

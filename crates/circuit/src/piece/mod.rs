@@ -30,8 +30,9 @@ use tallyhouse_proof::{InputUnit, check_length};
 
 use self::{input::UnitRows, outputs::build_outputs};
 use crate::{
-    CircuitError,
+    CircuitError, Cost,
     builder::{Builder, CircuitProof, Role},
+    cost::estimate_bounded_cost,
     partial::OutputTable,
     query::Partials,
 };
@@ -72,6 +73,14 @@ impl VerifiedPiece {
 }
 
 impl PieceStatement {
+    /// Estimates the cost of [`prove_bounded_piece`].
+    pub fn estimate_bounded_cost(&self, max_group_count: usize) -> Result<Cost, CircuitError> {
+        estimate_bounded_cost(self.geometry, max_group_count, |builder| {
+            build_outputs(builder, self);
+            Ok(())
+        })
+    }
+
     /// Returns the rows and the opening hint of each input.
     pub(crate) fn open_inputs<'a>(
         &self,
@@ -98,13 +107,28 @@ pub fn prove_piece(
     statement: &PieceStatement,
     inputs: &[InputData],
 ) -> Result<(PieceProof, PieceSecret), CircuitError> {
+    prove_bounded_piece(key, statement, inputs, usize::MAX)
+}
+
+/// As [`prove_piece`], within the memory of [`PieceStatement::estimate_bounded_cost`]. It fails before
+/// any proving if an output table has, or from its first rows seems to have, more groups.
+pub fn prove_bounded_piece(
+    key: &ProverKey,
+    statement: &PieceStatement,
+    inputs: &[InputData],
+    max_group_count: usize,
+) -> Result<(PieceProof, PieceSecret), CircuitError> {
     let (vectors, units) = statement.open_inputs(inputs)?;
     let parts = Vec::from_iter(vectors.iter().map(|vector| vector.as_slice()));
-    let builder = Builder::new(statement.geometry, Role::Prover { parts: &parts });
+    let mut builder = Builder::new(statement.geometry, Role::Prover { parts: &parts });
+    builder.max_group_count = max_group_count;
     let circuit = tracing::trace_span!("witnesses").in_scope(|| {
         build_outputs(&builder, statement);
         builder.finish()
     });
+    if builder.has_excess_groups.get() {
+        return Err(CircuitError::TooManyGroups(max_group_count));
+    }
     let (proof, pages) = circuit.prove(key, &statement.digest().0, &parts, &units)?;
     Ok((PieceProof(proof), PieceSecret::new(&circuit, pages)))
 }

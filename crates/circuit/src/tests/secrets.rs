@@ -100,3 +100,38 @@ fn a_needless_capacity_fails_the_check_of_a_secret() {
     let error = check_secret(&KEY, &piece, &secret).unwrap_err();
     assert!(error.to_string().contains("capacity class"), "{error}");
 }
+
+#[test]
+fn a_bounded_prover_needs_less_memory_and_stops_at_more_groups() {
+    let table = build_table(&[(0..1_000).map(|row| (row, Some(row))).collect()]);
+    let prove_groups = |group_count| {
+        let plan = QueryPlan {
+            filter: !test_at_least(PORT_ID, group_count),
+            ..build_plan(PORT_ID, &[Sum])
+        };
+        let (statement, ..) = table.prove_units(&table.compile_query(&plan).unwrap(), 0..1);
+        let costs = [
+            statement.estimate_bounded_cost(64),
+            statement.estimate_cost(),
+        ];
+        let [bounded_bytes, worst_bytes] = costs.map(|cost| cost.unwrap().memory_bytes);
+        assert!(bounded_bytes < worst_bytes);
+        let inputs = statement
+            .list_inputs()
+            .iter()
+            .zip(table.read_inputs(&statement, 0));
+        let inputs = Vec::from_iter(inputs.map(|(input, values)| InputData {
+            runs: vec![(0, values)],
+            hint: table.commit_vector(0, input.vector).1,
+        }));
+        let (proof, secret) = prove_bounded_piece(&KEY, &statement, &inputs, 64)?;
+        let mut batch = BatchVerifier::new(KEY.verifier_key());
+        let piece = verify_piece(&statement, &proof, &mut batch)?;
+        batch.verify().unwrap();
+        check_secret(&KEY, &piece, &secret)
+    };
+    assert_eq!(
+        [64, 65].map(prove_groups),
+        [Ok(()), Err(CircuitError::TooManyGroups(64))]
+    );
+}

@@ -137,7 +137,10 @@ impl QueryService {
         piece: PieceUnits,
         row_cost: RowCost,
     ) -> Result<Arc<PieceTask>, RpcError> {
-        let cost = row_cost.estimate_piece(piece.row_count);
+        let mut cost = row_cost.estimate_piece(piece.row_count);
+        // That is the worst case. The worker finds out whether the actual groups fit a job.
+        let max_bytes = (self.scheduler.get_job_limit(Duration::ZERO, 1)).memory_bytes;
+        cost.memory_bytes = cost.memory_bytes.min(max_bytes);
         let mut task = PieceTask::new(query, piece, cost)?;
         (task.piece.holders).sort_by_cached_key(|node| rank_node(task.cache_key, *node));
         Ok(task.into())

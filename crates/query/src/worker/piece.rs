@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use tallyhouse_circuit::{prove_piece, verify_piece};
+use tallyhouse_circuit::{CircuitError, prove_bounded_piece, verify_piece};
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::RpcError;
@@ -17,6 +17,10 @@ use crate::{
     statements::list_unit_vectors,
     units::PieceUnits,
 };
+
+/// A piece whose worst case needs over a quarter of a job's memory first assumes this many groups. A
+/// selective filter leaves few, although every row could have its own.
+const ASSUMED_GROUP_COUNT: usize = 1 << 16;
 
 pub struct PieceTask {
     pub query: Arc<AdmittedQuery>,
@@ -48,37 +52,82 @@ impl PieceTask {
         service: Arc<QueryService>,
     ) -> Result<(ProvedPiece, usize), RpcError> {
         service.check_units_held(&self.piece)?;
-        let (scheduler, ticket) = (service.scheduler.clone(), self.query.ticket.clone());
-        let max_bytes = scheduler.get_job_limit(Duration::ZERO, 1).memory_bytes;
-        let plan = move || {
-            let sources = service.choose_sources(&self.query, &self.piece)?;
-            let cost = sources
-                .statement
-                .estimate_cost()
-                .map_err(RpcError::invalid)?;
-            if cost.memory_bytes > max_bytes && self.piece.units.len() > 1 {
-                // This kind of error makes the coordinator ask for smaller pieces.
-                return Err(RpcError::not_found(format!(
-                    "the piece needs {} bytes of memory, and a job may use {max_bytes}",
-                    cost.memory_bytes
-                )));
+        let (scheduler, ticket) = (&service.scheduler, &self.query.ticket);
+        let mut exceeded_count = None;
+        loop {
+            let (task, service) = (self.clone(), service.clone());
+            let plan = move || {
+                let sources = service.choose_sources(&task.query, &task.piece)?;
+                let (count, cost) = task.choose_group_limit(&service, &sources, exceeded_count)?;
+                let prove = move || task.prove_sources(&service, &sources, count);
+                Ok::<_, RpcError>((count, cost, prove))
+            };
+            let planned = scheduler.run_task(ticket, TaskKind::Plan, JobCost::SHORT, plan);
+            let (max_group_count, cost, prove) = planned.await??;
+            match (scheduler.run_task(ticket, TaskKind::Piece, cost, prove)).await?? {
+                Some(proved) => return Ok(proved),
+                None => exceeded_count = Some(max_group_count),
             }
-            Ok((cost.into(), move || self.prove_sources(&service, &sources)))
-        };
-        let planned = scheduler.run_task(&ticket, TaskKind::Plan, JobCost::SHORT, plan);
-        let (cost, prove) = planned.await??;
-        (scheduler.run_task(&ticket, TaskKind::Piece, cost, prove)).await?
+        }
     }
 
+    /// Returns a limit on the groups that is above `exceeded_count`, and the cost within it.
+    fn choose_group_limit(
+        &self,
+        service: &QueryService,
+        sources: &PieceSources,
+        exceeded_count: Option<usize>,
+    ) -> Result<(usize, JobCost), RpcError> {
+        let max_bytes = (service.scheduler.get_job_limit(Duration::ZERO, 1)).memory_bytes;
+        let (worst_case_bytes, first_count) = match exceeded_count {
+            None => (max_bytes / 4, ASSUMED_GROUP_COUNT),
+            Some(_) => (
+                max_bytes,
+                sources.statement.count_rows().next_power_of_two(),
+            ),
+        };
+        let counts = std::iter::successors(Some(first_count), |count| Some(count / 2));
+        let counts = counts.take_while(|count| *count > exceeded_count.unwrap_or(0));
+        let limits = std::iter::once((usize::MAX, worst_case_bytes));
+        for (count, max_bytes) in limits.chain(counts.map(|count| (count, max_bytes))) {
+            let cost =
+                (sources.statement.estimate_bounded_cost(count)).map_err(RpcError::invalid)?;
+            if cost.memory_bytes <= max_bytes {
+                return Ok((count, cost.into()));
+            }
+        }
+        let message = format!(
+            "the query has too many groups or columns: those of {} rows need more than the {} MiB that the node's memory_budget_mib allows a job",
+            sources.statement.count_rows(),
+            max_bytes >> 20
+        );
+        Err(match self.piece.units.len() {
+            1 => RpcError::invalid(message),
+            // This kind makes the coordinator ask for smaller pieces.
+            _ => RpcError::not_found(message),
+        })
+    }
+
+    /// Returns `None` if the piece has more than `max_group_count` groups.
     fn prove_sources(
         &self,
         service: &QueryService,
         sources: &PieceSources,
-    ) -> Result<(ProvedPiece, usize), RpcError> {
-        let ((proof, secret), covers) =
-            service.with_inputs(&self.query, &self.piece, sources, |x| {
-                prove_piece(&service.prover_key, &sources.statement, x).map_err(RpcError::invalid)
+        max_group_count: usize,
+    ) -> Result<Option<(ProvedPiece, usize)>, RpcError> {
+        let (outcome, covers) =
+            service.with_inputs(&self.query, &self.piece, sources, |inputs| {
+                Ok(prove_bounded_piece(
+                    &service.prover_key,
+                    &sources.statement,
+                    inputs,
+                    max_group_count,
+                ))
             })?;
+        let (proof, secret) = match outcome {
+            Err(CircuitError::TooManyGroups(_)) => return Ok(None),
+            outcome => outcome.map_err(RpcError::invalid)?,
+        };
         let views = BTreeSet::from_iter(covers.iter().map(|x| Some(x.as_ref()?.view.0)));
         let proved = ProvedPiece {
             covers,
@@ -97,7 +146,7 @@ impl PieceTask {
             ?views,
             "proved a piece"
         );
-        Ok((proved, byte_count))
+        Ok(Some((proved, byte_count)))
     }
 
     fn check_piece(
