@@ -12,6 +12,7 @@ use crate::{
 
 /// The most rows of a table that is read in full.
 pub const MAX_FULL_READ_ROWS: u64 = 1 << 20;
+const MAX_FULL_READ_VALUES: u64 = 1 << 25;
 
 /// Plans one source, and the aggregation or projection above it.
 pub struct SourcePlanner<'a> {
@@ -140,13 +141,15 @@ impl SourcePlanner<'_> {
                 "the aggregate grant does not allow {consumer}, which reads the rows of {name}; the owner would have to grant SELECT"
             );
         }
-        if matches!(node, Node::Project(_))
+        if let Node::Project(outputs) = node
             && *filter == Expr::TRUE
-            && table.row_count > MAX_FULL_READ_ROWS
+            && let limit =
+                MAX_FULL_READ_ROWS.min(MAX_FULL_READ_VALUES / outputs.len().max(1) as u64)
+            && table.row_count > limit
         {
             bail!(
                 Unsupported,
-                "{consumer} is not supported: it reads all {} rows of {name}, and the limit is {MAX_FULL_READ_ROWS}; filter or aggregate first, or use LIMIT in the order of the time column",
+                "{consumer} is not supported: it reads all {} rows of {name}, and the limit is {limit}; filter or aggregate first, or use LIMIT in the order of the time column",
                 table.row_count
             );
         }
