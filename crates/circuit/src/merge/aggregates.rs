@@ -3,7 +3,9 @@
 use tallyhouse_plan::{AggregateFunction, Fraction, Interval};
 use tallyhouse_primitives::I256;
 
+use super::text_width::narrow_text_values;
 use crate::{
+    QueryCircuit,
     builder::Wire,
     gadgets::{GroupTable, Grouping, RankSelector, Rows},
     partial::TableSources,
@@ -27,6 +29,7 @@ struct Histogram<'a> {
 
 impl<'a, 's> Aggregator<'a, 's> {
     pub fn new(
+        query: &QueryCircuit,
         partials: &Partials,
         groups: &'s GroupTable<'a>,
         totals: &'s TableSources<'a>,
@@ -34,10 +37,11 @@ impl<'a, 's> Aggregator<'a, 's> {
     ) -> Self {
         let extremes = (partials.extremes.iter().enumerate())
             .map(|(index, x)| totals.prove_extreme(partials, index, &[x.1.count], &groups.rows));
-        let merge_histogram = |input: &TableSources<'a>| {
+        let merge_histogram = |(index, input): (usize, &TableSources<'a>)| {
             let (builder, sources) = (groups.rows.table.builder, input.list_rows());
+            let shape = narrow_text_values(builder, query, index, &sources, input.shape.clone());
             Histogram {
-                rows: (Grouping::new(builder, &sources, &input.shape).commit_sorted_groups()).rows,
+                rows: (Grouping::new(builder, &sources, &shape).commit_sorted_groups()).rows,
                 distinct_count: None,
                 selector: None,
             }
@@ -46,7 +50,7 @@ impl<'a, 's> Aggregator<'a, 's> {
             groups,
             totals,
             extremes: extremes.collect(),
-            histograms: histograms.iter().map(merge_histogram).collect(),
+            histograms: histograms.iter().enumerate().map(merge_histogram).collect(),
         }
     }
 

@@ -7,6 +7,7 @@ mod ranges;
 pub(crate) mod reveal;
 pub(crate) mod splitting;
 mod statement;
+mod text_width;
 
 use std::sync::Arc;
 

@@ -90,7 +90,7 @@ pub(crate) fn build_final<'a>(
             (groups, Some(is_listed))
         }
     };
-    let mut aggregator = Aggregator::new(&partials, &groups, totals, histograms);
+    let mut aggregator = Aggregator::new(query, &partials, &groups, totals, histograms);
     if merged.range.is_some() {
         aggregator.match_histogram_totals(&partials);
     }

@@ -6,10 +6,11 @@ use rand::{RngExt, SeedableRng, seq::IndexedRandom};
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 use tallyhouse_plan::{
-    AggregateFunction::*, Cell, ContributorMinimum, Expr, QueryPlan, QueryResult, ResultRow,
-    Suppression,
+    Aggregate, AggregateFunction::*, Cell, ContributorMinimum, Expr, QueryPlan, QueryResult,
+    ResultRow, Suppression,
 };
 use tallyhouse_primitives::I256;
+use tallyhouse_schema::{Column, DataType, Role, RowBatch, TableSchema, Value, encode_text};
 
 use super::{
     fixture::{Cheat, TestTable, count_occurrences, count_seeds},
@@ -423,4 +424,70 @@ fn no_witness_of_a_random_plan_can_change_the_result() {
     };
     let seeds = (0..count_seeds() / 4).into_par_iter();
     assert!(seeds.map(count_rejections).sum::<usize>() > 0);
+}
+
+/// Returns a table of 12 rows with the texts `prefix` + 0 to 4, and the plan that counts those.
+fn build_distinct_texts(prefix: &str) -> (TestTable, QueryPlan) {
+    let column = Column::new(
+        "label",
+        DataType::Varchar { max_length: None },
+        Role::Identifier,
+    );
+    let texts = (0..6).map(|row| Value::Text(format!("{prefix}{}", row % 5)));
+    let batch = RowBatch {
+        columns: vec![texts.collect()],
+    };
+    let plan = QueryPlan {
+        filter: Expr::TRUE,
+        group_keys: Vec::new(),
+        aggregates: vec![Aggregate::from_column(CountDistinct, 0)],
+        suppression: None,
+    };
+    (
+        TestTable::new(
+            TableSchema::new(vec![column]).unwrap(),
+            &[batch.clone(), batch],
+        ),
+        require_size(plan, 2),
+    )
+}
+
+#[test]
+fn no_text_width_changes_a_distinct_count() {
+    for length in [1, 11, 12, 15, 16, 23, 24, 40] {
+        let prefix = "z".repeat(length - 1);
+        let (table, plan) = build_distinct_texts(&prefix);
+        let expected = table.execute_reference(&plan);
+        assert_eq!(
+            table.check_query(&plan, 1, Cheat::default()),
+            Ok(expected.clone())
+        );
+        for (class, splits_value) in (0..5).flat_map(|class| [(class, false), (class, true)]) {
+            let change_count = Counter::new(0);
+            let tamper = count_occurrences(|label, occurrence, values| {
+                match (label, occurrence, splits_value) {
+                    ("text width", ..) => *values = vec![I256::new(class)],
+                    // The first text is listed again, with half of its rows.
+                    ("group key", 0, true) => {
+                        *values = [0, 0, 1, 2, 3, 4]
+                            .map(|x| encode_text(&format!("{prefix}{x}")))
+                            .into()
+                    }
+                    ("is_active", 0, true) => *values = vec![I256::ONE; 6],
+                    ("group sum", 2, true) => *values = vec![I256::new(2); 6],
+                    _ => return,
+                }
+                change_count.set(change_count.get() + 1);
+            });
+            let cheat = Cheat {
+                final_step: Some(&tamper),
+                ..Cheat::default()
+            };
+            match table.check_query(&plan, 1, cheat) {
+                Ok(result) => assert!(!splits_value && result == expected, "{length} {class}"),
+                Err(reason) => assert!(reason.contains(OUT_OF_RANGE), "{reason}"),
+            }
+            assert_eq!(change_count.get(), if splits_value { 4 } else { 1 });
+        }
+    }
 }

@@ -1,0 +1,54 @@
+//! The width class of a text whose distinct values are counted.
+
+use tallyhouse_plan::AggregateFunction::{PercentileContinuous, PercentileDiscrete};
+use tallyhouse_primitives::I256;
+
+use crate::{
+    QueryCircuit,
+    builder::Builder,
+    gadgets::{GroupShape, Rows},
+    interval::count_bits,
+    packing::MAX_WORD_BITS,
+};
+
+/// The bits of encoded texts of up to 11, 15, 19 and 23 bytes.
+const TEXT_WIDTHS: [u32; 4] = [96, 128, 160, 192];
+
+/// Returns the shape in which histogram number `index` is sorted. If its values are texts, the
+/// prover names their width, which saves about 30 of the 42 limbs of each row.
+///
+/// # Soundness
+///
+/// Nothing proves the width. Under any width the packed keys must increase, so the keys are
+/// distinct, and their counts exact. Only their order, which a percentile needs, can be wrong.
+pub(super) fn narrow_text_values<'a>(
+    builder: &'a Builder<'a>,
+    query: &QueryCircuit,
+    index: usize,
+    sources: &[Rows<'a>],
+    mut shape: GroupShape,
+) -> GroupShape {
+    let needs_order = (query.plan.aggregates.iter().zip(&query.aggregates)).any(|(x, parts)| {
+        parts.source == index
+            && matches!(x.function, PercentileDiscrete(_) | PercentileContinuous(_))
+    });
+    // Answers of format 1 name no such class, and count texts only without suppression.
+    if let Some(bounds) = shape.key_bounds.last_mut()
+        && bounds.min == 0
+        && count_bits(bounds.max) > MAX_WORD_BITS
+        && query.plan.suppression.is_some()
+        && !needs_order
+    {
+        let class = builder.choose_class("text width", TEXT_WIDTHS.len(), || {
+            let values = sources.iter().filter_map(|rows| rows.keys.last());
+            let max = values
+                .map(|wire| wire.compute_range().max)
+                .fold(I256::ZERO, I256::max);
+            TEXT_WIDTHS.partition_point(|width| *width < count_bits(max))
+        });
+        if let Some(width) = TEXT_WIDTHS.get(class) {
+            bounds.max = (I256::ONE << width) - 1;
+        }
+    }
+    shape
+}
