@@ -4,7 +4,7 @@
 
 With the widest grant of 0.1.0, and up to 14 listed expressions, 17 to 29% of the three workloads was refused. Nearly all of it ran with `SELECT` access.
 
-`workloads/check_coverage.py` runs generated queries through the planner, the policy and the reference executor, and compares every answer with DuckDB. At 100,000 rows it now refuses none of about 2,000 queries of each workload.
+`workloads/check_coverage.py` runs generated queries through the planner, the policy and the reference executor, and compares every answer with DuckDB. At 100,000 rows it now refuses none of about 2,000 queries of each workload. Through real proofs at 400,000 rows, all 333, 333 and 351 answers of `analysts`, `lanes` and `dashboards` equalled DuckDB's.
 
 ## Joined factors
 
@@ -40,7 +40,9 @@ Calendar functions of any column are tabulated over the range in the table's hea
 
 ## Identifiers
 
-`count(DISTINCT identifier)` needed no new proof: the histogram was already hidden. The average of totals for each identifier is a sum divided by that count, with NULL as one more value. The maximum or median of such totals would need a second GROUP BY inside the final step, across its key ranges. It was not built.
+`count(DISTINCT identifier)` needed no new proof: the histogram was already hidden. But a text is a 248-bit key, whose sort took 42 limbs a row. With a width that the prover names, 200,003 texts of 14 bytes in 500,000 rows and 8 groups took 7.4, 3.0 and 3.0 s of node CPU time and 261 kB, against 14.0, 3.7 and 4.4 s and 488 kB for the owner, whose plan has no such class (alternating runs on a loaded machine; the first pair was cold). That is less than the limbs suggest; the rest was not profiled.
+
+The average of totals for each identifier is a sum divided by that count, with NULL as one more value. The maximum or median of such totals would need a second GROUP BY inside the final step, across its key ranges. It was not built.
 
 ## Client time
 

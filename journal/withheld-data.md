@@ -25,4 +25,4 @@ A saved answer that lacks the total's proof, as those of format 1 do, verifies t
 
 ## `WindowScope::ShownData`
 
-The workloads' oracle adds `HAVING count(*) >= 10` and then evaluates windows, so it rejects a true share and a withheld running sum. `tallyhouse bench` therefore sets this switch. Its figures lack the second answer that a default client buys for `carrier-share` (8 of 93 weight units of `dashboards`) when a carrier is withheld. No query is answered in one scope and refused in the other.
+The workloads' oracle adds `HAVING count(*) >= 10` and then evaluates windows, so it rejects a true share and a withheld running sum. `tallyhouse bench` therefore sets this switch by default, which every client has. Its figures lack the second answer that a default client buys for `carrier-share` (8 of 93 weight units of `dashboards`) when a carrier is withheld. No query is answered in one scope and refused in the other.
