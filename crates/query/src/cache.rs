@@ -12,9 +12,11 @@ use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::RpcError;
 use tallyhouse_runtime::{Consumer, MemoryPool};
 
+use crate::scheduler::messages::JobState;
+
 /// A caller does not wait for the computation of a query whose rank exceeds its own by more than this.
 /// It would be as late as that scan or that greedy key, or be refused with it.
-const MAX_RANK_DIFFERENCE: f64 = 2.0;
+const MAX_RANK_DIFFERENCE: f64 = 3.0;
 
 type Computations<T> = HashMap<Digest, Computation<T>>;
 
@@ -60,7 +62,17 @@ impl<T: Send + Sync + 'static> ProofCache<T> {
 
     /// Returns whether the value of `key` is stored or being computed.
     pub fn has_key(&self, key: &Digest) -> bool {
-        self.values.contains_key(key) || self.computations.lock().contains_key(key)
+        self.get_state(key) != JobState::Missing
+    }
+
+    pub fn get_state(&self, key: &Digest) -> JobState {
+        if self.values.contains_key(key) {
+            JobState::Cached
+        } else if self.computations.lock().contains_key(key) {
+            JobState::Pending
+        } else {
+            JobState::Missing
+        }
     }
 
     /// Returns the value of `key`. `compute` returns a missing value with its size in bytes, and is

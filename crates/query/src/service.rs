@@ -111,9 +111,9 @@ pub fn start_service(
     );
     context.router.register_method(
         &service,
-        async |service: Arc<QueryService>, _, GetWorkerLoad(mut keys)| {
-            keys.retain(|key| service.proved_pieces.has_key(key));
-            Ok(service.scheduler.describe_load(keys))
+        async |service: Arc<QueryService>, _, GetWorkerLoad(keys)| {
+            let states = keys.iter().map(|key| service.proved_pieces.get_state(key));
+            Ok(service.scheduler.describe_load(states.collect()))
         },
     );
     Ok(())

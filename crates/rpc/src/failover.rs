@@ -93,6 +93,14 @@ impl Peer {
         (self.penalty, self.penalized_until) = (penalty, Some(Instant::now() + penalty));
     }
 
+    fn add_failure(&mut self, is_repeated: bool) {
+        self.failing_since.get_or_insert_with(Instant::now);
+        if self.get_penalty_end().is_none() {
+            let penalty = self.penalty * if is_repeated { 4 } else { 0 };
+            self.set_penalty(penalty.clamp(PENALTY_RANGE.0, PENALTY_RANGE.1));
+        }
+    }
+
     fn is_forger(&self) -> bool {
         self.penalty == FORGERY_PENALTY && self.get_penalty_end().is_some()
     }
@@ -120,16 +128,18 @@ impl Failover {
         access(self.peers.lock().entry(node).or_default())
     }
 
+    /// Penalizes a node that has failed to complete what it had agreed to.
     pub fn report_failure(&self, node: NodeId) {
         self.access_peer(node, |peer| {
-            peer.failing_since.get_or_insert_with(Instant::now);
-            if peer.get_penalty_end().is_none() {
-                let is_repeated =
-                    (peer.penalized_until).is_some_and(|end| end.elapsed() < PENALTY_RANGE.1);
-                let penalty = peer.penalty * if is_repeated { 4 } else { 0 };
-                peer.set_penalty(penalty.clamp(PENALTY_RANGE.0, PENALTY_RANGE.1));
-            }
+            peer.add_failure(
+                (peer.penalized_until).is_some_and(|end| end.elapsed() < PENALTY_RANGE.1),
+            )
         });
+    }
+
+    /// Penalizes a node that may only have been busy. A success since its last penalty excuses that one.
+    fn report_lost_attempt(&self, node: NodeId) {
+        self.access_peer(node, |peer| peer.add_failure(peer.failing_since.is_some()));
     }
 
     pub fn report_forgery(&self, node: NodeId) {
@@ -330,14 +340,15 @@ impl Failover {
     /// must have taken twice as long and completed nothing else, or it may only be busy.
     fn judge_attempts(&self, attempts: &[Attempt], winner: usize) {
         let (winning_node, winning_start, _) = attempts[winner];
-        for (node, start, class) in attempts.iter().copied() {
+        // The request may have expired before the later attempts.
+        for (node, start, class) in attempts[..=winner].iter().copied() {
             let Some(node) = node else { continue };
             let is_stalled = start.elapsed() > 2 * winning_start.elapsed()
                 && !self.has_succeeded_since(node, start);
             match class {
                 _ if Some(node) == winning_node => self.report_success(node),
-                Some(ErrorClass::Refusal | ErrorClass::Failure) => self.report_failure(node),
-                None if is_stalled => self.report_failure(node),
+                Some(ErrorClass::Refusal | ErrorClass::Failure) => self.report_lost_attempt(node),
+                None if is_stalled => self.report_lost_attempt(node),
                 _ => {}
             }
         }

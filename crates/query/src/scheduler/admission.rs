@@ -16,7 +16,7 @@ use super::{
     intake::QuerySlot,
     jobs::compute_hedge_delay,
     load::{Capacity, LoadReport, RANK_COUNT},
-    messages::{GetWorkerLoad, WorkerLoad},
+    messages::{GetWorkerLoad, JobState, WorkerLoad},
     placement::{Assignment, Candidate, Placement, assign_jobs},
 };
 
@@ -30,6 +30,8 @@ const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 /// A shorter job costs less to run here than to transfer and verify.
 const MAX_LOCAL_SECONDS: f64 = 0.12;
 
+/// The CPU time of planning, sending and checking a job.
+const JOB_OVERHEAD_SECONDS: f64 = 0.01;
 /// A hedge is not deferred for longer, since its header would expire.
 const MAX_DEFERRAL: Duration = Duration::from_secs(10);
 
@@ -84,10 +86,11 @@ impl Scheduler {
             let placements = forecast.assignment.placements.iter();
             let capacity = self.estimate_capacity(self.node, ticket, later_seconds);
             placements.map(|x| x.expected_seconds).fold(0.0, f64::max)
-                + capacity.estimate_latency(later_seconds)
+                + capacity.estimate_deadline(later_seconds, final_seconds)
         };
         let mut forecast = self.forecast_jobs(ticket, jobs, later_seconds).await;
-        if !ticket.client_wait.is_zero() {
+        let is_hedge = !ticket.client_wait.is_zero();
+        if is_hedge {
             // A client hedges without knowing the cost. The first coordinator is not late until then.
             // The client's delays grow with each hedge, and so must these.
             let factor = ticket.client_wait.div_duration_f64(CLIENT_HEDGE_DELAY);
@@ -104,7 +107,9 @@ impl Scheduler {
             .map(|(node, seconds)| (forecast.capacities[node], *seconds))
             .chain([(final_capacity, final_seconds)]);
         let query_seconds = forecast.query_seconds;
-        if let Some(delay) = demands.find_map(|(capacity, x)| capacity.find_excessive_delay(x)) {
+        if let Some(delay) =
+            demands.find_map(|(capacity, x)| capacity.find_excessive_delay(x, is_hedge))
+        {
             self.metrics.refusals.inc();
             (self.intake).record_refusal(ticket.accounts[0], ticket.state.lock().used_time);
             return Err(RpcError::over_capacity(format!(
@@ -186,34 +191,49 @@ impl Scheduler {
         let probes = (keys.into_iter()).map(|(node, keys)| async move {
             (node, self.probe_holder(node, keys, total_seconds).await)
         });
-        let cached_keys = BTreeMap::from_iter(join_all(probes).await);
+        let states = BTreeMap::from_iter(join_all(probes).await);
+        let mut query_seconds = later_seconds;
         for (job, candidate) in jobs.iter().zip(&mut candidates) {
-            let mut holders = candidate.holders.iter().copied();
-            candidate.cached_at = holders.find(|node| cached_keys[node].contains(&job.key));
+            let get_claim = |node: &NodeId| Some((*states[node].get(&job.key)?, *node));
+            let claim = candidate
+                .holders
+                .iter()
+                .filter_map(get_claim)
+                .min_by_key(|x| x.0);
+            let claim = claim.filter(|(state, _)| *state != JobState::Missing);
+            candidate.cached_at = claim.map(|(_, node)| node);
+            // A hedge must not outrank the request that it repeats.
+            let is_free =
+                matches!(claim, Some((JobState::Cached, _))) && ticket.client_wait.is_zero();
+            query_seconds +=
+                JOB_OVERHEAD_SECONDS + if is_free { 0.0 } else { candidate.cpu_seconds };
         }
-        let missing = candidates.iter().filter(|job| job.cached_at.is_none());
-        let query_seconds = later_seconds + missing.map(|job| job.cpu_seconds).sum::<f64>();
         self.forecast_candidates(ticket, &candidates, query_seconds)
     }
 
-    /// Refreshes the load of `node`, and returns those of `keys` that it has.
-    async fn probe_holder(&self, node: NodeId, keys: Vec<Digest>, job_seconds: f64) -> Vec<Digest> {
+    /// Refreshes the load of `node`, and returns what it reports of `keys`.
+    async fn probe_holder(
+        &self,
+        node: NodeId,
+        keys: Vec<Digest>,
+        job_seconds: f64,
+    ) -> BTreeMap<Digest, JobState> {
         let round_trip = self.pool.get_round_trip(node).unwrap_or_default();
         if job_seconds < MIN_PROBED_SECONDS + 4.0 * round_trip.as_secs_f64() {
-            return Vec::new();
+            return BTreeMap::new();
         }
-        let timeout = 2 * round_trip + PROBE_MARGIN;
-        let Ok(reply) = self.pool.call(node, &GetWorkerLoad(keys), timeout).await else {
-            return Vec::new();
+        let (request, timeout) = (GetWorkerLoad(keys), 2 * round_trip + PROBE_MARGIN);
+        let Ok(reply) = self.pool.call(node, &request, timeout).await else {
+            return BTreeMap::new();
         };
         self.record_load(node, reply.load);
-        reply.cached_keys
+        request.0.into_iter().zip(reply.job_states).collect()
     }
 
     /// Answers [`GetWorkerLoad`].
-    pub fn describe_load(&self, cached_keys: Vec<Digest>) -> WorkerLoad {
+    pub fn describe_load(&self, job_states: Vec<JobState>) -> WorkerLoad {
         let load = self.report_load();
-        WorkerLoad { cached_keys, load }
+        WorkerLoad { job_states, load }
     }
 
     fn forecast_candidates(

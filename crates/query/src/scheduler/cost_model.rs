@@ -11,7 +11,7 @@ const MAX_ENTRY_COUNT: u64 = 1 << 14;
 const MAX_SAMPLE_COUNT: f64 = 8.0;
 /// Bounds the effect of one measurement, which another node may have made up.
 const MAX_STEP_RATIO: f64 = 4.0;
-const MAX_RATIO: f64 = 32.0;
+const MAX_RATIO: f64 = 16.0;
 const MIN_SECONDS: f64 = 1e-4;
 
 /// Work whose estimates are wrong in the same way.
@@ -26,13 +26,22 @@ pub struct WorkClass {
 /// The kind, the estimator and the estimate's order of magnitude; and the shape, or `None` for all.
 type Key = ((TaskKind, bool, u32), Option<u64>);
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 struct Correction {
-    log_ratio: f64,
+    ratio: f64,
     sample_count: f64,
 }
 
 pub struct CostModel(Cache<Key, Correction>);
+
+impl Default for Correction {
+    fn default() -> Self {
+        Self {
+            ratio: 1.0,
+            sample_count: 0.0,
+        }
+    }
+}
 
 impl WorkClass {
     fn list_keys(self, estimate: Duration) -> [Key; 2] {
@@ -49,19 +58,21 @@ impl CostModel {
 
     pub fn predict_seconds(&self, class: WorkClass, estimate: Duration) -> f64 {
         let correction = (class.list_keys(estimate).iter()).find_map(|key| self.0.get(key));
-        estimate.as_secs_f64().max(MIN_SECONDS) * correction.unwrap_or_default().log_ratio.exp()
+        estimate.as_secs_f64().max(MIN_SECONDS) * correction.unwrap_or_default().ratio
     }
 
     pub fn record_time(&self, class: WorkClass, estimate: Duration, measured: Duration) {
-        let [measured_log, estimate_log] =
-            [measured, estimate].map(|time| time.as_secs_f64().max(MIN_SECONDS).ln());
+        let ratio = measured.as_secs_f64() / estimate.as_secs_f64().max(MIN_SECONDS);
         for key in class.list_keys(estimate) {
             let previous = self.0.get(&key).unwrap_or_default();
-            let error = measured_log - estimate_log - previous.log_ratio;
+            let sample = ratio.clamp(
+                previous.ratio / MAX_STEP_RATIO,
+                previous.ratio * MAX_STEP_RATIO,
+            );
             let sample_count = (previous.sample_count + 1.0).min(MAX_SAMPLE_COUNT);
-            let step = error.clamp(-MAX_STEP_RATIO.ln(), MAX_STEP_RATIO.ln()) / sample_count;
+            let mean = previous.ratio + (sample - previous.ratio) / sample_count;
             let correction = Correction {
-                log_ratio: (previous.log_ratio + step).clamp(-MAX_RATIO.ln(), MAX_RATIO.ln()),
+                ratio: mean.clamp(1.0 / MAX_RATIO, MAX_RATIO),
                 sample_count,
             };
             self.0.insert(key, correction);
@@ -86,7 +97,7 @@ mod tests {
             model.record_time(wide, estimate, 3 * estimate);
         }
         model.record_time(selective, estimate, 10_000 * estimate);
-        assert!((0.09..0.13).contains(&model.predict_seconds(selective, estimate)));
+        assert!((0.09..0.16).contains(&model.predict_seconds(selective, estimate)));
         assert!((2.9..3.1).contains(&model.predict_seconds(wide, estimate)));
     }
 }

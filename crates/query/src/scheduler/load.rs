@@ -12,6 +12,8 @@ use super::fairness::{Account, Demotions};
 pub const RANK_COUNT: usize = 48;
 /// Bounds the reported speed.
 const CORE_RANGE: (f64, f64) = (0.05, 256.0);
+/// What one job gains from the threads of an idle node.
+const MIN_SPEEDUP: f64 = 1.3;
 /// A node whose threads have been this busy over several seconds has more than a burst to absorb.
 const SATURATED_SHARE: f64 = 0.85;
 /// How long a query may be expected to wait for other queries at a saturated node, and at another.
@@ -127,15 +129,28 @@ impl Capacity {
         self.round_trip_seconds + (self.ahead_seconds + cpu_seconds) / self.free_cores
     }
 
+    /// Returns the time after which a job of `job_seconds`, among `cpu_seconds` of work, should be done.
+    pub fn estimate_deadline(&self, cpu_seconds: f64, job_seconds: f64) -> f64 {
+        let latency_seconds = self
+            .estimate_latency(cpu_seconds)
+            .max(job_seconds / MIN_SPEEDUP);
+        // The wait at a saturated node depends on queries that have not arrived yet.
+        latency_seconds * if self.is_saturated { 3.0 } else { 1.0 }
+    }
+
     /// Returns the time for which other queries would delay `cpu_seconds` of work, if it is too long.
-    pub fn find_excessive_delay(&self, cpu_seconds: f64) -> Option<f64> {
+    /// A hedge that has to wait would only repeat a query that is waiting too.
+    pub fn find_excessive_delay(&self, cpu_seconds: f64, is_hedge: bool) -> Option<f64> {
         let idle_seconds = cpu_seconds / self.cores;
         let delay_seconds = (self.ahead_seconds + cpu_seconds) / self.free_cores - idle_seconds;
         let base_seconds = match self.is_saturated {
             true => MAX_DELAY_SECONDS.0,
             false => MAX_DELAY_SECONDS.1,
         };
-        let limit = base_seconds + (MAX_SLOWDOWN * idle_seconds).min(MAX_SCAN_DELAY_SECONDS);
+        let limit = match is_hedge {
+            true => MAX_DELAY_SECONDS.0,
+            false => base_seconds + (MAX_SLOWDOWN * idle_seconds).min(MAX_SCAN_DELAY_SECONDS),
+        };
         // The shares outlast an overload, but its backlog does not.
         (delay_seconds > limit && self.ahead_seconds > 0.0).then_some(delay_seconds)
     }

@@ -58,13 +58,20 @@ impl<I: JobId> Rpc for RunJob<I> {
     type Response = JobReply<I::Output>;
 }
 
-/// Returns a worker's load, and which of these keys of jobs it has computed or is computing.
+/// Returns a worker's load, and the state of the job with each of these keys.
 #[derive(Serialize, Deserialize)]
 pub struct GetWorkerLoad(pub Vec<Digest>);
 
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum JobState {
+    Cached,
+    Pending,
+    Missing,
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct WorkerLoad {
-    pub cached_keys: Vec<Digest>,
+    pub job_states: Vec<JobState>,
     pub load: LoadReport,
 }
 

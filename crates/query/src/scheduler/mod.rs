@@ -45,8 +45,6 @@ use self::{
 const MIN_SCAN_SECONDS: f64 = 1.0;
 /// Each job costs about 30 ms to open, check and merge, which is a tenth of this.
 const MIN_JOB_LIMIT: Duration = Duration::from_millis(300);
-/// Enough to even out the holders' loads.
-const JOBS_PER_HOLDER: u32 = 2;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum TaskKind {
@@ -130,7 +128,8 @@ impl Scheduler {
     /// Returns the largest job into which a query of `query_cpu_time` should be cut, if
     /// `holder_count` nodes hold its rows. Other nodes are assumed to have this node's memory.
     pub fn get_job_limit(&self, query_cpu_time: Duration, holder_count: usize) -> JobCost {
-        let job_count = JOBS_PER_HOLDER * holder_count.max(1) as u32;
+        // Jobs use cores better than the threads of one job do.
+        let job_count = (holder_count.max(1) * self.thread_count * 3).div_ceil(4) as u32;
         JobCost {
             cpu_time: MIN_JOB_LIMIT.max(query_cpu_time / job_count),
             memory_bytes: get_max_task_bytes(self.memory.get_limit(Consumer::Proving)),

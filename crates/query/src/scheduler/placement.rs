@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use tallyhouse_primitives::NodeId;
 
-use super::{load::Capacity, queue::MAX_SECONDS_PER_THREAD};
+use super::load::Capacity;
 
 /// A job leaves an earlier holder, whose cache may have it, only to finish this much sooner.
 const AFFINITY_SECONDS: f64 = 0.03;
@@ -63,20 +63,23 @@ pub fn assign_jobs(jobs: &[Candidate], capacities: &BTreeMap<NodeId, Capacity>) 
         }
     }
     let place_job = |(job, choice): (&Candidate, Option<NodeId>)| {
-        let estimate_latency = |node: &NodeId| {
+        let get_seconds = |node: &NodeId| {
             let is_counted = job.cached_at.is_none() && Some(*node) == choice;
             let added_seconds = if is_counted { 0.0 } else { job.cpu_seconds };
-            capacities[node].estimate_latency(node_seconds[node] + added_seconds)
+            node_seconds[node] + added_seconds
         };
+        let estimate_latency = |node: &NodeId| capacities[node].estimate_latency(get_seconds(node));
         let mut nodes = job.holders.clone();
         nodes.sort_by(|left, right| estimate_latency(left).total_cmp(&estimate_latency(right)));
         // A holder that claims a job has as long as the best holder would need to compute it.
         let reference = job.cached_at.map_or(choice, |_| nodes.first().copied());
-        let latency_seconds = reference.as_ref().map_or(job.cpu_seconds, estimate_latency);
+        let expected_seconds = reference.map_or(job.cpu_seconds, |node| {
+            capacities[&node].estimate_deadline(get_seconds(&node), job.cpu_seconds)
+        });
         nodes.sort_by_key(|node| Some(*node) != choice);
         Placement {
             nodes,
-            expected_seconds: latency_seconds.max(job.cpu_seconds.min(MAX_SECONDS_PER_THREAD)),
+            expected_seconds,
         }
     };
     let placements = jobs.iter().zip(choices).map(place_job).collect();

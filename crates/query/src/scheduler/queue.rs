@@ -16,9 +16,11 @@ use super::{
 const WINDOW_SECONDS: f64 = 10.0;
 /// Ranks are computed again at most this often.
 const REFRESH_INTERVAL: Duration = Duration::from_millis(20);
-/// A task takes a thread for each this much of its CPU time, even if others wait. More threads
-/// waste cores, so it gets those only if they are idle.
-pub const MAX_SECONDS_PER_THREAD: f64 = 0.8;
+/// A task takes a core for each this much of its CPU time, even if others wait. It gets more only if
+/// they are idle.
+const MAX_SECONDS_PER_CORE: f64 = 0.8;
+/// A proof's sequential phases leave its further threads idle: four threads use under two cores.
+const THREADS_PER_EXTRA_CORE: usize = 3;
 /// A shorter task gains nothing from a second thread.
 const MIN_PARALLEL_SECONDS: f64 = 0.08;
 
@@ -45,7 +47,7 @@ pub struct RunQueue {
     demotions: Demotions,
     /// The recent share of the node's threads that each rank has taken.
     rank_shares: [f64; RANK_COUNT],
-    /// The CPU time of recent tasks, and the thread time that they were given.
+    /// The CPU time of recent tasks, and the core time that they were given.
     speed_sums: [f64; 2],
     charged_at: Instant,
     refreshed_at: Instant,
@@ -67,11 +69,11 @@ struct Task {
     rank: f64,
     cpu_seconds: f64,
     memory_bytes: u64,
-    /// The thread time that it has been given.
-    thread_seconds: f64,
+    /// The core time that it has been given.
+    core_seconds: f64,
     /// The size of its thread pool, or 0 before it starts.
     pool_size: usize,
-    thread_count: usize,
+    core_count: usize,
 }
 
 /// A task leaves a fifth of the free memory, so that smaller tasks can preempt it.
@@ -82,8 +84,10 @@ pub fn get_max_task_bytes(free_bytes: u64) -> u64 {
 impl Task {
     /// A task that has outrun its estimate is expected to go on in proportion.
     fn estimate_remaining_seconds(&self, speed: f64) -> f64 {
-        let used_seconds = self.thread_seconds * speed;
-        (self.cpu_seconds - used_seconds).max(used_seconds / 8.0)
+        let used_seconds = self.core_seconds * speed;
+        (self.cpu_seconds - used_seconds)
+            .abs()
+            .max(used_seconds / 8.0)
     }
 }
 
@@ -136,13 +140,13 @@ impl RunQueue {
             rank: group.rank,
             cpu_seconds: spec.cpu_seconds,
             memory_bytes: spec.memory_bytes,
-            thread_seconds: 0.0,
+            core_seconds: 0.0,
             pool_size: 0,
-            thread_count: 0,
+            core_count: 0,
         };
         let index = self.tasks.partition_point(|other| other.rank <= task.rank);
         self.tasks.insert(index, task);
-        self.assign_threads();
+        self.assign_cores();
         gate
     }
 
@@ -154,15 +158,15 @@ impl RunQueue {
         if task.pool_size > 0 {
             self.free_bytes += task.memory_bytes;
         }
-        if let Some(cpu_time) = cpu_time {
+        if let Some(cpu_time) = cpu_time.filter(|_| task.pool_size == 1) {
             self.speed_sums[0] += cpu_time.as_secs_f64();
-            self.speed_sums[1] += task.thread_seconds;
+            self.speed_sums[1] += task.core_seconds;
         }
         match self.groups.get_mut(&task.group) {
             Some(group) if group.task_count > 1 => group.task_count -= 1,
             _ => drop(self.groups.remove(&task.group)),
         }
-        self.assign_threads();
+        self.assign_cores();
     }
 
     pub fn report_load(&mut self, now: Instant) -> LoadReport {
@@ -199,12 +203,12 @@ impl RunQueue {
         }
         let weight = 1.0 - (-elapsed_seconds / WINDOW_SECONDS).exp();
         let speed = self.get_speed();
-        for task in self.tasks.iter_mut().filter(|task| task.thread_count > 0) {
-            let thread_seconds = elapsed_seconds * task.thread_count as f64;
-            let share = weight * task.thread_count as f64 / self.thread_count as f64;
+        for task in self.tasks.iter_mut().filter(|task| task.core_count > 0) {
+            let core_seconds = elapsed_seconds * task.core_count as f64;
+            let share = weight * task.core_count as f64 / self.thread_count as f64;
             let group = (self.groups.get_mut(&task.group)).expect("a task has a group");
-            task.thread_seconds += thread_seconds;
-            group.used_seconds += thread_seconds * speed;
+            task.core_seconds += core_seconds;
+            group.used_seconds += core_seconds * speed;
             self.rank_shares[get_rank_index(task.rank)] += share;
             (self.usage).add_share(&group.accounts, group.query_seconds, share);
         }
@@ -244,9 +248,10 @@ impl RunQueue {
         (self.tasks).sort_by(|left, right| left.rank.total_cmp(&right.rank));
     }
 
-    fn assign_threads(&mut self) {
+    fn assign_cores(&mut self) {
         let (mut free_count, mut may_start) = (self.thread_count, true);
-        // The index and the thread count of each task that runs.
+        let max_core_count = 1 + (self.thread_count - 1).div_ceil(THREADS_PER_EXTRA_CORE);
+        // The index and the core count of each task that runs.
         let mut running = Vec::new();
         for (index, task) in self.tasks.iter().enumerate() {
             if free_count == 0 {
@@ -260,29 +265,31 @@ impl RunQueue {
                 }
                 self.free_bytes -= task.memory_bytes;
             }
-            let demand = (task.cpu_seconds / MAX_SECONDS_PER_THREAD).ceil() as usize;
-            let thread_count = demand.clamp(1, free_count);
-            free_count -= thread_count;
-            running.push((index, thread_count));
+            let demand = (task.cpu_seconds / MAX_SECONDS_PER_CORE).ceil() as usize;
+            let core_count = demand.clamp(1, free_count.min(max_core_count));
+            free_count -= core_count;
+            running.push((index, core_count));
         }
         let can_grow =
             |task: &Task| task.pool_size != 1 && task.cpu_seconds >= MIN_PARALLEL_SECONDS;
         let growing = running.iter_mut().filter(|x| can_grow(&self.tasks[x.0]));
         let mut growing = Vec::from_iter(growing);
         for index in (0..growing.len()).cycle().take(free_count) {
-            growing[index].1 += 1;
+            growing[index].1 = max_core_count.min(growing[index].1 + 1);
         }
         let mut running = running.into_iter().peekable();
         for (index, task) in self.tasks.iter_mut().enumerate() {
-            let thread_count = running.next_if(|x| x.0 == index).map_or(0, |x| x.1);
-            if thread_count != task.thread_count {
-                task.thread_count = thread_count;
-                task.gate.set_thread_count(thread_count);
+            let core_count = running.next_if(|x| x.0 == index).map_or(0, |x| x.1);
+            if core_count != task.core_count {
+                task.core_count = core_count;
+                let thread_count =
+                    core_count + core_count.saturating_sub(1) * (THREADS_PER_EXTRA_CORE - 1);
+                task.gate
+                    .set_thread_count(thread_count.min(self.thread_count));
             }
-            if thread_count > 0 && task.pool_size == 0 {
+            if core_count > 0 && task.pool_size == 0 {
                 // A pool of one thread is the most efficient, but cannot use cores that become idle.
-                let is_serial =
-                    thread_count == 1 && task.cpu_seconds <= MAX_SECONDS_PER_THREAD / 2.0;
+                let is_serial = core_count == 1 && task.cpu_seconds <= MAX_SECONDS_PER_CORE / 2.0;
                 task.pool_size = if is_serial { 1 } else { self.thread_count };
                 task.gate.signal_start(task.pool_size);
             }
@@ -310,17 +317,17 @@ mod tests {
     }
 
     #[test]
-    fn a_cheap_query_takes_one_thread_from_a_scan_and_returns_it() {
+    fn cheaper_queries_narrow_and_preempt_a_scan_until_they_end() {
         let now = Instant::now();
         let mut queue = RunQueue::new(4, 1_000, now);
         let scan = add_task(&mut queue, 20_000, 2_000, 0);
-        assert_eq!(scan.get_thread_count(), 4);
-        let cheap = add_task(&mut queue, 50, 50, 0);
-        assert_eq!([&scan, &cheap].map(|x| x.get_thread_count()), [3, 1]);
         let medium = add_task(&mut queue, 3_000, 3_000, 0);
-        assert_eq!([&scan, &medium].map(|x| x.get_thread_count()), [0, 3]);
+        assert_eq!([&scan, &medium].map(|x| x.get_thread_count()), [4, 4]);
+        let first = add_task(&mut queue, 50, 50, 0);
+        assert_eq!([&scan, &first].map(|x| x.get_thread_count()), [1, 1]);
+        let second = add_task(&mut queue, 60, 60, 0);
+        assert_eq!([&scan, &second].map(|x| x.get_thread_count()), [0, 1]);
         queue.remove_task(&medium, None, now);
-        queue.remove_task(&cheap, None, now);
         assert_eq!(scan.get_thread_count(), 4);
     }
 
@@ -331,7 +338,7 @@ mod tests {
         let [first, second] = [(); 2].map(|()| add_task(&mut queue, 9_000, 300, 800));
         let cheap = add_task(&mut queue, 50, 50, 100);
         let thread_counts = [&first, &second, &cheap].map(|x| x.get_thread_count());
-        assert_eq!(thread_counts, [3, 0, 1]);
+        assert_eq!(thread_counts, [4, 0, 1]);
         queue.remove_task(&first, None, now);
         queue.remove_task(&cheap, None, now);
         assert_eq!(second.get_thread_count(), 4);

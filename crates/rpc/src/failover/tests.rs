@@ -139,3 +139,24 @@ async fn successes_between_failures_do_not_keep_the_penalty_short() {
         assert!(!failover.is_penalized(node));
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn hedges_that_fail_before_a_slow_success_are_not_penalized() {
+    let failover = Failover::new(1);
+    let attempt = async |node: NodeId| {
+        if node.cluster.0 > 0 {
+            return Err(RpcError::unavailable("the request has expired"));
+        }
+        sleep(10 * HEDGE_DELAY).await;
+        Ok(())
+    };
+    failover
+        .call_hedged(list_nodes(), HEDGE_DELAY, attempt)
+        .await
+        .unwrap();
+    assert!(
+        !list_nodes()
+            .into_iter()
+            .any(|node| failover.is_penalized(node))
+    );
+}

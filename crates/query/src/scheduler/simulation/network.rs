@@ -244,9 +244,9 @@ impl Node {
         let execute = |mut entry: TaskEntry, _| async move {
             let (mut remaining_seconds, mut used_time) = (cpu_seconds, Duration::ZERO);
             while remaining_seconds > 1e-9 {
-                let cores = entry.gate.get_thread_count() as f64 * SPEED;
-                // Four threads are three times as fast as one.
-                let speed = (cores / SPEED).powf(0.8) * SPEED;
+                // As measured: four threads use 1.8 cores, and are 1.6 times as fast as one.
+                let thread_count = entry.gate.get_thread_count() as f64;
+                let [cores, speed] = [0.42, 0.34].map(|power| thread_count.powf(power) * SPEED);
                 let step_seconds = (remaining_seconds / speed).min(TICK_SECONDS);
                 sleep(Duration::from_secs_f64(step_seconds)).await;
                 remaining_seconds -= step_seconds * speed;
