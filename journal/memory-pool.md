@@ -17,3 +17,4 @@ A reservation bounds estimates, not allocations. The chain's state has no consum
 
 - moka admits a key to a full cache only if it was requested more often than the victim. A piece is inserted after one request, so a full cache kept 11% of new pieces. All caches of the pool are LRU.
 - mimalloc multiplies the purge delay of its arenas by 4, so 15 minutes were an hour. The multiplier is now 1.
+- With all reservations within their limits, a node under `analysts` still reached 8,006 MiB of 8,192: the arena and the heap each keep their own peak. A thread now has mimalloc return all freed memory above 80% of the budget.

@@ -37,3 +37,15 @@ Refusals take 19 ms at p99. The busiest machine does 1.07 times the mean work, a
 - **Faster aging**, to bound the wait of the last query admitted in an overload (p99 19 s). Halving the cost every 2 s made that 10 s, but doubled the polite p99 beside a greedy table.
 - **Admitting by the backlog alone** until a node is saturated, to avoid the last refusal in 8,000 below capacity. It stayed, and the slowest query of an overload took 41 s in place of 26.
 - **Hedging every late job.** Without load probes, hedges of scans at both levels kept the hot nodes busy with copies, and some queries never finished. A node that completes other calls now gets six times as long, and a client's later hedges are deferred in proportion.
+
+## What ten real machines showed
+
+The first runs, one each, with a cluster turning bad: `freight` had a p99 of 1.1 s, and `lanes` 1.04 s. Indexes and grants had changed too. But `analysts` finished only 47% within 2 s, and only 1,400 of its 5,860 core-seconds went into those. The simulation had missed these causes, which the nodes' debug lines showed.
+
+| Finding | Change |
+|---|---|
+| Four threads of one proof used 1.3 cores at the median and 2.3 at p99. The simulation had assumed all four. A node that gave a proof all its threads was up to half idle, and reported itself saturated and slow | Three further threads count as one core. Speed is measured on single-threaded tasks only. Three jobs a holder in place of two. The simulation now has the measured scaling |
+| A late hedge carries an expired header. The nodes that refused it were penalized once the first attempt succeeded, and got no jobs | Only attempts before the successful one are judged |
+| A job that was pending at its holder counted as free, so a repeat of a scan ran at the rank of a cheap query | Pending jobs count in full. For a hedge, cached ones do too |
+| 7% of all jobs were finished by a further attempt, and 1,292 client hedges reached an outcome | A saturated node gets three times as long. A hedge that would wait over 1 s is refused |
+| Queries above 1 core-second took 7 times their predicted cost at the median. Besides the pending jobs, the correction was a geometric mean, which empty pieces pulled down | An arithmetic mean |

@@ -78,6 +78,7 @@ impl Arguments {
             #[cfg(feature = "byzantine")]
             fault_file: self.fault_file,
         };
+        crate::allocator::limit_retained_memory(config.get_memory_budget_bytes()?)?;
         run_node(config, options)
     }
 }
