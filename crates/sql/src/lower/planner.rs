@@ -23,8 +23,8 @@ use crate::{
 /// The most plans of one statement. Under an aggregate grant, each is a paid answer.
 const MAX_REQUESTS: usize = 128;
 
-/// Every `LIMIT` up to this reads the same sample, so that successive offsets continue one order.
-const SAMPLE_ROWS: u32 = 4_096;
+/// A `LIMIT` is rounded up to one of these, so that successive offsets read the same sample.
+const SAMPLE_SIZES: [u32; 2] = [128, 4_096];
 
 const RAW_SELECT: &str = "a SELECT without aggregation";
 const LARGE_JOIN: &str = "a join of two large tables, or with the large table on the nullable side";
@@ -95,10 +95,13 @@ impl<'a> Planner<'a> {
                 }
                 Ok(false)
             }
-            Node::Limit { .. } if !self.is_view && needs_only_sample(relation) => {
+            Node::Limit { .. }
+                if !self.is_view
+                    && let size @ Some(_) = find_sample_size(relation) =>
+            {
                 let input = &mut relation.inputs[0];
                 if self.resolve_scalars(input)? {
-                    *input = self.request_source(input.take(), consumer, Some(SAMPLE_ROWS))?;
+                    *input = self.request_source(input.take(), consumer, size)?;
                 }
                 Ok(false)
             }
@@ -257,26 +260,26 @@ impl<'a> Planner<'a> {
     }
 }
 
-/// Returns whether `relation` is a small `LIMIT` of a large table's rows, without a filter or an order.
-fn needs_only_sample(relation: &Relation) -> bool {
+/// Returns a size if `relation` is a small `LIMIT` of a large table's rows, with no filter or order.
+fn find_sample_size(relation: &Relation) -> Option<u32> {
     let (Node::Limit { offset, limit }, input) = (&relation.node, &relation.inputs[0]) else {
-        return false;
+        return None;
     };
     let row_count = match [offset, limit].map(Scalar::as_literal) {
         [Some(Datum::Null), Some(Datum::Integer(limit))] => *limit,
         [Some(Datum::Integer(offset)), Some(Datum::Integer(limit))] => {
             offset.saturating_add(*limit)
         }
-        _ => return false,
+        _ => return None,
     };
     let is_large = |table: &TableInfo| {
         table.format_version >= 2
             && table.access == Access::Select
-            && table.row_count > 2 * u64::from(SAMPLE_ROWS)
+            && table.row_count > 2 * u64::from(SAMPLE_SIZES[1])
     };
-    row_count <= SAMPLE_ROWS.into()
-        && matches!(input.node, Node::Project(_))
-        && matches!(&input.inputs[0].node, Node::Scan(scan) if is_large(&scan.table))
+    let reads_rows = matches!(input.node, Node::Project(_))
+        && matches!(&input.inputs[0].node, Node::Scan(scan) if is_large(&scan.table));
+    (SAMPLE_SIZES.into_iter()).find(|size| reads_rows && row_count <= i64::from(*size))
 }
 
 pub(super) fn has_aggregate_grant(relation: &Relation) -> bool {
