@@ -60,3 +60,15 @@ keep their values. The circuit is unchanged, at up to two rows for each group an
 Each pass listed every view of every unit, and then slept 200 times as long as that took: 170 s at
 tens of thousands of segments. A pass now visits the segments whose lanes grew or whose objects
 arrived, and 512 others a second.
+
+## Read replicas
+
+At first they checked each index and derived each materialized view, as holders do. With seven replicas
+of the newest 32 segments, the backfill of 50 million rows on ten machines took 190 to 600 s, and 65% of
+a replica's time was point arithmetic. The attested root now also commits to the row lists and groups,
+so a replica copies the file and hashes it. That digest starts the hash chain over the trees, which
+every cover has anyway.
+
+Counted and not built: tables of subset sums of 14 bases, shared by all pages of an index, would take
+0.087 additions for each bit where windows take 0.124, and save a fifth of an index's cost. Omitting the
+pages of a value that has three quarters of the rows would save 8% of `dashboards`' default indexes.

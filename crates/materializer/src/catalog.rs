@@ -73,7 +73,7 @@ impl PreparedView {
         *own = demand.max(*own);
     }
 
-    pub(crate) fn get_demand(&self) -> Demand {
+    pub fn get_demand(&self) -> Demand {
         *self.demand.lock()
     }
 

@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use rayon::prelude::*;
 use tallyhouse_commit::ProverKey;
-use tallyhouse_primitives::{IntVector, Level};
+use tallyhouse_ledger::ViewAttestation;
+use tallyhouse_primitives::{Digest, IntVector, Level, codec};
 use tallyhouse_schema::{Dictionaries, VectorIndex};
 use tallyhouse_storage::{PackedVector, StorageError, UnitReader};
 use tallyhouse_views::{OpenedVectors, PartId, PartTree, Separator, SortKey};
@@ -128,20 +129,49 @@ impl Derivation<'_> {
             (*id, part)
         };
         let parts = BTreeMap::from_iter(ids.iter().enumerate().map(build_part));
+        Ok(self.build_tree(separators, parts))
+    }
+
+    /// Returns the same as [`Self::derive_view`] from another node's untrusted `copy`, at the cost of
+    /// hashing it. Fails unless it has the `attested` root.
+    pub fn check_copy(
+        &self,
+        copy: ViewData,
+        attested: ViewAttestation,
+    ) -> Result<ViewData, StorageError> {
+        let data = self.build_tree(copy.tree.separators().to_vec(), copy.parts);
+        let is_attested = self.view.build_attestation(&data.tree) == attested;
+        is_attested
+            .then_some(data)
+            .ok_or(StorageError::WrongCommitments)
+    }
+
+    fn build_tree(
+        &self,
+        separators: Vec<Separator>,
+        parts: BTreeMap<PartId, StoredPart>,
+    ) -> ViewData {
+        let (view, seed) = (self.view, self.unit.derive_seed(self.view.layout_digest));
+        let content = Digest::hash_bytes(
+            "tallyhouse/view-parts/v2",
+            &codec::encode(&(&separators, &parts)),
+        );
         let vector_trees = (parts.iter()).map(|(id, x)| {
             (
                 *id,
                 OpenedVectors::new(&view.vectors, &x.commitments, |_| false),
             )
         });
+        let (geometry, key_count) = (self.key.geometry(), view.layout.get_keys().len());
         let tree = PartTree::new(
             geometry,
-            &committer.seed,
-            keys.len(),
+            &seed,
+            content,
+            key_count,
             separators,
             vector_trees,
         );
-        Ok(ViewData { tree, parts })
+        ViewData { tree, parts }
     }
 
     /// Returns every page, and then the blocks that a query is likely to read whole. A block adds

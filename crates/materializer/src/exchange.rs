@@ -1,7 +1,8 @@
-//! The exchange of an index's commitments among the nodes that store a unit.
+//! The exchange of views among the nodes that store a unit.
 //!
-//! One of them computes them, and the others check them against their own rows. A node that is
-//! down, slow or wrong costs time only: the next one in rank computes them.
+//! One signer computes an index's commitments, and the others check them against their own rows. Once
+//! a view is attested, any node can copy it and check only its root. A node that is down, slow or
+//! wrong costs time only: the next one in rank takes its turn.
 
 use std::{
     collections::HashMap,
@@ -14,9 +15,13 @@ use tallyhouse_ledger::{State, StateReader, TableId, UnitId, ViewId};
 use tallyhouse_primitives::{Digest, Level, NodeId};
 use tallyhouse_rpc::{Rpc, RpcError};
 
-use crate::{Demand, Materializer, ViewCommitments, store::compute_file_id, worker::ViewTask};
+use crate::{
+    Demand, Materializer, ViewCommitments, ViewData, store::compute_file_id, worker::ViewTask,
+};
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Of a larger view, a node sends only the commitments.
+const MAX_COPIED_BYTES: u64 = 24 << 20;
 /// How long a node that failed a call or a check, or timed out, is not asked.
 const FAILURE_BACKOFF: Duration = Duration::from_secs(30);
 /// How long a node waits for another one that delivers no index at all, if queries wait and if not.
@@ -35,15 +40,24 @@ pub struct GetViewCommitments {
     view: ViewId,
     /// Whether the caller's queries read the view.
     is_read: bool,
+    /// Whether the caller has the view's attestation, and so can check a copy.
+    is_attested: bool,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum CommitmentsReply {
-    Ready(ViewCommitments),
+    Ready(Claim),
     /// The node expects to derive the view.
     Pending,
     /// The node lacks the unit's rows.
     Unavailable,
+}
+
+/// What another node has derived. It is not trusted.
+#[derive(Serialize, Deserialize)]
+pub enum Claim {
+    Commitments(ViewCommitments),
+    Copy(Box<ViewData>),
 }
 
 impl Rpc for GetViewCommitments {
@@ -57,7 +71,7 @@ impl Rpc for GetViewCommitments {
 /// What a node does next about a view that it lacks.
 pub(crate) enum Step {
     Compute,
-    Check(NodeId, ViewCommitments),
+    Check(NodeId, Claim),
     Wait,
 }
 
@@ -101,8 +115,11 @@ impl Materializer {
             view.record_demand(Demand::Read);
         }
         let file_id = compute_file_id(unit.content, view);
+        let is_copied =
+            request.is_attested && self.files.get_file_size(file_id) <= Some(MAX_COPIED_BYTES);
         let read_commitments = move || match self.files.read_view(file_id) {
-            Some(data) => CommitmentsReply::Ready(data.list_commitments()),
+            Some(data) if is_copied => CommitmentsReply::Ready(Claim::Copy(data.into())),
+            Some(data) => CommitmentsReply::Ready(Claim::Commitments(data.list_commitments())),
             None => CommitmentsReply::Pending,
         };
         let result = tokio::task::spawn_blocking(read_commitments).await;
@@ -134,8 +151,9 @@ impl Exchange {
     ) -> Step {
         let is_small =
             task.unit.id.level != Level::Segment && task.unit.row_count < MIN_CHECKED_BLOCK_ROWS;
+        let is_attested = task.unit.find_attestation(task.view.id).is_some();
         // Most of the cost of a materialized view is in its groups, which a check needs too.
-        if is_small || task.view.layout.get_rollup().is_some() {
+        if !is_attested && (is_small || task.view.layout.get_rollup().is_some()) {
             return Step::Compute;
         }
         let request = GetViewCommitments {
@@ -143,11 +161,11 @@ impl Exchange {
             unit: task.unit.id,
             view: task.view.id,
             is_read: task.view.get_demand() == Demand::Read,
+            is_attested,
         };
         let mut sources = list_sources(state, task);
         let own_rank = sources.iter().position(|x| *x == service.context.node);
         // The nodes of a later rank have the commitments only if they stopped waiting for this one.
-        let is_attested = task.unit.views.iter().any(|x| x.view == task.view.id);
         match own_rank {
             Some(rank) if is_attested => _ = sources.remove(rank),
             Some(rank) => sources.truncate(rank),
@@ -157,10 +175,15 @@ impl Exchange {
             if (self.failure_times.get(&source)).is_some_and(|x| x.elapsed() < FAILURE_BACKOFF) {
                 continue;
             }
-            match (service.context.pool.call(source, &request, CALL_TIMEOUT)).await {
-                Ok(CommitmentsReply::Ready(commitments)) => {
+            match (service
+                .context
+                .pool
+                .call(source, &request, self.timeout.min(MAX_CALL_TIMEOUT)))
+            .await
+            {
+                Ok(CommitmentsReply::Ready(claim)) => {
                     self.delivery_times.insert(source, Instant::now());
-                    return Step::Check(source, commitments);
+                    return Step::Check(source, claim);
                 }
                 Ok(CommitmentsReply::Pending) if !is_attested => {
                     task.awaited.take_if(|(awaited, _)| *awaited != source);

@@ -16,8 +16,8 @@ use crate::Demand;
 pub(crate) struct UnitJob {
     pub min_demand: Reverse<Demand>,
     level: Level,
-    /// Other nodes wait for a holder, and none for a read replica.
-    pub is_replica: bool,
+    /// Any other node only copies attested views, which is quick.
+    pub is_signer: bool,
     last_day: Reverse<i32>,
     pub unit: Reverse<UnitId>,
     pub table: TableId,
@@ -31,9 +31,9 @@ pub(crate) struct JobQueue {
 }
 
 impl UnitJob {
-    pub fn new(table: TableId, unit: &Unit, min_demand: Demand, is_replica: bool) -> Self {
+    pub fn new(table: TableId, unit: &Unit, min_demand: Demand, is_signer: bool) -> Self {
         Self {
-            is_replica,
+            is_signer,
             min_demand: Reverse(min_demand),
             level: unit.id.level,
             last_day: Reverse(unit.days.last),
@@ -42,11 +42,10 @@ impl UnitJob {
         }
     }
 
-    /// Returns whether the job includes `view`. A read replica only checks commitments, so it waits
-    /// for their attestation unless queries wait too.
+    /// The views that queries read have a job of their own.
     pub fn includes_view(&self, unit: &Unit, view: ViewId, demand: Demand) -> bool {
-        demand >= self.min_demand.0
-            && (!self.is_replica || self.is_urgent() || unit.views.iter().any(|x| x.view == view))
+        (demand == self.min_demand.0 || demand == Demand::Usable && demand > self.min_demand.0)
+            && (self.is_signer || unit.find_attestation(view).is_some())
     }
 
     /// Every query scans a streamed block in full until its views are attested, so deriving those

@@ -1,13 +1,15 @@
 //! The views that a node stores, and the start of the tasks that maintain them.
 
 use std::{
+    collections::HashSet,
     io,
     sync::{Arc, atomic::AtomicU64},
 };
 
+use parking_lot::Mutex;
 use prometheus_client::metrics::{counter::Counter, gauge::Gauge};
 use tallyhouse_ledger::{State, Table};
-use tallyhouse_primitives::Level;
+use tallyhouse_primitives::{Digest, Level};
 use tallyhouse_rpc::ServiceContext;
 use tallyhouse_runtime::configure_thread_pool;
 use tallyhouse_storage::Store;
@@ -26,6 +28,8 @@ const BACKGROUND_NICENESS: i32 = 15;
 /// Urgent views are derived in short bursts, ahead of all proofs.
 const URGENT_NICENESS: i32 = 2;
 const MIN_URGENT_THREADS: usize = 4;
+/// A second worker keeps the threads busy while the first one sorts, or waits for a reply.
+const WORKERS_PER_POOL: usize = 2;
 
 /// The views that this node has derived.
 pub struct Materializer {
@@ -36,6 +40,8 @@ pub struct Materializer {
     pub(crate) changes: Arc<Changes>,
     /// The background jobs, and the urgent ones.
     queues: [JobQueue; 2],
+    /// The files that a worker is fetching or deriving.
+    pub(crate) active_files: Mutex<HashSet<Digest>>,
     pub(crate) unattested: UnattestedBatches,
     pub(crate) derive_seconds: Counter<f64, AtomicU64>,
 }
@@ -50,6 +56,7 @@ pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<A
         catalog: Catalog::new(),
         changes: changes.clone(),
         queues: [(); 2].map(|()| JobQueue::new(backlog.clone())),
+        active_files: Mutex::default(),
         unattested: UnattestedBatches::default(),
         derive_seconds: Counter::default(),
     });
@@ -79,7 +86,9 @@ pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<A
         let pool = configure_thread_pool("views", thread_count, niceness)
             .build()
             .map_err(io::Error::other)?;
-        tokio::spawn(Worker::new(service.clone(), is_urgent, pool).derive_views());
+        for pool in std::iter::repeat_n(Arc::new(pool), WORKERS_PER_POOL) {
+            tokio::spawn(Worker::new(service.clone(), is_urgent, pool).derive_views());
+        }
     }
     tokio::spawn(Tracker::new(service.clone()).follow_state());
     tokio::spawn(service.clone().attest_views());

@@ -129,6 +129,10 @@ impl ViewStore {
         self.files.lock().contains_key(&id)
     }
 
+    pub(crate) fn get_file_size(&self, id: Digest) -> Option<u64> {
+        Some(self.files.lock().get(&id)?.byte_count)
+    }
+
     /// Records that the file is needed now, and returns whether it exists.
     pub(crate) fn mark_needed(&self, id: Digest) -> bool {
         let mut files = self.files.lock();

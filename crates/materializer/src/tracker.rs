@@ -50,6 +50,8 @@ struct TrackedTable {
     views: Vec<(Arc<PreparedView>, Demand)>,
     row_count: Option<u64>,
     version: Option<u64>,
+    /// The segments with views that this node has yet to copy, and their numbers of attestations.
+    incomplete: BTreeMap<SegmentId, usize>,
     lane_row_counts: BTreeMap<LaneId, u64>,
     /// The last segments of the bulk lanes that grew recently, and when they are due.
     unsettled: Option<(BTreeSet<SegmentId>, Instant)>,
@@ -58,9 +60,9 @@ struct TrackedTable {
 /// What a node does about the views of a unit whose rows it has.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Duty {
-    /// It is a holder, or may become one.
     Attest,
-    Replicate,
+    /// It is a read replica, or may become a holder.
+    Copy,
     /// It will delete the rows.
     Keep,
 }
@@ -129,11 +131,13 @@ impl Tracker {
             }
             // A read replica follows attestations, which add no rows.
             let version = state.get_table_head(id).map(|head| head.version);
-            if is_rotation_due
-                && std::mem::replace(&mut tracked.version, version) != version
-                && state.is_coordinator(id, self.service.context.node) == Ok(true)
-            {
-                segments.extend(state.list_replicated_segments(id).into_iter().flatten());
+            if std::mem::replace(&mut tracked.version, version) != version {
+                tracked.incomplete.retain(|segment, view_count| {
+                    let is_unchanged =
+                        count_attestations(&state.list_segment_units(*segment)) == *view_count;
+                    segments.extend((!is_unchanged).then_some(*segment));
+                    is_unchanged
+                });
             }
             self.tables.insert(id, tracked);
         }
@@ -164,13 +168,15 @@ impl Tracker {
         self.rotation_start = Instant::now();
     }
 
-    fn visit_segment(&self, state: &State, segment: SegmentId) {
+    fn visit_segment(&mut self, state: &State, segment: SegmentId) {
         let (service, node) = (&self.service, self.service.context.node);
-        let Some(table) = self.tables.get(&segment.table) else {
+        let Some(table) = self.tables.get_mut(&segment.table) else {
             return;
         };
         let is_settled = (table.unsettled.as_ref()).is_none_or(|(x, _)| !x.contains(&segment));
         let mut units = state.list_segment_units(segment);
+        let attestation_count = count_attestations(&units);
+        table.incomplete.remove(&segment);
         units.retain(|unit| {
             (is_settled || unit.id.level == Level::Segment)
                 && is_attestable(unit.id.level)
@@ -179,15 +185,35 @@ impl Tracker {
         if units.is_empty() {
             return;
         }
+        // All candidates of a stream have its rows, so any of them can replace a faulty signer.
+        let is_signer = state.get_reported_holders(segment).nodes.contains(&node)
+            || segment.lane.get_stream_set().is_some()
+                && (state.get_lane(segment.table, segment.lane))
+                    .is_ok_and(|x| x.candidates.contains(&node));
         let duty = match state.list_assigned_nodes(segment).contains(&node) {
-            true => Duty::Attest,
-            false if state.is_read_replica(segment, node) => Duty::Replicate,
-            false => Duty::Keep,
+            true if is_signer => Duty::Attest,
+            false if !state.is_read_replica(segment, node) => Duty::Keep,
+            _ => Duty::Copy,
         };
         for unit in &units {
-            service.visit_unit(segment.table, unit, &table.views, duty);
+            let is_complete = service.visit_unit(segment.table, unit, &table.views, duty);
+            let is_open = unit.id.level != Level::Segment;
+            if !is_complete
+                && duty == Duty::Copy
+                && (is_open || table.incomplete.len() < ROTATION_SEGMENT_COUNT)
+            {
+                table.incomplete.insert(segment, attestation_count);
+            }
         }
     }
+}
+
+/// Leaves out inherited attestations.
+fn count_attestations(units: &[Arc<Unit>]) -> usize {
+    let attestations = units.iter().flat_map(|unit| &unit.views);
+    attestations
+        .filter(|x| x.view != x.view.to_inherited())
+        .count()
 }
 
 impl TrackedTable {
@@ -225,23 +251,23 @@ impl TrackedTable {
 }
 
 impl Materializer {
-    /// Keeps the files of `unit`, and queues what `duty` requires.
+    /// Keeps the files of `unit`, and queues what `duty` requires. Returns whether it has all.
     fn visit_unit(
         &self,
         table: TableId,
         unit: &Arc<Unit>,
         views: &[(Arc<PreparedView>, Demand)],
         duty: Duty,
-    ) {
-        let is_replica = duty == Duty::Replicate;
+    ) -> bool {
+        let (is_signer, mut file_count) = (duty == Duty::Attest, 0);
         // A streamed block is soon replaced, so a replica skips its views that no query could use.
         let is_transient = unit.id.level == Level::Block && unit.id.lane.get_stream_set().is_some();
-        let min_demand = match is_replica && is_transient {
+        let min_demand = match !is_signer && is_transient {
             true => Demand::Usable,
             false => Demand::None,
         };
         // Each of these is indexed by whether queries read the view.
-        let jobs = [min_demand, Demand::Read].map(|x| UnitJob::new(table, unit, x, is_replica));
+        let jobs = [min_demand, Demand::Read].map(|x| UnitJob::new(table, unit, x, is_signer));
         let (mut missing_counts, mut lacks_attestation) = ([0; 2], [false; 2]);
         for (view, demand) in views {
             let index = usize::from(*demand == Demand::Read);
@@ -252,6 +278,7 @@ impl Materializer {
                 }
             }
             if self.files.mark_needed(compute_file_id(unit.content, view)) {
+                file_count += 1;
                 view.offer_sample(unit);
                 lacks_attestation[index] |= unit.views.iter().all(|x| x.view != view.id);
             } else if duty != Duty::Keep && jobs[index].includes_view(unit, view.id, *demand) {
@@ -265,8 +292,58 @@ impl Materializer {
                 self.unattested.insert_batch((table, unit.id, index == 1));
             }
         }
-        if missing_counts == [0; 2] && duty == Duty::Attest {
+        if file_count == views.len() {
             self.units.mark_views_derived(unit.content);
         }
+        file_count == views.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyhouse_ledger::{
+        BatchInfo, Operation, SessionId,
+        testing::{TestChain, derive_user_key},
+    };
+    use tallyhouse_schema::{Column, DataType, DayRange, Role, TableSchema};
+
+    use super::*;
+    use crate::catalog::Catalog;
+
+    #[test]
+    fn only_a_change_of_views_or_demand_lists_every_segment() {
+        let (mut chain, owner, table) = (TestChain::new(4, 1), derive_user_key(0), TableId(0));
+        let operation = Operation::CreateIndexedTable {
+            name: "events".into(),
+            schema: TableSchema::new(vec![Column::new("day", DataType::Date, Role::Time)]).unwrap(),
+        };
+        chain.execute_operation(&owner, operation).unwrap();
+        let views = Catalog::new().list_views(&chain.state, &chain.state.get_table(table).unwrap());
+        let (mut tracked, mut sequences) = (TrackedTable::default(), 0..);
+        let mut append_rows = |row_count| {
+            let batch = BatchInfo {
+                writer: owner.identity(),
+                session: SessionId {
+                    expires_at_ms: SessionId::NEVER_EXPIRES,
+                    nonce: [0; 16],
+                },
+                sequence: sequences.next().unwrap(),
+                content_digest: Default::default(),
+                row_count,
+            };
+            let mut lane = chain.state.get_lane(table, LaneId::Stream(0)).unwrap();
+            let chunk =
+                chain.build_synthetic_chunk(&mut lane, vec![batch], |_| DayRange::from_day(1));
+            chain.commit_record(chain.certify_chunk(chunk)).unwrap();
+            let (table, mut segments) = (chain.state.get_table(table).unwrap(), BTreeSet::new());
+            tracked.add_changed_segments(&chain.state, &table, views.clone(), &mut segments);
+            Vec::from_iter(segments.iter().map(|segment| segment.index))
+        };
+        assert_eq!(append_rows(60 * 1_024 + 1).len(), 61);
+        assert_eq!(append_rows(1_024), [60, 61]);
+        views[0].record_demand(Demand::Read);
+        assert_eq!(append_rows(1).len(), 62);
+        views[0].record_demand(Demand::Usable);
+        assert_eq!(append_rows(1), [61]);
     }
 }

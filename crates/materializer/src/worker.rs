@@ -13,8 +13,8 @@ use tallyhouse_runtime::Consumer;
 use tallyhouse_storage::StorageError;
 
 use crate::{
-    BlockView, Derivation, Materializer, PreparedView, ViewCommitments,
-    exchange::{Exchange, Step},
+    BlockView, Derivation, Materializer, PreparedView,
+    exchange::{Claim, Exchange, Step},
     queue::{JobQueue, UnitJob},
     store::compute_file_id,
 };
@@ -35,6 +35,7 @@ pub(crate) struct ViewTask {
     pub view: Arc<PreparedView>,
     /// The node whose commitments the task waits for, and since when.
     pub awaited: Option<(NodeId, Instant)>,
+    is_signer: bool,
     due_time: Instant,
 }
 
@@ -48,11 +49,11 @@ pub(crate) struct Worker {
 }
 
 impl Worker {
-    pub fn new(service: Arc<Materializer>, is_urgent: bool, pool: ThreadPool) -> Self {
+    pub fn new(service: Arc<Materializer>, is_urgent: bool, pool: Arc<ThreadPool>) -> Self {
         Self {
             service,
             is_urgent,
-            pool: Arc::new(pool),
+            pool,
             exchange: Exchange::new(is_urgent),
             tasks: HashMap::new(),
         }
@@ -64,7 +65,12 @@ impl Worker {
             match (self.tasks.iter().map(|(id, task)| (task.due_time, *id))).min() {
                 Some((due_time, id)) if due_time <= Instant::now() => {
                     let mut task = self.tasks.remove(&id).expect("the id is a key");
-                    if let Some(delay) = self.attempt_task(id, &mut task).await {
+                    let mut delay = Some(MIN_POLL_INTERVAL * 4);
+                    if self.service.active_files.lock().insert(id) {
+                        delay = self.attempt_task(id, &mut task).await;
+                        self.service.active_files.lock().remove(&id);
+                    }
+                    if let Some(delay) = delay {
                         task.due_time = Instant::now() + delay;
                         self.tasks.insert(id, task);
                     }
@@ -106,6 +112,7 @@ impl Worker {
                 unit: unit.clone(),
                 view,
                 awaited: None,
+                is_signer: job.is_signer,
                 due_time: Instant::now(),
             });
         }
@@ -120,9 +127,11 @@ impl Worker {
         if !is_defined || service.files.has_file(id) || !service.units.has_unit(task.unit.content) {
             return None;
         }
-        let (source, claims) = match self.exchange.choose_step(&service, &state, task).await {
+        let (source, claim) = match self.exchange.choose_step(&service, &state, task).await {
+            // The tracker queues it again.
+            Step::Compute if !task.is_signer => return None,
             Step::Compute => (None, None),
-            Step::Check(source, claims) => (Some(source), Some(claims)),
+            Step::Check(source, claim) => (Some(source), Some(claim)),
             Step::Wait => {
                 let delay = task.awaited?.1.elapsed() / 4;
                 return Some(delay.clamp(MIN_POLL_INTERVAL, MAX_POLL_INTERVAL));
@@ -133,7 +142,7 @@ impl Worker {
         let _reservation =
             (memory.reserve(consumer, byte_count.min(memory.get_limit(consumer) / 2))).await;
         let (pool, own_task) = (self.pool.clone(), task.clone());
-        let job = move || pool.install(|| service.derive_file(&state, id, &own_task, claims));
+        let job = move || pool.install(|| service.derive_file(&state, id, &own_task, claim));
         match (tokio::task::spawn_blocking(job).await, source) {
             (Ok(Ok(())), _) => None,
             (Ok(Err(StorageError::WrongCommitments)), Some(source)) => {
@@ -168,9 +177,9 @@ impl Materializer {
         state: &State,
         id: Digest,
         task: &ViewTask,
-        claims: Option<ViewCommitments>,
+        claim: Option<Claim>,
     ) -> Result<(), StorageError> {
-        let (start, is_checked) = (Instant::now(), claims.is_some());
+        let start = Instant::now();
         let dictionaries = state.get_dictionaries(task.table).cloned();
         let derivation = Derivation {
             key: &self.context.prover_key,
@@ -178,10 +187,20 @@ impl Materializer {
             view: &task.view,
             dictionaries: &dictionaries.unwrap_or_default(),
         };
-        let blocks = self.list_block_views(task)?;
-        let data = match blocks.iter().any(|(_, data)| data.is_some()) {
-            true => derivation.merge_blocks(&blocks)?,
-            false => derivation.derive_view(claims)?,
+        let (method, data) = match (claim, task.unit.find_attestation(task.view.id)) {
+            (Some(Claim::Copy(copy)), Some(attested)) => {
+                ("copy", derivation.check_copy(*copy, attested)?)
+            }
+            (Some(Claim::Copy(_)), None) => return Err(StorageError::WrongCommitments),
+            (Some(Claim::Commitments(claims)), _) => {
+                ("check", derivation.derive_view(Some(claims))?)
+            }
+            (None, _) => match self.list_block_views(task)? {
+                blocks if blocks.iter().any(|(_, data)| data.is_some()) => {
+                    ("merge", derivation.merge_blocks(&blocks)?)
+                }
+                _ => ("compute", derivation.derive_view(None)?),
+            },
         };
         derivation.unit.check_readable()?;
         self.files.write_view(id, data)?;
@@ -190,7 +209,7 @@ impl Materializer {
         tracing::debug!(
             ?unit,
             view = task.view.id.0,
-            is_checked,
+            method,
             ?elapsed,
             "derived a view"
         );

@@ -109,12 +109,14 @@ impl UsableViews {
         views.filter_map(|usable| Some((usable, usable.find_attestation(unit)?)))
     }
 
-    /// Returns whether this node has every view of `unit` that a worker may choose. Otherwise it may
-    /// prove far more rows than another node would.
+    /// Returns whether this node has the views of `unit` that queries choose. Otherwise it may prove
+    /// far more rows than another node would.
     pub fn has_local_views(&self, unit: &Unit) -> bool {
         (self.list_candidates(unit, &self.describe_unit(unit))).all(|(usable, attestation)| {
             // Only nodes that had the blocks of a segment have its rows this early.
-            attestation.view != usable.view.id || self.files.has_view(unit.content, &usable.view)
+            attestation.view != usable.view.id
+                || usable.view.get_demand() != Demand::Read
+                || self.files.has_view(unit.content, &usable.view)
         })
     }
 

@@ -51,7 +51,7 @@ pub struct TreeProof {
     pub(crate) key_count: u8,
     /// Keeps a reader of another tree from testing guesses of this one's separators.
     pub(crate) salt: [u8; 16],
-    /// The hash chain over the roots of the trees with fewer keys.
+    /// The hash chain over the view's secret content and the roots of the trees with fewer keys.
     pub(crate) coarser_trees: Digest,
     /// The roots of the trees with more keys.
     pub(crate) finer_trees: Vec<Digest>,

@@ -43,7 +43,14 @@ fn build_tree(page_count: usize, first_day: i128, seed: u8) -> PartTree {
     let blocks = [0, 8].into_iter().filter(|page| page + 4 <= page_count);
     let ids = ((0..page_count).map(PartId::from_page)).chain(blocks.map(PartId::from_block));
     let parts = ids.map(|id| (id, open_part(id)));
-    PartTree::new(GEOMETRY, &[seed; 32], 2, separators.collect(), parts)
+    PartTree::new(
+        GEOMETRY,
+        &[seed; 32],
+        LAYOUT,
+        2,
+        separators.collect(),
+        parts,
+    )
 }
 
 fn build_filter(ports: [i64; 2], days: [i64; 2]) -> RowFilter {

@@ -31,6 +31,8 @@ pub struct PartTree {
     block_page_count: usize,
     /// Entry `i` lies between the pages `i` and `i + 1`.
     separators: Vec<Separator>,
+    /// Starts the hash chain over the roots. It lets a node check a copy of the view's secret content.
+    content_digest: Digest,
     /// This and the following lists have one entry for each number of keys, from 0.
     salts: Vec<[u8; 16]>,
     roots: Vec<Digest>,
@@ -69,6 +71,7 @@ impl PartTree {
     pub fn new(
         geometry: Geometry,
         seed: &[u8; 32],
+        content_digest: Digest,
         key_count: usize,
         separators: Vec<Separator>,
         parts: impl IntoIterator<Item = (PartId, OpenedVectors)>,
@@ -76,6 +79,10 @@ impl PartTree {
         let mut tree = Self {
             block_page_count: geometry.fanout(),
             separators,
+            content_digest: Digest::hash_value(
+                "tallyhouse/view-content/v2",
+                &(seed, content_digest),
+            ),
             ..Self::default()
         };
         for (id, vectors) in parts {
@@ -105,7 +112,7 @@ impl PartTree {
 
     /// Returns the root that holders attest.
     pub fn compute_root(&self, layout_digest: Digest) -> Digest {
-        let chain = self.roots.iter().fold(Digest::default(), extend_chain);
+        let chain = self.roots.iter().fold(self.content_digest, extend_chain);
         hash_root(layout_digest, chain)
     }
 
@@ -176,7 +183,7 @@ impl PartTree {
         TreeProof {
             key_count: key_count as u8,
             salt: self.salts.get(key_count).copied().unwrap_or_default(),
-            coarser_trees: coarser_trees.fold(Digest::default(), extend_chain),
+            coarser_trees: coarser_trees.fold(self.content_digest, extend_chain),
             finer_trees: self.roots.iter().skip(key_count + 1).copied().collect(),
             nodes,
         }

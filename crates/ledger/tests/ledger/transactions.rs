@@ -472,3 +472,35 @@ fn deposit_limits_the_bytes_of_metadata() {
         Ok(())
     );
 }
+
+#[test]
+fn default_indexes_get_free_names_and_take_no_quota() {
+    let mut config = build_genesis_config(4, 1);
+    config.parameters.max_views_per_table = 1;
+    let mut fixture = Fixture::from_config(config);
+    let create_view = |table, name: &str| Operation::CreateView {
+        table,
+        name: name.into(),
+        definition: build_view(),
+    };
+    let (table, name) = (TableId(1), "calls_day_default_idx".to_string());
+    for operation in [
+        create_view(fixture.table, "calls_kind_default_idx"),
+        Operation::CreateIndexedTable {
+            name: "calls".into(),
+            schema: build_schema(),
+        },
+        create_view(table, "daily"),
+        Operation::DropView { table, name },
+        Operation::DropView {
+            table,
+            name: "daily".into(),
+        },
+    ] {
+        fixture.execute_as_owner(operation).unwrap();
+    }
+    let state = &fixture.chain.state;
+    let names = Vec::from_iter(state.list_views(table).iter().map(|x| x.name.clone()));
+    assert_eq!(names, ["table_1_column_0_default_idx"]);
+    assert_eq!(state.get_table_usage(table).unwrap().metadata_bytes, 0);
+}

@@ -68,6 +68,8 @@ fn format_1_refuses_newer_records_and_migrates_in_one_block() {
     fixture.chain.commit_records(&[]);
     let (header, head) = (*fixture.chain.state.header(), fixture.get_head());
     assert!(header.version == 2 && header.is_release_point());
+    let views = fixture.chain.state.list_views(table);
+    assert!(views.len() == 2 && views.iter().all(|x| x.id.is_default_index()));
     assert_eq!(
         (old_head.get_format_version(), head.get_format_version()),
         (1, 2)

@@ -54,3 +54,26 @@ fn shortcuts_give_the_same_view_and_wrong_commitments_are_refused() {
     }
     assert!(block_view_count > 0);
 }
+
+#[test]
+fn a_changed_copy_is_refused_or_gives_the_same_view() {
+    let fixture = Fixture::new(true);
+    for view in &fixture.views {
+        let expected = codec::encode(&fixture.read_view(view));
+        let check_copy = |bytes: &[u8]| {
+            Some(codec::encode(
+                &fixture.check_copy(view, codec::decode(bytes).ok()?)?,
+            ))
+        };
+        assert!(check_copy(&expected).unwrap() == expected);
+        // The tree comes first, and the parts follow.
+        let positions = (0..800)
+            .step_by(3)
+            .chain((800..expected.len()).step_by(211));
+        for position in positions.filter(|position| *position < expected.len()) {
+            let mut changed = expected.clone();
+            changed[position] ^= 1;
+            assert!(check_copy(&changed).is_none_or(|actual| actual == expected));
+        }
+    }
+}

@@ -400,6 +400,15 @@ impl Fixture {
         (self.prepare_derivation(&unit, view)).derive_view(Some(claims))
     }
 
+    /// Checks another node's `copy` of `view` of the first segment.
+    pub fn check_copy(&self, view: &PreparedView, copy: ViewData) -> Option<ViewData> {
+        let unit = self.store.open_unit(self.units[0].content).unwrap();
+        let attested = self.units[0].find_attestation(view.id).unwrap();
+        self.prepare_derivation(&unit, view)
+            .check_copy(copy, attested)
+            .ok()
+    }
+
     /// Derives `view` from the first segment, with its data for all blocks but the last.
     pub fn merge_view(&self, view: &PreparedView) -> ViewData {
         let content = self.units[0].content;
@@ -472,13 +481,8 @@ impl Fixture {
             units: &self.store,
             files: &self.files,
         };
-        for unit in &self.units {
-            if manifest_query
-                .days
-                .is_some_and(|days| !days.overlaps(unit.days))
-            {
-                continue;
-            }
+        let selected = self.chain.state.list_selected_units(&manifest_query);
+        for unit in selected.unwrap().iter().map(|stored| stored.unit) {
             let facts = (query.filter())
                 .describe_unit(&query.list_column_days(unit.days, &unit.column_days));
             let candidates =

@@ -118,3 +118,40 @@ fn expect_key_token(parser: &mut Parser, token: &Token) -> Result<()> {
         false => Err(SqlState::Unsupported.with_message(EXPECTED_KEY)),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use crate::{Statement, parse_statement};
+
+    /// Returns the index's name and its keys.
+    fn parse_keys(keys: &str) -> Option<(String, String)> {
+        let statement = parse_statement(&format!("CREATE INDEX ON t ({keys})"));
+        let Statement::CreateIndex { index, keys, .. } = statement.ok()? else {
+            return None;
+        };
+        Some((
+            index.name,
+            Vec::from_iter(keys.iter().map(ToString::to_string)).join(", "),
+        ))
+    }
+
+    #[test]
+    fn keys_are_columns_or_their_days_or_hours() {
+        let parsed = parse_keys(r#""A""x", (b::date), DATE_TRUNC('Hour', C)"#).unwrap();
+        let keys = r#""A""x", date_trunc('day', "b"), date_trunc('hour', "c")"#;
+        assert_eq!(parsed, ("t_A\"x_b_c_idx".into(), keys.into()));
+        assert_eq!(parse_keys(keys), Some(parsed));
+        assert_eq!(parse_keys(&"é".repeat(31)).unwrap().0.len(), 62);
+        for keys in [
+            "",
+            "a,",
+            "a DESC",
+            "a + 1",
+            "lower(a)",
+            "a::text",
+            "date_trunc('week', a)",
+        ] {
+            assert_eq!(parse_keys(keys), None, "{keys}");
+        }
+    }
+}
