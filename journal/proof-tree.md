@@ -1,0 +1,79 @@
+# The tree of proofs
+
+## Problem
+
+An answer had pieces and one final step, with pieces cut along lanes and runs.
+
+- The final step was one job of any size: 3.7 GB in a budget of 1 GB.
+- A repeated query proved its whole tail again, as a piece, and merged all pieces again.
+- A selective query paid for about 20 pieces when the table came from small files.
+- Each level of a `ROLLUP` under an aggregate grant scanned the table.
+
+Unless noted, figures are thread CPU times from single runs of a development build, on a machine with a load average of 50 to 100. An idle machine is faster.
+
+## One operator
+
+A piece, a merge and a final step now share their grouping code, and differ in where their rows come from. So a final step that scans units needed no new constraint, and the programs of format 1 are the special case without a scan.
+
+## Key ranges
+
+| Option | Result |
+|---|---|
+| Every range reads every table, and filters by key | Quadratic, and no job gets smaller |
+| Public row offsets and key boundaries | Reveals a hidden group's key, and exact numbers of hidden groups |
+| Whole pages, and a comparison of each boundary row with a hidden key | A key that cancels is an arbitrary field element, so every key would need a range check first |
+| **Whole pages, and a committed mask on each boundary page** | The weights telescope to 1 for any masks. Only the outputs have to be disjoint, and they are sorted anyway |
+
+The first three were reasoned about and not built. Two gaps showed up in the argument. A range could take a group's totals and leave some of its histogram to the next, so each range now matches the two. And the last range would have read the empty half of every table, so it proves those pages zero with a linear constraint, which costs no sumcheck round.
+
+Cuts depend on the hidden groups. Plans of the default grant promise a shape that does not, so they get no ranges, and are refused from public bounds before any proof.
+
+Four nodes with a budget of 1 GiB each:
+
+| Query | Result |
+|---|---|
+| `GROUP BY id`, 4 million groups | Verified in 15 s; 41 MB. The busiest node then had 1,001 MiB of anonymous memory, about half of it left from the load |
+| `count(DISTINCT id)` of the same | Refused in 1 s, after its pieces. A group is not divided |
+
+The coordinator keeps each range's result encoded, at about 10 bytes a row instead of 128.
+
+## What to cache
+
+Most plans never come again, and the rest come at intervals from 1 s to minutes. A fused scan saves a proof, and a piece can be reused, so this is a ski-rental problem: units are scanned until their repetitions have cost one proof. The same rule decides when the history is merged.
+
+The published tiles of `dashboards`, on 3.3 million rows and four nodes, with 5,000 rows/s:
+
+| Request | Count | Core-ms, mean | Rows scanned | Rows in new pieces |
+|---|---|---|---|---|
+| Nothing cached, one fused proof | 178 | 57 | 94,000 | |
+| Repeated, over cached pieces | 81 | 42 | 46,000 | |
+| Repeated, and proves a new piece | 61 | 74 | 30,000 | 33,000 |
+| Repeated at the same version | 109 | 3 | | |
+
+A repeated `GROUP BY` after one new row, at the smallest geometry, where 512,000 rows are 500 segments. The old time is the wall time of one request:
+
+| Segments | Before: ms; KB for a new client | After |
+|---|---|---|
+| 50 | 12; 104 | 6.1; 100 |
+| 500 | 95; 857 | 6.5; 383 |
+
+Designs that were dropped on paper:
+
+- **The final step also outputs the next checkpoint.** It would be free, but the next answer would have to include that proof, and with it an old result that its buyer has not paid for.
+- **A chain of checkpoints.** Each link costs a new client 12 KB or more. Without recursion a merge never shrinks an answer; only proving the rows again does. So a new piece absorbs cached ones of up to about twice its size, as in a log-structured merge tree.
+
+## Pieces follow holders
+
+Workers used to derive canonical boundaries themselves, which walked the manifest for each piece. The coordinator now names the units. That lets it ask for one page where it could ask for one lane's pages before, which gives it little: it already sees unsuppressed groups at every version.
+
+## Faults found on the way
+
+- **Cancelling rows from a worker.** Checking key bounds would have fixed the reported case. A worker could also split or unsort groups, or name a huge capacity and so have the query refused. The coordinator now accepts only the one canonical table.
+- **The length of an encrypted answer.** Padding the values would leave the number of groups, the capacity classes and the proof's size. The reply is now a ticket, which the delivery exchanges for the answer. It takes the same two round trips.
+- **Worst-case memory.** Once estimates were enforced, a selective `SELECT *` could not be admitted, since each row might be a group. The prover now assumes 65,536 groups, stops before any proving if it finds more, and starts again with the most that fit.
+- Wrong guess: "a unit's attestations only grow, so a cached cover stays valid". A segment's own attestation replaces its inherited one. A cached piece is now checked against a rebuilt statement whenever attestations, dictionaries or day bounds change.
+
+## Not done
+
+- The manifest is sent and hashed whole. It is the only cost of a repeated query that grows with the history: 0.7 ms for 450 more segments.
+- A plan whose look-up table depends on a dictionary, as for `LIKE` or a join, is a new plan when a new entry changes that table.
