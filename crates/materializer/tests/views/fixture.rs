@@ -524,7 +524,7 @@ impl Fixture {
             &mut BatchVerifier::new(KEY.verifier_key()),
         )
         .unwrap();
-        let pieces = [(&verified, &secret)];
+        let pieces = Vec::from_iter((!units.is_empty()).then_some((&verified, &secret)));
         let (result, final_proof) =
             prove_final(&KEY, query.circuit(), &query.context().0, &pieces).unwrap();
         let find_view = |id| {
@@ -541,11 +541,11 @@ impl Fixture {
                 .iter()
                 .map(|(id, view)| (*id, view.layout().clone()))
                 .collect(),
-            pieces: vec![Piece {
+            pieces: Vec::from_iter(pieces.first().map(|_| Piece {
                 unit_indexes: (0..units.len() as u32).collect(),
                 covers,
                 proof,
-            }],
+            })),
             result,
             long_texts: Vec::new(),
             source_plan: None,
