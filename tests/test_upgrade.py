@@ -38,7 +38,7 @@ def test_operators_upgrade_one_at_a_time(tmp_path: Path, monkeypatch: pytest.Mon
                 assert owner.query_rows("SELECT count(*) FROM t") == [[cluster + 2]]
 
         wait_until(lambda: f"runs format {old}," not in read_status(network).stdout)
-        refusal = owner.run_command("sql", "--timeout=2", "SELECT count(*) FROM t", expected_code=5)
+        refusal = owner.run_sql("SELECT count(*) FROM t", expected_code=2)
         assert "install a newer release" in refusal.stderr
         monkeypatch.setenv("TALLYHOUSE_TEST_FORMAT", str(old + 1))
         owner.run_sql("INSERT INTO t VALUES (1)")

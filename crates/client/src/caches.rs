@@ -13,7 +13,7 @@ use moka::{
 };
 use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_commit::VerifierKey;
-use tallyhouse_ledger::{Header, TableId, TableName};
+use tallyhouse_ledger::{Header, Replication, TableId, TableName};
 use tallyhouse_plan::QueryPlan;
 use tallyhouse_primitives::{Digest, NodeId, codec};
 use tallyhouse_sql::PlanOutput;
@@ -48,8 +48,8 @@ pub(crate) struct QueryCaches {
     known_pieces: Cache<Digest, (Arc<KnownPieces>, u32)>,
     /// Free answers by plan and table version, such as the rows of a joined table.
     pub answers: Cache<(Digest, Digest), (Arc<PlanOutput>, Bytes)>,
-    /// The candidates of each table's first stream lane, from a verified state.
-    pub coordinators: Cache<TableId, Vec<NodeId>>,
+    /// The candidates of each table's first stream lane and its replication, from a verified state.
+    pub coordinators: Cache<TableId, (Vec<NodeId>, Replication)>,
     /// The tables that have begun a query under an aggregate grant, which needs a release point.
     pub release_tables: Cache<TableName, ()>,
 }

@@ -140,6 +140,20 @@ impl Client {
             Statement::DropTable { table, if_exists } => {
                 return self.drop_table(&table, if_exists, deadline).await;
             }
+            Statement::AlterTable {
+                table,
+                max_read_replicas,
+                replicated_segments,
+            } => {
+                let table = self.find_table(&table, deadline).await?.id;
+                let operation = tallyhouse_ledger::Operation::SetReplication {
+                    table,
+                    max_read_replicas,
+                    replicated_segments,
+                };
+                self.execute_operations(vec![operation], deadline).await?;
+                return Ok(Response::from_tag("ALTER TABLE"));
+            }
             Statement::Grant(grant) => return self.grant_privileges(&grant, deadline).await,
             Statement::Revoke {
                 table,

@@ -79,7 +79,7 @@ impl Client {
         table.ok_or_else(|| report_unknown_table(&name))
     }
 
-    async fn execute_operations(
+    pub(crate) async fn execute_operations(
         &self,
         operations: Vec<Operation>,
         deadline: Instant,

@@ -158,7 +158,10 @@ impl From<StateFileError> for ClientError {
 
 impl From<CertificateError> for ClientError {
     fn from(error: CertificateError) -> Self {
-        Self::verification(error)
+        match error {
+            CertificateError::UnsupportedVersion(_) => Self::invalid(error),
+            _ => Self::verification(error),
+        }
     }
 }
 

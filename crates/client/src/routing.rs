@@ -1,6 +1,6 @@
 //! The order in which a plan is sent to a table's coordinators.
 
-use tallyhouse_ledger::LaneId;
+use tallyhouse_ledger::{Lane, LaneId, Replication, StateQuery, StateReader, TableId};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::messages::state::HeaderChoice;
 
@@ -15,18 +15,22 @@ pub(crate) async fn rank_coordinators(
     plan_id: Digest,
 ) -> Result<Vec<NodeId>, ClientError> {
     let id = table.table.id;
-    let candidates = match caches.coordinators.get(&id) {
-        Some(nodes) => nodes,
+    let (candidates, replication) = match caches.coordinators.get(&id) {
+        Some(cached) => cached,
         None => {
-            let header = HeaderChoice::AtHeight(table.header().height);
-            let lane = session.read_lane(id, LaneId::Stream(0), header).await?;
-            caches.coordinators.insert(id, lane.candidates.clone());
-            lane.candidates
+            let read = read_coordinators(session, id, table.header().height).await?;
+            caches.coordinators.insert(id, read.clone());
+            read
         }
     };
     let replicas = match table.get_aggregate_terms() {
         Some(terms) if terms.query_budget.is_some() => Vec::new(),
-        _ => (session.genesis()).list_read_replicas(id, table.table.head.row_count, &candidates),
+        _ => (session.genesis()).list_read_replicas(
+            id,
+            table.table.head.row_count,
+            &candidates,
+            replication,
+        ),
     };
     // The candidates also ingest, so they come last if the replicas can do without them.
     let prefers_replicas = replicas.len() >= 2 * candidates.len();
@@ -38,4 +42,22 @@ pub(crate) async fn rank_coordinators(
         )
     });
     Ok(nodes)
+}
+
+async fn read_coordinators(
+    session: &Session,
+    table: TableId,
+    height: u64,
+) -> Result<(Vec<NodeId>, Replication), ClientError> {
+    let lane = LaneId::Stream(0);
+    let queries = vec![
+        StateQuery::Lane { table, lane },
+        StateQuery::Replication(table),
+    ];
+    let read = session.read_state(HeaderChoice::AtHeight(height), queries, |state| {
+        (state.find_lane(table, lane), state.get_replication(table))
+    });
+    let (stored, replication) = read.await?.value;
+    let lane = stored.unwrap_or_else(|| Lane::new(session.genesis(), table, lane));
+    Ok((lane.candidates, replication))
 }

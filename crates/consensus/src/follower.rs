@@ -9,6 +9,7 @@ use std::{
 };
 
 use anyhow::ensure;
+use tallyhouse_ledger::CertificateError;
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
     Pool,
@@ -63,6 +64,15 @@ impl Fetcher {
         let started = Instant::now();
         match self.request_and_import(source, height, wait).await {
             Ok(()) => self.failure_count.store(0, Ordering::Relaxed),
+            Err(error)
+                if matches!(
+                    error.downcast_ref(),
+                    Some(CertificateError::UnsupportedVersion(_))
+                ) =>
+            {
+                tracing::error!("{error}");
+                sleep(SNAPSHOT_TIMEOUT).await;
+            }
             Err(error) => {
                 tracing::debug!(%source, "cannot fetch blocks: {error:#}");
                 if started.elapsed() >= wait + TRANSFER_TIMEOUT && self.is_reachable(source).await {

@@ -43,7 +43,8 @@ pub use state::{
     reader::{Outcome, StateReader},
     runs::Reservation,
     tables::{
-        DictionaryHead, MAX_DICTIONARY_VALUES, Table, TableDefinition, TableHead, TableUsage, View,
+        DictionaryHead, MAX_DICTIONARY_VALUES, Replication, Table, TableDefinition, TableHead,
+        TableUsage, View,
     },
 };
 pub use tallyhouse_curve::CompressedPoint;

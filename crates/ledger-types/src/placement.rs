@@ -6,7 +6,7 @@
 
 use tallyhouse_primitives::{ClusterId, Digest, Level, NodeId};
 
-use crate::{Genesis, LaneId, SegmentId, TableId};
+use crate::{Genesis, LaneId, Replication, SegmentId, TableId};
 
 fn hash_to_integer(value: &impl serde::Serialize) -> usize {
     let Digest([first, second, third, ..]) = Digest::hash_value("tallyhouse/placement/v1", value);
@@ -135,12 +135,14 @@ impl Genesis {
         table: TableId,
         row_count: u64,
         candidates: &[NodeId],
+        replication: Replication,
     ) -> Vec<NodeId> {
         let segment_count = row_count / self.geometry().row_capacity(Level::Segment) as u64;
         // Candidates that were replaced as lost are skipped too.
         let others = self.list_lane_order(table, LaneId::Stream(0)).into_iter();
         (others.skip(self.candidate_count()))
             .filter(|node| candidates.iter().all(|x| x.cluster != node.cluster))
+            .take(replication.max_read_replicas.into())
             .take(segment_count.min(2 * self.candidate_count() as u64) as usize)
             .collect()
     }

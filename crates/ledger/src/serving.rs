@@ -6,18 +6,18 @@
 
 use tallyhouse_primitives::NodeId;
 
-use crate::{LaneId, Rejection, SegmentId, State, TableId};
-
-/// The number of newest segments that coordinators copy.
-const REPLICATED_SEGMENT_COUNT: usize = 32;
+use crate::{LaneId, Rejection, SegmentId, State, StateReader, TableId};
 
 impl State {
     pub fn list_read_replicas(&self, table: TableId) -> Result<Vec<NodeId>, Rejection> {
         let candidates = self.get_lane(table, LaneId::Stream(0))?.candidates;
         let row_count = self.get_content(table)?.row_count;
-        Ok(self
-            .genesis()
-            .list_read_replicas(table, row_count, &candidates))
+        Ok(self.genesis().list_read_replicas(
+            table,
+            row_count,
+            &candidates,
+            self.get_replication(table),
+        ))
     }
 
     /// Returns the nodes that may coordinate queries on `table`.
@@ -39,7 +39,8 @@ impl State {
             .chain([LaneId::Late]);
         let lanes = lanes.filter_map(|lane| self.get_lane(table, lane).ok());
         let mut segments = Vec::from_iter(lanes.map(|lane| lane.get_open_segment(geometry)));
-        let max_count = segments.len() + REPLICATED_SEGMENT_COUNT;
+        let max_count =
+            segments.len() + usize::from(self.get_replication(table).replicated_segments);
         let mut leaves = self.get_content(table)?.manifest.list_items_reversed();
         while segments.len() < max_count
             && let Some(leaf) = leaves.next()

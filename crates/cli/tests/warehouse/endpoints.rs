@@ -41,8 +41,6 @@ const SECRET_DWELL: i64 = 1_987_654_321;
 const SECRET_NOTES: [&str; 2] = ["short secret", "longer than thirty bytes"];
 
 const NODE_METHODS: [&str; 12] = [
-    ProveMerge::METHOD,
-    "/tallyhouse.v1.Query/ProveRange",
     ProvePiece::METHOD,
     ReadTexts::METHOD,
     FetchObject::METHOD,
@@ -53,6 +51,8 @@ const NODE_METHODS: [&str; 12] = [
     ForwardRecord::METHOD,
     "/tallyhouse.v1.Views/Sign",
     "/tallyhouse.v1.Views/GetCommitments",
+    ProveMerge::METHOD,
+    "/tallyhouse.v1.Query/ProveRange",
 ];
 
 /// Returns the piece of one of the smallest units of `table`, which every stream candidate holds.
@@ -157,6 +157,8 @@ async fn worker_and_repair_calls_are_denied_to_all_but_the_assigned_nodes() {
         assert_denied(user, node, &EmptyCall::<5>).await;
         assert_denied(user, node, &EmptyCall::<8>).await;
         assert_denied(user, node, &EmptyCall::<9>).await;
+        assert_denied(user, node, &EmptyCall::<10>).await;
+        assert_denied(user, node, &EmptyCall::<11>).await;
         assert_denied(user, node, &GetWorkerLoad(Vec::new())).await;
         if node.index == 0 {
             assert_denied(user, node, &EmptyCall::<6>).await;
@@ -305,8 +307,12 @@ async fn a_node_gets_partial_results_only_once_it_is_a_read_replica() {
     let (buyer, plan) = (&fixture.buyer, build_allowed_plan());
     let table = fixture.read_table(buyer).await;
     let candidates = fixture.list_coordinators(&table);
-    let replicas =
-        (fixture.network.genesis()).list_read_replicas(table.table.id, u64::MAX, &candidates);
+    let replicas = (fixture.network.genesis()).list_read_replicas(
+        table.table.id,
+        u64::MAX,
+        &candidates,
+        Default::default(),
+    );
     let worker = candidates[0];
     let sign_call = async |coordinator: NodeId, plan: &QueryPlan| {
         let table = fixture.read_table(buyer).await;
@@ -358,4 +364,11 @@ async fn a_node_gets_partial_results_only_once_it_is_a_read_replica() {
     let sql = "SELECT port, count(*) FROM calls GROUP BY port ORDER BY port";
     let lines = query_lines(buyer, sql).await;
     assert_eq!(lines, ["AAA,3267", "BBB,3267", "CCC,3265"]);
+
+    let statement = "ALTER TABLE calls SET (max_read_replicas = 0)";
+    let error = run_sql(buyer, statement).await.unwrap_err();
+    assert_eq!(error.kind, tallyhouse_client::ErrorKind::Denied);
+    run_sql(&fixture.owner, statement).await.unwrap();
+    (retry_until(Instant::now() + TIMEOUT, expect_refusal).await).unwrap();
+    assert_eq!(query_lines(buyer, sql).await, lines);
 }

@@ -64,6 +64,8 @@ pub enum StateQuery {
     },
     /// `get_upgrade_height`.
     Upgrade(u16),
+    /// `get_replication`.
+    Replication(TableId),
 }
 
 impl StateQuery {
@@ -110,6 +112,7 @@ impl StateQuery {
             }
             Self::Reservation { table, writer, id } => _ = state.get_reservation(table, writer, id),
             Self::Upgrade(version) => _ = state.get_upgrade_height(version),
+            Self::Replication(table) => _ = state.get_replication(table),
             Self::Escrow(id) => _ = state.get_escrow(id),
             Self::Escrows { table, buyer } => _ = state.list_escrows(table, buyer),
             Self::Contribution { table, writer } => {

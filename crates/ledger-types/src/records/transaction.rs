@@ -121,6 +121,13 @@ pub enum Operation {
         name: String,
         schema: TableSchema,
     },
+    /// Changes the given fields of a table's [`Replication`](crate::Replication). Owner only.
+    SetReplication {
+        #[serde(serialize_with = "Extension::<2>::serialize_variant")]
+        table: TableId,
+        max_read_replicas: Option<u16>,
+        replicated_segments: Option<u8>,
+    },
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,8 +13,8 @@ use tallyhouse_primitives::{ClusterId, Digest, Identity, NodeId};
 use super::{runs::RunAllocator, tables::DictionaryUsage};
 use crate::{
     Account, Contribution, Escrow, Grant, Grantee, Lane, LaneId, Outcome, Privilege, Purchases,
-    Rejection, Reservation, Revenue, SegmentHolders, Session, SessionId, TableDefinition,
-    TableHead, TableId, TableUsage, Totals, TransactionId, VersionReport, View,
+    Rejection, Replication, Reservation, Revenue, SegmentHolders, Session, SessionId,
+    TableDefinition, TableHead, TableId, TableUsage, Totals, TransactionId, VersionReport, View,
 };
 
 pub type Path = [u8; 64];
@@ -116,6 +116,8 @@ define_collections! {
     /// Keyed by writer and id.
     Reservations: TableId, (Identity, SessionId) => Reservation;
     ReservationCounts: TableId, Grantee => u64;
+    /// Absent while the table has the defaults.
+    Replications: (), TableId => Replication;
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,8 +9,8 @@ use tallyhouse_primitives::{ClusterId, Identity, codec::Extension};
 use super::entry::*;
 use crate::{
     Access, Account, Contribution, DictionaryQuota, Escrow, EscrowId, Grant, Grantee, Lane, LaneId,
-    Privilege, Purchases, Rejection, Reservation, Revenue, Session, SessionId, Table, TableHead,
-    TableId, TableName, TableUsage, Totals, TransactionId, View,
+    Privilege, Purchases, Rejection, Replication, Reservation, Revenue, Session, SessionId, Table,
+    TableHead, TableId, TableName, TableUsage, Totals, TransactionId, View,
 };
 
 /// The result of an executed transaction.
@@ -57,6 +57,12 @@ pub trait StateReader: EntrySource {
 
     fn get_totals(&self) -> Totals {
         self.get::<NetworkTotals>(&(), &())
+            .copied()
+            .unwrap_or_default()
+    }
+
+    fn get_replication(&self, table: TableId) -> Replication {
+        self.get::<Replications>(&(), &table)
             .copied()
             .unwrap_or_default()
     }

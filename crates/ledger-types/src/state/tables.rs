@@ -60,6 +60,23 @@ pub struct TableUsage {
     pub metadata_bytes: u64,
 }
 
+/// An owner's limits on the copies that serve queries. Each copy shows rows to one more operator.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replication {
+    pub max_read_replicas: u16,
+    /// The number of newest segments that coordinators copy, besides the open stream segments.
+    pub replicated_segments: u8,
+}
+
+impl Default for Replication {
+    fn default() -> Self {
+        Self {
+            max_read_replicas: u16::MAX,
+            replicated_segments: 32,
+        }
+    }
+}
+
 /// The dictionary values that were registered under one INSERT grant.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DictionaryUsage {

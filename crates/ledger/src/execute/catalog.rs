@@ -43,7 +43,7 @@ impl Executor {
     }
 
     /// Returns the definition of `table` if `signer` owns it.
-    fn check_owner(
+    pub(super) fn check_owner(
         &self,
         signer: Identity,
         table: TableId,
@@ -156,6 +156,7 @@ impl Executor {
         state.remove::<TableDefinitions>(&(), &table);
         state.remove::<TableHeads>(&(), &table);
         state.remove::<TableUsages>(&(), &table);
+        state.remove::<Replications>(&(), &table);
         state.remove_group::<Views>(&table);
         state.remove_group::<Grants>(&table);
         state.remove_group::<Allowances>(&table);

@@ -4,12 +4,12 @@ use tallyhouse_primitives::{Identity, Signed};
 
 use super::Executor;
 use crate::{
-    MAX_TRANSACTION_LIFETIME_MS, Operation, Outcome, Rejection, StateReader, TableId, Transaction,
-    TransactionId,
+    MAX_TRANSACTION_LIFETIME_MS, Operation, Outcome, Rejection, Replication, StateReader, TableId,
+    Transaction, TransactionId,
     internal::check_limit,
     state::{
         check_expiry,
-        entry::{NetworkTotals, Outcomes},
+        entry::{NetworkTotals, Outcomes, Replications},
     },
 };
 
@@ -133,6 +133,20 @@ impl Executor {
             }
             Operation::WithdrawEscrows { table } => self.withdraw_escrows(signer, table),
             Operation::ReserveRows(request) => self.reserve_rows(signer, request),
+            Operation::SetReplication {
+                table,
+                max_read_replicas,
+                replicated_segments,
+            } => {
+                self.check_owner(signer, table)?;
+                let current = self.state.get_replication(table);
+                let replication = Replication {
+                    max_read_replicas: max_read_replicas.unwrap_or(current.max_read_replicas),
+                    replicated_segments: replicated_segments.unwrap_or(current.replicated_segments),
+                };
+                self.state.put::<Replications>((), table, replication);
+                Ok(())
+            }
             Operation::ClaimRevenue { table } => self.claim_revenue(signer, table),
             Operation::ClaimDimension { table, requested } => {
                 self.claim_dimension(signer, table, requested)

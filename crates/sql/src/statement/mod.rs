@@ -37,6 +37,12 @@ pub enum Statement {
         table: TableName,
         if_exists: bool,
     },
+    /// `ALTER TABLE table SET (option = value, ...)`.
+    AlterTable {
+        table: TableName,
+        max_read_replicas: Option<u16>,
+        replicated_segments: Option<u8>,
+    },
     Insert(Insert),
     Grant(GrantStatement),
     Revoke {

@@ -18,8 +18,17 @@ pub struct Options(BTreeMap<String, String>);
 impl Options {
     /// Parses an optional `WITH` clause whose options are among `known_names`.
     pub fn parse(parser: &mut Parser, known_names: &[&str]) -> Result<Self> {
+        Self::parse_after(parser, Keyword::WITH, known_names)
+    }
+
+    /// As [`Self::parse`], for a clause that starts with `keyword`.
+    pub fn parse_after(
+        parser: &mut Parser,
+        keyword: Keyword,
+        known_names: &[&str],
+    ) -> Result<Self> {
         let mut options = BTreeMap::new();
-        for option in parser.parse_options(Keyword::WITH)? {
+        for option in parser.parse_options(keyword)? {
             let SqlOption::KeyValue { key, value } = option else {
                 bail!(
                     Syntax,

@@ -14,6 +14,7 @@ use super::{
     Insert, Query, Statement, create_table,
     dialect::{StrictDialect, correct_tokens},
     grant,
+    options::Options,
 };
 use crate::{
     SqlState, TableName,
@@ -173,6 +174,8 @@ fn parse_any_statement(parser: &mut Parser) -> Result<Statement> {
             schema: create_table::parse_schema(parser)?,
             if_not_exists,
         }
+    } else if parser.parse_keywords(&[ALTER, TABLE]) {
+        parse_alter_table(parser)?
     } else if parser.parse_keywords(&[DROP, TABLE]) {
         let if_exists = parser.parse_keywords(&[IF, EXISTS]);
         Statement::DropTable {
@@ -233,6 +236,23 @@ fn parse_any_statement(parser: &mut Parser) -> Result<Statement> {
                 other.to_string()
             ),
         }
+    })
+}
+
+fn parse_alter_table(parser: &mut Parser) -> Result<Statement> {
+    let table = parse_name(parser)?;
+    if !parser.peek_keyword(Keyword::SET) {
+        bail!(
+            Unsupported,
+            "ALTER TABLE supports only SET (option = value, ...)"
+        );
+    }
+    let names @ [replicas, segments] = ["max_read_replicas", "replicated_segments"];
+    let options = Options::parse_after(parser, Keyword::SET, &names)?;
+    Ok(Statement::AlterTable {
+        table,
+        max_read_replicas: options.get_value(replicas)?,
+        replicated_segments: options.get_value(segments)?,
     })
 }
 
