@@ -118,13 +118,23 @@ impl PeerAuditor {
                 self.run_round().await;
             }
             let is_recent = |time_ms| node.get_progress_ms() < time_ms + ACCUSATION_LIFETIME_MS;
-            match self.last_failure_ms.is_some_and(is_recent) {
-                true => node.metrics.failing_peers.lock().insert(self.peer),
-                false => node.metrics.failing_peers.lock().remove(&self.peer),
-            };
+            self.publish_findings(self.last_failure_ms.is_some_and(is_recent));
             tokio::time::sleep(ROUND_INTERVAL).await;
         }
-        node.metrics.failing_peers.lock().remove(&self.peer);
+        self.publish_findings(false);
+    }
+
+    fn publish_findings(&self, is_failing: bool) {
+        let is_silent = is_failing && self.silent_since_ms.is_some();
+        for (peers, is_member) in [
+            (&self.node.metrics.failing_peers, is_failing),
+            (&self.node.repair.silent_peers, is_silent),
+        ] {
+            match is_member {
+                true => peers.lock().insert(self.peer),
+                false => peers.lock().remove(&self.peer),
+            };
+        }
     }
 
     fn add_suspect(&mut self, segment: SegmentId) {

@@ -9,6 +9,7 @@ use std::{
 };
 
 use tallyhouse_ledger::{HolderAttestation, Record, SegmentId, State, StateReader, TableId};
+use tallyhouse_primitives::NodeId;
 use tallyhouse_storage::Origin;
 
 use super::{
@@ -73,6 +74,8 @@ struct Maintainer {
     store_changes: mpsc::Receiver<Origin>,
     /// The state of the previous round.
     previous: Arc<State>,
+    /// Their copies count as missing before any report has removed them from the holders.
+    silent_peers: BTreeSet<NodeId>,
     full_scan_at_ms: u64,
     earliest_full_scan_ms: u64,
     work: BTreeMap<SegmentId, Work>,
@@ -92,6 +95,7 @@ impl Maintainer {
         Self {
             store_changes,
             previous: node.get_state(),
+            silent_peers: BTreeSet::new(),
             full_scan_at_ms: 0,
             earliest_full_scan_ms: 0,
             work: BTreeMap::new(),
@@ -156,7 +160,12 @@ impl Maintainer {
         segments.extend(created_tables.flat_map(|table| list_table_segments(state, *table)));
 
         let has_skipped_blocks = blocks.len() as u64 != new_header.height - old_header.height;
+        let old_silent_peers = std::mem::replace(
+            &mut self.silent_peers,
+            node.repair.silent_peers.lock().clone(),
+        );
         if has_skipped_blocks
+            || old_silent_peers != self.silent_peers
             || old_header.version != new_header.version
             || !old_tables.is_subset(&new_tables)
         {
@@ -228,7 +237,10 @@ impl Maintainer {
             .iter()
             .all(|unit| self.node.store.has_synced_unit(unit.content));
         let is_holder = holders.nodes.contains(&id);
-        work.is_incomplete = *deficit > 0 || is_holder && !has_copy;
+        let reachable_holders = (holders.nodes.iter()).filter(|x| !self.silent_peers.contains(x));
+        let lacks_copies =
+            !units.is_empty() && reachable_holders.count() < state.genesis().append_quorum();
+        work.is_incomplete = *deficit > 0 || lacks_copies || is_holder && !has_copy;
         work.deficit_since_ms = (*deficit > 0).then(|| work.deficit_since_ms.unwrap_or(now_ms));
         let is_attestation_needed = has_copy
             && !is_holder

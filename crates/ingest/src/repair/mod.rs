@@ -10,10 +10,11 @@ mod maintainer;
 mod read_replica;
 mod transfer;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use tallyhouse_ledger::{Genesis, MAX_BLOCK_RECORDS};
+use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::Failover;
 pub(crate) use transfer::{Purpose, download_units, handle_fetch, probe_peer};
 
@@ -27,6 +28,8 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) struct Repair {
     downloads: DownloadQueue,
     duties: Mutex<Duties>,
+    /// The audited peers that do not answer probes.
+    silent_peers: Mutex<BTreeSet<NodeId>>,
     /// Orders the sources of downloads.
     sources: Failover,
 }
@@ -36,6 +39,7 @@ impl Repair {
         Self {
             downloads: DownloadQueue::default(),
             duties: Mutex::default(),
+            silent_peers: Mutex::default(),
             sources: Failover::new(genesis.max_faulty_clusters()),
         }
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tallyhouse_ledger::LaneId;
+use tallyhouse_ledger::{LaneId, SegmentHolders};
 use tallyhouse_primitives::NodeId;
 use tallyhouse_storage::MemoryDisk;
 
@@ -90,7 +90,22 @@ fn repair_takes_time_and_work_in_proportion_to_the_missing_segments() {
         fixture
             .network
             .replace_disk(nodes[4], MemoryDisk::default());
-        fixture.wait_for_seconds(36 + held_count / 200).await;
+        let is_affected = |(segment, holders): &(_, &SegmentHolders)| {
+            let assigned_nodes = fixture.get_state().list_assigned_nodes(*segment);
+            holders.nodes.len() == 3
+                && holders.nodes.contains(&nodes[4])
+                && assigned_nodes.contains(&nodes[0])
+        };
+        let expected = (fixture.get_state().list_segments(fixture.table))
+            .filter(is_affected)
+            .count() as u64;
+        assert!(expected > held_count / 10);
+        fixture.wait_for_seconds(4).await;
+        assert_eq!(
+            fixture.get_health(nodes[0]).await.incomplete_segment_count,
+            expected
+        );
+        fixture.wait_for_seconds(32 + held_count / 200).await;
         assert_eq!(fixture.count_held_segments(nodes[4]), 0);
         fixture
             .wait_for_complete_segments(&nodes[..4], 2 + held_count / 1_000)
