@@ -239,7 +239,7 @@ fn find_signatures(name: &str, types: &[SqlType]) -> Option<(Function, &'static 
         (&[Numeric, Numeric], Numeric), (&[Double, Double], Double),
     ];
     const ROUNDING: &[Signature] = &[(&[Double], Double), (&[Numeric], Numeric), (&[Numeric, Integer], Numeric)];
-    const FLOATING: &[Signature] = &[(&[Double], Double)];
+    const FRACTIONAL: &[Signature] = &[(&[Double], Double), (&[Numeric], Numeric)];
     const TRANSFORM: &[Signature] = &[(&[Text], Text)];
     const TRIMMING: &[Signature] = &[(&[Text], Text), (&[Text, Text], Text)];
     const MATCHING: &[Signature] = &[(&[Text, Text], Boolean)];
@@ -272,16 +272,17 @@ fn find_signatures(name: &str, types: &[SqlType]) -> Option<(Function, &'static 
             (&[Double], Double), (&[SmallInt], SmallInt), (&[Integer], Integer), (&[BigInt], BigInt),
             (&[Numeric], Numeric),
         ]),
-        "sign" => (Sign, &ROUNDING[..2]),
+        "sign" => (Sign, FRACTIONAL),
         "round" => (Round(RoundingMode::HalfUp), ROUNDING),
         "trunc" => (Round(RoundingMode::Down), ROUNDING),
-        "floor" => (Round(RoundingMode::Floor), &ROUNDING[..2]),
-        "ceil" | "ceiling" => (Round(RoundingMode::Ceiling), &ROUNDING[..2]),
-        "sqrt" => (SquareRoot, &ROUNDING[..2]),
-        "^" | "power" | "pow" => (Power, &ARITHMETIC[4..]),
-        "exp" => (Exponential, FLOATING),
-        "ln" => (NaturalLogarithm, FLOATING),
-        "log" | "log10" => (DecimalLogarithm, FLOATING),
+        "floor" => (Round(RoundingMode::Floor), FRACTIONAL),
+        "ceil" | "ceiling" => (Round(RoundingMode::Ceiling), FRACTIONAL),
+        "sqrt" => (SquareRoot, FRACTIONAL),
+        "^" | "power" | "pow" if types.iter().max() == Some(&Numeric) => (Power, &[(&[Numeric, Numeric], Numeric)]),
+        "^" | "power" | "pow" => (Power, &[(&[Double, Double], Double)]),
+        "exp" => (Exponential, FRACTIONAL),
+        "ln" => (NaturalLogarithm, FRACTIONAL),
+        "log" | "log10" => (DecimalLogarithm, FRACTIONAL),
         "date_trunc" if types.len() == 3 => (TruncateInZone, &[(&[Text, TimestampTz, Text], TimestampTz)]),
         "date_trunc" if types.last() == Some(&Timestamp) => (TruncateByName, &[(&[Text, Timestamp], Timestamp)]),
         "date_trunc" => (TruncateByName, &[(&[Text, TimestampTz], TimestampTz)]),

@@ -6,7 +6,7 @@ use crate::{
     Datum, SqlType, TimeInterval,
     error::{Result, bail},
     logical::Function,
-    value::{calendar, numeric},
+    value::{calendar, exponential, numeric},
 };
 
 pub fn apply_operator(
@@ -118,6 +118,11 @@ pub fn call_math_function(
                 function == Exponential,
                 function,
             );
+        }
+        (Power, [Numeric(base), Numeric(exponent)]) => exponential::compute_power(base, exponent)?,
+        (Exponential, [Numeric(exponent)]) => exponential::compute_exponential(exponent)?,
+        (NaturalLogarithm | DecimalLogarithm, [Numeric(number)]) => {
+            exponential::compute_logarithm(number, function == DecimalLogarithm)?
         }
         (Abs, [Numeric(number)]) => number.abs(),
         (Sign, [Numeric(number)]) => number.signum(),

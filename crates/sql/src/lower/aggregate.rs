@@ -411,6 +411,7 @@ impl RequestBuilder<'_> {
                 return Ok(self.add_aggregate(aggregate, SqlType::BigInt, Coding::INTEGER));
             }
         };
+        self.check_interval_fields(&argument)?;
         let (value, is_valid, coding, sql_type) = if argument.sql_type == SqlType::Text {
             let key = self.lowerer.lower_ordered_key(&argument)?;
             (key.value, key.validity, key.coding, SqlType::Text)

@@ -8,7 +8,7 @@ use super::{
     decode::{Coding, Origin, ProvedColumn, Slot},
 };
 use crate::{
-    SqlType, TableName,
+    Datum, SqlType, TableName, TimeInterval,
     error::Result,
     logical::{ColumnId, Operator, Scalar},
 };
@@ -75,6 +75,7 @@ impl<'a> RequestBuilder<'a> {
 
     /// Groups by `scalar`, and returns the column that has its value. A column keeps its identifier.
     pub fn add_key(&mut self, scalar: &Scalar) -> Result<Scalar> {
+        self.check_interval_fields(scalar)?;
         // Columns are the last resort, so they are exempt from the limit on lowering steps.
         let step_count = scalar.as_column().map(|_| self.lowerer.step_count.take());
         let key = match self.lowerer.lower_key(scalar) {
@@ -230,6 +231,14 @@ impl<'a> RequestBuilder<'a> {
         Scalar::from_column(id, sql_type)
     }
 
+    /// A plan holds an interval as one number, from which only some intervals' days and hours follow.
+    pub(super) fn check_interval_fields(&self, scalar: &Scalar) -> Result<()> {
+        if self.lowerer.table.format_version > 1 && !has_normalized_fields(scalar) {
+            return Err(self.lowerer.refuse(scalar));
+        }
+        Ok(())
+    }
+
     /// Rewrites `scalar` over group keys, which it adds: the largest provable subexpressions, or
     /// only columns if `keeps_expressions`.
     pub fn extract_keys(&mut self, scalar: &mut Scalar, keeps_expressions: bool) -> Result<()> {
@@ -247,6 +256,11 @@ impl<'a> RequestBuilder<'a> {
             *scalar = key;
             return Ok(());
         }
+        // A key has one scale for all rows, and a text would show it.
+        let keeps_expressions = keeps_expressions
+            || self.lowerer.table.format_version > 1
+                && scalar.sql_type == SqlType::Text
+                && scalar.operands.iter().any(has_varying_scale);
         if let Operator::Subquery(_, relation) = &mut scalar.operator {
             relation.visit_scalars(&mut |inner| self.extract_keys(inner, true))?;
         }
@@ -264,4 +278,27 @@ fn find_or_push<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
             list.push(item);
             list.len() - 1
         })
+}
+
+/// Returns whether `scalar` is no interval, or has the fields of a difference of two timestamps.
+fn has_normalized_fields(scalar: &Scalar) -> bool {
+    match &scalar.operator {
+        _ if scalar.sql_type != SqlType::Interval => true,
+        Operator::Literal(datum @ Datum::Interval(interval)) => {
+            datum.is_identical(&Datum::Interval(TimeInterval::from_difference(
+                interval.to_microseconds() as i64,
+            )))
+        }
+        Operator::Call(_) => scalar.operands[0].sql_type.is_timestamp(),
+        _ => scalar.operands.iter().all(has_normalized_fields),
+    }
+}
+
+/// Returns whether `scalar` is a `numeric` that selects among operands, whose scales can differ.
+fn has_varying_scale(scalar: &Scalar) -> bool {
+    scalar.sql_type == SqlType::Numeric
+        && (matches!(
+            scalar.operator,
+            Operator::Case | Operator::Coalesce | Operator::Extreme(_)
+        ) || scalar.operands.iter().any(has_varying_scale))
 }

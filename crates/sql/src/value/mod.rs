@@ -3,6 +3,7 @@
 pub(crate) mod calendar;
 mod cast;
 mod datum;
+pub(crate) mod exponential;
 mod interval;
 mod interval_input;
 pub(crate) mod numeric;

@@ -8,7 +8,7 @@ use crate::error::{Result, bail};
 
 /// The most digits on either side of the decimal point.
 pub const MAX_DIGITS: i64 = 1000;
-const MIN_SIGNIFICANT_DIGITS: i64 = 16;
+pub const MIN_SIGNIFICANT_DIGITS: i64 = 16;
 
 pub fn get_scale(data_type: DataType) -> u32 {
     match data_type {
@@ -120,13 +120,13 @@ fn halve_rounded(doubled: BigInt) -> BigInt {
     (doubled.signum() + doubled) / 2
 }
 
-fn to_digits(number: &BigDecimal, scale: i64) -> BigInt {
+pub fn to_digits(number: &BigDecimal, scale: i64) -> BigInt {
     number.with_scale(scale).into_bigint_and_scale().0
 }
 
 /// Returns the exponent and value of the leading digit in base 10,000, which is the base in which
 /// PostgreSQL estimates the size of a result.
-fn find_leading_digit(number: &BigDecimal) -> (i64, u32) {
+pub fn find_leading_digit(number: &BigDecimal) -> (i64, u32) {
     if number.is_zero() {
         return (0, 0);
     }
