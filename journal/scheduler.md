@@ -49,3 +49,8 @@ The first runs, one each, with a cluster turning bad: `freight` had a p99 of 1.1
 | A job that was pending at its holder counted as free, so a repeat of a scan ran at the rank of a cheap query | Pending jobs count in full. For a hedge, cached ones do too |
 | 7% of all jobs were finished by a further attempt, and 1,292 client hedges reached an outcome | A saturated node gets three times as long. A hedge that would wait over 1 s is refused |
 | Queries above 1 core-second took 7 times their predicted cost at the median. Besides the pending jobs, the correction was a geometric mean, which empty pieces pulled down | An arithmetic mean |
+| In a second run, the merges and checks of queries of 25 to 70 core-seconds took a quarter of all CPU time, at the rank of their own cost of about 1 s. They preempted the scans that could still finish in time | Merges count toward their query's cost, and no later step ranks below a quarter of that |
+| Preempted proofs of those queries held up to 3.5 of 4 GiB, and cheaper queries had to wait for them | The more a query costs, the more memory it leaves free, up to half |
+| `lanes` refused 0.1% of its queries at 45% load, for a wait of 1.3 to 2.3 s at one hot node | A saturated node allows 2 s in place of 1 |
+
+After these changes the simulation had a polite p99 of 1.37 s beside a greedy table, against 0.63 s alone: an equal share left the cheapest half of the flood undemoted. A share of `n` accounts is now `1 / (n + 1)`.

@@ -1,8 +1,9 @@
 //! The allocator, and how long it keeps freed memory.
 
-use std::{ffi::c_long, fs, io, thread, time::Duration};
+use std::{ffi::c_long, io, thread, time::Duration};
 
 use mimalloc::{MiMalloc, option_set, sys};
+use tallyhouse_runtime::get_resident_bytes;
 
 #[global_allocator]
 static ALLOCATOR: MiMalloc = MiMalloc;
@@ -31,7 +32,7 @@ pub fn configure_allocator() {
 /// memory in use.
 pub fn limit_retained_memory(budget_bytes: u64) -> io::Result<()> {
     let follow_size = move || {
-        while let Some(resident_bytes) = read_resident_bytes() {
+        while let Some(resident_bytes) = get_resident_bytes() {
             if resident_bytes > budget_bytes / 100 * MAX_RESIDENT_PERCENT {
                 mimalloc::collect(true);
             }
@@ -42,13 +43,6 @@ pub fn limit_retained_memory(budget_bytes: u64) -> io::Result<()> {
         .name("purge".into())
         .spawn(follow_size)
         .map(drop)
-}
-
-/// Returns the resident size without mapped files, or `None` without `/proc`.
-fn read_resident_bytes() -> Option<u64> {
-    let status = fs::read_to_string("/proc/self/status").ok()?;
-    let kib = status.split_once("RssAnon:")?.1.split_whitespace().next()?;
-    Some(kib.parse::<u64>().ok()? << 10)
 }
 
 #[cfg(all(test, target_os = "linux"))]
@@ -62,10 +56,10 @@ mod tests {
         configure_allocator();
         let budget_bytes = 200 << 20;
         drop(black_box([(); 16].map(|()| vec![1u8; 16 << 20])));
-        assert!(read_resident_bytes().unwrap() > budget_bytes);
+        assert!(get_resident_bytes().unwrap() > budget_bytes);
         limit_retained_memory(budget_bytes).unwrap();
         let start = Instant::now();
-        while read_resident_bytes().unwrap() > budget_bytes {
+        while get_resident_bytes().unwrap() > budget_bytes {
             assert!(start.elapsed() < Duration::from_secs(60));
             thread::sleep(POLL_INTERVAL);
         }

@@ -133,22 +133,26 @@ impl Scheduler {
     }
 
     /// Returns the placement of `job`, and makes one if the query was admitted without it.
-    pub(super) fn place_job(
+    pub(super) async fn place_job(
         &self,
         ticket: &Ticket,
         kind: TaskKind,
         job: &JobDescription,
     ) -> Placement {
-        let query_seconds = {
-            let mut state = ticket.state.lock();
-            match (state.placements.remove(&job.key), kind) {
-                (Some(placement), _) => return placement,
-                (None, TaskKind::Piece) => state.query_seconds,
-                (None, _) => state.later_seconds,
-            }
-        };
+        if let Some(placement) = ticket.state.lock().placements.remove(&job.key) {
+            return placement;
+        }
         let candidate = self.build_candidate(ticket, kind, job);
-        let query_seconds = query_seconds.max(candidate.cpu_seconds);
+        if kind == TaskKind::Merge {
+            ticket.state.lock().add_merge(candidate.cpu_seconds);
+            // The merges that start together add their costs meanwhile.
+            tokio::task::yield_now().await;
+        }
+        let query_seconds = ticket
+            .state
+            .lock()
+            .get_ranked_seconds(kind)
+            .max(candidate.cpu_seconds);
         let mut forecast = self.forecast_candidates(ticket, &[candidate], query_seconds);
         self.record_assignment(ticket, &forecast);
         forecast.assignment.placements.remove(0)

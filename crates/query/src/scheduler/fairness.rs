@@ -65,7 +65,8 @@ impl Usage {
                 true => key_count,
                 false => self.0.len() - key_count,
             };
-            let mut excess = -1.0 / share_count.min(MAX_SHARE_COUNT) as f64;
+            // With half of a node before all scans, one account would double the latency of the other.
+            let mut excess = -1.0 / (share_count + 1).min(MAX_SHARE_COUNT) as f64;
             let ranks = shares.map(|share| {
                 excess += share;
                 (RANKS_PER_EXCESS * excess.min(0.5)) as u8

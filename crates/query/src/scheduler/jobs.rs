@@ -185,7 +185,7 @@ async fn dispatch_job<J: Job, T>(
 ) -> Result<T, RpcError> {
     let (scheduler, ticket) = (service.scheduler(), J::Service::get_ticket(job.query()));
     let description = job.describe()?;
-    let placement = scheduler.place_job(ticket, J::KIND, &description);
+    let placement = scheduler.place_job(ticket, J::KIND, &description).await;
     let mut nodes = placement.nodes;
     for node in description.holders.iter().chain(&description.fallbacks) {
         if !nodes.contains(node) {

@@ -17,10 +17,11 @@ const MIN_SPEEDUP: f64 = 1.3;
 /// A node whose threads have been this busy over several seconds has more than a burst to absorb.
 const SATURATED_SHARE: f64 = 0.85;
 /// How long a query may be expected to wait for other queries at a saturated node, and at another.
-const MAX_DELAY_SECONDS: (f64, f64) = (1.0, 6.0);
+const MAX_DELAY_SECONDS: (f64, f64) = (2.0, 6.0);
 /// It may also wait for this many times its own duration, up to [`MAX_SCAN_DELAY_SECONDS`].
 const MAX_SLOWDOWN: f64 = 5.0;
 const MAX_SCAN_DELAY_SECONDS: f64 = 20.0;
+const MAX_HEDGE_DELAY_SECONDS: f64 = 1.0;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct LoadReport {
@@ -148,7 +149,7 @@ impl Capacity {
             false => MAX_DELAY_SECONDS.1,
         };
         let limit = match is_hedge {
-            true => MAX_DELAY_SECONDS.0,
+            true => MAX_HEDGE_DELAY_SECONDS,
             false => base_seconds + (MAX_SLOWDOWN * idle_seconds).min(MAX_SCAN_DELAY_SECONDS),
         };
         // The shares outlast an overload, but its backlog does not.

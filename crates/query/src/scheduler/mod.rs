@@ -26,7 +26,7 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{Failover, Pool, RpcError};
-use tallyhouse_runtime::{Consumer, MemoryError, MemoryPool, Reservation};
+use tallyhouse_runtime::{Consumer, MemoryError, MemoryPool, Reservation, get_resident_bytes};
 use tokio::{sync::oneshot, time::Instant};
 
 pub(crate) use self::jobs::{Job, JobDescription, JobError, JobService, register_job};
@@ -43,6 +43,8 @@ use self::{
 
 /// The tasks of a query with more CPU time run at a lower priority of the kernel.
 const MIN_SCAN_SECONDS: f64 = 1.0;
+/// Above this share of the budget, the estimates of memory have proved too low.
+const MAX_RESIDENT_PERCENT: u64 = 85;
 /// Each job costs about 30 ms to open, check and merge, which is a tenth of this.
 const MIN_JOB_LIMIT: Duration = Duration::from_millis(300);
 
@@ -192,12 +194,7 @@ impl Scheduler {
         self.check_memory(cost)?;
         let (shape, query_seconds) = {
             let state = ticket.state.lock();
-            let query_seconds = match kind {
-                TaskKind::Piece => state.query_seconds,
-                TaskKind::Merge => state.later_seconds,
-                _ => 0.0,
-            };
-            (state.shape, query_seconds)
+            (state.shape, state.get_ranked_seconds(kind))
         };
         let class = WorkClass {
             kind,
@@ -213,6 +210,9 @@ impl Scheduler {
             cpu_seconds,
             memory_bytes: cost.memory_bytes,
         };
+        let max_resident_bytes = self.memory.budget_bytes() / 100 * MAX_RESIDENT_PERCENT;
+        let is_memory_scarce = get_resident_bytes() > Some(max_resident_bytes);
+        self.queue.lock().is_memory_scarce = is_memory_scarce;
         let start = Instant::now();
         let mut entry = TaskEntry {
             scheduler: self.clone(),

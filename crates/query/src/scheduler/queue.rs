@@ -39,7 +39,10 @@ pub struct TaskSpec {
 
 pub struct RunQueue {
     thread_count: usize,
+    memory_bytes: u64,
     free_bytes: u64,
+    /// Makes large tasks run one at a time.
+    pub is_memory_scarce: bool,
     /// In order of rank.
     tasks: Vec<Task>,
     groups: BTreeMap<GroupId, Group>,
@@ -95,7 +98,9 @@ impl RunQueue {
     pub fn new(thread_count: usize, memory_bytes: u64, now: Instant) -> Self {
         Self {
             thread_count,
+            memory_bytes,
             free_bytes: memory_bytes,
+            is_memory_scarce: false,
             tasks: Vec::new(),
             groups: BTreeMap::new(),
             usage: Usage::default(),
@@ -248,6 +253,18 @@ impl RunQueue {
         (self.tasks).sort_by(|left, right| left.rank.total_cmp(&right.rank));
     }
 
+    /// A preempted task keeps its memory. So the more a query costs, the more it leaves to others.
+    fn has_memory_for(&self, task: &Task) -> bool {
+        let [used_share, task_share] = [self.memory_bytes - self.free_bytes, task.memory_bytes]
+            .map(|byte_count| byte_count as f64 / self.memory_bytes as f64);
+        let max_share = match self.is_memory_scarce {
+            true => 0.0,
+            false => (1.0 - self.groups[&task.group].query_seconds.log2() / 10.0).max(0.5),
+        };
+        task.memory_bytes <= get_max_task_bytes(self.free_bytes)
+            && (used_share + task_share <= max_share || used_share <= 0.2 || task_share <= 0.02)
+    }
+
     fn assign_cores(&mut self) {
         let (mut free_count, mut may_start) = (self.thread_count, true);
         let max_core_count = 1 + (self.thread_count - 1).div_ceil(THREADS_PER_EXTRA_CORE);
@@ -259,7 +276,7 @@ impl RunQueue {
             }
             if task.pool_size == 0 {
                 // Behind a task that waits for memory, only those run that will release some.
-                may_start &= task.memory_bytes <= get_max_task_bytes(self.free_bytes);
+                may_start &= self.has_memory_for(task);
                 if !may_start {
                     continue;
                 }
@@ -329,6 +346,26 @@ mod tests {
         assert_eq!([&scan, &second].map(|x| x.get_thread_count()), [0, 1]);
         queue.remove_task(&medium, None, now);
         assert_eq!(scan.get_thread_count(), 4);
+    }
+
+    #[test]
+    fn a_large_scan_leaves_memory_for_a_smaller_one() {
+        let mut queue = RunQueue::new(4, 1_000, Instant::now());
+        let large = [(); 4].map(|()| add_task(&mut queue, 60_000, 300, 240));
+        assert_eq!(
+            large.map(|x| x.get_thread_count() > 0),
+            [true, true, false, false]
+        );
+        assert!(add_task(&mut queue, 1_000, 300, 400).get_thread_count() > 0);
+    }
+
+    #[test]
+    fn scarce_memory_serializes_only_large_tasks() {
+        let mut queue = RunQueue::new(4, 1_000, Instant::now());
+        queue.is_memory_scarce = true;
+        let tasks = [(300, 240), (300, 240), (50, 10)]
+            .map(|(ms, bytes)| add_task(&mut queue, ms, ms, bytes));
+        assert_eq!(tasks.map(|x| x.get_thread_count() > 0), [true, false, true]);
     }
 
     #[test]

@@ -14,7 +14,7 @@ use tallyhouse_primitives::{Digest, Identity, Signed};
 use tallyhouse_rpc::messages::query::QueryRequest;
 use tokio::time::Instant;
 
-use super::{fairness::Account, placement::Placement};
+use super::{TaskKind, fairness::Account, placement::Placement};
 
 /// One query at one node.
 pub struct Ticket {
@@ -36,11 +36,30 @@ pub(super) struct TicketState {
     pub query_seconds: f64,
     /// That of the later steps alone.
     pub later_seconds: f64,
+    /// That of the merges that have begun, which the estimate of the later steps may have missed.
+    merge_seconds: f64,
     /// The measured CPU time of its tasks on this node.
     pub used_time: Duration,
     /// By the key of each job.
     pub placements: HashMap<Digest, Placement>,
     stage_ends: Vec<(&'static str, Duration)>,
+}
+
+impl TicketState {
+    /// Returns the cost by which the query's tasks of `kind` are ranked. The steps after the pieces
+    /// come sooner, but those of a large scan must not precede small scans.
+    pub fn get_ranked_seconds(&self, kind: TaskKind) -> f64 {
+        match kind {
+            TaskKind::Plan => 0.0,
+            TaskKind::Piece => self.query_seconds,
+            _ => self.later_seconds.max(self.query_seconds / 4.0),
+        }
+    }
+
+    pub fn add_merge(&mut self, cpu_seconds: f64) {
+        self.merge_seconds += cpu_seconds;
+        self.later_seconds = self.later_seconds.max(self.merge_seconds);
+    }
 }
 
 impl Ticket {

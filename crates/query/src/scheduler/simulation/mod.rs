@@ -9,7 +9,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyhouse_rpc::ErrorKind;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use self::network::{CORE_COUNT, Client, Fault, NODE_COUNT, Network, Query};
+use self::network::{CORE_COUNT, Client, Fault, MACHINE_COUNT, Network, Query};
 
 const LOCAL_ROUND_TRIP: Duration = Duration::from_millis(2);
 const KEY_COUNT: u8 = 200;
@@ -159,7 +159,7 @@ async fn a_burst_with_a_faulty_node_refuses_nothing_and_spares_cheap_queries() {
         let [p99, slowest] = [0.99, 1.0].map(|x| compute_latency(&outcomes, x, |_| true));
         let cheap_p99 = compute_latency(&outcomes, 0.99, is_cheap);
         let cpu_seconds = *network.cpu_seconds.lock();
-        let mean_seconds = cpu_seconds.iter().sum::<f64>() / f64::from(NODE_COUNT);
+        let mean_seconds = cpu_seconds.iter().sum::<f64>() / f64::from(MACHINE_COUNT);
         let imbalance = compute_quantile(cpu_seconds.into_iter(), 1.0) / mean_seconds;
         println!(
             "p99 {p99:.2}, cheap {cheap_p99:.2}, slowest {slowest:.2}, imbalance {imbalance:.2}"

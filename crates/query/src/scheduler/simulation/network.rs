@@ -21,11 +21,11 @@ use crate::scheduler::{
     *,
 };
 
-pub const NODE_COUNT: u16 = 10;
+pub const MACHINE_COUNT: u16 = 10;
 const THREAD_COUNT: usize = 4;
 /// Ingest and consensus take the rest of each core.
 const SPEED: f64 = 0.85;
-pub const CORE_COUNT: f64 = NODE_COUNT as f64 * THREAD_COUNT as f64 * SPEED;
+pub const CORE_COUNT: f64 = MACHINE_COUNT as f64 * THREAD_COUNT as f64 * SPEED;
 const HOLDER_COUNT: u16 = 4;
 const PLAN_SECONDS: f64 = 0.004;
 const CHECK_SECONDS: f64 = 0.01;
@@ -58,7 +58,7 @@ pub struct Network {
     round_trip: Duration,
     pub faults: Mutex<HashMap<u16, Fault>>,
     /// By node.
-    pub cpu_seconds: Mutex<[f64; NODE_COUNT as usize]>,
+    pub cpu_seconds: Mutex<[f64; MACHINE_COUNT as usize]>,
 }
 
 pub struct Client {
@@ -101,7 +101,7 @@ impl JobId for ScanId {
 
 fn get_node(index: u16) -> NodeId {
     NodeId {
-        cluster: ClusterId(index % NODE_COUNT),
+        cluster: ClusterId(index % MACHINE_COUNT),
         index: 0,
     }
 }
@@ -134,7 +134,9 @@ impl Transport for Network {
 impl Network {
     pub fn start(round_trip: Duration) -> Arc<Self> {
         let network = Arc::new(Self {
-            routers: Vec::from_iter((0..NODE_COUNT).map(|_| Router::new(MemoryPool::new(8 << 30)))),
+            routers: Vec::from_iter(
+                (0..MACHINE_COUNT).map(|_| Router::new(MemoryPool::new(8 << 30))),
+            ),
             round_trip,
             faults: Mutex::default(),
             cpu_seconds: Mutex::default(),
@@ -178,7 +180,7 @@ impl Client {
     }
 
     pub async fn send_query(&self, query: &Query) -> Result<(), Vec<RpcError>> {
-        let mut nodes = Vec::from_iter((0..NODE_COUNT).map(get_node));
+        let mut nodes = Vec::from_iter((0..MACHINE_COUNT).map(get_node));
         nodes.sort_by_cached_key(|node| Digest::hash_value("order", &(query.id, node)));
         let start = Instant::now();
         let attempt = |node| async move {
@@ -202,7 +204,7 @@ impl Node {
             .await?;
         let estimate = Duration::from_secs_f64(query.scan_seconds * query.estimate_ratio);
         let run_count = query.runs.len();
-        let holder_count = (run_count * usize::from(HOLDER_COUNT)).min(NODE_COUNT.into());
+        let holder_count = (run_count * usize::from(HOLDER_COUNT)).min(MACHINE_COUNT.into());
         let limit = self
             .scheduler
             .get_job_limit(estimate, holder_count)
