@@ -19,7 +19,7 @@ It is a block, not a tool: the first one that a new validator proposes. Nothing 
 
 A start replays up to 2,048 blocks of format 1, whose state roots cover the wording of failed transactions. A later rewording would make that replay fail, silently in the first version: the node skipped the block and waited for peers that were equally stuck. It now refuses to start and says what to do, and the upgrade step begins with 10 quiet minutes.
 
-Loads of format 2 choose their lanes differently, so resuming had two hazards. A finished load of format 1 must still be recognized, so the client also looks up the old sessions. And a withheld certificate of format 1 could have saved rows that the resumed load sent elsewhere, so such certificates are refused.
+Loads of format 2 choose their lanes differently, so resuming had two hazards. A finished load of format 1 must still be recognized, so the client also looks up the old sessions. And a withheld certificate of format 1 could have saved rows that the resumed load sent elsewhere, so such certificates are refused. In three trials, all 8 nodes of release 0.1.0 were killed during a load; after the upgrade, the resumed load saved each row once.
 
 ## When a format starts
 

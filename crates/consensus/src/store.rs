@@ -112,7 +112,7 @@ impl Store {
             .inspect_err(|_| self.logs.lock().open_log = None)
     }
 
-    fn append_entry(&self, entry: &Entry) -> io::Result<Arc<File>> {
+    pub fn append_entry(&self, entry: &Entry) -> io::Result<Arc<File>> {
         let payload = codec::encode(entry);
         let length = (payload.len() as u32).to_le_bytes();
         let digest = Digest::hash_bytes(FRAME_NAMESPACE, &payload);

@@ -18,7 +18,7 @@ use tallyhouse_rpc::{
 use crate::{
     follower::Fetcher,
     replica::{Replica, encode_snapshot},
-    store::{Store, check_stored_network},
+    store::{Entry, Store, check_stored_network},
     submitter::Submitter,
     sync_server::register_sync_handlers,
 };
@@ -270,4 +270,19 @@ fn malformed_files_are_decoded_in_bounded_memory() {
         _ = replica.import_snapshot(bytes);
     });
     tallyhouse_fuzz::fuzz_type::<crate::store::Entry>(&[]);
+}
+
+#[test]
+fn a_format_1_block_that_executes_differently_stops_the_start() {
+    let mut config = tallyhouse_ledger::testing::build_genesis_config(4, 1);
+    config.version = 1;
+    let mut chain = TestChain::from_config(config);
+    let (mut blocks, certified) = extend_chain(&mut chain, 1);
+    blocks[0].header.version = 1;
+    let directory = tempfile::tempdir().unwrap();
+    let open_store = || Store::open(directory.path(), &create_replica(&chain));
+    let entry = Entry::Finalized(blocks.remove(0), certified.into());
+    open_store().unwrap().0.append_entry(&entry).unwrap();
+    let error = open_store().err().unwrap().to_string();
+    assert!(error.contains("run release 0.1.0"), "{error}");
 }
