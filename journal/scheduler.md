@@ -36,7 +36,8 @@ Refusals take 19 ms at p99. The busiest machine does 1.07 times the mean work, a
 - **Uncorrected estimates did better on scans.** Being too low, they gave each job fewer threads, and four threads are only three times as fast as one. That is how the last row was found.
 - **Faster aging**, to bound the wait of the last query admitted in an overload (p99 19 s). Halving the cost every 2 s made that 10 s, but doubled the polite p99 beside a greedy table.
 - **Admitting by the backlog alone** until a node is saturated, to avoid the last refusal in 8,000 below capacity. It stayed, and the slowest query of an overload took 41 s in place of 26.
-- **Hedging every late job.** Without load probes, hedges of scans at both levels kept the hot nodes busy with copies, and some queries never finished. A node that completes other calls now gets six times as long, and a client's later hedges are deferred in proportion.
+- **Hedging every late job.** Without load probes, hedges of scans at both levels kept the hot nodes busy with copies, and some queries never finished. A node that completes other calls now gets six times as long, and at most `f + 1` clusters work on one call.
+- **Deferring each further hedge of a client in proportion.** The hedges of a long query then began after its header had expired, so one coordinator could withhold it for good.
 
 ## What ten real machines showed
 

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::join_all;
 use tallyhouse_primitives::{Digest, NodeId};
-use tallyhouse_rpc::{RpcError, messages::query::CLIENT_HEDGE_DELAY};
+use tallyhouse_rpc::RpcError;
 use tokio::time::{Instant, sleep_until};
 
 use super::{
@@ -32,8 +32,8 @@ const MAX_LOCAL_SECONDS: f64 = 0.12;
 
 /// The CPU time of planning, sending and checking a job.
 const JOB_OVERHEAD_SECONDS: f64 = 0.01;
-/// A hedge is not deferred for longer, since its header would expire.
-const MAX_DEFERRAL: Duration = Duration::from_secs(10);
+/// A hedge must start before its header expires, or one coordinator could withhold a long query.
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(6);
 
 pub struct PeerLoad {
     report: LoadReport,
@@ -92,10 +92,8 @@ impl Scheduler {
         let is_hedge = !ticket.client_wait.is_zero();
         if is_hedge {
             // A client hedges without knowing the cost. The first coordinator is not late until then.
-            // The client's delays grow with each hedge, and so must these.
-            let factor = ticket.client_wait.div_duration_f64(CLIENT_HEDGE_DELAY);
-            let delay = compute_hedge_delay(estimate_latency(&forecast)).mul_f64(factor.max(1.0));
-            let start = ticket.arrival + MAX_DEFERRAL.min(delay.saturating_sub(ticket.client_wait));
+            let delay = compute_hedge_delay(estimate_latency(&forecast)).min(MAX_HEDGE_DELAY);
+            let start = ticket.arrival + delay.saturating_sub(ticket.client_wait);
             if start > Instant::now() {
                 sleep_until(start).await;
                 forecast = self.forecast_jobs(ticket, jobs, later_seconds).await;

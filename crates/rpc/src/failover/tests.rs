@@ -160,3 +160,18 @@ async fn hedges_that_fail_before_a_slow_success_are_not_penalized() {
             .any(|node| failover.is_penalized(node))
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_long_call_runs_on_at_most_f_plus_one_clusters() {
+    let (failover, attempt_count) = (Failover::new(1), Mutex::new(0));
+    let attempt = async |_| {
+        *attempt_count.lock() += 1;
+        sleep(100 * HEDGE_DELAY).await;
+        Ok::<_, RpcError>(())
+    };
+    failover
+        .call_hedged(list_nodes(), HEDGE_DELAY, attempt)
+        .await
+        .unwrap();
+    assert_eq!(*attempt_count.lock(), 2);
+}

@@ -1,5 +1,10 @@
 //! Hedged calls to a list of interchangeable nodes, some of which may be slow, down or lying.
 
+mod outcomes;
+mod penalties;
+#[cfg(test)]
+mod tests;
+
 use std::{collections::HashMap, future::Pending, pin::pin, time::Duration};
 
 use futures::{
@@ -11,11 +16,11 @@ use parking_lot::Mutex;
 use tallyhouse_primitives::NodeId;
 use tokio::time::{Instant, sleep, timeout};
 
+use self::{
+    outcomes::{Attempt, Outcomes},
+    penalties::Peer,
+};
 use crate::{ErrorKind, Pool, RpcError, messages::chain::GetStatus};
-
-/// How long a node is tried last after a failure. Another soon after multiplies it by 4.
-const PENALTY_RANGE: (Duration, Duration) = (Duration::from_secs(4), Duration::from_secs(64));
-const FORGERY_PENALTY: Duration = Duration::from_secs(600);
 
 /// While an attempt is pending, status probes tell a stopped or partitioned node from a busy one. A
 /// node is probed after a silence that doubles within this range.
@@ -62,17 +67,6 @@ pub struct Failover {
     hedge_credits: Mutex<u32>,
 }
 
-#[derive(Clone, Copy, Default)]
-struct Peer {
-    penalized_until: Option<Instant>,
-    /// The last penalty.
-    penalty: Duration,
-    /// The start of the first penalty since its last success.
-    failing_since: Option<Instant>,
-    succeeded_at: Option<Instant>,
-    probed_at: Option<Instant>,
-}
-
 impl AttemptError for RpcError {
     fn get_class(&self) -> ErrorClass {
         match self.kind {
@@ -81,28 +75,6 @@ impl AttemptError for RpcError {
             ErrorKind::Overloaded | ErrorKind::NotFound => ErrorClass::Benign,
             ErrorKind::Unavailable | ErrorKind::Internal => ErrorClass::Failure,
         }
-    }
-}
-
-impl Peer {
-    fn get_penalty_end(&self) -> Option<Instant> {
-        self.penalized_until.filter(|end| *end > Instant::now())
-    }
-
-    fn set_penalty(&mut self, penalty: Duration) {
-        (self.penalty, self.penalized_until) = (penalty, Some(Instant::now() + penalty));
-    }
-
-    fn add_failure(&mut self, is_repeated: bool) {
-        self.failing_since.get_or_insert_with(Instant::now);
-        if self.get_penalty_end().is_none() {
-            let penalty = self.penalty * if is_repeated { 4 } else { 0 };
-            self.set_penalty(penalty.clamp(PENALTY_RANGE.0, PENALTY_RANGE.1));
-        }
-    }
-
-    fn is_forger(&self) -> bool {
-        self.penalty == FORGERY_PENALTY && self.get_penalty_end().is_some()
     }
 }
 
@@ -122,58 +94,6 @@ impl Failover {
             probe_pool: Some(pool),
             ..self
         }
-    }
-
-    fn access_peer<T>(&self, node: NodeId, access: impl FnOnce(&mut Peer) -> T) -> T {
-        access(self.peers.lock().entry(node).or_default())
-    }
-
-    /// Penalizes a node that has failed to complete what it had agreed to.
-    pub fn report_failure(&self, node: NodeId) {
-        self.access_peer(node, |peer| {
-            peer.add_failure(
-                (peer.penalized_until).is_some_and(|end| end.elapsed() < PENALTY_RANGE.1),
-            )
-        });
-    }
-
-    /// Penalizes a node that may only have been busy. A success since its last penalty excuses that one.
-    fn report_lost_attempt(&self, node: NodeId) {
-        self.access_peer(node, |peer| peer.add_failure(peer.failing_since.is_some()));
-    }
-
-    pub fn report_forgery(&self, node: NodeId) {
-        self.access_peer(node, |peer| peer.set_penalty(FORGERY_PENALTY));
-    }
-
-    fn report_success(&self, node: NodeId) {
-        self.access_peer(node, |peer| {
-            (peer.succeeded_at, peer.failing_since) = (Some(Instant::now()), None);
-            if !peer.is_forger() {
-                peer.penalized_until = peer.penalized_until.min(peer.succeeded_at);
-            }
-        });
-    }
-
-    fn has_succeeded_since(&self, node: NodeId, time: Instant) -> bool {
-        self.access_peer(node, |peer| peer.succeeded_at > Some(time))
-    }
-
-    pub fn is_penalized(&self, node: NodeId) -> bool {
-        self.access_peer(node, |peer| peer.get_penalty_end().is_some())
-    }
-
-    /// Returns the nodes that are tried last for a forgery, or after minutes of failures.
-    pub fn list_avoided_nodes(&self) -> Vec<NodeId> {
-        let peers = self.peers.lock();
-        let keeps_failing = |peer: &Peer| {
-            let period = peer.failing_since.zip(peer.get_penalty_end());
-            period.is_some_and(|(start, end)| end - start > 4 * PENALTY_RANGE.1)
-        };
-        let avoided = peers
-            .iter()
-            .filter(|(_, peer)| peer.is_forger() || keeps_failing(peer));
-        avoided.map(|(node, _)| *node).collect()
     }
 
     /// Returns a refusal among the errors of one call, if an honest node has sent one.
@@ -242,7 +162,8 @@ impl Failover {
     /// Returns the first success of `attempt` on `nodes`.
     ///
     /// The next node is tried when an attempt fails, its node is silent, or `hedge_delay` passes
-    /// without a result. That delay then doubles. The call fails once every node has, or once `f + 1`
+    /// without a result. That delay then doubles, and no longer applies once `f + 1` are at work.
+    /// The call fails once every node has, or once `f + 1`
     /// clusters agree on a refusal or on a lack of capacity. It then returns only their errors.
     pub async fn call_hedged<T, E: AttemptError, F: Future<Output = Result<T, E>>>(
         &self,
@@ -282,16 +203,23 @@ impl Failover {
                 outcomes.attempts.push((node, Instant::now(), None));
             }
             let started_count = outcomes.attempts.len();
+            // One of `f + 1` working clusters is honest, so further copies would only add load.
+            let may_be_late = outcomes.count_working_clusters() <= self.max_faulty_clusters;
             let hedge = async {
-                self.wait_for_hedge(targets[started_count - 1], hedge_delay)
-                    .await
+                let node = targets[started_count - 1];
+                if may_be_late {
+                    return self.wait_for_hedge(node, hedge_delay).await;
+                }
+                self.wait_for_silence(node, PROBE_INTERVAL_RANGE, PROBE_MARGIN)
+                    .await;
+                false
             };
             let finished = tokio::select! {
                 biased;
                 finished = attempts.next() => finished,
                 is_late = hedge, if started_count < targets.len() => {
                     hedge_delay *= if is_late { 2 } else { 1 };
-                    outcomes.silent_count += usize::from(!is_late);
+                    outcomes.silent_indexes.extend((!is_late).then_some(started_count - 1));
                     starts_next = true;
                     continue;
                 }
@@ -315,7 +243,7 @@ impl Failover {
                 return Err(outcomes.select_errors(ErrorClass::Refusal));
             }
             // An attempt that was admitted before the others were refused goes on.
-            if !starts_next && attempts.len() <= outcomes.silent_count {
+            if !starts_next && outcomes.count_working_clusters() == 0 {
                 return Err(outcomes.select_errors(ErrorClass::OverCapacity));
             }
         }
@@ -354,50 +282,3 @@ impl Failover {
         }
     }
 }
-
-/// A node, the start of its attempt, and the class of its error.
-type Attempt = (Option<NodeId>, Instant, Option<ErrorClass>);
-
-/// The attempts of one call.
-struct Outcomes<E> {
-    attempts: Vec<Attempt>,
-    /// The first error of each class from each cluster.
-    errors: Vec<E>,
-    silent_count: usize,
-}
-
-impl<E> Default for Outcomes<E> {
-    fn default() -> Self {
-        Self {
-            attempts: Vec::new(),
-            errors: Vec::new(),
-            silent_count: 0,
-        }
-    }
-}
-
-impl<E: AttemptError> Outcomes<E> {
-    fn record_error(&mut self, index: usize, error: E) {
-        let get_key = |(node, _, class): &Attempt| (node.map(|node| node.cluster), *class);
-        self.attempts[index].2 = Some(error.get_class());
-        let key = get_key(&self.attempts[index]);
-        if self.attempts.iter().filter(|x| get_key(x) == key).count() == 1 {
-            self.errors.push(error);
-        }
-    }
-
-    fn count_errors(&self, class: ErrorClass) -> usize {
-        self.errors
-            .iter()
-            .filter(|x| x.get_class() == class)
-            .count()
-    }
-
-    fn select_errors(mut self, class: ErrorClass) -> Vec<E> {
-        self.errors.retain(|error| error.get_class() == class);
-        self.errors
-    }
-}
-
-#[cfg(test)]
-mod tests;
