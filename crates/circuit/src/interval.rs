@@ -40,7 +40,12 @@ impl IntervalExt for Interval {
     }
 
     fn multiply(self, other: Self) -> Self {
-        combine_corners(self, other, I256::saturating_mul)
+        combine_corners(self, other, |x, y| {
+            match (i64::try_from(x), i64::try_from(y)) {
+                (Ok(x), Ok(y)) => I256::new(i128::from(x) * i128::from(y)),
+                _ => x.saturating_mul(y),
+            }
+        })
     }
 
     fn divide(self, divisor: Self) -> Self {

@@ -48,6 +48,9 @@ struct Options {
     /// Proves one row in this many. Dictionaries and day bounds are those of all rows.
     #[arg(long, default_value = "1")]
     stride: NonZeroUsize,
+    /// Commits to pages, as an index serves them, in place of the largest units that fit.
+    #[arg(long)]
+    pages: bool,
     /// The number of single-threaded provers that run at once.
     #[arg(long, default_value = "1")]
     provers: NonZeroUsize,
@@ -92,7 +95,7 @@ fn main() -> anyhow::Result<()> {
 
     let mut levels = [Level::Segment, Level::Block].into_iter();
     let level = levels.find(|level| geometry.row_capacity(*level) <= batch.row_count());
-    let level = level.unwrap_or(Level::Page);
+    let level = level.filter(|_| !options.pages).unwrap_or(Level::Page);
     let capacity = geometry.row_capacity(level);
     let encode_unit = |start: usize| {
         let rows = start..batch.row_count().min(start + capacity);

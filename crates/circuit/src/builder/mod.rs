@@ -5,6 +5,7 @@
 
 mod circuit;
 mod evaluation;
+mod lookup;
 mod wire;
 
 use std::{
@@ -65,8 +66,17 @@ struct State {
     has_fixed_classes: bool,
     /// The bus and the prover's multiplicities of the range table of each bit width.
     range_tables: BTreeMap<u32, (u32, Vec<i64>)>,
+    /// The committed look-ups, by table, index and length.
+    lookups: HashMap<(usize, Expr, usize), SharedLookup>,
     /// The bits that gadgets derived, by table, gadget label and input.
     derived_bits: HashMap<(usize, &'static str, Expr), Expr>,
+}
+
+/// The bus of a committed look-up, and the index of its public table.
+#[derive(Clone, Copy)]
+struct SharedLookup {
+    bus: u32,
+    public_table: usize,
 }
 
 /// A table under construction.

@@ -23,6 +23,9 @@ const PROBE_GROUP_RATIO: usize = 3;
 /// The width of the words of a key. A wider key is cut into several.
 const WORD_BITS: u32 = <i64 as Lane>::WORD_BITS;
 
+/// The keys of another task whose buckets are prefetched together.
+const MERGED_BLOCK_SLOTS: usize = 256;
+
 /// The keys that have a non-zero sum, in increasing order. Each column has its narrowest type.
 pub(super) struct Groups {
     pub count: usize,
@@ -80,7 +83,13 @@ fn sum_sources<L: Lane, S: Lane>(
     }
     let tasks = split_tasks(row_count.max(1)).into_par_iter();
     let parts = tasks.map(|rows| sum_rows(rows, max_count));
-    let totals = parts.try_reduce_with(|left, right| left.merge_totals(right, max_count))??;
+    let mut parts = parts.collect::<Option<Vec<_>>>()?.into_iter();
+    // A tree of merges would hash each distinct key once on every level.
+    let mut totals = parts.next()?;
+    for part in parts {
+        totals.add_totals(&part);
+        (totals.slots.count_slots() <= max_count).then_some(())?;
+    }
     Some(totals.sort_groups(&packings))
 }
 
@@ -170,17 +179,26 @@ impl<S: Lane> Totals<S> {
         })
     }
 
-    fn merge_totals(mut self, other: Self, max_count: usize) -> Option<Self> {
-        for (words, sums) in other
-            .slots
-            .iter_keys()
-            .zip(other.sums.chunks(self.sum_count))
+    fn add_totals(&mut self, other: &Self) {
+        let (word_count, mut slots) = (self.slots.word_count(), Vec::new());
+        for (block, sums) in other
+            .sums
+            .chunks(MERGED_BLOCK_SLOTS * self.sum_count)
+            .enumerate()
         {
-            let start = self.slots.assign_slot(|word| words[word]) * self.sum_count;
-            (self.sums).resize(self.sums.len().max(start + self.sum_count), S::default());
-            (self.sums[start..].iter_mut().zip(sums)).for_each(|(x, y)| *x = x.add(*y));
+            let (first_slot, sums) = (block * MERGED_BLOCK_SLOTS, sums.chunks(self.sum_count));
+            let rows = Vec::from_iter(0..sums.len() as u32);
+            let keys = (first_slot..first_slot + rows.len()).map(|x| other.slots.get_key(x));
+            let words = Vec::from_iter(
+                (0..word_count).flat_map(|word| keys.clone().map(move |key| key[word])),
+            );
+            (self.slots).assign_slots(&Vec::from_iter(words.chunks(rows.len())), &rows, &mut slots);
+            (self.sums).resize(self.slots.count_slots() * self.sum_count, S::default());
+            for (slot, sums) in slots.iter().zip(sums) {
+                let totals = &mut self.sums[*slot as usize * self.sum_count..];
+                (totals.iter_mut().zip(sums)).for_each(|(x, y)| *x = x.add(*y));
+            }
         }
-        (self.slots.count_slots() <= max_count).then_some(self)
     }
 
     /// Returns the slots whose sums do not cancel, in the order of their keys.

@@ -8,7 +8,7 @@ use tallyhouse_primitives::{I256, IntSlice, IntVector};
 use tallyhouse_proof::ValueVector;
 
 use crate::{
-    builder::{TableRef, Wire},
+    builder::{FormatVersion, TableRef, Wire},
     interval::{IntervalExt, count_bits, divide_floor, find_bounds},
 };
 
@@ -175,7 +175,12 @@ impl<'a> Wire<'a> {
         self.derive_bit_once(LABEL, || {
             let bit = self.derive_bit(LABEL, self, |value| value > 0);
             (self * !bit).assert_zero(LABEL);
-            (self - bit).assert_small(self.bounds.max.saturating_sub(I256::ONE));
+            let mut max = self.bounds.max.saturating_sub(I256::ONE);
+            if self.table.builder.has_version(FormatVersion::V2) {
+                let bits = self.table.choose_width(max, || self.compute_range().max);
+                max = max.min(I256::MAX >> (I256::BITS - 1 - bits));
+            }
+            (self - bit).assert_small(max);
             bit
         })
     }

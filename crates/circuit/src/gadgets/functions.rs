@@ -44,21 +44,7 @@ impl<'a> Wire<'a> {
                 (self.table).read_column(Column::Lookup { index, values }, bounds)
             });
         }
-        let builder = self.table.builder;
-        let public_table = builder.add_table("look-up", length);
-        let mut key = vec![self];
-        let mut entries = vec![public_table.read_index_bits(0, public_table.row_bits)];
-        let results = tables.map(|(values, bounds)| {
-            let read = |[index]: [I256; 1]| values.as_slice().get_padded(index.as_usize());
-            let result = self.table.derive_witness("entry", bounds, [self], read);
-            key.push(result);
-            entries.push(public_table.read_public(values, bounds));
-            result
-        });
-        let bus = builder.add_bus();
-        (self.table).add_interaction(bus, &key, &[self.table.add_constant(1)]);
-        public_table.receive_lookups(bus, &entries, length, || self.count_occurrences(length));
-        results
+        self.commit_lookup(tables)
     }
 
     /// Returns `function(self)`. Inputs of at most `max_index_bits` bits index a table.

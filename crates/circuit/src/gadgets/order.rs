@@ -12,8 +12,10 @@ use crate::{
     packing::{MAX_WORD_BITS, Packing},
 };
 
-/// The widths that a prover can name for the gaps between texts: those of 7, 11, 15 and 23 bytes.
-const NAMED_GAP_BITS: [u32; 4] = [64, 96, 128, 192];
+/// A prover can name a width for the gaps of wider keys than this.
+const MAX_NARROW_KEY_BITS: u32 = 24;
+/// The last four are those of texts of 7, 11, 15 and 23 bytes.
+const NAMED_GAP_BITS: [u32; 8] = [24, 32, 36, 48, 64, 96, 128, 192];
 
 /// Proves that the active rows come first, and that their `keys` strictly increase.
 ///
@@ -26,12 +28,15 @@ pub(crate) fn assert_increasing<'a>(bounds: &[Interval], keys: &[Wire<'a>], is_a
     is_active.assert_boolean();
     (is_next_active * !is_active).assert_zero("active rows come first");
 
-    let packings = Packing::split_words(bounds);
+    let named_gap = choose_wide_gap(bounds, keys);
+    // The words must not depend on a class: the tables on both sides of a cut must agree on the
+    // order of keys that are outside `bounds` too.
+    let packings = match table.builder.has_version(FormatVersion::V2) {
+        true => Packing::split_narrow_words(bounds, MAX_NARROW_KEY_BITS),
+        false => Packing::split_words(bounds),
+    };
     let next_keys = Vec::from_iter(keys.iter().map(|key| key.read_next_row()));
     let has_wide_word = packings.iter().any(|x| x.1.count_bits() > MAX_WORD_BITS);
-    let named_gap = has_wide_word
-        .then(|| choose_wide_gap(bounds, keys))
-        .flatten();
     let mut max_gap = I256::ZERO;
     let mut gap = table.add_constant(0);
     // 1 while the next row is active and equals this one in all words so far.
@@ -54,29 +59,31 @@ pub(crate) fn assert_increasing<'a>(bounds: &[Interval], keys: &[Wire<'a>], is_a
             (is_tied * difference).assert_zero("tied words are equal");
         }
         gap = gap + is_first_change * (difference - 1);
-        let named_gap = named_gap.filter(|_| packing.count_bits() > MAX_WORD_BITS);
+        let named_gap = named_gap.filter(|_| packing.count_bits() > MAX_NARROW_KEY_BITS);
         max_gap = max_gap.max(named_gap.unwrap_or(word.bounds.max));
     }
     gap.assert_small(max_gap);
 }
 
-/// Lets the prover name a bound on the gaps of the keys that are too wide for a word, such as texts.
+/// Lets the prover name a bound on the gaps of the wide keys, each of which is then a word of its own.
 /// It only sets the number of limbs, and fewer limbs prove more.
 fn choose_wide_gap(bounds: &[Interval], keys: &[Wire]) -> Option<I256> {
     let (table, builder) = (keys.first()?.table, keys.first()?.table.builder);
-    if !builder.has_version(FormatVersion::V2) || table.row_bits < builder.geometry.page_bits.into()
-    {
+    let max_bits = bounds.iter().map(|bounds| bounds.count_bits()).max()?;
+    let widths = &NAMED_GAP_BITS[..NAMED_GAP_BITS.partition_point(|bits| *bits < max_bits)];
+    let is_short = table.row_bits < builder.geometry.page_bits.into();
+    if !builder.has_version(FormatVersion::V2) || is_short || widths.is_empty() {
         return None;
     }
-    let class = builder.choose_class("gap class", NAMED_GAP_BITS.len(), || {
+    let class = builder.choose_class("gap class", widths.len(), || {
         let wide_keys = keys
             .iter()
             .zip(bounds)
-            .filter(|x| x.1.count_bits() > MAX_WORD_BITS);
+            .filter(|x| x.1.count_bits() > MAX_NARROW_KEY_BITS);
         let actual_bits = wide_keys.map(|x| x.0.compute_range().count_bits()).max();
-        NAMED_GAP_BITS.partition_point(|bits| Some(*bits) < actual_bits)
+        widths.partition_point(|bits| Some(*bits) < actual_bits)
     });
-    Some((I256::ONE << NAMED_GAP_BITS.get(class)?) - 1)
+    Some((I256::ONE << widths.get(class)?) - 1)
 }
 
 /// Selects order statistics of each group from a histogram that is sorted by group and value.

@@ -51,6 +51,10 @@ impl SlotMap {
         }
     }
 
+    pub fn word_count(&self) -> usize {
+        self.word_count
+    }
+
     pub fn count_slots(&self) -> usize {
         self.keys.len() / self.word_count
     }

@@ -20,9 +20,9 @@ use crate::{
 };
 
 /// One row in this many is sampled, within the limits that follow.
-const SAMPLE_RATIO: usize = 512;
+const SAMPLE_RATIO: usize = 256;
 const MIN_SAMPLE_ROWS: usize = 256;
-const MAX_SAMPLE_ROWS: usize = 4096;
+const MAX_SAMPLE_ROWS: usize = 8192;
 
 /// The nanoseconds for one row of a look-up, of a comparison by digits, and of any other function.
 const LOOKUP_NS: usize = 45;
@@ -37,7 +37,7 @@ const MAX_COSTLY_BUS_COLUMNS: usize = 5;
 const HASHED_ROW_NS: usize = 15;
 /// The nanoseconds for one cell, for each of its columns, and for one cell of a dense stage.
 const CELL_NS: usize = 350;
-const CELL_COLUMN_NS: usize = 100;
+const CELL_COLUMN_NS: usize = 130;
 const DENSE_CELL_NS: usize = 300;
 /// With fewer rows to a cell, the cells would exceed the memory that the piece was admitted with.
 const MIN_CELL_ROWS: usize = 5;

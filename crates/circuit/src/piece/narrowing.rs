@@ -21,6 +21,9 @@ use crate::{
     term::{Kind, Term, count_domain_bits},
 };
 
+/// An entry that a row reads costs the prover as much as this many rows of one more look-up.
+const ENTRY_COST_ROWS: usize = 48;
+
 /// Returns `terms` with each of `parts` that they compare replaced by a new variable of
 /// `table`, if the prover names a range for it.
 pub(super) fn narrow_comparisons(
@@ -83,7 +86,12 @@ pub(super) fn prove_narrow_range(value: Wire) -> Option<Interval> {
         .builder
         .choose_class("range class", ranges.len(), || {
             let actual = value.compute_range();
-            ranges.partition_point(|range| range.union(actual) != *range)
+            match ranges.partition_point(|range| range.union(actual) != *range) {
+                1 if actual.get_span() > (value.table.row_count() / ENTRY_COST_ROWS) as i128 => {
+                    ranges.len()
+                }
+                class => class,
+            }
         });
     let range = *ranges.get(class)?;
     // Any look-up proves that its index is in range, and those of the comparisons share its tree.

@@ -50,8 +50,8 @@ fn an_answer_is_bound_to_its_pieces_plan_and_result() {
 #[test]
 fn capacity_classes_cannot_be_changed() {
     let answer = prove_example();
-    assert_eq!(answer.proof.0.capacity_classes, [1]);
-    for classes in [vec![], vec![0], vec![1, 1], vec![u8::MAX; 100]] {
+    assert_eq!(answer.proof.0.capacity_classes, [1, 0]);
+    for classes in [vec![], vec![0], vec![0, 0], vec![1, 1], vec![u8::MAX; 100]] {
         let (mut changed_final, mut changed_piece) = (answer.clone(), answer.clone());
         changed_final.proof.0.capacity_classes = classes.clone();
         changed_piece.pieces[0].1.0.capacity_classes = classes;

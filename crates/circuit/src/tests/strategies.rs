@@ -294,8 +294,8 @@ fn a_named_gap_cannot_repeat_a_text() {
         assert_eq!(result, table.execute_reference(&plan));
         Ok::<_, String>(limb_count.get())
     };
-    assert!(run_class(0).unwrap_err().contains("on bus"));
-    assert!(run_class(1).unwrap() + 30 < run_class(u8::MAX).unwrap());
+    assert!(run_class(4).unwrap_err().contains("on bus"));
+    assert!(run_class(5).unwrap() + 30 < run_class(u8::MAX).unwrap());
     // Repeats the first text with the count 0, which keeps the bus of the groups balanced.
     let repeat_text = count_occurrences(|label, index, values| match (label, index) {
         ("group key" | "is_active", _) => values.insert(0, values[0]),

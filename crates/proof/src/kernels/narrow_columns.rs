@@ -1,4 +1,4 @@
-//! Evaluates the multilinear extensions of columns of at most 32 bits, straight from their storage.
+//! Evaluates and combines columns of at most 32 bits, straight from their storage.
 
 use tallyhouse_field::packed::{LANE_COUNT, MAX_PRODUCT_TERMS, Packed};
 use tallyhouse_field::{Field, Scalar, prefetch};
@@ -15,6 +15,9 @@ const SPAN_ROWS: usize = LANE_COUNT << SPAN_BITS;
 /// log2 of the spans in a *block*, whose weighted sum is reduced once.
 const BLOCK_BITS: usize = MAX_PRODUCT_TERMS.ilog2() as usize;
 const BLOCK_ROWS: usize = SPAN_ROWS << BLOCK_BITS;
+
+/// The columns that a combination reads side by side, and reduces once.
+const COMBINED_TERM_COUNT: usize = 12;
 
 pub fn is_narrow(column: &ColumnData) -> bool {
     use IntSlice::{I32, U8, U16};
@@ -71,6 +74,42 @@ pub fn evaluate_narrow_columns<P: Packed>(
         totals[part.0] += sum;
     }
     totals
+}
+
+/// Adds the combination of `terms` to `totals`. Each term has a value for every lane of `totals`.
+pub fn add_unsigned_terms<P: Packed, T: Copy + Into<i64>>(
+    terms: &[(Scalar, &[T])],
+    totals: &mut [P],
+) {
+    let (scale, totals) = (P::get_small_scale(), totals.as_chunks_mut::<2>().0);
+    for terms in terms.chunks(COMBINED_TERM_COUNT) {
+        let terms = Vec::from_iter(terms.iter().map(|(weight, values)| {
+            (
+                P::broadcast(weight * scale),
+                values.as_chunks::<LANE_COUNT>().0.as_chunks::<2>().0,
+            )
+        }));
+        P::vectorize(
+            #[inline(always)]
+            || {
+                for (index, totals) in totals.iter_mut().enumerate() {
+                    let mut sums = [P::new_small_sum(&P::zero()); 2];
+                    for (weight, values) in &terms {
+                        prefetch(values, index + 8, 1);
+                        let [low, high] = &values[index];
+                        P::add_small_product(&mut sums[0], weight, &widen_lanes(low, 0));
+                        P::add_small_product(&mut sums[1], weight, &widen_lanes(high, 0));
+                    }
+                    for (total, sum) in totals
+                        .iter_mut()
+                        .zip(&P::reduce_small_sums(sums.each_ref()))
+                    {
+                        *total = total.add(sum);
+                    }
+                }
+            },
+        );
+    }
 }
 
 struct Weights<P> {

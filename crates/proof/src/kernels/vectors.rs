@@ -2,9 +2,10 @@
 
 use tallyhouse_field::packed::{LANE_COUNT, Packed};
 use tallyhouse_field::{Field, Scalar, ScalarExt, prefetch};
+use tallyhouse_primitives::IntSlice;
 
 use super::integer::{ColumnSource, Form, FormEvaluator, ProgramBuilder, sum_forms};
-use super::narrow_columns::{evaluate_narrow_columns, is_narrow};
+use super::narrow_columns::{add_unsigned_terms, evaluate_narrow_columns, is_narrow};
 use super::packed_slices::{
     add_assign, build_lane_weights, build_weight_table, pack_lanes, unpack,
 };
@@ -66,7 +67,20 @@ pub fn combine_vectors<P: Packed>(terms: &[(Scalar, Values)], length: usize) -> 
     let partial_sums = map_ranges(terms.len(), length / 3, |range| {
         let mut totals = vec![P::zero(); vector_count];
         let mut values = [P::zero(); 64];
-        for terms in terms[range].chunks(COLUMN_BATCH_LENGTH) {
+        let (mut bytes, mut words, mut others) = (Vec::new(), Vec::new(), Vec::new());
+        for &(weight, values) in &terms[range] {
+            let is_full = values.len() >= length && length.is_multiple_of(2 * LANE_COUNT);
+            match values {
+                Values::Int(IntSlice::U8(values)) if is_zero(values) => {}
+                Values::Int(IntSlice::U16(values)) if is_zero(values) => {}
+                Values::Int(IntSlice::U8(values)) if is_full => bytes.push((weight, values)),
+                Values::Int(IntSlice::U16(values)) if is_full => words.push((weight, values)),
+                _ => others.push((weight, values)),
+            }
+        }
+        add_unsigned_terms(&bytes, &mut totals);
+        add_unsigned_terms(&words, &mut totals);
+        for terms in others.chunks(COLUMN_BATCH_LENGTH) {
             let chunks: Vec<_> = terms
                 .iter()
                 .map(|(_, values)| [(0, values.slice(0..length))])
@@ -98,6 +112,11 @@ pub fn combine_vectors<P: Packed>(terms: &[(Scalar, Values)], length: usize) -> 
         totals
     });
     unpack(&add_partial_sums(partial_sums), length)
+}
+
+/// The highest digits of a number, and the lowest of a time, are often zero on every row.
+fn is_zero<T: Copy + Into<u16>>(values: &[T]) -> bool {
+    (values.chunks(256)).all(|chunk| chunk.iter().fold(0, |bits, x| bits | (*x).into()) == 0)
 }
 
 fn add_partial_sums<P: Packed>(partial_sums: Vec<Vec<P>>) -> Vec<P> {

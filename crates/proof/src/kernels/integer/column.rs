@@ -18,6 +18,8 @@ const SCANNED_VALUES_PER_NS: usize = 8;
 const MAX_SCAN_LENGTH: usize = 1 << 18;
 /// How far ahead of the reads to prefetch, at least.
 const PREFETCH_BYTES: usize = 1024;
+/// The most wide values to prefetch for the next run.
+const PREFETCHED_VALUES: usize = 128;
 
 /// Identifies a column, and how it is loaded, among those of one program.
 pub(super) type SourceKey = (usize, usize, Encoding);
@@ -143,52 +145,89 @@ impl<'a> ColumnSource<'a> {
         slot_bits: usize,
         blocks: &mut [Block],
     ) {
-        let mut load_limbs = |words: &dyn Fn(usize) -> [u64; 4]| {
-            let limb_count = self.limb_count();
-            for index in 0..values.len() {
-                let limbs = split_limbs(words(index), self.encoding != Encoding::Montgomery);
-                for (limb, value) in limbs.into_iter().enumerate().take(limb_count) {
-                    let mask = if limb + 1 < limb_count { LIMB_MASK } else { -1 };
-                    store_value(blocks, slot_bits, first_row + index, limb, value & mask);
-                }
-            }
+        let limb_count = self.limb_count();
+        let target = Target {
+            blocks,
+            slot_bits,
+            first_row,
+            limb_count,
         };
         match (self.encoding, values) {
-            (Encoding::Small(_), Values::Int(values)) => match_int_slice!(values, values => {
-                for (row, value) in (first_row..).zip(values) {
-                    store_value(blocks, slot_bits, row, 0, widen_integer(*value).as_i64());
-                }
+            (_, Values::Field(values)) => {
+                target.store_values(values, false, |x| x.to_montgomery_words())
+            }
+            (Encoding::Montgomery, Values::Int(values)) => match_int_slice!(values, values => {
+                let to_words = |value| Scalar::from_i256(widen_integer(value)).to_montgomery_words();
+                target.store_values(values, false, to_words)
             }),
-            (Encoding::Limbs(_), Values::Int(values)) => load_limbs(&|index| {
-                let (high, low) = values.get_padded(index).into_words();
-                [low, low >> 64, high, high >> 64].map(|word| word as u64)
+            (_, Values::Int(values)) => match_int_slice!(values, values => {
+                target.store_values(values, true, |value| {
+                    let (high, low) = widen_integer(value).into_words();
+                    [low, low >> 64, high, high >> 64].map(|word| word as u64)
+                })
             }),
-            (_, Values::Field(values)) => load_limbs(&|index| values[index].to_montgomery_words()),
-            _ => load_limbs(&|index| values.get_padded(index).to_montgomery_words()),
         }
     }
 }
 
-#[inline(always)]
-fn store_value(blocks: &mut [Block], slot_bits: usize, row: usize, limb: usize, value: i64) {
-    let (vector, lane) = (row / LANE_COUNT, row % LANE_COUNT);
-    let slot = vector & ((1 << slot_bits) - 1);
-    blocks[limb << slot_bits | slot].0[vector >> slot_bits][lane] = value;
+/// The blocks of one column, from row `first_row` on.
+struct Target<'b> {
+    blocks: &'b mut [Block],
+    slot_bits: usize,
+    first_row: usize,
+    limb_count: usize,
 }
 
-/// Returns the 64 bits of a little-endian integer from each multiple of [`REGISTER_BITS`] on.
-#[inline(always)]
-fn split_limbs(words: [u64; 4], is_signed: bool) -> [i64; 6] {
-    let extension = if is_signed {
-        (words[3] as i64 >> 63) as u64
-    } else {
-        0
-    };
-    let read_word = |index: usize| u128::from(words.get(index).copied().unwrap_or(extension));
-    std::array::from_fn(|limb| {
-        let bit = limb * REGISTER_BITS as usize;
-        ((read_word(bit / 64 + 1) << 64 | read_word(bit / 64)) >> (bit % 64)) as i64
-    })
+impl Target<'_> {
+    /// `to_words` returns a little-endian integer.
+    #[inline(always)]
+    fn store_values<T: Copy>(
+        self,
+        values: &[T],
+        is_signed: bool,
+        to_words: impl Fn(T) -> [u64; 4],
+    ) {
+        let (mut row, mut remaining) = (self.first_row, values);
+        prefetch(values, values.len(), values.len().min(PREFETCHED_VALUES));
+        while !remaining.is_empty() {
+            let (vector, first_lane) = (row / LANE_COUNT, row % LANE_COUNT);
+            let values;
+            (values, remaining) = remaining.split_at(remaining.len().min(LANE_COUNT - first_lane));
+            row += values.len();
+            let slot = vector & ((1 << self.slot_bits) - 1);
+            for limb in 0..self.limb_count {
+                let bit = limb * REGISTER_BITS as usize;
+                let mask = if limb + 1 < self.limb_count {
+                    LIMB_MASK
+                } else {
+                    -1
+                };
+                let lanes =
+                    &mut self.blocks[limb << self.slot_bits | slot].0[vector >> self.slot_bits];
+                let pairs = lanes[first_lane..].iter_mut().zip(values);
+                macro_rules! store_word {
+                    ($index:expr) => {
+                        for (lane, value) in pairs {
+                            let [a, b, c, d] = to_words(*value);
+                            let sign = ((d as i64 >> 63) * i64::from(is_signed)) as u64;
+                            let words = [a, b, c, d, sign, sign].map(u128::from);
+                            *lane = ((words[$index + 1] << 64 | words[$index]) >> (bit % 64))
+                                as i64
+                                & mask;
+                        }
+                    };
+                }
+                // With a constant index, each loop loads only the two words that it needs.
+                match bit / 64 {
+                    0 => store_word!(0),
+                    1 => store_word!(1),
+                    2 => store_word!(2),
+                    3 => store_word!(3),
+                    _ => store_word!(4),
+                }
+            }
+        }
+    }
 }
 
 #[inline(always)]
