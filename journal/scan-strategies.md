@@ -37,6 +37,11 @@ affects, unless it says otherwise.
 | Durations as one fused column | `yard-time` | 2^21 | 614 | 318 |
 | Grouping in 64-bit words, with prefetched buckets | Witnesses of distinct container numbers | 2^21 | 3,331 | 669 |
 | Gap classes (and that grouping) | Their final step | 2^21 | 7,714 | 3,392 |
+| No 15-bit range if its entries cost more than a second look-up | `weight_kg > 20506` | 2^19 | 187 | 96 |
+| Gap classes for numbers, and widths of counts | Final step of `weight-correlation` | 2^19 | 248 | 217 |
+| Wide columns loaded limb by limb (and widths of counts) | Final step of distinct booking numbers | 2^19 | 1,243 | 881 |
+| Columns combined straight from storage, and zero ones skipped | Closing stage, sum of 51 queries | 2^19 | 1,576 | 1,325 |
+| One bus for the committed look-ups of an index | Bus stage, sum of 51 queries | 2^16 | 592 | 551 |
 
 ## Failures and wrong guesses
 
@@ -48,6 +53,11 @@ affects, unless it says otherwise.
   five wide products on every row. Deferring the products too gave 562.
 - **A sample of runs of rows** would be cheaper, but misses the distinct values of sorted rows. **A fixed
   sample** would let a buyer search for the constant at which one row changes the class.
+- **Splitting a key into words only when a gap class is named** was unsound with key ranges: two ranges
+  could order an invented key differently, and so overlap. Review found it, and no test. The words now
+  depend on the version alone, and a range cannot name format 1.
+- **Differences of digits gain nothing if they need three look-ups**, as `amount < amount_usd` does at
+  2^19 rows (166 ms before, 162 to 203 after). A joint commitment makes the old bit and limb cheap.
 
 ## Options not taken
 

@@ -8,7 +8,7 @@ use tallyhouse_primitives::{I256, IntVector};
 use super::{FinalStatement, aggregates::Aggregator, inputs::PageReader};
 use crate::{
     CircuitError,
-    builder::{Builder, TableRef, Wire},
+    builder::{Builder, FormatVersion, TableRef, Wire},
     gadgets::{GroupLayout, GroupShape, Grouping, Rows},
     interval::IntervalExt,
     piece::outputs::read_scans,
@@ -42,6 +42,10 @@ pub(crate) fn build_final<'a>(
         return Err(CircuitError::MalformedProof(
             "its scan belongs to another query, or to a key range",
         ));
+    }
+    // Versions pack keys differently, and all ranges must agree on their order.
+    if merged.range.is_some() && !builder.has_version(FormatVersion::V2) {
+        return Err(CircuitError::MalformedProof("format 1 has no key ranges"));
     }
     builder.set_fixed_classes(query.has_fixed_classes);
     let mut inputs = scan.map_or(Vec::new(), |scan| read_scans(builder, scan));

@@ -17,8 +17,13 @@ use tallyhouse_schema::{
 
 use super::{
     cheating::{Stage, perturb_witnesses},
-    fixture::{Cheat, TestTable, count_occurrences, count_seeds},
+    fixture::{Cheat, GEOMETRY, TestTable, count_occurrences, count_seeds},
     generator::Generator,
+};
+use crate::{
+    Cut, FinalStatement, MergeStatement,
+    builder::{self, Builder, FormatVersion},
+    merge::reveal::build_final,
 };
 
 const PORT: ColumnIndex = 0;
@@ -313,6 +318,35 @@ fn a_named_gap_cannot_repeat_a_text() {
             .contains("on bus")
     );
     assert!(perturb_witnesses(&table, &plan, Stage::Final, 1, 0, usize::MAX) > 0);
+}
+
+#[test]
+fn a_key_range_cannot_name_format_1() {
+    let table = build_table(1, 10);
+    let query = table.compile_query(&build_plan(Expr::TRUE, &[])).unwrap();
+    let (piece, _) = table.check_pieces(&query, 1, None).unwrap().remove(0);
+    let last_cut = Cut {
+        pages: vec![0],
+        commitments: Vec::new(),
+    };
+    let merged = &MergeStatement::list_ranges(&[piece], &[last_cut]).unwrap()[0];
+    for version in [FormatVersion::V1, FormatVersion::V2] {
+        let builder = Builder::new(
+            GEOMETRY,
+            builder::Role::Verifier {
+                version,
+                capacity_classes: &[],
+            },
+        );
+        let statement = FinalStatement {
+            query: &query,
+            context: &[],
+            merged,
+            scan: None,
+        };
+        let outcome = build_final(&builder, statement, Some(&QueryResult::default()));
+        assert_eq!(outcome.is_ok(), version == FormatVersion::V2);
+    }
 }
 
 #[test]
