@@ -11,7 +11,7 @@ use tallyhouse_primitives::Signed;
 use tallyhouse_query::messages::{GetWorkerLoad, ProveMerge, ProvePiece, ReadTexts};
 use tallyhouse_rpc::{
     Rpc, RpcError,
-    messages::{chain::*, health::*, ingest::*, payment::*, query::*, state::*, sync::*},
+    messages::{chain::*, health::*, ingest::*, payment::*, query::*, state::*, sync::*, usage::*},
 };
 use tallyhouse_verifier::Answer;
 
@@ -35,7 +35,7 @@ fuzz_calls! {
     health_calls: GetStorageHealth, ListAvoidedWorkers;
     state_calls: ReadState, ReadDictionary, ReadManifest;
     sync_calls: GetBlocks, GetSnapshot, GetCandidate, GetRecoveryReport, ForwardRecord;
-    view_calls: SignViews, GetViewCommitments;
+    view_calls: SignViews, GetViewCommitments, ListScanUsage;
 }
 
 #[test]

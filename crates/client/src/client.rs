@@ -124,6 +124,7 @@ impl Client {
             Statement::ShowTables => self.show_tables(deadline).await?,
             Statement::Describe(table) => self.describe_table(&table, deadline).await?,
             Statement::ShowViews(table) => self.show_views(&table, deadline).await?,
+            Statement::ShowUsage(table) => self.show_usage(&table, deadline).await?,
             Statement::ShowGrants(table) => self.show_grants(table.as_ref(), deadline).await?,
             Statement::Insert(insert) => {
                 return self.insert_rows(&insert, &bindings, deadline).await;
@@ -234,6 +235,7 @@ impl Client {
             Statement::ShowTables => (Vec::new(), Listing::Tables.list_columns()),
             Statement::Describe(_) => (Vec::new(), Listing::Columns.list_columns()),
             Statement::ShowViews(_) => (Vec::new(), Listing::Views.list_columns()),
+            Statement::ShowUsage(_) => (Vec::new(), Listing::Usage.list_columns()),
             Statement::ShowGrants(_) => (Vec::new(), Listing::Grants.list_columns()),
             _ => Default::default(),
         };

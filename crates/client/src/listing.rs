@@ -23,6 +23,7 @@ pub(crate) enum Listing {
     Columns,
     Grants,
     Views,
+    Usage,
     Plan,
     Account,
     Audit,
@@ -57,6 +58,13 @@ impl Listing {
                 ("attested_units", BigInt),
                 ("total_units", BigInt),
                 ("row_count", BigInt),
+            ],
+            Self::Usage => &[
+                ("filter_columns", Text),
+                ("group_columns", Text),
+                ("proofs", BigInt),
+                ("rows_read", BigInt),
+                ("suggested_index", Text),
             ],
             Self::Account => &[
                 ("balance", BigInt),

@@ -1,5 +1,7 @@
 //! Reads of indexes and materialized views from the verified state.
 
+mod usage;
+
 use std::sync::Arc;
 
 use tallyhouse_ledger::{

@@ -21,6 +21,7 @@ mod service;
 mod sorting;
 mod store;
 mod tracker;
+mod usage;
 mod worker;
 
 pub use attestation::SignViews;

@@ -20,6 +20,7 @@ use crate::{
     catalog::Catalog,
     queue::JobQueue,
     tracker::{Changes, Tracker},
+    usage::UsageLog,
     worker::Worker,
 };
 
@@ -43,6 +44,7 @@ pub struct Materializer {
     /// The files that a worker is fetching or deriving.
     pub(crate) active_files: Mutex<HashSet<Digest>>,
     pub(crate) unattested: UnattestedBatches,
+    pub(crate) usage: UsageLog,
     pub(crate) derive_seconds: Counter<f64, AtomicU64>,
 }
 
@@ -58,6 +60,7 @@ pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<A
         queues: [(); 2].map(|()| JobQueue::new(backlog.clone())),
         active_files: Mutex::default(),
         unattested: UnattestedBatches::default(),
+        usage: UsageLog::new(),
         derive_seconds: Counter::default(),
     });
     {
@@ -78,6 +81,7 @@ pub fn start_service(context: ServiceContext, units: Arc<Store>) -> io::Result<A
     });
     (service.context.router).register_method(&service, Materializer::sign_views);
     (service.context.router).register_method(&service, Materializer::serve_commitments);
+    (service.context.router).register_method(&service, Materializer::list_scan_usage);
     let thread_count = rayon::current_num_threads();
     for (is_urgent, thread_count, niceness) in [
         (false, thread_count, BACKGROUND_NICENESS),

@@ -289,6 +289,8 @@ impl QueryService {
         chosen: &PieceSources,
         prove: impl FnOnce(&[InputData]) -> Result<T, RpcError>,
     ) -> Result<(T, Vec<Option<Cover>>), RpcError> {
+        let row_count = chosen.statement.count_rows() as u64;
+        self.materializer.record_scan(&query.compiled, row_count);
         // The vectors that the statement reads of each unit and part, and each input's position.
         let (mut reads, mut positions) = (BTreeMap::<_, Vec<VectorIndex>>::new(), Vec::new());
         for input in chosen.statement.list_inputs() {

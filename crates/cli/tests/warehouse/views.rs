@@ -5,6 +5,7 @@ use std::time::Duration;
 use tallyhouse_client::{Client, ErrorKind};
 use tallyhouse_plan::{Aggregate, Expr, QueryPlan, StepFunction};
 use tallyhouse_primitives::{I256, codec};
+use tallyhouse_rpc::messages::usage::{ListScanUsage, ScanUsageRequest};
 use tallyhouse_verifier::Answer;
 use tokio::time::Instant;
 
@@ -167,6 +168,40 @@ async fn views_are_backfilled_and_read_without_changing_answers() {
         run_sql(owner, statement).await.unwrap();
     }
     assert_eq!(run_queries(owner).await, expected);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_the_owner_sees_which_index_its_traffic_lacks() {
+    let fixture = Fixture::start_with_rows().await;
+    let (owner, buyer) = (&fixture.owner, fixture.buyer.session());
+    fixture.grant_aggregate("min_group_size = 10").await;
+    run_sql(owner, "DROP INDEX calls_port_default_idx")
+        .await
+        .unwrap();
+    query_lines(owner, QUERIES[2]).await;
+    let usage = query_lines(owner, "SHOW USAGE ON calls").await.concat();
+    assert!(
+        usage.starts_with("port,,") && usage.ends_with(",port"),
+        "{usage}"
+    );
+    run_sql(owner, "CREATE INDEX ON calls (port)")
+        .await
+        .unwrap();
+    let usage = query_lines(owner, "SHOW USAGE ON calls").await.concat();
+    assert!(
+        usage.starts_with("port,,") && !usage.ends_with(",port"),
+        "{usage}"
+    );
+
+    let error = run_sql(&fixture.buyer, "SHOW USAGE ON calls").await;
+    assert_eq!(error.unwrap_err().kind, ErrorKind::Denied);
+    let snapshot = fixture.read_table(owner).await;
+    let (table, nodes) = (snapshot.table.id, fixture.list_coordinators(&snapshot));
+    for (signer, node) in [(buyer, nodes[0]), (owner.session(), nodes[1])] {
+        let request = ListScanUsage(signer.sign(ScanUsageRequest { table, node }));
+        let error = buyer.pool().call(nodes[0], &request, TIMEOUT).await;
+        assert_eq!(error.unwrap_err().kind, tallyhouse_rpc::ErrorKind::Denied);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,4 +7,5 @@ pub mod payment;
 pub mod query;
 pub mod state;
 pub mod sync;
+pub mod usage;
 pub mod version;

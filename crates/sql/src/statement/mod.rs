@@ -75,6 +75,8 @@ pub enum Statement {
     ShowGrants(Option<TableName>),
     /// `SHOW VIEWS ON table`, which lists its indexes too.
     ShowViews(TableName),
+    /// `SHOW USAGE ON table`.
+    ShowUsage(TableName),
 }
 
 /// A parsed `SELECT`, `VALUES` or set operation. It can be executed any number of times.

@@ -219,6 +219,8 @@ fn parse_any_statement(parser: &mut Parser) -> Result<Statement> {
         )
     } else if parser.parse_keywords(&[SHOW, VIEWS, ON]) {
         Statement::ShowViews(parse_name(parser)?)
+    } else if parser.parse_keywords(&[SHOW, USAGE, ON]) {
+        Statement::ShowUsage(parse_name(parser)?)
     } else if parser.parse_keyword(DESCRIBE) {
         Statement::Describe(parse_name(parser)?)
     } else {
