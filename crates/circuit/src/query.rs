@@ -189,7 +189,8 @@ impl QueryCircuit {
     /// Returns whether a prover may divide the final step into key ranges. Their cuts depend on the
     /// hidden groups, and need tables that are sorted by the result's keys.
     pub fn allows_key_ranges(&self) -> bool {
-        !self.has_fixed_classes && self.key_indexes.is_none() && !self.plan.group_keys.is_empty()
+        let is_prefix = (self.key_indexes.iter().flatten().enumerate()).all(|(x, y)| x == *y);
+        !self.has_fixed_classes && is_prefix && !self.plan.group_keys.is_empty()
     }
 
     /// Returns, in increasing order, every vector that a piece of this query may read.

@@ -72,9 +72,10 @@ impl AdmittedQuery {
         &self,
         merged: &MergeStatement,
         scan: Option<&PieceStatement>,
+        max_group_count: usize,
     ) -> (JobCost, u64) {
         let statement = self.build_final_statement(merged, scan);
-        let Ok(mut cost) = statement.estimate_cost() else {
+        let Ok(mut cost) = statement.estimate_cost(max_group_count) else {
             let cost = JobCost {
                 memory_bytes: u64::MAX,
                 ..JobCost::default()

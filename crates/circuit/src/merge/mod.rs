@@ -24,7 +24,7 @@ use crate::{
     CircuitError, Cost, InputData, PieceProof, PieceSecret, PieceStatement, QueryCircuit,
     VerifiedPiece,
     builder::{Builder, CircuitProof, Role},
-    cost::estimate_cost,
+    cost::{estimate_bounded_cost, estimate_cost},
     gadgets::GroupShape,
     partial::{OutputTable, commit_outputs},
 };
@@ -117,7 +117,8 @@ impl MergeStatement {
 
 impl FinalStatement<'_> {
     /// Computes and proves the result, on the current rayon pool. `scan_inputs` follows
-    /// [`PieceStatement::list_inputs`].
+    /// [`PieceStatement::list_inputs`]. It stops before any proving at a hidden table of more than
+    /// `max_group_count` groups.
     ///
     /// A secret that fails [`check_secret`](crate::check_secret) yields an error or an invalid proof.
     pub fn prove_result(
@@ -125,6 +126,7 @@ impl FinalStatement<'_> {
         key: &ProverKey,
         secret: &MergeSecret,
         scan_inputs: &[InputData],
+        max_group_count: usize,
     ) -> Result<(QueryResult, FinalProof), CircuitError> {
         let (pages, page_units) = secret.open_pages(self.query, self.merged)?;
         let (vectors, mut units) = match self.scan {
@@ -134,8 +136,12 @@ impl FinalStatement<'_> {
         units.extend(page_units);
         let mut parts = Vec::from_iter(vectors.iter().map(|vector| vector.as_slice()));
         parts.extend(pages.iter().map(IntVector::as_slice));
-        let builder = Builder::new(self.query.geometry, Role::Prover { parts: &parts });
+        let mut builder = Builder::new(self.query.geometry, Role::Prover { parts: &parts });
+        builder.max_group_count = max_group_count;
         let result = build_final(&builder, self, None)?;
+        if builder.has_excess_groups.get() {
+            return Err(CircuitError::TooManyGroups(max_group_count));
+        }
         let (proof, _) = (builder.finish()).prove(key, &self.bind_context(), &parts, &units)?;
         Ok((result, FinalProof(proof)))
     }
@@ -162,7 +168,7 @@ impl FinalStatement<'_> {
     }
 
     /// Estimates the cost of [`Self::prove_result`].
-    pub fn estimate_cost(self) -> Result<Cost, CircuitError> {
+    pub fn estimate_cost(self, max_group_count: usize) -> Result<Cost, CircuitError> {
         // Under suppression the table of groups is sized by capacity class, not by the result.
         let mut query = self.query.clone();
         query.plan.suppression.get_or_insert(Suppression {
@@ -173,7 +179,7 @@ impl FinalStatement<'_> {
             query: &query,
             ..self
         };
-        estimate_cost(query.geometry, |builder| {
+        estimate_bounded_cost(query.geometry, max_group_count, |builder| {
             build_final(builder, statement, Some(&QueryResult::default())).map(drop)
         })
     }
@@ -216,7 +222,12 @@ pub fn prove_final(
         merged,
         scan: None,
     };
-    statement.prove_result(key, &merged.select_secret(query.geometry, &secrets)?, &[])
+    statement.prove_result(
+        key,
+        &merged.select_secret(query.geometry, &secrets)?,
+        &[],
+        usize::MAX,
+    )
 }
 
 /// Calls [`FinalStatement::verify_result`] for whole `pieces` and no scan.

@@ -108,7 +108,7 @@ pub(crate) fn choose_cuts(
     for (piece, secret) in pieces.iter().zip(secrets) {
         tables.extend(secret.list_tables(piece)?);
     }
-    let key_count = query.partials.group_key_count;
+    let key_count = query.plan.group_keys.len();
     let read_keys = |table: &SecretTable, row| Vec::from_iter(table.iter_keys(row).take(key_count));
     let stride = query.geometry.row_capacity(Level::Page) / SAMPLES_PER_PAGE;
     // Each sample is the key of a group, with the number of rows since the table's previous sample.

@@ -130,7 +130,12 @@ impl MergeStatement {
         let page_rows = query.geometry.row_capacity(Level::Page);
         let tables = self.pieces.iter().flat_map(|piece| &piece.tables);
         let page_counts = Vec::from_iter(tables.map(|x| x.count_rows().div_ceil(page_rows)));
-        let key_count = query.partials.group_key_count;
+        let key_count = query.plan.group_keys.len();
+        if self.range.is_some() && key_count > query.partials.group_key_count {
+            return Err(CircuitError::MalformedProof(
+                "a key range has more keys than the pieces",
+            ));
+        }
         (self.range.as_ref()).map_or(Ok(()), |range| range.check_shape(&page_counts, key_count))
     }
 

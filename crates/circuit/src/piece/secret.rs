@@ -3,7 +3,7 @@
 use std::{fmt, mem::discriminant, ops::Range};
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_commit::{ProverKey, Scalars};
+use tallyhouse_commit::{Commitment, CommitmentCheck, ProverKey, Scalars};
 use tallyhouse_field::Scalar;
 use tallyhouse_plan::Interval;
 use tallyhouse_primitives::{Geometry, I256, IntSlice, IntVector, Level, match_int_slice};
@@ -18,6 +18,9 @@ use crate::{
     packing::Packing,
     partial::OutputTable,
 };
+
+/// Above this size, committing again costs more than the 12 ms of a [`CommitmentCheck`].
+const MAX_COMMITTED_BYTES_PER_PAGE_ROW: usize = 96;
 
 /// The values and blinders of a piece's outputs. It shows every group, suppressed ones included.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -204,17 +207,37 @@ pub fn check_secret(
         }
         (table.check_canonical_form(key.geometry())).map_err(CircuitError::InvalidSecret)?;
     }
-    let mut pages = Vec::new();
+    let is_opened = match secret.count_bytes() > MAX_COMMITTED_BYTES_PER_PAGE_ROW * page_rows {
+        true => check_random_combination(key, piece, secret),
+        false => commit_columns(key, secret) == piece.commitments.concat(),
+    };
+    if !is_opened {
+        return Err(CircuitError::InvalidSecret(
+            "it does not open the commitments",
+        ));
+    }
+    Ok(())
+}
+
+fn commit_columns(key: &ProverKey, secret: &PieceSecret) -> Vec<Commitment> {
+    let (page_rows, mut pages) = (key.geometry().row_capacity(Level::Page), Vec::new());
     for SecretColumn { values, blinders } in &secret.columns {
         for (index, blinder) in blinders.iter().enumerate() {
             let rows = index * page_rows..(index + 1) * page_rows;
             pages.push((Scalars::from(values.as_slice().slice(rows)), *blinder));
         }
     }
-    if key.commit_pages(&pages) != piece.commitments.concat() {
-        return Err(CircuitError::InvalidSecret(
-            "it does not open the commitments",
-        ));
+    key.commit_pages(&pages)
+}
+
+fn check_random_combination(key: &ProverKey, piece: &VerifiedPiece, secret: &PieceSecret) -> bool {
+    let mut check = CommitmentCheck::new(key);
+    for (column, pages) in secret.columns.iter().zip(&piece.commitments) {
+        let blinded = Vec::from_iter(pages.iter().copied().zip(column.blinders.iter().copied()));
+        let Some(pages) = key.unblind_commitments(&blinded) else {
+            return false;
+        };
+        check.add_pages(column.values.as_slice(), &pages);
     }
-    Ok(())
+    check.verify()
 }

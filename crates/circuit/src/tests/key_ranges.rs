@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tallyhouse_commit::BatchVerifier;
-use tallyhouse_plan::{AggregateFunction::*, QueryPlan, QueryResult};
+use tallyhouse_plan::{AggregateFunction::*, Expr, QueryPlan, QueryResult};
 use tallyhouse_primitives::IntVector;
 
 use super::{fixture::*, generator::Generator, shipments::*};
@@ -27,13 +27,24 @@ fn check_ranges(
     range_count: usize,
     change_cuts: impl FnOnce(&mut Vec<CutPosition>),
 ) -> Result<Vec<QueryResult>, String> {
-    let query = table.compile_query(plan).unwrap();
+    // The most ranges read the pieces of a finer plan.
+    let mut query = table.compile_query(plan).unwrap();
+    if range_count == 5 {
+        let mut source = plan.clone();
+        source.group_keys.push(Expr::Value(0));
+        query = (table.compile_query(&source).unwrap().coarsen_result(plan)).unwrap();
+    }
     let outputs = table.check_pieces(&query, 1, None)?;
     let (pieces, secrets) = split_outputs(&outputs);
     let row_count = table.execute_reference(plan).rows.len();
     let exceeds = |limit| exceeds_row_count(&query, &pieces, &secrets, limit).unwrap();
     assert!(!exceeds(row_count));
-    assert!(row_count == 0 || exceeds(row_count - 1) || query.contributors.is_some());
+    assert!(
+        row_count == 0
+            || exceeds(row_count - 1)
+            || query.contributors.is_some()
+            || query.key_indexes.is_some()
+    );
     if pieces.iter().all(|piece| piece.count_cells() == 0) {
         return Ok(Vec::new());
     }
@@ -104,10 +115,12 @@ fn ranges_are_proved_and_each_reads_a_part_of_the_pages() {
         for (index, merged) in statements.iter().enumerate() {
             let statement = FinalStatement { merged, ..whole };
             let [time, whole_time] =
-                [statement, whole].map(|x| x.estimate_cost().unwrap().cpu_nanoseconds);
+                [statement, whole].map(|x| x.estimate_cost(usize::MAX).unwrap().cpu_nanoseconds);
             assert!(time < whole_time);
             let secret = transmit(&ranges.select_secret(GEOMETRY, &secrets, index).unwrap());
-            let (result, proof) = statement.prove_result(&KEY, &secret, &[]).unwrap();
+            let (result, proof) = statement
+                .prove_result(&KEY, &secret, &[], usize::MAX)
+                .unwrap();
             statement
                 .verify_result(&result, &proof, &mut batch)
                 .unwrap();

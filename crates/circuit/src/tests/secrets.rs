@@ -2,7 +2,7 @@
 
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_plan::{AggregateFunction::Sum, Expr, QueryPlan};
-use tallyhouse_primitives::I256;
+use tallyhouse_primitives::{I256, IntVector};
 use tallyhouse_proof::InputUnit;
 
 use super::{fixture::*, shipments::*};
@@ -134,4 +134,29 @@ fn a_bounded_prover_needs_less_memory_and_stops_at_more_groups() {
         [64, 65].map(prove_groups),
         [Ok(()), Err(CircuitError::TooManyGroups(64))]
     );
+}
+
+#[test]
+fn a_large_secret_must_open_its_commitments_too() {
+    let table = build_table(&[(0..1_000).map(|row| (row, Some(row))).collect()]);
+    let query = table.compile_query(&build_plan(LABEL, &[Sum])).unwrap();
+    let (statement, proof, secret) = table.prove_units(&query, 0..1);
+    let piece = verify_piece(
+        &statement,
+        &proof,
+        &mut BatchVerifier::new(KEY.verifier_key()),
+    )
+    .unwrap();
+    assert!(secret.count_bytes() > 32_000);
+    assert_eq!(check_secret(&KEY, &piece, &secret), Ok(()));
+    let changes: [fn(&mut PieceSecret); 2] = [
+        |secret| secret.columns[0].blinders.swap(2, 3),
+        |secret| secret.columns[1].values = IntVector::U8(vec![2; 1_000]),
+    ];
+    for change in changes {
+        let mut secret = secret.clone();
+        change(&mut secret);
+        let error = check_secret(&KEY, &piece, &secret).unwrap_err();
+        assert!(error.to_string().contains("does not open"), "{error}");
+    }
 }

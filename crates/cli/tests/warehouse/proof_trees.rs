@@ -212,6 +212,15 @@ async fn a_large_final_step_is_divided_or_refused_before_it_is_proved() {
         [AnswerError::WrongRanges, AnswerError::WrongRanges]
     ));
 
+    // The second level has key ranges over the first one's pieces, and the third cannot have any.
+    fixture
+        .grant_aggregate("min_group_size = 1, percentiles = true")
+        .await;
+    let sql = "SELECT port, date_trunc('year', arrived_at), percentile_disc(0.5) WITHIN GROUP (ORDER BY dwell) FROM calls GROUP BY GROUPING SETS ((1, 2), (1), (2)) ORDER BY 1, 2";
+    let lines = query_lines(&fixture.buyer, sql).await;
+    assert!(lines == query_lines(&fixture.owner, sql).await);
+    assert_eq!(read_counter(&fixture, "rejected_pieces"), 0);
+
     // The default grant fixes each capacity at the number of rows, and allows no key ranges.
     fixture
         .grant_aggregate("min_group_size = 1, max_cells = 1000")

@@ -1,10 +1,10 @@
 //! The choice and the proof of a final step: whole and on the coordinator, or by key ranges.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyhouse_circuit::{
-    Cut, FinalProof, KeyRanges, MAX_RANGE_COUNT, MergeStatement, exceeds_row_count,
+    CircuitError, Cut, FinalProof, KeyRanges, MAX_RANGE_COUNT, MergeStatement, exceeds_row_count,
 };
 use tallyhouse_primitives::{Digest, I256};
 use tallyhouse_rpc::{RpcError, messages::query::MAX_REPLY_BYTES};
@@ -28,6 +28,8 @@ use crate::{
 const MAX_WHOLE_TIME: Duration = Duration::from_secs(1);
 /// Keeps the decoded result of a range within the limits of a message and of a program.
 const MAX_RANGE_RESULT_BYTES: u64 = MAX_REPLY_BYTES as u64;
+const GROUP_LIMIT_BITS: Range<u32> = 16..30;
+const MAX_UNADMITTED_TIME: Duration = Duration::from_millis(200);
 const MAX_CONCURRENT_RANGES: usize = 32;
 
 pub enum ProvedStep {
@@ -42,7 +44,8 @@ pub enum ProvedStep {
 }
 
 enum Strategy {
-    Whole(PieceSources, JobCost),
+    /// With the most hidden groups for which the cost holds.
+    Whole(PieceSources, JobCost, usize),
     Ranges(KeyRanges, Vec<JobCost>),
     /// The step may fit a job once the scan is a piece, or the pieces have been merged.
     TooLarge(JobCost),
@@ -74,13 +77,15 @@ impl TreeProver {
             let inputs: Arc<[Subtree]> = roots.clone().into();
             let (trees, units) = (inputs.clone(), scan.clone());
             match (self.run_planning(move |x| x.choose_strategy(&trees, &units))).await? {
-                Strategy::Whole(sources, cost) => {
+                Strategy::Whole(sources, cost, limit) => {
+                    self.admit_steps(&[cost]).await?;
                     let (prover, ticket) = (self.clone(), &self.query.ticket);
-                    let prove = move || prover.prove_whole_step(&inputs, scan, &sources);
+                    let prove = move || prover.prove_whole_step(&inputs, scan, &sources, limit);
                     let scheduler = &self.service.scheduler;
                     break (scheduler.run_task(ticket, TaskKind::Final, cost, prove)).await??;
                 }
                 Strategy::Ranges(ranges, costs) => {
+                    self.admit_steps(&costs).await?;
                     break self.prove_ranges(inputs, ranges.into(), costs).await?;
                 }
                 Strategy::TooLarge(_) if !scan.units.is_empty() => {
@@ -114,7 +119,9 @@ impl TreeProver {
         }
         let sources = self.service.choose_sources(query, scan)?;
         let whole = MergeStatement::new(pieces.clone());
-        let (cost, result_bytes) = query.estimate_final_cost(&whole, Some(&sources.statement));
+        let estimate_whole =
+            |limit| query.estimate_final_cost(&whole, Some(&sources.statement), limit);
+        let (cost, result_bytes) = estimate_whole(usize::MAX);
         // The number of jobs whose memory a step needs.
         let count_jobs = |(cost, result_bytes): (JobCost, u64)| {
             (cost.memory_bytes.div_ceil(self.get_max_job_bytes()))
@@ -122,9 +129,7 @@ impl TreeProver {
         };
         let job_count = count_jobs((cost, result_bytes))
             .max(cost.cpu_time.div_duration_f64(MAX_WHOLE_TIME).ceil() as u64);
-        // The cuts depend on the hidden groups, which the shape of such a plan's proofs must not.
-        let is_divisible = !circuit.has_fixed_classes() && !circuit.plan().group_keys.is_empty();
-        if job_count > 1 && is_divisible {
+        if job_count > 1 && circuit.allows_key_ranges() {
             if !scan.units.is_empty() {
                 return Ok(Strategy::TooLarge(cost));
             }
@@ -134,7 +139,7 @@ impl TreeProver {
                 let ranges = KeyRanges::new(key, circuit, &pieces, &secrets, range_count);
                 let ranges = ranges.map_err(RpcError::internal)?;
                 let costs = (ranges.statements.iter()).map(|statement| {
-                    let estimate = query.estimate_final_cost(statement, None);
+                    let estimate = query.estimate_final_cost(statement, None, usize::MAX);
                     (count_jobs(estimate) <= 1).then_some(estimate.0)
                 });
                 if let Some(costs) = costs.collect() {
@@ -142,10 +147,31 @@ impl TreeProver {
                 }
             }
         }
-        Ok(match cost.memory_bytes <= self.get_max_job_bytes() {
-            true => Strategy::Whole(sources, cost),
-            false => Strategy::TooLarge(cost),
+        let max_bytes = self.get_max_job_bytes();
+        if cost.memory_bytes <= max_bytes {
+            return Ok(Strategy::Whole(sources, cost, usize::MAX));
+        }
+        // The worst case is that no two pieces share a key. Merges help only if the inputs fill the job.
+        let mut limits = GROUP_LIMIT_BITS.map(|bits| (estimate_whole(1 << bits).0, 1 << bits));
+        let least = limits.next().filter(|x| x.0.memory_bytes <= max_bytes / 2);
+        let limits = limits.take_while(|(cost, _)| cost.memory_bytes <= max_bytes);
+        Ok(match least.map(|least| limits.last().unwrap_or(least)) {
+            Some((cost, limit)) => Strategy::Whole(sources, cost, limit),
+            None => Strategy::TooLarge(cost),
         })
+    }
+
+    /// Admits and ranks the query again if its pieces have far more groups than the plan assumed.
+    async fn admit_steps(&self, costs: &[JobCost]) -> Result<(), RpcError> {
+        let cpu_time: Duration = costs.iter().map(|cost| cost.cpu_time).sum();
+        if cpu_time > 2 * self.admitted_time + MAX_UNADMITTED_TIME {
+            (self
+                .service
+                .scheduler
+                .admit_jobs(&self.query.ticket, &[], costs))
+            .await?;
+        }
+        Ok(())
     }
 
     fn prove_whole_step(
@@ -153,6 +179,7 @@ impl TreeProver {
         roots: &[Subtree],
         scan: PieceUnits,
         sources: &PieceSources,
+        max_group_count: usize,
     ) -> Result<ProvedStep, RpcError> {
         let (service, query) = (&self.service, &self.query);
         let (pieces, secrets) = split_outputs(roots);
@@ -161,8 +188,13 @@ impl TreeProver {
         let secret = secret.map_err(RpcError::internal)?;
         let statement = query.build_final_statement(&merged, Some(&sources.statement));
         let ((result, proof), covers) = service.with_inputs(query, &scan, sources, |inputs| {
-            (statement.prove_result(&service.prover_key, &secret, inputs))
-                .map_err(RpcError::invalid)
+            let proved = statement.prove_result(&service.prover_key, &secret, inputs, max_group_count);
+            proved.map_err(|error| match error {
+                CircuitError::TooManyGroups(count) => RpcError::invalid(format!(
+                    "the query has more than the {count} groups or distinct values that the node's memory_budget_mib allows"
+                )),
+                error => RpcError::invalid(error),
+            })
         })?;
         (service.metrics.proved_rows).inc_by(sources.statement.count_rows() as u64);
         Ok(ProvedStep::Whole {

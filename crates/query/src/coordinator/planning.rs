@@ -94,13 +94,19 @@ impl QueryService {
         let max_rows =
             row_cost.count_max_rows(self.scheduler.get_job_limit(cpu_time, holder_count));
 
-        let (local, mut parts) =
+        let (local, mut parts): (Vec<_>, _) =
             (parts.into_iter()).partition(|x| self.can_read_unit(query, &x.units[0]));
         let max_scanned_rows = (MAX_SCANNED_BLOCKS * geometry.row_capacity(Level::Block)) as u64;
         let max_scanned_rows = max_scanned_rows.min(max_rows / 2);
-        let mut tail = plan_tail(geometry, local, &history.scan_counts, max_scanned_rows);
-        Vec::append(&mut parts, &mut tail.excess);
-        parts.sort_by_key(|part: &PieceUnits| part.units[0].id);
+        let mut tail = plan_tail(
+            geometry,
+            local,
+            &history.scan_counts,
+            max_scanned_rows,
+            !parts.is_empty(),
+        );
+        parts.append(&mut tail.excess);
+        parts.sort_by_key(|part| part.units[0].id);
         let rank_holder = |node| {
             let rank = (node != self.node, rank_node(query.plan_id, node));
             (!self.scheduler.failover.is_penalized(node)).then_some(rank)
@@ -208,7 +214,9 @@ fn estimate_merge(
     };
     let statement = query.build_raw_statement(&piece.project_units(query))?;
     let merged = MergeStatement::new(vec![statement.estimate_outputs(row_count as usize).into()]);
-    let cost = query.build_final_statement(&merged, None).estimate_cost();
+    let cost = query
+        .build_final_statement(&merged, None)
+        .estimate_cost(usize::MAX);
     let mut cost = JobCost::from(cost.map_err(RpcError::invalid)?);
     cost.memory_bytes *= u64::from(query.compiled.circuit().has_fixed_classes());
     Ok(cost)

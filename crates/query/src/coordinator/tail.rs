@@ -12,7 +12,7 @@ use tallyhouse_primitives::{Digest, Geometry, Level};
 use crate::units::{PieceUnits, get_lifetime};
 
 /// Opening, checking and merging one more proof costs as much as scanning this many pages.
-const PAGES_PER_PROOF: u64 = 8;
+const PAGES_PER_PROOF: u64 = 16;
 
 pub struct TailPlan {
     /// The units that the final step reads.
@@ -32,14 +32,18 @@ pub fn get_generation(id: UnitId) -> Option<(Level, LaneId)> {
     (get_lifetime(id) != Level::Segment).then_some((id.level, id.lane))
 }
 
-/// Each of `parts` is one unit. `scan_counts` tells how many final steps have read it.
+/// Each of `parts` is one unit. `scan_counts` tells how many final steps have read it. If the query
+/// `has_other_pieces`, a large scan runs beside them as a piece, and not after them.
 pub fn plan_tail(
     geometry: Geometry,
     parts: Vec<PieceUnits>,
     scan_counts: &HashMap<Digest, u32>,
     max_row_count: u64,
+    has_other_pieces: bool,
 ) -> TailPlan {
     let get_scan_count = |part: &PieceUnits| scan_counts.get(&part.units[0].content).copied();
+    let row_count: u64 = parts.iter().map(|part| part.row_count).sum();
+    let has_other_pieces = has_other_pieces || row_count > max_row_count;
     let mut levels = BTreeMap::<Level, Vec<PieceUnits>>::new();
     for part in parts {
         levels.entry(part.get_lifetime()).or_default().push(part);
@@ -47,9 +51,10 @@ pub fn plan_tail(
     let (mut scan, mut excess, mut row_count) = (Vec::new(), Vec::new(), 0);
     let mut generations = BTreeMap::<_, Vec<PieceUnits>>::new();
     // The shortest-lived units gain the least from a cache.
-    for parts in levels.into_values() {
+    for (level, parts) in levels {
         let added_count: u64 = parts.iter().map(|part| part.row_count).sum();
-        if row_count + added_count > max_row_count {
+        let is_large = level != Level::Page && added_count > count_overhead_rows(geometry);
+        if row_count + added_count > max_row_count || has_other_pieces && is_large {
             excess.extend(parts);
             continue;
         }
@@ -106,7 +111,13 @@ mod tests {
                 .iter()
                 .map(|x| (x.units[0].content, scan_count))
                 .collect();
-            let plan = plan_tail(Geometry::DEFAULT, parts.clone(), &scan_counts, 1 << 16);
+            let plan = plan_tail(
+                Geometry::DEFAULT,
+                parts.clone(),
+                &scan_counts,
+                1 << 16,
+                false,
+            );
             let checkpoint = PieceUnits::unite(plan.checkpoints);
             [
                 plan.scan.units.len(),
@@ -115,7 +126,7 @@ mod tests {
             ]
         };
         assert_eq!(
-            [0, 2, 3].map(count_units),
+            [0, 5, 6].map(count_units),
             [[4, 0, 1], [4, 0, 1], [1, 3, 1]]
         );
     }

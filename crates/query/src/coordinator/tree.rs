@@ -42,6 +42,8 @@ pub struct TreeProver {
     pub service: Arc<QueryService>,
     pub query: Arc<AdmittedQuery>,
     pub row_cost: RowCost,
+    /// The estimate of the final step with which the query was admitted.
+    pub admitted_time: Duration,
     /// The memory of the partial results, and its size.
     held: Mutex<(Option<Reservation>, u64)>,
 }
@@ -95,6 +97,7 @@ impl QueryService {
             service: self.clone(),
             query: query.clone(),
             row_cost: plan.row_cost,
+            admitted_time: plan.final_cost.cpu_time,
             held: Mutex::default(),
         });
         let reused_count = plan.reused.iter().flat_map(Subtree::list_leaves).count();

@@ -99,13 +99,15 @@ impl Step for ProvedRange {
         query: &AdmittedQuery,
         input: &MergeInput<Self>,
     ) -> Result<JobCost, CircuitError> {
-        Ok(query.estimate_final_cost(&input.statement, None).0)
+        Ok(query
+            .estimate_final_cost(&input.statement, None, usize::MAX)
+            .0)
     }
 
     fn prove_step(job: &RangeJob, service: &QueryService) -> Result<Self, CircuitError> {
         let statement = job.query.build_final_statement(&job.input.statement, None);
         let (result, proof) =
-            statement.prove_result(&service.prover_key, &job.input.secret, &[])?;
+            statement.prove_result(&service.prover_key, &job.input.secret, &[], usize::MAX)?;
         Ok(Self { result, proof })
     }
 
