@@ -13,7 +13,7 @@ use super::{
     pack_wires,
 };
 use crate::{
-    builder::{Builder, TableRef, Wire, find_class_capacity},
+    builder::{Builder, FormatVersion, TableRef, Wire, find_class_capacity},
     interval::{IntervalExt, add_bounds, interval_list, unite_bounds},
     packing::Packing,
 };
@@ -197,10 +197,12 @@ impl<'a, 's> Grouping<'a, 's> {
     /// Commits to the groups with distinct keys in increasing order, so that every sum is exact.
     pub fn commit_sorted_groups(&self) -> GroupTable<'a> {
         let layout = self.choose_layout();
-        self.connect_sources(
-            self.commit_layout(layout, true),
-            layout == GroupLayout::Dense,
-        )
+        // A key outside the bounds packs to the word of another, and a key range may hold only one of
+        // two rows that cancel. Format 1 has no key ranges.
+        let may_alias_keys = self.builder.has_version(FormatVersion::V2)
+            && self.sources.iter().any(|source| source.has_unproved_sums);
+        let packs_keys = layout == GroupLayout::Dense && !may_alias_keys;
+        self.connect_sources(self.commit_layout(layout, true), packs_keys)
     }
 
     /// As [`Self::commit_sorted_groups`], in a table whose keys are committed.
@@ -309,9 +311,12 @@ impl<'a, 's> Grouping<'a, 's> {
         groups
     }
 
-    /// Adds the bus that proves the sums of `groups`.
-    fn connect_sources(&self, groups: GroupTable<'a>, is_dense: bool) -> GroupTable<'a> {
-        let (table, packing) = (groups.rows.table, is_dense.then(|| self.shape.pack_keys()));
+    /// Adds the bus that proves the sums of `groups`, which must be dense if `packs_keys` is set.
+    fn connect_sources(&self, groups: GroupTable<'a>, packs_keys: bool) -> GroupTable<'a> {
+        let (table, packing) = (
+            groups.rows.table,
+            packs_keys.then(|| self.shape.pack_keys()),
+        );
         let bus = self.builder.add_bus();
         for source in self.sources {
             let key = match &packing {

@@ -9,6 +9,7 @@ mod key_ranges;
 mod large_scans;
 mod merges;
 mod protocol;
+mod range_aliases;
 mod secrets;
 mod shipments;
 mod strategies;
