@@ -84,11 +84,43 @@ impl AggregatePolicy {
         let limited = dimensions.difference(&allowance.unlimited).next();
         Ok(limited.map(|&column| {
             let values = list_values(schema, column, get_max_code(column));
+            let has_selective_sum = plan.aggregates.iter().any(|aggregate| {
+                aggregate.function == AggregateFunction::Sum
+                    && self.can_select_rows(&aggregate.argument, column, schema)
+            });
+            let is_breakdown = !has_selective_sum && is_breakdown(plan, column, &values);
             DimensionUse {
                 column,
-                breakdown_row_count: is_breakdown(plan, column, &values).then_some(row_count),
+                breakdown_row_count: is_breakdown.then_some(row_count),
             }
         }))
+    }
+
+    /// Returns whether `summand` can act as a condition on a column other than `dimension`: by
+    /// rounding, by a sign, by a weight, or by leaving out the rows in which a second column is NULL.
+    fn can_select_rows(
+        &self,
+        summand: &Expr,
+        dimension: ColumnIndex,
+        schema: &TableSchema,
+    ) -> bool {
+        let base = match summand {
+            Expr::Multiply(left, right) if left == right => left,
+            _ => summand,
+        };
+        if self.expressions.contains(summand) || self.expressions.contains(base) {
+            return false;
+        }
+        let list_other_columns = |x: &Expr| &x.list_columns() - &BTreeSet::from([dimension]);
+        let (columns, mut has_function) = (list_other_columns(summand), false);
+        summand.visit_nodes(&mut |node| {
+            has_function |= matches!(node, Expr::Step(..) | Expr::FloorDivide(..))
+                && !list_other_columns(node).is_empty();
+        });
+        let is_nullable = |index: &ColumnIndex| schema.columns()[usize::from(*index)].is_nullable;
+        has_function
+            || !columns.is_disjoint(&self.extensions.weight_columns)
+            || columns.len() > 1 && columns.iter().any(is_nullable)
     }
 }
 

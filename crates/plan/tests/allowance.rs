@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tallyhouse_plan::{
     Aggregate, AggregateFunction, AggregatePolicy, DimensionUse, Expr,
     Expr::{Constant, IsValid, Value},
-    QueryPlan, StepFunction, TableBounds,
+    PolicyExtensions, QueryPlan, StepFunction, TableBounds,
 };
 use tallyhouse_schema::{Column, DataType, Role, TableSchema};
 
@@ -125,6 +125,40 @@ fn plans_whose_differences_can_isolate_a_row_are_not_breakdowns() {
     ];
     for (index, case) in cases.into_iter().enumerate() {
         assert!(!is_breakdown(case), "case {index}");
+    }
+}
+
+#[test]
+fn a_sum_is_in_a_breakdown_only_if_its_argument_cannot_select_rows() {
+    let mut policy = create_policy();
+    policy.extensions = PolicyExtensions {
+        allows_arithmetic: true,
+        weight_columns: BTreeSet::from([DAY]),
+        ..PolicyExtensions::default()
+    };
+    let mut columns = create_schema(5).columns().to_vec();
+    columns.push(Column::new("fee", DataType::Integer, Role::Measure));
+    let (schema, fee) = (TableSchema::new(columns).unwrap(), Value(5));
+    let test_at_least = |threshold: i128| {
+        (Value(WEIGHT) + Constant((1 << 40) - threshold)).floor_divide(Constant(1 << 40))
+    };
+    for (argument, expected) in [
+        (Value(WEIGHT) * Value(WEIGHT), true),
+        (Value(WEIGHT) * Constant(1_000) + Constant(7), true),
+        // Counts the rows that have the weight 4,711, which shows the firm of a known row.
+        (test_at_least(4_711) - test_at_least(4_712), false),
+        (Value(WEIGHT) * match_values(DAY, &[9]), false),
+        // Its difference from the two plain sums covers only the rows with one NULL.
+        (Value(WEIGHT) + fee, false),
+    ] {
+        let aggregate = Aggregate {
+            is_valid: Expr::all(argument.list_columns().into_iter().map(IsValid)),
+            argument: argument.clone(),
+            ..sum_weight(Expr::TRUE)
+        };
+        let requested = find_use(&policy, &schema, (Expr::TRUE, vec![Value(FIRM)], aggregate));
+        let actual = requested.unwrap().breakdown_row_count.is_some();
+        assert_eq!(actual, expected, "{argument:?}");
     }
 }
 
