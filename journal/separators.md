@@ -72,3 +72,20 @@ every cover has anyway.
 Counted and not built: tables of subset sums of 14 bases, shared by all pages of an index, would take
 0.087 additions for each bit where windows take 0.124, and save a fifth of an index's cost. Omitting the
 pages of a value that has three quarters of the rows would save 8% of `dashboards`' default indexes.
+
+## Measured
+
+Four nodes on one shared machine, with the newest three segments (3.1 million rows) of each workload.
+The figures are means for a query, weighted by the templates' shares. CPU time is the provers' alone.
+
+| Workload | Rows read | CPU time |
+|---|---|---|
+| `lanes` | 34,000 | 61 ms |
+| `lanes`, with only the default indexes | 50,000 | 79 ms |
+| `dashboards` | 132,000 | 59 ms |
+| `analysts`, without its ad hoc queries | 358,000 | 183 ms |
+
+An index of a segment takes 1.8 MB, and about 4 core-seconds to compute, 0.4 to check and 0.02 to copy.
+
+Fifty ad hoc queries of `analysts` read 2.3 rows for each that passed. Most of the difference is
+conditions on measures, which no index serves.

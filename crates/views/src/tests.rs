@@ -119,7 +119,8 @@ fn covers_hold_exactly_the_parts_whose_keys_can_pass() {
         (13, [1, 1], [25, 45], 2, vec![108]),
         (13, [1, 1], [11, 19], 1, vec![5, 6, 7, 108]),
         (13, [1, 1], [11, 19], 0, vec![100, 4, 5, 6, 7, 108, 12]),
-        (13, [1, 0], [11, 19], 2, vec![]),
+        // The last page has no upper bound.
+        (13, [9, 9], [11, 19], 2, vec![12]),
     ] {
         let (tree, filter) = (build_tree(page_count, 0, 1), build_filter(ports, days));
         let filter = filter.for_view(&KEYS, &NO_DAYS);
