@@ -442,3 +442,41 @@ async fn nodes_that_start_with_a_wrong_clock_report_it_and_resume_after_its_corr
     }
     fixture.check_validator_is_needed().await;
 }
+
+#[cfg(feature = "byzantine")]
+#[tokio::test]
+async fn restarted_validator_proposes_only_once_it_is_connected_to_a_quorum() {
+    let (mut fixture, validator) = (Fixture::start().await, get_validator(0));
+    fixture.network.kill_nodes(&[validator]).unwrap();
+    for (cluster, others) in [(0, &[2, 3][..]), (2, &[0]), (3, &[0])] {
+        let faults = tallyhouse_deploy::Faults {
+            unreachable_clusters: others.iter().copied().map(ClusterId).collect(),
+            ..Default::default()
+        };
+        fixture
+            .network
+            .set_faults(&[get_validator(cluster)], &faults)
+            .unwrap();
+    }
+    let log_length = fixture.read_log(validator).len();
+    fixture.network.start_nodes(&[validator]).unwrap();
+    let deadline = Instant::now() + TIMEOUT;
+    while !fixture.read_log(validator)[log_length..].contains("declining to propose") {
+        assert!(
+            Instant::now() < deadline,
+            "the validator has not declined a proposal"
+        );
+        sleep(Duration::from_millis(100)).await;
+    }
+    fixture.network.partition_clusters(&[]).unwrap();
+    loop {
+        let view = fixture.transfer_credit().await.view;
+        if elect_leader(fixture.network.genesis(), view) == validator.cluster {
+            return;
+        }
+        assert!(
+            Instant::now() < deadline,
+            "no block of the validator is final"
+        );
+    }
+}

@@ -6,7 +6,7 @@ use std::{
         Arc,
         atomic::{AtomicU64, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use commonware_actor::Feedback;
@@ -21,8 +21,9 @@ use commonware_consensus::{
 use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::Recipients;
 use commonware_utils::Participant;
+use parking_lot::Mutex;
 use tallyhouse_ledger::{BlockContext, CertifiedHeader, Record};
-use tallyhouse_primitives::Digest;
+use tallyhouse_primitives::{ClusterId, Digest};
 use tallyhouse_rpc::{Misbehavior, Pool};
 use tokio::{
     sync::{oneshot, watch},
@@ -41,6 +42,8 @@ use crate::run_blocking;
 /// The time from a block's timestamp to the next proposal.
 const BLOCK_INTERVAL_MS: u64 = 200;
 const WRITE_RETRY_DELAY: Duration = Duration::from_millis(600);
+/// The longest time for which a new engine declines to propose for lack of connections.
+const MAX_CONNECTING_TIME: Duration = Duration::from_secs(30);
 
 type ProposalContext = Context<Payload, PublicKey>;
 
@@ -53,6 +56,9 @@ pub(super) struct Application {
     /// The highest finalization that the engine has reported.
     pub finalizations: watch::Sender<Option<SimplexFinalization>>,
     pub nullification_count: Arc<AtomicU64>,
+    pub start_time: Instant,
+    /// This validator, and those whose votes have arrived since `start_time`.
+    pub connected_clusters: Arc<Mutex<HashSet<ClusterId>>>,
     pub timeouts: TimeoutScale,
     /// Whether this is the second engine of a misbehaving validator.
     pub is_twin: bool,
@@ -79,7 +85,21 @@ fn spawn_request<T: Send + 'static>(
 }
 
 impl Application {
+    /// Returns whether this engine is joining a running chain, and has yet to hear from a quorum. A
+    /// proposal that reaches only some validators splits the votes until the view timeout, which is
+    /// longer than the timeout for no proposal.
+    fn is_connecting(&self) -> bool {
+        let node = &self.validator.node;
+        self.start_time.elapsed() < MAX_CONNECTING_TIME
+            && self.connected_clusters.lock().len() < node.config.genesis.validator_quorum()
+            && !node.get_status().is_chain_stopped
+    }
+
     async fn propose_block(self, context: ProposalContext) -> Option<Payload> {
+        if self.is_connecting() {
+            tracing::info!("declining to propose until a quorum is connected");
+            return None;
+        }
         let Validator {
             node,
             candidates,
@@ -206,6 +226,7 @@ impl Application {
     /// The engine reports a peer's vote only if the authenticated sender is `signer`.
     fn record_vote(&self, signer: Participant, vote: SimplexVote) {
         let cluster = self.validator.committee.members[usize::from(signer)].1;
+        self.connected_clusters.lock().insert(cluster);
         self.validator.peer_votes.insert_vote(cluster, &vote);
     }
 

@@ -1,6 +1,10 @@
 //! Configures and runs commonware's Simplex.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use bytes::Bytes;
 use commonware_consensus::{
@@ -15,6 +19,7 @@ use commonware_runtime::{
     tokio::{self as runtime, Context},
 };
 use commonware_utils::{NZDuration, NZUsize};
+use parking_lot::Mutex;
 use tallyhouse_rpc::Pool;
 use tokio::sync::{oneshot, watch};
 
@@ -54,6 +59,8 @@ pub(super) fn run_engine(
             pool: Pool::new(node.config.genesis.clone(), Some(&node.config.key)).with_faults(node.config.misbehavior.clone()),
             finalizations: watch::Sender::new(None),
             nullification_count: Arc::default(),
+            start_time: Instant::now(),
+            connected_clusters: Arc::new(Mutex::new([node.config.node.cluster].into())),
             timeouts,
             is_twin: false,
         };
