@@ -15,7 +15,10 @@ use tallyhouse_primitives::{Digest, Identity};
 use tallyhouse_sql::{Access, Catalog, NamedRelation, PlanOutput, Query, TableInfo};
 use tallyhouse_verifier::{CompiledQuery, PieceCache, verify_answer};
 
-use crate::{ClientError, TableSnapshot, charge::Charge, tables::UNKNOWN_TABLE_SQLSTATE};
+use crate::{
+    ClientError, TableSnapshot, charge::Charge, tables::UNKNOWN_TABLE_SQLSTATE,
+    work_queue::WorkQueue,
+};
 
 /// A verified answer to one plan.
 pub(crate) struct PlanAnswer {
@@ -67,8 +70,8 @@ pub(crate) struct QueryRecord {
 /// The [`Catalog`] of one query. It records what it reads from `source`.
 pub(crate) struct RecordingCatalog<S> {
     pub source: S,
-    /// The deadline of local evaluation. Without one, that runs on the calling task.
-    pub deadline: Option<tokio::time::Instant>,
+    /// The queue and deadline of local evaluation. Without them, that runs on the calling task.
+    pub executor: Option<(WorkQueue, tokio::time::Instant)>,
     default_namespace: Identity,
     record: Mutex<QueryRecord>,
 }
@@ -158,7 +161,7 @@ impl<S: AnswerSource> RecordingCatalog<S> {
     pub fn new(source: S, default_namespace: Identity) -> Self {
         Self {
             source,
-            deadline: None,
+            executor: None,
             default_namespace,
             record: Mutex::default(),
         }
@@ -216,8 +219,8 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, ClientError> {
-        match self.deadline {
-            Some(deadline) => crate::Client::run_local_work(deadline, work).await,
+        match &self.executor {
+            Some((queue, deadline)) => queue.run_evaluation(*deadline, work).await,
             None => Ok(work()),
         }
     }

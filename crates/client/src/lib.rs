@@ -23,6 +23,7 @@ mod session;
 mod tables;
 mod views;
 mod wallet;
+mod work_queue;
 mod write;
 
 pub use catalog::resolve_name;

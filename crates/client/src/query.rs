@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyhouse_sql::{Bindings, CancellationGuard, Query, QueryOutput, SqlState, TableName};
+use tallyhouse_sql::{Bindings, Query, QueryOutput, TableName};
 use tallyhouse_verifier::check_freshness;
 use tokio::time::Instant;
 
@@ -13,6 +13,7 @@ use crate::{
     remote::{HeaderMinimum, OVERTAKEN_SQLSTATE, RemoteSource},
     retry_until,
     tables::UNKNOWN_TABLE_SQLSTATE,
+    work_queue::WorkQueue,
 };
 
 pub(crate) type RemoteCatalog<'a> = RecordingCatalog<RemoteSource<'a>>;
@@ -68,15 +69,7 @@ impl Client {
         deadline: Instant,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, ClientError> {
-        let guard = CancellationGuard::default();
-        let task = tokio::task::spawn_blocking(guard.attach_work(work));
-        match tokio::time::timeout_at(deadline, task).await {
-            Ok(Ok(result)) => Ok(result),
-            Ok(Err(error)) => Err(SqlState::Internal.with_message(error.to_string()).into()),
-            Err(_) => Err(SqlState::Cancelled
-                .with_message("timed out while the client evaluated the statement")
-                .into()),
-        }
+        WorkQueue::default().run_evaluation(deadline, work).await
     }
 
     /// Runs `evaluate` on a catalog at one header, and retries at newer ones after a failure.
@@ -105,7 +98,7 @@ impl Client {
                 };
                 let source = RemoteSource::new(self, attempt, deadline);
                 let mut catalog = RecordingCatalog::new(source, self.namespace());
-                catalog.deadline = Some(deadline);
+                catalog.executor = Some((self.session().work_queue.clone(), deadline));
                 let catalog = Arc::new(catalog);
                 let result = evaluate(catalog.clone()).await;
                 match result.inspect_err(|_| delivery.end_attempt()) {

@@ -42,19 +42,16 @@ use crate::{
 
 /// No answer is fetched that would be stale after this time.
 const DELIVERY_MARGIN: Duration = Duration::from_millis(500);
+const VERIFY_NANOSECONDS_PER_BYTE: u64 = 100;
 const FETCH_RETRY_DELAY: Duration = Duration::from_millis(20);
 /// PostgreSQL's serialization failure. The statement is repeated at once, at a newer header.
 pub(crate) const OVERTAKEN_SQLSTATE: &str = "40001";
 
-enum Reply {
-    Verified(PlanAnswer),
-    Pending(PendingAnswer),
-}
-
-/// An answer that costs nothing until it is fetched.
-struct PendingAnswer {
+/// An unverified answer, or a ticket for one that costs nothing until it is fetched.
+struct Reply {
     coordinator: NodeId,
-    ticket: AnswerTicket,
+    answer: Bytes,
+    ticket: Option<AnswerTicket>,
     charge: Option<Charge>,
 }
 
@@ -216,19 +213,21 @@ impl<'a> RemoteSource<'a> {
             let result = (self.session.failover())
                 .call_hedged(coordinators.clone(), CLIENT_HEDGE_DELAY, attempt)
                 .await;
-            let pending = match result {
-                Ok(Reply::Verified(answer)) => return Ok(answer),
-                Ok(Reply::Pending(pending)) => pending,
+            let reply = match result {
+                Ok(reply) => reply,
                 Err(failures) => {
                     errors.extend(failures);
                     break;
                 }
             };
-            drop(pending_reply.take());
-            drop(self.pending_replies.write().await);
-            self.reserve_delivery(table).await?;
-            let coordinator = pending.coordinator;
-            match self.fetch_answer(pending, table, query).await {
+            if reply.ticket.is_some() {
+                drop(pending_reply.take());
+                drop(self.pending_replies.write().await);
+                self.reserve_delivery(table).await?;
+            }
+            // Outside the hedged call, so that a slow client neither hedges nor penalizes its coordinator.
+            let coordinator = reply.coordinator;
+            match self.complete_reply(reply, table, query).await {
                 Ok(answer) => return Ok(answer),
                 Err(error) => {
                     self.delivery.cancel_reservations();
@@ -290,18 +289,11 @@ impl<'a> RemoteSource<'a> {
                 reply.voucher,
             )
         });
-        Ok(match reply.ticket {
-            Some(ticket) => Reply::Pending(PendingAnswer {
-                coordinator,
-                ticket,
-                charge,
-            }),
-            None => {
-                let answer = self
-                    .verify_reply(coordinator, table, query, reply.answer)
-                    .await?;
-                Reply::Verified(PlanAnswer { charge, ..answer })
-            }
+        Ok(Reply {
+            coordinator,
+            answer: reply.answer,
+            ticket: reply.ticket,
+            charge,
         })
     }
 
@@ -317,19 +309,13 @@ impl<'a> RemoteSource<'a> {
 
     async fn fetch_answer(
         &self,
-        PendingAnswer {
-            coordinator,
-            ticket,
-            mut charge,
-        }: PendingAnswer,
-        table: &TableSnapshot,
-        query: &Arc<PlanRequest>,
-    ) -> Result<PlanAnswer, ClientError> {
-        charge.iter_mut().for_each(Charge::record_fetch);
+        coordinator: NodeId,
+        ticket: AnswerTicket,
+    ) -> Result<Bytes, ClientError> {
         let (request, deadline) = (FetchAnswer(ticket), Instant::now() + CALL_TIMEOUT);
         // A statement that has run for long may have a large answer.
         let timeout = CALL_TIMEOUT + self.start.elapsed();
-        let encoded = loop {
+        loop {
             match self
                 .session
                 .pool()
@@ -342,30 +328,38 @@ impl<'a> RemoteSource<'a> {
                 {
                     tokio::time::sleep(FETCH_RETRY_DELAY).await
                 }
-                result => break result?,
+                result => return Ok(result?),
             }
-        };
-        let answer = self
-            .verify_reply(coordinator, table, query, encoded)
-            .await?;
-        charge.iter_mut().for_each(Charge::record_verification);
-        Ok(PlanAnswer { charge, ..answer })
+        }
     }
 
-    /// Verifies `encoded` on a blocking thread.
-    async fn verify_reply(
+    /// Fetches the answer if `reply` has a ticket, and verifies it.
+    async fn complete_reply(
         &self,
-        coordinator: NodeId,
+        Reply {
+            coordinator,
+            mut answer,
+            ticket,
+            mut charge,
+        }: Reply,
         table: &TableSnapshot,
         query: &Arc<PlanRequest>,
-        encoded: Bytes,
     ) -> Result<PlanAnswer, ClientError> {
+        let mut owed_charge = charge.as_mut().filter(|_| ticket.is_some());
+        if let Some(ticket) = ticket {
+            owed_charge.iter_mut().for_each(|x| x.record_fetch());
+            answer = self.fetch_answer(coordinator, ticket).await?;
+        }
+        let estimate = Duration::from_nanos(answer.len() as u64 * VERIFY_NANOSECONDS_PER_BYTE);
         let (header, query, caches) = (*table.header(), query.clone(), self.caches.clone());
-        let verify = move || caches.verify_reply(&header, &query, &encoded);
-        let result = tokio::task::spawn_blocking(verify)
-            .await
-            .map_err(ClientError::verification)?;
-        result.inspect_err(|error| tracing::warn!(%coordinator, %error, "rejected an answer"))
+        let verify = move || caches.verify_reply(&header, &query, &answer);
+        let answer = (self.session.work_queue.run_job(estimate, verify).await)
+            .map_err(|_| ClientError::verification("the verifier panicked"))?
+            .inspect_err(|error| tracing::warn!(%coordinator, %error, "rejected an answer"))?;
+        owed_charge
+            .into_iter()
+            .for_each(Charge::record_verification);
+        Ok(PlanAnswer { charge, ..answer })
     }
 }
 

@@ -30,6 +30,7 @@ use crate::{
     high_water::{Advance, HighWaterMarks},
     holds::{Hold, HoldStrength, Holds},
     tables::DictionaryCache,
+    work_queue::WorkQueue,
 };
 
 /// The timeout of one call that needs no proving.
@@ -67,6 +68,7 @@ pub struct Session {
     /// Specific to this network.
     pub(crate) state_directory: PathBuf,
     pub(crate) dictionaries: DictionaryCache,
+    pub(crate) work_queue: WorkQueue,
 }
 
 impl<T> StateRead<T> {
@@ -90,6 +92,7 @@ impl Session {
             report_lock: Default::default(),
             state_directory,
             dictionaries: DictionaryCache::default(),
+            work_queue: WorkQueue::default(),
             clock: Clock::default(),
             genesis,
             pool,
