@@ -17,7 +17,7 @@ use tallyhouse_ledger::{Header, Replication, TableId, TableName};
 use tallyhouse_plan::QueryPlan;
 use tallyhouse_primitives::{Digest, NodeId, codec};
 use tallyhouse_sql::PlanOutput;
-use tallyhouse_verifier::{CompiledQuery, KnownPieces, PieceCache};
+use tallyhouse_verifier::{CompiledQuery, KnownPieces, PieceCache, verify_decoded_answer};
 
 use crate::{ClientError, catalog::PlanAnswer};
 
@@ -98,17 +98,22 @@ impl QueryCaches {
         let start = Instant::now();
         let restored = request.known_pieces.restore_answer(&request.query, reply);
         let restored = restored.map_err(ClientError::verification)?;
-        let encoded = codec::encode(&restored).into();
-        drop(restored.result);
+        verify_decoded_answer(&self.verifier_key, header, &request.query, &restored, self)
+            .map_err(ClientError::verification)?;
+        let encoded = Bytes::from(codec::encode(&restored));
         let pieces = Arc::new(KnownPieces::new(restored.pieces, restored.merges));
-        let answer = PlanAnswer::verify(&self.verifier_key, header, &request.query, encoded, self)?;
-        let byte_count = answer.encoded.len().try_into().unwrap_or(u32::MAX);
+        let byte_count = encoded.len().try_into().unwrap_or(u32::MAX);
         self.known_pieces
             .insert(request.plan_id, (pieces, byte_count));
         Ok(PlanAnswer {
             received_bytes: reply.len(),
             verify_time: start.elapsed(),
-            ..answer
+            output: Arc::new(PlanOutput {
+                result: restored.result,
+                long_texts: restored.long_texts,
+            }),
+            encoded,
+            charge: None,
         })
     }
 }

@@ -33,4 +33,4 @@ pub use error::AnswerError;
 pub use freshness::{FreshnessError, check_freshness};
 pub use query::CompiledQuery;
 pub use sources::{BoundView, Source};
-pub use verify::{NoCache, PieceCache, VerifiedAnswer, verify_answer};
+pub use verify::{NoCache, PieceCache, VerifiedAnswer, verify_answer, verify_decoded_answer};

@@ -49,11 +49,26 @@ pub fn verify_answer(
     encoded_answer: &[u8],
     cache: &impl PieceCache,
 ) -> Result<VerifiedAnswer, AnswerError> {
-    let mut answer = Answer::decode(query, encoded_answer)?;
+    let answer = Answer::decode(query, encoded_answer)?;
+    verify_decoded_answer(key, header, query, &answer, cache)?;
+    Ok(VerifiedAnswer {
+        result: answer.result,
+        long_texts: answer.long_texts,
+    })
+}
+
+/// As [`verify_answer`]: checks that `answer` proves its result and its long texts.
+pub fn verify_decoded_answer(
+    key: &VerifierKey,
+    header: &Header,
+    query: &CompiledQuery,
+    answer: &Answer,
+    cache: &impl PieceCache,
+) -> Result<(), AnswerError> {
     let refined = (answer.source_plan.as_ref()).map(|plan| query.clone().with_source_plan(plan));
     let refined = refined.transpose()?;
     let query = refined.as_ref().unwrap_or(query);
-    let vectors = std::mem::take(&mut answer.vectors);
+    let vectors = answer.vectors.clone();
     let manifest_query = query.build_manifest_query(vectors, !answer.views.is_empty());
     let mut manifest = answer.manifest.verify_sparse(header, &manifest_query)?;
     let (expected, actual) = (query.head_digest(), manifest.head.compute_digest());
@@ -65,7 +80,7 @@ pub fn verify_answer(
     if actual > limit {
         return Err(AnswerError::TooManyViews { limit, actual });
     }
-    let views = std::mem::take(&mut answer.views).into_iter();
+    let views = answer.views.clone().into_iter();
     let views = BTreeMap::from_iter(views.map(|(id, layout)| (id, query.bind_view(layout))));
 
     if answer.pieces.iter().any(|x| x.unit_indexes.is_empty()) {
@@ -83,16 +98,13 @@ pub fn verify_answer(
             query.build_covered_statement(&units, &manifest_query.vectors, covers, &views)?;
         statements.push(statement);
     }
-    verify_tree(key, query, &answer, &statements, cache)?;
+    verify_tree(key, query, answer, &statements, cache)?;
 
     let text_digests = BTreeSet::from_iter(answer.long_texts.iter().map(|text| encode_text(text)));
     if text_digests != query.list_text_digests(&answer.result) {
         return Err(AnswerError::WrongTexts);
     }
-    Ok(VerifiedAnswer {
-        result: answer.result,
-        long_texts: answer.long_texts,
-    })
+    Ok(())
 }
 
 /// Returns the units of each scan, if the scans contain every unit exactly once.
