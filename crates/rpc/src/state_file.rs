@@ -45,15 +45,12 @@ impl<T: Serialize + DeserializeOwned> StateFile<T> {
     /// Creates the file and its directory if needed, and waits for its lock.
     pub fn lock(directory: &Path, name: &str) -> Result<Self, StateFileError> {
         let path = directory.join(name);
-        let mut bytes = Vec::new();
+        let mut bytes = Vec::with_capacity(MAX_FILE_BYTES as usize);
         let mut open_and_read = || {
-            fs::create_dir_all(directory)?;
-            let file = File::options()
-                .read(true)
-                .write(true)
-                .create(true)
-                .truncate(false)
-                .open(&path)?;
+            let mut options = File::options();
+            options.read(true).write(true).create(true).truncate(false);
+            let file = (options.open(&path))
+                .or_else(|_| fs::create_dir_all(directory).and_then(|()| options.open(&path)))?;
             file.lock()?;
             (&file)
                 .take(MAX_FILE_BYTES)

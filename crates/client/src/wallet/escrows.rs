@@ -6,7 +6,7 @@ use tallyhouse_ledger::{Operation, StateQuery, StateReader, TableId};
 use tallyhouse_primitives::{ClusterId, NodeId};
 use tokio::time::Instant;
 
-use super::{Funds, Wallet};
+use super::{Funds, Surplus, Wallet};
 use crate::{ClientError, ErrorKind, retry_until};
 
 /// A table's escrows together are filled for this many answers. Each is refilled in the background
@@ -58,6 +58,18 @@ impl Wallet {
         coordinators.iter().map(compute_available).collect()
     }
 
+    /// Takes `price` from a recent surplus, which spares the query two file locks for each coordinator.
+    /// The credits below the refill threshold cover what other processes spend meanwhile.
+    fn try_spend_surplus(&self, table: TableId, price: u64, coordinators: &[NodeId]) -> bool {
+        let mut surpluses = self.surpluses.lock();
+        let surplus = surpluses.get_mut(&table).filter(|surplus| {
+            surplus.credits >= price
+                && surplus.counted_at.elapsed() < ESCROW_REFRESH_INTERVAL
+                && (coordinators.iter()).all(|node| surplus.coordinators.contains(node))
+        });
+        surplus.map(|surplus| surplus.credits -= price).is_some()
+    }
+
     /// Returns those `coordinators` whose escrow covers `price`, after funding them if none does.
     pub async fn select_funded(
         self: &Arc<Self>,
@@ -66,15 +78,28 @@ impl Wallet {
         coordinators: Vec<NodeId>,
         deadline: Instant,
     ) -> Result<Vec<NodeId>, ClientError> {
+        if self.try_spend_surplus(table, price, &coordinators) {
+            return Ok(coordinators);
+        }
         let mut available = self.list_available(table, price, &coordinators)?;
+        let threshold = price.saturating_mul(self.count_funded_answers(&coordinators) / 2);
+        let surplus = available
+            .iter()
+            .min()
+            .and_then(|x| x.checked_sub(threshold));
         if available.iter().all(|credits| *credits < price) {
             let _refill = self.refill_lock.lock().await;
             self.refill_escrows(table, price, &coordinators, deadline)
                 .await?;
             available = self.list_available(table, price, &coordinators)?;
-        } else if available.iter().any(|credits| {
-            *credits < price.saturating_mul(self.count_funded_answers(&coordinators) / 2)
-        }) {
+        } else if let Some(credits) = surplus {
+            let surplus = Surplus {
+                coordinators: coordinators.clone(),
+                credits: credits.saturating_sub(price),
+                counted_at: Instant::now(),
+            };
+            self.surpluses.lock().insert(table, surplus);
+        } else {
             let (wallet, coordinators) = (self.clone(), coordinators.clone());
             self.spawn_task(async move {
                 let is_recent = wallet
@@ -158,6 +183,7 @@ impl Wallet {
                 read_at: Instant::now(),
             },
         );
+        self.surpluses.lock().remove(&table);
         Ok(balance)
     }
 

@@ -41,9 +41,17 @@ struct Funds {
     read_at: Instant,
 }
 
+/// The credits that each escrow of `coordinators` has beyond its refill threshold.
+struct Surplus {
+    coordinators: Vec<NodeId>,
+    credits: u64,
+    counted_at: Instant,
+}
+
 pub(crate) struct Wallet {
     session: Arc<Session>,
     funds: Mutex<HashMap<TableId, Funds>>,
+    surpluses: Mutex<HashMap<TableId, Surplus>>,
     refill_lock: tokio::sync::Mutex<()>,
     /// The accounts for which a task waits for the coordinator's lock.
     pending_payments: Mutex<HashSet<(TableId, NodeId)>>,
@@ -63,6 +71,7 @@ impl Wallet {
         Self {
             session,
             funds: Mutex::default(),
+            surpluses: Mutex::default(),
             refill_lock: Default::default(),
             pending_payments: Mutex::default(),
             tasks: Mutex::default(),

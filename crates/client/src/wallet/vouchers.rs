@@ -11,7 +11,7 @@ use tallyhouse_rpc::{
     },
     state_file::StateFile,
 };
-use tokio::time::Instant;
+use tokio::{task::spawn_blocking, time::Instant};
 
 use super::{Payments, Wallet, merge_vouchers};
 use crate::{ClientError, charge::Charge, retry_until, session::CALL_TIMEOUT};
@@ -92,7 +92,9 @@ impl Wallet {
             wallet.pending_payments.lock().remove(&(table, coordinator));
             let (lock, latest) = lock.map(|lock| (lock.id, lock.voucher)).unzip();
             let latest = latest.flatten().or(known_voucher);
-            let voucher = wallet.sign_debt(table, coordinator.cluster, latest)?;
+            let signer = wallet.clone();
+            let sign = move || signer.sign_debt(table, coordinator.cluster, latest);
+            let voucher = (spawn_blocking(sign).await).map_err(ClientError::unavailable)??;
             let settlement = SubmitRecord(Record::Settlement(voucher.clone()));
             let (session, payment) = (&wallet.session, PayVoucher { voucher, lock });
             let pay_or_settle = || async {
@@ -124,6 +126,7 @@ impl Wallet {
     }
 
     /// Adds the debt to the largest known totals. `latest` counts only if this key signed it.
+    /// Blocks on a sync.
     fn sign_debt(
         &self,
         table: TableId,
