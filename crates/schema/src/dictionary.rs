@@ -1,6 +1,9 @@
 //! Append-only dictionaries of dimension values.
 
-use std::collections::BTreeMap;
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::Digest;
@@ -15,12 +18,20 @@ pub type Dictionaries = BTreeMap<ColumnIndex, Dictionary>;
 /// The distinct values of a dimension. Code 0 is NULL, and entries have the codes 1 to `len()`.
 ///
 /// Cloning takes constant time.
-#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Eq, Serialize, Deserialize)]
 #[serde(from = "Vec<Value>", into = "Vec<Value>")]
 pub struct Dictionary {
     values: imbl::Vector<Value>,
-    codes: imbl::HashMap<Value, u32>,
+    /// The entries from before the first clone. A flat table is far smaller than a persistent one.
+    initial_codes: Arc<HashMap<Value, u32>>,
+    later_codes: imbl::HashMap<Value, u32>,
     digest: Digest,
+}
+
+impl PartialEq for Dictionary {
+    fn eq(&self, other: &Self) -> bool {
+        self.digest == other.digest
+    }
 }
 
 impl Dictionary {
@@ -41,7 +52,8 @@ impl Dictionary {
         if *value == Value::Null {
             Some(0)
         } else {
-            self.codes.get(value).copied()
+            let code = self.initial_codes.get(value);
+            code.or_else(|| self.later_codes.get(value)).copied()
         }
     }
 
@@ -64,8 +76,12 @@ impl Dictionary {
         }
         self.digest = Digest::hash_value("tallyhouse/dictionary/v1", &(self.digest, &value));
         self.values.push_back(value.clone());
-        self.codes.insert(value, self.len());
-        self.len()
+        let code = self.len();
+        match code == 1 || Arc::strong_count(&self.initial_codes) == 1 {
+            true => Arc::make_mut(&mut self.initial_codes).insert(value, code),
+            false => self.later_codes.insert(value, code),
+        };
+        code
     }
 }
 
@@ -82,5 +98,25 @@ impl From<Vec<Value>> for Dictionary {
 impl From<Dictionary> for Vec<Value> {
     fn from(dictionary: Dictionary) -> Self {
         dictionary.values.into_iter().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn clones_grow_independently_and_equal_a_dictionary_built_at_once() {
+        let [a, b, c] = [7, 8, 9].map(Value::Integer);
+        let mut original = Dictionary::from(vec![a.clone()]);
+        let mut clone = original.clone();
+        assert_eq!(
+            (original.insert(c.clone()), clone.insert(b.clone())),
+            (2, 2)
+        );
+        assert_eq!((original.get_code(&b), clone.get_code(&c)), (None, None));
+        drop(original);
+        assert_eq!([&c, &b, &a].map(|x| clone.insert(x.clone())), [3, 2, 1]);
+        assert_eq!(clone, Dictionary::from(vec![a, b, c]));
     }
 }
