@@ -6,9 +6,7 @@ use tallyhouse_plan::StepFunction;
 use tallyhouse_primitives::I256;
 
 use super::{
-    emitter::MIN_INDEX_BITS,
-    narrowing::prove_narrow_range,
-    scan::{RowTerms, ScanTable},
+    emitter::MIN_INDEX_BITS, narrowing::prove_narrow_range, scan::RowTerms, scan_table::ScanTable,
 };
 use crate::{
     interval::{IntervalExt, divide_floor},

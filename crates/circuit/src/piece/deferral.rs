@@ -8,8 +8,8 @@ use tallyhouse_primitives::I256;
 use tallyhouse_schema::VectorIndex;
 
 use super::{
-    deferral_search::choose_deferral,
-    scan::{RowTerms, ScanTable},
+    deferral_search::choose_deferral, narrowing::narrow_comparisons, scan::RowTerms,
+    scan_table::ScanTable,
 };
 use crate::{
     gadgets::{GroupLayout, Grouping, Rows},
@@ -45,7 +45,11 @@ pub(super) fn list_optional_factors(terms: &RowTerms) -> Vec<Term> {
 ///
 /// The cells are right only up to cancellation. Each function has at most one provable value for
 /// any input, within its bounds or not, so rows that cancel still do afterwards.
-pub(super) fn defer_functions<'a>(table: &ScanTable<'a>, terms: &RowTerms) -> Option<Rows<'a>> {
+pub(super) fn defer_functions<'a>(
+    table: &mut ScanTable<'a>,
+    terms: &RowTerms,
+    digit_parts: &[(Term, usize)],
+) -> Option<Rows<'a>> {
     if !terms.iter_terms().any(Term::has_function) {
         return None;
     }
@@ -62,10 +66,9 @@ pub(super) fn defer_functions<'a>(table: &ScanTable<'a>, terms: &RowTerms) -> Op
     for (key, origin) in inner.keys.iter_mut().zip(&origins) {
         *key = key.clone().subtract(Term::from_constant(*origin));
     }
-    let (sources, shape) = (
-        [table.emit_terms(&inner)],
-        inner.compute_shape(table.row_count),
-    );
+    let shape = inner.compute_shape(table.row_count);
+    let inner = narrow_comparisons(table, &inner, digit_parts);
+    let sources = [table.emit_terms(&inner)];
     let grouping = Grouping::new(builder, &sources, &shape);
     let capacity = builder.choose_capacity(max_count, || grouping.count_groups());
     let cells = grouping

@@ -1,22 +1,23 @@
 //! The prover's choice of a [deferral](super::deferral), from a sample of the rows. It adds nothing
 //! to the program, so its constants are not part of the proof format.
 
-use std::hash::BuildHasher;
+use std::{cell::OnceCell, hash::BuildHasher};
 
 use foldhash::{HashMap, quality::RandomState};
 use rand::RngExt;
-use tallyhouse_primitives::I256;
+use tallyhouse_primitives::{I256, IntSlice};
 
 use super::{
     deferral::{Deferral, list_optional_factors},
-    emitter::plan_lookups,
-    scan::{RowTerms, ScanTable},
+    emitter::{MAX_JOINT_INDEX_BITS, plan_lookups},
+    scan::RowTerms,
+    scan_table::ScanTable,
     staging::choose_stages,
 };
 use crate::{
     builder::Evaluator,
-    interval::IntervalExt,
-    term::{Kind, Term, count_domain_bits},
+    interval::{IntervalExt, find_bounds},
+    term::{Kind, Term, Variable, count_domain_bits},
 };
 
 /// One row in this many is sampled, within the limits that follow.
@@ -24,10 +25,11 @@ const SAMPLE_RATIO: usize = 256;
 const MIN_SAMPLE_ROWS: usize = 256;
 const MAX_SAMPLE_ROWS: usize = 8192;
 
-/// The nanoseconds for one row of a look-up, of a comparison by digits, and of any other function.
+/// The nanoseconds for one row of a look-up, and of a function that needs range checks.
 const LOOKUP_NS: usize = 45;
-const COMPARISON_NS: usize = 110;
 const WIDE_FUNCTION_NS: usize = 300;
+/// A comparison needs one more look-up for each digit beyond the widest index.
+const DIGIT_BITS: u32 = 10;
 /// The nanoseconds for one row of a product, and of a column of the bus. The cost of a bus stops
 /// growing where its lowest levels no longer use integer arithmetic.
 const PRODUCT_NS: usize = 8;
@@ -45,20 +47,6 @@ const MIN_CELL_ROWS: usize = 5;
 /// Returns the class of the cheapest [`Deferral`], or `None` if none pays off.
 pub(super) fn choose_deferral(table: &ScanTable, terms: &RowTerms) -> Option<usize> {
     let (scan, row_count) = (table.presence.table, table.row_count);
-    let estimate_scan = |terms: &RowTerms, key_count: usize| {
-        let column_count = (key_count + terms.sums.len()).min(MAX_COSTLY_BUS_COLUMNS);
-        row_count * (estimate_row(terms, scan.row_bits) + BUS_COLUMN_NS * column_count)
-    };
-    let key_bits: u32 = terms.keys.iter().map(|x| x.bounds().count_bits()).sum();
-    let direct_cost = match choose_stages(scan.builder.geometry, terms, row_count) {
-        Some(x) => estimate_scan(&x.inner, 1) + (DENSE_CELL_NS << count_domain_bits(&x.domain)),
-        None if key_bits <= scan.builder.geometry.page_bits.into() => estimate_scan(terms, 1),
-        None => estimate_scan(terms, terms.keys.len()),
-    };
-    if direct_cost < row_count * (LOOKUP_NS + 2 * BUS_COLUMN_NS) {
-        return None;
-    }
-
     let sample_size = (row_count / SAMPLE_RATIO).clamp(MIN_SAMPLE_ROWS, MAX_SAMPLE_ROWS);
     let (stride, hasher) = ((row_count / sample_size).max(1), RandomState::default());
     // With a fixed sample, a buyer could find the constant at which one row changes the class.
@@ -69,10 +57,43 @@ pub(super) fn choose_deferral(table: &ScanTable, terms: &RowTerms) -> Option<usi
     let starts = (0..row_count).step_by(stride);
     let rows = Vec::from_iter(starts.map(|start| start + rng.random_range(0..stride)));
     let sample_wire = |wire| Evaluator::new(scan, &[wire]).sample_rows::<I256>(&rows);
-    let vectors = terms.list_variables().into_iter().map(|x| x.vector);
-    let columns = HashMap::from_iter(vectors.map(|x| (x, sample_wire(table.variables[&x]))));
-    let sample_term =
-        |term: &Term| term.evaluate_points(rows.len(), &|x| columns[&x.vector].clone());
+    let variables = terms.list_variables().into_iter();
+    let columns = HashMap::from_iter(variables.map(|x| (x.vector, OnceCell::new())));
+    let sample_variable = |x: &Variable| {
+        (columns[&x.vector].get_or_init(|| sample_wire(table.variables[&x.vector]))).clone()
+    };
+    let sample_term = |term: &Term| term.evaluate_points(rows.len(), &sample_variable);
+
+    let mut comparison_costs = HashMap::default();
+    for term in plan_lookups(scan.row_bits, terms.iter_terms()).1 {
+        if let Kind::Step(input, function) = term.kind()
+            && input.is_affine()
+            && function.iter_steps().len() <= 2
+        {
+            let range = find_bounds(IntSlice::Wide(&sample_term(input)));
+            let lookup_count = 1 + range
+                .count_bits()
+                .saturating_sub(MAX_JOINT_INDEX_BITS)
+                .div_ceil(DIGIT_BITS);
+            comparison_costs.insert(term, LOOKUP_NS * lookup_count as usize);
+        }
+    }
+    let estimate_comparison = |term: &Term| comparison_costs.get(term).copied();
+    let estimate_scan = |terms: &RowTerms, key_count: usize| {
+        let column_count = (key_count + terms.sums.len()).min(MAX_COSTLY_BUS_COLUMNS);
+        row_count
+            * (estimate_row(terms, scan.row_bits, estimate_comparison)
+                + BUS_COLUMN_NS * column_count)
+    };
+    let key_bits: u32 = terms.keys.iter().map(|x| x.bounds().count_bits()).sum();
+    let direct_cost = match choose_stages(scan.builder.geometry, terms, row_count) {
+        Some(x) => estimate_scan(&x.inner, 1) + (DENSE_CELL_NS << count_domain_bits(&x.domain)),
+        None if key_bits <= scan.builder.geometry.page_bits.into() => estimate_scan(terms, 1),
+        None => estimate_scan(terms, terms.keys.len()),
+    };
+    if direct_cost < row_count * (LOOKUP_NS + 2 * BUS_COLUMN_NS) {
+        return None;
+    }
 
     // For each row that passes the other factors, the mask of the optional ones that it passes.
     let optional_factors = list_optional_factors(terms);
@@ -107,7 +128,7 @@ pub(super) fn choose_deferral(table: &ScanTable, terms: &RowTerms) -> Option<usi
         let cell_count = estimate_distinct(cells.into_iter().map(|cell| cell.0).collect(), stride);
         let cell_cost = CELL_NS
             + CELL_COLUMN_NS * (inner.keys.len() + inner.sums.len())
-            + estimate_row(&outer, cell_count.max(2).ilog2());
+            + estimate_row(&outer, cell_count.max(2).ilog2(), |_| None);
         (cell_count <= row_count / MIN_CELL_ROWS)
             .then_some((scan_cost + cell_count * cell_cost, class))
     };
@@ -118,18 +139,13 @@ pub(super) fn choose_deferral(table: &ScanTable, terms: &RowTerms) -> Option<usi
 }
 
 /// Returns the nanoseconds for the functions and products of `terms` on one of `2^row_bits` rows.
-fn estimate_row(terms: &RowTerms, row_bits: u32) -> usize {
+fn estimate_row(
+    terms: &RowTerms,
+    row_bits: u32,
+    estimate_comparison: impl Fn(&Term) -> Option<usize>,
+) -> usize {
     let (domains, wide_functions) = plan_lookups(row_bits, terms.iter_terms());
-    let estimate_function = |term: &Term| match term.kind() {
-        Kind::Step(input, function)
-            if input.is_affine()
-                && input.variables().len() > 1
-                && function.iter_steps().len() <= 2 =>
-        {
-            COMPARISON_NS
-        }
-        _ => WIDE_FUNCTION_NS,
-    };
+    let estimate_function = |term| estimate_comparison(term).unwrap_or(WIDE_FUNCTION_NS);
     let filter_count = terms.filter.list_factors().len();
     let count_products =
         |x: &Term| (x.list_factors().len() + filter_count.min(1)).saturating_sub(1);

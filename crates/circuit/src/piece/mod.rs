@@ -12,6 +12,7 @@ mod narrowing;
 pub(crate) mod outputs;
 mod rollup;
 mod scan;
+mod scan_table;
 pub(crate) mod secret;
 mod staging;
 mod statement;

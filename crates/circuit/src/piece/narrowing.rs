@@ -10,8 +10,10 @@ use tallyhouse_primitives::{I256, IntVector};
 use tallyhouse_schema::VectorIndex;
 
 use super::{
+    comparisons::subtract_digits,
     emitter::{MAX_JOINT_INDEX_BITS, MIN_INDEX_BITS, choose_index_bits},
-    scan::{RowTerms, ScanTable},
+    scan::RowTerms,
+    scan_table::ScanTable,
 };
 use crate::{
     builder::Wire,
@@ -25,13 +27,17 @@ use crate::{
 const ENTRY_COST_ROWS: usize = 48;
 
 /// Returns `terms` with each of `parts` that they compare replaced by a new variable of
-/// `table`, if the prover names a range for it.
+/// `table`, if that is large and the prover names a range for it.
 pub(super) fn narrow_comparisons(
     table: &mut ScanTable,
     terms: &RowTerms,
     parts: &[(Term, usize)],
 ) -> RowTerms {
-    let mut terms = terms.clone();
+    let mut terms = match table.presence.table.is_large() {
+        false => return terms.clone(),
+        true if table.has_strategies() => subtract_digits(table, terms),
+        true => terms.clone(),
+    };
     // Tables have far fewer vectors than there are indexes, so the highest ones are unused.
     for (vector, (part, dropped_count)) in (0..=VectorIndex::MAX).rev().zip(parts) {
         let replace = |terms: &RowTerms, bounds| {

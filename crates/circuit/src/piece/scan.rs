@@ -1,9 +1,6 @@
 //! One table over committed units, whose rows contribute to the groups of a piece.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use tallyhouse_plan::Interval;
@@ -12,24 +9,15 @@ use tallyhouse_proof::{Column, UnitShape};
 use tallyhouse_schema::VectorIndex;
 
 use super::{
-    coarsening::FIRST_NEAR_CODE,
-    comparisons::{merge_low_digits, subtract_digits},
-    deferral::defer_functions,
-    emitter::{Emitter, choose_index_bits, multiply_all},
-    narrowing::narrow_comparisons,
-    staging::choose_stages,
+    comparisons::merge_low_digits, deferral::defer_functions, emitter::Emitter,
+    narrowing::narrow_comparisons, scan_table::ScanTable, staging::choose_stages,
 };
 use crate::{
-    builder::{Builder, FormatVersion, Wire},
+    builder::{Builder, Wire},
     gadgets::{GroupLayout, GroupShape, Grouping, Rows},
     interval::IntervalExt,
     term::{DigitColumn, Kind, Lowering, Term, Variable, VariableSet, VectorFill},
 };
-
-/// Above this degree, two sumchecks over a large table cost less than one.
-const MAX_LAYER_DEGREE: u32 = 3;
-/// The indexes of the variables that [`ScanTable::bind_variable`] adds. No table has such vectors.
-const BOUND_VECTORS: Range<VectorIndex> = 0xc000..0xc400;
 
 /// Each row adds `filter * sums` to the group `keys`.
 ///
@@ -63,18 +51,6 @@ pub(super) struct ScanRows<'a> {
     pub low_digits: Vec<Wire<'a>>,
     /// Set if `rows` are these terms on the scanned table itself.
     pub direct_terms: Option<(ScanTable<'a>, RowTerms)>,
-}
-
-/// The table of a scan under construction.
-pub(super) struct ScanTable<'a> {
-    /// The end of the last unit's rows.
-    pub row_count: usize,
-    pub presence: Wire<'a>,
-    pub variables: BTreeMap<VectorIndex, Wire<'a>>,
-    /// The variables' values on padding rows, unless they are zero.
-    pub padding: BTreeMap<VectorIndex, I256>,
-    /// The variable that stands for each term of [`Self::bind_variable`].
-    bound_variables: BTreeMap<Term, Term>,
 }
 
 impl RowTerms {
@@ -178,16 +154,11 @@ impl Scan {
                 .map(|sum| drop_implied_factors(sum, &terms.filter)))
             .collect();
             terms = merge_low_digits(&mut table, &terms);
-            if let Some(rows) = defer_functions(&table, &terms) {
+            if let Some(rows) = defer_functions(&mut table, &terms, &self.digit_parts) {
                 return ScanRows::from(rows);
             }
         }
-        if table.presence.table.is_large() {
-            if table.has_strategies() {
-                terms = subtract_digits(&mut table, &terms);
-            }
-            terms = narrow_comparisons(&mut table, &terms, &self.digit_parts);
-        }
+        let terms = narrow_comparisons(&mut table, &terms, &self.digit_parts);
         let Some(stages) = choose_stages(builder.geometry, &terms, self.count_rows()) else {
             return ScanRows {
                 rows: table.emit_terms(&terms),
@@ -270,108 +241,6 @@ impl<'a> From<Rows<'a>> for ScanRows<'a> {
     }
 }
 
-impl<'a> ScanTable<'a> {
-    pub fn new(
-        row_count: usize,
-        presence: Wire<'a>,
-        variables: BTreeMap<VectorIndex, Wire<'a>>,
-        padding: BTreeMap<VectorIndex, I256>,
-    ) -> Self {
-        Self {
-            row_count,
-            presence,
-            variables,
-            padding,
-            bound_variables: BTreeMap::new(),
-        }
-    }
-
-    /// Returns whether the strategies of format 2 apply. One page would not repay their tables.
-    pub fn has_strategies(&self) -> bool {
-        let table = self.presence.table;
-        table.builder.has_version(FormatVersion::V2)
-            && table.row_bits > table.builder.geometry.page_bits.into()
-    }
-
-    /// Returns the wire of `term`, which contains no function.
-    pub fn emit_polynomial(&self, term: &Term) -> Wire<'a> {
-        Emitter::for_committed(self.presence.table, self.variables.clone(), []).emit_term(term)
-    }
-
-    /// Returns one variable for the affine `term`, or `None` if there are too many such variables.
-    ///
-    /// # Soundness
-    ///
-    /// `term` must be within `bounds` on every row.
-    pub fn bind_variable(&mut self, term: &Term, bounds: Interval) -> Option<Term> {
-        if let Some(variable) = self.bound_variables.get(term) {
-            return Some(variable.clone());
-        }
-        let vector = BOUND_VECTORS.clone().nth(self.bound_variables.len())?;
-        self.variables.insert(vector, self.emit_polynomial(term));
-        self.padding.insert(vector, self.evaluate_padding(term));
-        let variable = Term::from_vector(vector, bounds);
-        self.bound_variables.insert(term.clone(), variable.clone());
-        Some(variable)
-    }
-
-    /// Returns a summand of `term` that is a variable with the least value 0, or else 0.
-    fn read_low_digit(&self, term: &Term) -> Wire<'a> {
-        let entries = match term.kind() {
-            Kind::Linear(_, entries) if entries.len() > 1 => &entries[..],
-            _ => &[],
-        };
-        let digit = entries
-            .iter()
-            .find_map(|(factor, entry)| match entry.kind() {
-                Kind::Variable(x)
-                    if *factor == 1
-                        && entry.bounds().min == 0
-                        && entry.bounds().max < I256::from(FIRST_NEAR_CODE) =>
-                {
-                    Some(self.variables[&x.vector].with_bounds(entry.bounds()))
-                }
-                _ => None,
-            });
-        digit.unwrap_or_else(|| self.presence.table.add_constant(0))
-    }
-
-    pub fn evaluate_padding(&self, term: &Term) -> I256 {
-        term.evaluate_point(|x| self.padding.get(&x.vector).copied().unwrap_or_default())
-    }
-
-    pub fn emit_terms(&self, terms: &RowTerms) -> Rows<'a> {
-        let table = self.presence.table;
-        // In a table of a few pages look-ups are committed, and cost more than a range check.
-        let terms = terms.map_terms(|term| match table.is_large() {
-            true => term.expand_steps(choose_index_bits(table.row_bits)),
-            false => term.clone(),
-        });
-        let mut emitter = Emitter::for_committed(table, self.variables.clone(), terms.iter_terms());
-        let mut filter = emitter.emit_factors(&terms.filter);
-        let mut sums = Vec::from_iter(terms.sums.iter().map(|sum| emitter.emit_factors(sum)));
-        if table.is_large() {
-            split_layers(&mut filter, &mut sums);
-        }
-        let filter = multiply_all(table, filter).with_bounds(terms.filter.bounds());
-        let padding_filter = self.evaluate_padding(&terms.filter);
-        let emit_weight = |(sum, factors): (&Term, _)| {
-            // Subtracting the public weight of a padding row keeps an affine weight affine.
-            let padding_weight = padding_filter.wrapping_mul(self.evaluate_padding(sum));
-            let weight = filter * multiply_all(table, factors) - !self.presence * padding_weight;
-            weight.with_bounds(sum.bounds().include_zero())
-        };
-        let sums = terms.sums.iter().zip(sums).map(emit_weight).collect();
-        Rows {
-            table,
-            row_count: self.row_count,
-            sums,
-            keys: terms.keys.iter().map(|x| emitter.emit_term(x)).collect(),
-            has_unproved_sums: false,
-        }
-    }
-}
-
 /// If `factor` is a step function of one variable, returns at how many values it is not zero.
 fn count_passing_values(factor: &Term) -> Option<usize> {
     let Kind::Step(input, function) = factor.kind() else {
@@ -387,27 +256,6 @@ fn count_passing_values(factor: &Term) -> Option<usize> {
         (start, value) = (end, next_value);
     }
     usize::try_from(count).ok()
-}
-
-/// Derives the conditions among the factors of the filter and of each sum, and then the whole
-/// filter, if the weights' degree would otherwise exceed [`MAX_LAYER_DEGREE`].
-fn split_layers<'a>(filter: &mut Vec<Wire<'a>>, sums: &mut [Vec<Wire<'a>>]) {
-    let add_degrees = |factors: &Vec<Wire>| factors.iter().map(|x| x.get_degree()).sum::<u32>();
-    let sum_degree = sums.iter().map(add_degrees).max().unwrap_or(0);
-    if add_degrees(filter) + sum_degree <= MAX_LAYER_DEGREE {
-        return;
-    }
-    let derives_factors = add_degrees(filter) > MAX_LAYER_DEGREE;
-    let factors = filter.iter_mut().filter(|_| derives_factors);
-    for factor in factors
-        .chain(sums.iter_mut().flatten())
-        .filter(|x| x.bounds.is_boolean())
-    {
-        *factor = factor.derive_column();
-    }
-    if let Some(first) = filter.first() {
-        *filter = vec![multiply_all(first.table, filter.clone()).derive_column()];
-    }
 }
 
 /// Removes from the entries of the factors of `sum` the conditions that `filter * sum` has as factors
