@@ -93,12 +93,11 @@ impl<'a> RequestBuilder<'a> {
         } else {
             Slot::Constant(1)
         };
-        Ok(self.add_column(
-            scalar.as_column(),
-            scalar.sql_type,
-            Origin::Key { value, validity },
-            key.coding,
-        ))
+        let origin = Origin::Key { value, validity };
+        Ok(match scalar.as_column() {
+            None => self.add_computed_column(scalar.sql_type, origin, key.coding),
+            id => self.add_column(id, scalar.sql_type, origin, key.coding),
+        })
     }
 
     /// Returns whether `scalar` has a value in every row that passes the filter.
@@ -175,17 +174,16 @@ impl<'a> RequestBuilder<'a> {
             );
         }
         let is_counting = is_count || aggregate.function == AggregateFunction::CountDistinct;
+        let is_computed = aggregate.function != AggregateFunction::Sum
+            && !matches!(aggregate.argument, Expr::Value(_));
         let index = find_or_push(&mut self.request.plan.aggregates, aggregate);
-        self.add_column(
-            None,
-            sql_type,
-            if is_counting {
-                Origin::Count(index)
-            } else {
-                Origin::Cell(index)
-            },
-            coding,
-        )
+        if is_counting {
+            self.add_column(None, sql_type, Origin::Count(index), coding)
+        } else if is_computed || coding != Coding::INTEGER {
+            self.add_computed_column(sql_type, Origin::Cell(index), coding)
+        } else {
+            self.add_column(None, sql_type, Origin::Cell(index), coding)
+        }
     }
 
     pub fn add_count(&mut self, filter: Expr, is_valid: Expr) -> Scalar {
@@ -198,6 +196,15 @@ impl<'a> RequestBuilder<'a> {
             SqlType::BigInt,
             Coding::INTEGER,
         )
+    }
+
+    /// Checks the range of an integer where it is used, not where it is decoded. A plan also computes
+    /// it for rows that a local `WHERE` or `CASE` leaves out.
+    fn add_computed_column(&mut self, sql_type: SqlType, origin: Origin, coding: Coding) -> Scalar {
+        match sql_type.is_integer() && matches!(coding, Coding::Number { .. }) {
+            true => (self.add_column(None, SqlType::Numeric, origin, coding)).cast(sql_type),
+            false => self.add_column(None, sql_type, origin, coding),
+        }
     }
 
     fn add_column(
