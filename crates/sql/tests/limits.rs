@@ -55,7 +55,9 @@ fn limits_in_time_order_read_few_rows_and_match_postgresql() {
             assert_eq!(compare_outputs(&actual, &expected), Ok(()), "{sql}");
 
             // The last plan reads the rows.
-            let plan = database.executed_plans.lock().pop().unwrap();
+            let plan = database.executed_plans.lock().pop();
+            assert_eq!(plan.is_none(), sql.ends_with("LIMIT 0"), "{sql}");
+            let Some(plan) = plan else { continue };
             let read_count = block_on(database.get_catalog(User::Owner).execute_plan(
                 &TableName {
                     namespace: None,
