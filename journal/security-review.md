@@ -1,6 +1,6 @@
 # Security review
 
-Two reviews, each by a model that wrote none of the code, read everything that a client trusts and tested what they suspected. The second added [mutation testing](#mutation-testing). Neither found a way to make the verifier accept a wrong or partial answer. There is no formal proof, and no cryptographer has read the system.
+Two reviews, each by a model that wrote none of the code, read everything that a client trusts and tested what they suspected. The second added [mutation testing](#mutation-testing). Neither found a way to make the verifier accept a wrong or partial answer. A third, of [format 2](#format-2) before its release, found one. There is no formal proof, and no cryptographer has read the system.
 
 ## Fixed
 
@@ -58,6 +58,33 @@ The second review read the same areas again, the ceremony, and these later addit
 | A replica's random combination of commitments | Fresh secret weights, and subset sums as the subgroup check |
 
 Read by neither: the consensus engine, the prover's kernels, the packed field and curve arithmetic with its `unsafe` code, the SQL planner and most of the write client. The planner and the verifier's arithmetic are trusted code, covered only by their differential tests.
+
+## Format 2
+
+The third review read the changes since format 1 for two things: a wrong or partial answer that the verifier accepts, and a leak that the manual does not state.
+
+| Finding | Fix | Test |
+|---|---|---|
+| **Key ranges accepted a wrong `COUNT(DISTINCT)`.** A piece outputs keys outside their bounds, with counts that cancel, and a cut separates them. A range with a dense histogram matched packed keys, so it cancelled the negative rows against true ones. A range with a sparse histogram kept the positive rows. Percentiles and contributor counts use the same histograms | A sorted table matches whole keys if a source is sparse or masked. Always sorting the histograms of a range would also work, but costs a range check for each row | `range_aliases.rs`, seen |
+| **A breakdown could hold a threshold.** With `arithmetic`, `min_max` and `measure_thresholds`, a sum of two rounded terms counts the rows with one value of a measure. By each limited dimension in turn, that shows all dimensions of a known row. A weight by day, or a second nullable column, selects rows too | Such a sum needs an unlimited dimension | `a_sum_is_in_a_breakdown_…`, seen |
+| A computed key or extreme failed with `bigint out of range` for a row that the local part of a `WHERE` or `CASE` leaves out (seed 139 of the differential test, the only such case in 30,000 queries) | The range is checked where the value is used | `cases/plans.txt`, seen |
+| Under `arithmetic`, scaling an expression turns a class into an exact magnitude or spread | Stated in `docs/circuits.md`. With `measure_thresholds`, `has_suppressed_groups` shows as much | None: found by reading |
+
+The first two have one cause: an argument that held for format 1 was kept after its premise had changed. Packing is harmless only while both rows of a cancelling pair reach the same table, and a sum had no condition only while its argument was one measure.
+
+| Read and found sound | Why |
+|---|---|
+| The tree | Each unit, piece and merge is taken once. A merge's cache key covers its children's, and those cover the terms, commitments and fixed classes. Covers are checked again for every answer |
+| Versions | The signed head selects the checks of covers. A proof's own version only selects among sound programs, and key ranges refuse version 1 |
+| Key ranges | Masks telescope for any values. Counts under MIN and MAX are non-negative in each range, so a group has no weight outside its own |
+| Finer source plans | Equal filter and suppression; nodes check both plans against the grant |
+| Deferral, truncation, digit sums and differences, gap and text widths, shared look-ups | Each function has one provable value for any input, and sums stay linear. A width only removes limbs |
+| Separators and covers | NULL, negative and cut keys; dictionaries by digest; the block count and chain of an inherited view; padding does not count towards the 256 rows; cache keys and histories name the visible keys |
+| Day bounds | Those of pruned subtrees are under their parent's digest, and a column that one unit lacks is unknown in every union |
+| `codec::Extension` | Each use precedes a varint, and a marked default is rejected |
+| Withheld values in local SQL; tickets and vouchers | No operator treats a withheld value as NULL. Only the buyer's own signature or the signed state raises its totals |
+
+Not read: the planner's new rewrites other than totals and weights, the prover's searches and kernels, reservations, read replicas, the exchange of views between holders, and the proxy. The checks of format 2 have had no mutation testing.
 
 ## Mutation testing
 
