@@ -37,11 +37,13 @@ Four nodes with a budget of 1 GiB each:
 
 The coordinator keeps each range's result encoded, at about 10 bytes a row instead of 128.
 
+`SELECT * LIMIT 5` without a filter or an order reads a sample of the rows: 29 core-ms on 1.1 million rows of 12 columns, and 250 core-ms and 4.2 MB on 40,000 rows of 200 columns.
+
 ## What to cache
 
 Most plans never come again, and the rest come at intervals from 1 s to minutes. A fused scan saves a proof, and a piece can be reused, so this is a ski-rental problem: units are scanned until their repetitions have cost one proof. The same rule decides when the history is merged.
 
-The published tiles of `dashboards`, on 3.3 million rows and four nodes, with 5,000 rows/s:
+The published tiles of `dashboards`, on 3.3 million rows and four nodes, with 5,000 rows/s. A proof was then priced at 8 pages. It is now 16, because the third row costs 32 ms more than the second:
 
 | Request | Count | Core-ms, mean | Rows scanned | Rows in new pieces |
 |---|---|---|---|---|
@@ -71,9 +73,13 @@ Workers used to derive canonical boundaries themselves, which walked the manifes
 - **Cancelling rows from a worker.** Checking key bounds would have fixed the reported case. A worker could also split or unsort groups, or name a huge capacity and so have the query refused. The coordinator now accepts only the one canonical table.
 - **The length of an encrypted answer.** Padding the values would leave the number of groups, the capacity classes and the proof's size. The reply is now a ticket, which the delivery exchanges for the answer. It takes the same two round trips.
 - **Worst-case memory.** Once estimates were enforced, a selective `SELECT *` could not be admitted, since each row might be a group. The prover now assumes 65,536 groups, stops before any proving if it finds more, and starts again with the most that fit.
+- **Key ranges of a coarser `ROLLUP` level.** They were cut by the keys of the finer plan, whose pieces the level shares, so the coordinator rejected honest ranges. Only the cluster run had levels large enough. A level now gets ranges only if its keys are a prefix of the finer plan's, and by its own keys.
 - Wrong guess: "a unit's attestations only grow, so a cached cover stays valid". A segment's own attestation replaces its inherited one. A cached piece is now checked against a rebuilt statement whenever attestations, dictionaries or day bounds change.
 
 ## Not done
 
+- A repeated query should cost at most 50 core-ms. On the cluster at `8169d61`, the medians without and with a new piece were 37 and 75 for `freight`, 53 and 99 for `dashboards`, and 90 and 180 for `lanes`. The median answer was 98 KB for the published tiles of `dashboards`, and about 256 KB for `lanes`.
+- The final step reads every hidden group at every version. For a percentile over many distinct values, that is most of a repeated query. Key ranges took about 20% of the CPU time of `dashboards` and `analysts` in that run.
+- A worker compiles the plan for each request, at about 0.4 ms.
 - The manifest is sent and hashed whole. It is the only cost of a repeated query that grows with the history: 0.7 ms for 450 more segments.
 - A plan whose look-up table depends on a dictionary, as for `LIKE` or a join, is a new plan when a new entry changes that table.
