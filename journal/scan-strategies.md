@@ -58,6 +58,20 @@ affects, unless it says otherwise.
   depend on the version alone, and a range cannot name format 1.
 - **Differences of digits gain nothing if they need three look-ups**, as `amount < amount_usd` does at
   2^19 rows (166 ms before, 162 to 203 after). A joint commitment makes the old bit and limb cheap.
+- **Deferrals first made some `freight` queries 50 to 75% slower.** The kept comparisons had lost their
+  range classes, and the model priced every comparison at two look-ups. It now prices them by the
+  sampled values. `time_scans` on two unused seeds gives 221 and 282 ns a row before all of this page,
+  and 219 and 266 after: most of its filters pass too many rows, so `freight` gains nothing.
+
+## Roofline
+
+A row needs one leaf of a bus (25 to 55 ns measured, by its columns) and one look-up for each condition
+that cannot be deferred (33), besides about 30 ns of witnesses and closing. A selective query takes
+130 to 180 ns against that floor of about 115. A distinct text costs 0.7 µs in its piece and 1.7 in the
+final step, of which its commitments and eight limbs need about 1.2.
+
+A piece of 2^15 rows and its final step spend 37% of their time in point additions, most of them for
+the two openings. [That count](fixed-costs.md#distance-to-the-roofline) was not lowered.
 
 ## Options not taken
 
