@@ -3,8 +3,8 @@
 use std::collections::HashMap;
 
 use tallyhouse_curve::{
-    CompressedPoint, CurveAffine, G1Affine, G2Affine, InvalidPoint, Msm, clear_cofactors,
-    compute_msms, decompress_points, is_pairing_product_one,
+    CompressedPoint, CurveAffine, G1Affine, InvalidPoint, Msm, clear_cofactors, compute_msms,
+    decompress_points,
 };
 use tallyhouse_field::{Field, PrimeField, Scalar};
 use tallyhouse_primitives::Level;
@@ -12,7 +12,7 @@ use tallyhouse_primitives::Level;
 use crate::{
     Commitment, LEVELS, MAX_PUBLIC_VALUE_COUNT, OpeningProof, OpeningStep, VerifierKey,
     opening::build_fold_weights,
-    reference_string::{HIDING_INDEX, get_secret_range},
+    reference_string::{HIDING_INDEX, count_secrets, get_secret_range},
 };
 
 /// Why a [`BatchVerifier`] rejects.
@@ -131,7 +131,7 @@ impl BatchVerifier {
     pub fn verify(self) -> Result<(), VerifyError> {
         let mut points = PointSet::default();
         // One sum per G2 point: the secrets, then the generator.
-        let mut sums = vec![Vec::new(); self.key.g2_secrets.len()];
+        let mut sums = vec![Vec::new(); count_secrets(self.key.geometry())];
         let mut generator_terms = Vec::new();
         for (equation, weight) in self.equations.iter().zip(self.derive_weights()) {
             for (coefficient, point) in &equation.terms {
@@ -155,13 +155,7 @@ impl BatchVerifier {
             .iter()
             .map(|(bases, scalars)| Msm::new(&bases[..], &scalars[..]));
         let g1_points = clear_cofactors(&compute_msms(&msms.collect::<Vec<_>>()));
-        let g2_points = self
-            .key
-            .g2_secrets
-            .iter()
-            .copied()
-            .chain([G2Affine::generator()]);
-        if is_pairing_product_one(g1_points.into_iter().zip(g2_points)) {
+        if self.key.pairings.is_product_one(&g1_points) {
             Ok(())
         } else {
             Err(VerifyError::FalseEquation)

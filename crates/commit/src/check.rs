@@ -5,14 +5,14 @@
 //! is the block's times one more secret, so pairings check both without reading a row.
 
 use rand::{Rng, RngExt};
-use tallyhouse_curve::{
-    CurveAffine, G1Affine, G2Affine, Msm, compute_msms, decompress_points, is_pairing_product_one,
-    normalize_points,
-};
+use tallyhouse_curve::{G1Affine, Msm, compute_msms, decompress_points, normalize_points};
 use tallyhouse_field::{Field, Scalar, ScalarExt};
 use tallyhouse_primitives::{I256, IntSlice, Level};
 
-use crate::{Commitment, ProverKey, UnblindedCommitment, reference_string::get_secret_range};
+use crate::{
+    Commitment, ProverKey, UnblindedCommitment,
+    reference_string::{count_secrets, get_secret_range},
+};
 
 /// A random subset's sum reveals a point outside G1 with a probability of at least one half.
 const SUBSET_COUNT: usize = 64;
@@ -37,7 +37,7 @@ impl<'a> CommitmentCheck<'a> {
         Self {
             key,
             limb_sums: Vec::new(),
-            terms: vec![Default::default(); key.verifier_key().g2_secrets.len() + 1],
+            terms: vec![Default::default(); count_secrets(key.geometry()) + 1],
         }
     }
 
@@ -135,9 +135,7 @@ impl<'a> CommitmentCheck<'a> {
         let page_sum = sums.pop().expect("the last MSM is that of the pages");
         let claim_sum = sums.pop().expect("the last terms are the claims");
         sums.push(page_sum - claim_sum);
-        let secrets = self.key.verifier_key().g2_secrets.iter().copied();
-        let g2_points = secrets.chain([G2Affine::generator()]);
-        is_pairing_product_one(normalize_points(&sums).into_iter().zip(g2_points))
+        (self.key.verifier_key().pairings).is_product_one(&normalize_points(&sums))
     }
 
     /// Returns the claim's weight.
@@ -201,7 +199,7 @@ fn are_in_subgroup(points: &[G1Affine], rng: &mut impl Rng) -> bool {
 #[cfg(test)]
 mod tests {
     use rand::{SeedableRng, rngs::StdRng};
-    use tallyhouse_curve::{CompressedPoint, G1Projective, Group};
+    use tallyhouse_curve::{CompressedPoint, CurveAffine, G1Projective, Group};
     use tallyhouse_primitives::{Geometry, IntVector};
 
     use super::*;

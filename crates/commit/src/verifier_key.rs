@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use serde_bytes::{ByteArray, ByteBuf};
-use tallyhouse_curve::{CompressedPoint, G2Affine};
+use tallyhouse_curve::{CompressedPoint, CurveAffine, G2Affine, PreparedPairings};
 use tallyhouse_primitives::{Digest, Geometry, codec};
 
 use crate::reference_string::{HIDING_INDEX, ReferenceString, count_secrets};
@@ -21,11 +21,20 @@ const FORMAT_VERSION: u8 = 1;
 /// # Soundness
 ///
 /// Decoding checks the shape but not the subgroups: take the key from a trusted genesis.
-#[derive(Clone, PartialEq, Eq)]
+#[derive(Clone)]
 pub struct VerifierKey {
     pub(crate) fields: Arc<KeyFields>,
-    pub(crate) g2_secrets: Arc<[G2Affine]>,
+    /// The secrets, then the generator.
+    pub(crate) pairings: Arc<PreparedPairings>,
 }
+
+impl PartialEq for VerifierKey {
+    fn eq(&self, other: &Self) -> bool {
+        self.fields == other.fields
+    }
+}
+
+impl Eq for VerifierKey {}
 
 #[derive(PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct KeyFields {
@@ -54,9 +63,14 @@ impl VerifierKey {
                 .map(|point| point.to_uncompressed().into())
                 .collect(),
         };
+        Self::from_parts(fields, string.g2_secrets.clone())
+    }
+
+    fn from_parts(fields: KeyFields, mut g2_points: Vec<G2Affine>) -> Self {
+        g2_points.push(G2Affine::generator());
         Self {
             fields: Arc::new(fields),
-            g2_secrets: string.g2_secrets.as_slice().into(),
+            pairings: Arc::new(PreparedPairings::new(g2_points)),
         }
     }
 
@@ -92,11 +106,9 @@ impl VerifierKey {
             Option::<G2Affine>::from(G2Affine::from_uncompressed_unchecked(bytes))
                 .ok_or_else(|| format!("G2 point {index} is not on the curve"))
         };
-        let g2_secrets = fields.g2_secrets.iter().enumerate().map(decode_point);
-        Ok(Self {
-            g2_secrets: g2_secrets.collect::<Result<_, _>>()?,
-            fields: Arc::new(fields),
-        })
+        let g2_secrets =
+            (fields.g2_secrets.iter().enumerate().map(decode_point)).collect::<Result<_, _>>()?;
+        Ok(Self::from_parts(fields, g2_secrets))
     }
 }
 

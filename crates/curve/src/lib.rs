@@ -21,5 +21,5 @@ pub use compressed::{CompressedPoint, InvalidPoint, decompress_points};
 pub use group::{Curve, CurveAffine, Group};
 pub use mapped::{MappedFile, view_as_bytes, view_as_points};
 pub use msm::{Bases, Msm, Scalars, WindowTable, compute_joint_msms, compute_msm, compute_msms};
-pub use pairing::is_pairing_product_one;
+pub use pairing::{PreparedPairings, is_pairing_product_one};
 pub use points::{clear_cofactors, normalize_points};

@@ -16,18 +16,40 @@ pub fn is_pairing_product_one(pairs: impl IntoIterator<Item = (G1Affine, G2Affin
         .filter(|(left, right)| !bool::from(left.is_identity() | right.is_identity()))
         .map(|(left, right)| (*left.as_ref(), *right.as_ref()))
         .unzip();
-    if left.is_empty() {
-        return true;
-    }
-    let product = compute_miller_loop(&left, &right).final_exp();
-    // `blst_fp12::default()` is one.
-    product == blst_fp12::default()
+    left.is_empty() || is_one_after_exponentiation(blst_fp12::miller_loop_n(&right, &left))
 }
 
-fn compute_miller_loop(left: &[blst_p1_affine], right: &[blst_p2_affine]) -> blst_fp12 {
+fn is_one_after_exponentiation(product: blst_fp12) -> bool {
+    // `blst_fp12::default()` is one.
+    product.final_exp() == blst_fp12::default()
+}
+
+/// Fixed G2 points. The lines of their Miller loops are computed on first use, and take 17 KB a point.
+pub struct PreparedPairings {
+    points: Vec<G2Affine>,
     #[cfg(target_arch = "x86_64")]
-    if let Some(ifma) = crate::ifma::Ifma::detect() {
-        return ifma.compute_miller_loop(left, right);
+    groups: Vec<crate::ifma::PreparedGroup>,
+}
+
+impl PreparedPairings {
+    pub fn new(points: Vec<G2Affine>) -> Self {
+        Self {
+            #[cfg(target_arch = "x86_64")]
+            groups: crate::ifma::PreparedGroup::split_points(&points),
+            points,
+        }
     }
-    blst_fp12::miller_loop_n(right, left)
+
+    /// As [`is_pairing_product_one`], with the same duty for the caller. Returns `false` unless `left`
+    /// has one point for each G2 point.
+    pub fn is_product_one(&self, left: &[G1Affine]) -> bool {
+        if left.len() != self.points.len() {
+            return false;
+        }
+        #[cfg(target_arch = "x86_64")]
+        if let Some(ifma) = crate::ifma::Ifma::detect() {
+            return is_one_after_exponentiation(ifma.compute_miller_loop(left, &self.groups));
+        }
+        is_pairing_product_one(left.iter().copied().zip(self.points.iter().copied()))
+    }
 }

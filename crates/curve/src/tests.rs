@@ -233,7 +233,7 @@ fn bases_of_small_order_leave_the_g1_component_of_an_msm_unchanged() {
 #[test]
 fn pairing_products_follow_bilinearity() {
     let mut rng = ChaCha8Rng::seed_from_u64(7);
-    for count in [1, 2, 7, 8, 9, 20] {
+    for count in [1, 2, 7, 8, 9, 20, 110] {
         let mut pairs = vec![
             (G1Affine::identity(), G2Affine::generator()),
             (G1Affine::generator(), G2Affine::identity()),
@@ -244,8 +244,14 @@ fn pairing_products_follow_bilinearity() {
             pairs.push((point, (G2Projective::generator() * factor).into()));
             sum += point * factor;
         }
+        let check_prepared = |pairs: &[(G1Affine, G2Affine)]| {
+            let (left, right): (Vec<_>, _) = pairs.iter().copied().unzip();
+            PreparedPairings::new(right).is_product_one(&left)
+        };
+        assert!(check_prepared(&pairs[..2]) && !check_prepared(&pairs));
         assert!(!is_pairing_product_one(pairs.clone()));
         pairs.push(((-sum).into(), G2Affine::generator()));
+        assert!(check_prepared(&pairs));
         assert!(is_pairing_product_one(pairs));
     }
 }
@@ -258,15 +264,14 @@ fn packed_miller_loop_is_the_inverse_of_blst() {
     };
     let mut rng = ChaCha8Rng::seed_from_u64(8);
     for count in 1..=18 {
-        let left: Vec<_> = generate_points(count, &mut rng)
-            .iter()
-            .map(|point| *point.as_ref())
-            .collect();
-        let right: Vec<_> = (0..count)
-            .map(|_| *G2Affine::from(G2Projective::random(&mut rng)).as_ref())
-            .collect();
-        let product =
-            ifma.compute_miller_loop(&left, &right) * blst::blst_fp12::miller_loop_n(&right, &left);
+        let left = generate_points(count, &mut rng);
+        let right =
+            Vec::from_iter((0..count).map(|_| G2Affine::from(G2Projective::random(&mut rng))));
+        let product = ifma.compute_miller_loop(&left, &ifma::PreparedGroup::split_points(&right))
+            * blst::blst_fp12::miller_loop_n(
+                &Vec::from_iter(right.iter().map(|point| *point.as_ref())),
+                &Vec::from_iter(left.iter().map(|point| *point.as_ref())),
+            );
         assert_eq!(
             product.final_exp(),
             blst::blst_fp12::default(),

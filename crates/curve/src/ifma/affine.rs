@@ -290,7 +290,7 @@ pub(super) fn list_set_bits(mut mask: usize) -> impl Iterator<Item = usize> {
 }
 
 /// Inverts non-zero residues in blst's Montgomery form with one inversion.
-fn invert_lanes(lanes: [Words; LANE_COUNT]) -> [Words; LANE_COUNT] {
+pub(super) fn invert_lanes(lanes: [Words; LANE_COUNT]) -> [Words; LANE_COUNT] {
     let multiply = |left: Words, right: Words| {
         let mut product = blst_fp::default();
         // SAFETY: all pointers come from references.

@@ -11,6 +11,8 @@ mod pippenger;
 mod planes;
 mod tower;
 
+pub(crate) use miller::PreparedGroup;
+
 /// Proof that the processor supports the instructions that this module uses.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Ifma(());

@@ -2,7 +2,23 @@
 
 use blst::{blst_fp, blst_fp2};
 
-use super::field::{LANE_COUNT, PackedField};
+use super::{
+    affine::invert_lanes,
+    field::{LANE_COUNT, PackedField},
+};
+
+/// Returns the inverse of each non-zero lane, and zero in the others.
+#[target_feature(enable = "avx512ifma")]
+pub(super) fn invert_or_zero(value: PackedField) -> PackedField {
+    let lanes = value
+        .to_blst()
+        .map(|lane| Some(lane.l).filter(|words| *words != [0; 6]));
+    let inverses = invert_lanes(lanes.map(|lane| lane.unwrap_or([1; 6])));
+    let inverses: [_; LANE_COUNT] = std::array::from_fn(|lane| blst_fp {
+        l: lanes[lane].map_or([0; 6], |_| inverses[lane]),
+    });
+    PackedField::from_blst(inverses.each_ref())
+}
 
 /// `real + imaginary * u`, where `u^2 = -1`.
 #[derive(Clone, Copy)]
@@ -85,6 +101,15 @@ impl PackedFp2 {
         }
     }
 
+    /// The parts of `self` must be below `128p`. Those of the inverse are below `2p`.
+    #[target_feature(enable = "avx512ifma,avx512dq")]
+    pub fn invert(&self) -> Self {
+        let norm =
+            PackedField::combine(0, [(1, &self.real.square()), (1, &self.imaginary.square())]);
+        let imaginary = PackedField::combine(128, [(-1, &self.imaginary)]);
+        Self { imaginary, ..*self }.scale(&invert_or_zero(norm))
+    }
+
     /// Multiplies by `1 + u`. If the parts of `self` are below `bound * p`, the result's are below
     /// twice that.
     #[inline]
@@ -97,12 +122,16 @@ impl PackedFp2 {
     }
 }
 
-/// The coefficients of `w^0` to `w^5`, where `w^6 = 1 + u`. Their parts are below `128p`.
+/// The coefficients of `w^0` to `w^5`, where `w^6 = 1 + u`. Their parts are below `128p` after a
+/// squaring, and each line adds less than `36p`.
 #[derive(Clone, Copy)]
 pub(super) struct PackedFp12(pub [PackedFp2; 6]);
 
-/// The coefficients of `w^0`, `w^2` and `w^3` of a line's value.
-pub(super) type PackedLine = [PackedFp2; 3];
+/// The coefficients of `w^3` and `w^5` of a line's value, whose constant term is one.
+pub(super) type PackedLine = [PackedFp2; 2];
+
+/// Keeps the parts of a [`PackedFp12`] below `2^10 p`, as a squaring requires.
+pub(super) const MAX_LINES_PER_SQUARING: usize = 24;
 
 impl PackedFp12 {
     #[target_feature(enable = "avx512ifma")]
@@ -112,31 +141,28 @@ impl PackedFp12 {
         Self(coefficients)
     }
 
-    /// Returns the coefficient of `w^degree`. A negative `degree` rewrites the term of `degree + 6`.
-    #[inline]
+    /// Takes ten products: Karatsuba's five for the even powers of `w`, and five for the odd ones.
     #[target_feature(enable = "avx512ifma,avx512dq")]
-    fn get_wrapped(&self, degree: isize) -> PackedFp2 {
-        match usize::try_from(degree) {
-            Ok(index) => self.0[index],
-            Err(_) => self.0[(degree + 6) as usize].multiply_by_nonresidue(128),
+    pub fn multiply_by_line(&self, [a, b]: &PackedLine) -> Self {
+        let add = |x: &PackedFp2, y: &PackedFp2| PackedFp2::combine(0, [(1, x), (1, y)]);
+        let (mut result, line_sum) = (self.0, add(a, b));
+        for parity in 0..2 {
+            let [x0, x1, x2] = [0, 2, 4].map(|degree| &self.0[parity + degree]);
+            let (low, high) = (x0.multiply(a), x1.multiply(b));
+            let sums = add(x0, x1).multiply(&line_sum);
+            let terms = [
+                add(&low, &x2.multiply(b).multiply_by_nonresidue(6)),
+                PackedFp2::combine(12, [(1, &sums), (-1, &low), (-1, &high)]),
+                add(&high, &x2.multiply(a)),
+            ];
+            for (degree, term) in (parity + 3..).step_by(2).zip(&terms) {
+                result[degree % 6] = match degree < 6 {
+                    true => add(&self.0[degree], term),
+                    false => add(&self.0[degree - 6], &term.multiply_by_nonresidue(18)),
+                };
+            }
         }
-    }
-
-    #[target_feature(enable = "avx512ifma,avx512dq")]
-    pub fn multiply_by_line(&self, line: &PackedLine) -> Self {
-        Self([0, 1, 2, 3, 4, 5].map(|degree: isize| {
-            let multiply = |index: usize, shift: isize| {
-                self.get_wrapped(degree - shift).multiply(&line[index])
-            };
-            PackedFp2::combine(
-                0,
-                [
-                    (1, &multiply(0, 0)),
-                    (1, &multiply(1, 2)),
-                    (1, &multiply(2, 3)),
-                ],
-            )
-        }))
+        Self(result)
     }
 
     #[target_feature(enable = "avx512ifma,avx512dq")]
