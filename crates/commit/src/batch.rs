@@ -4,7 +4,6 @@ use std::collections::HashMap;
 
 use tallyhouse_curve::{
     CompressedPoint, CurveAffine, G1Affine, InvalidPoint, Msm, clear_cofactors, compute_msms,
-    decompress_points,
 };
 use tallyhouse_field::{Field, PrimeField, Scalar};
 use tallyhouse_primitives::Level;
@@ -146,7 +145,7 @@ impl BatchVerifier {
             }
         }
         sums.push(generator_terms);
-        let points = decompress_points(&points.points)?;
+        let points = self.key.point_cache.decompress_points(&points.points)?;
         let sums: Vec<_> = sums
             .into_iter()
             .map(|terms| merge_terms(terms, &points))

@@ -4,7 +4,7 @@ use std::{fmt, sync::Arc};
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 use serde_bytes::{ByteArray, ByteBuf};
-use tallyhouse_curve::{CompressedPoint, CurveAffine, G2Affine, PreparedPairings};
+use tallyhouse_curve::{CompressedPoint, CurveAffine, G2Affine, PointCache, PreparedPairings};
 use tallyhouse_primitives::{Digest, Geometry, codec};
 
 use crate::reference_string::{HIDING_INDEX, ReferenceString, count_secrets};
@@ -26,6 +26,8 @@ pub struct VerifierKey {
     pub(crate) fields: Arc<KeyFields>,
     /// The secrets, then the generator.
     pub(crate) pairings: Arc<PreparedPairings>,
+    /// Answers share the commitments of a table's units and views.
+    pub(crate) point_cache: Arc<PointCache>,
 }
 
 impl PartialEq for VerifierKey {
@@ -71,6 +73,7 @@ impl VerifierKey {
         Self {
             fields: Arc::new(fields),
             pairings: Arc::new(PreparedPairings::new(g2_points)),
+            point_cache: Arc::default(),
         }
     }
 

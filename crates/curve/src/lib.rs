@@ -11,6 +11,7 @@ mod ifma;
 mod mapped;
 mod msm;
 mod pairing;
+mod point_cache;
 mod points;
 #[cfg(test)]
 mod tests;
@@ -22,4 +23,5 @@ pub use group::{Curve, CurveAffine, Group};
 pub use mapped::{MappedFile, view_as_bytes, view_as_points};
 pub use msm::{Bases, Msm, Scalars, WindowTable, compute_joint_msms, compute_msm, compute_msms};
 pub use pairing::{PreparedPairings, is_pairing_product_one};
+pub use point_cache::PointCache;
 pub use points::{clear_cofactors, normalize_points};
