@@ -1,6 +1,12 @@
 //! Multilinear extensions. Coordinate `i` of a point belongs to bit `i` of an index.
 
-use crate::{Field, Scalar};
+use crate::{
+    Backend, Field, Scalar,
+    packed::{Kernel, LANE_COUNT, MAX_PRODUCT_TERMS, Packed},
+};
+
+/// Shorter dot products do not repay the sum over the lanes.
+const MIN_PACKED_LENGTH: usize = 32;
 
 /// Returns `eq(point, index)` for every index below `2^point.len()`.
 pub fn build_eq_table(point: &[Scalar]) -> Vec<Scalar> {
@@ -46,12 +52,53 @@ pub fn evaluate_multilinear(values: &[Scalar], point: &[Scalar]) -> Scalar {
 
 /// Returns the sum of `left[i] * right[i]`. The shorter slice is extended with zeros.
 pub fn compute_dot_product(left: &[Scalar], right: &[Scalar]) -> Scalar {
-    left.iter().zip(right).map(|(x, y)| x * y).sum()
+    let length = left.len().min(right.len());
+    if length < MIN_PACKED_LENGTH {
+        return left.iter().zip(right).map(|(x, y)| x * y).sum();
+    }
+    let [left, right] = [left, right].map(|values| values[..length].as_chunks());
+    Backend::default().run(DotProduct([left.0, right.0])) + compute_dot_product(left.1, right.1)
+}
+
+struct DotProduct<'a>([&'a [[Scalar; LANE_COUNT]]; 2]);
+
+impl Kernel for DotProduct<'_> {
+    type Output = Scalar;
+
+    fn run<P: Packed>(self) -> Scalar {
+        let [left, right] = self.0.map(|values| values.chunks(MAX_PRODUCT_TERMS));
+        let mut total = P::zero();
+        P::vectorize(
+            #[inline(always)]
+            || {
+                for (left, right) in left.zip(right) {
+                    let mut sum = P::new_product_sum();
+                    for (x, y) in left.iter().zip(right) {
+                        P::add_product(&mut sum, &P::from_scalars(x), &P::from_scalars(y));
+                    }
+                    total = total.add(&P::reduce_product_sum(&sum));
+                }
+            },
+        );
+        total.to_scalars().iter().sum()
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn packed_dot_products_match_scalar_ones() {
+        let values = build_eq_table(
+            &[3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23].map(|x| Scalar::from(x).shr(99)),
+        );
+        for length in [31, 32, 39, 512, 1_027] {
+            let (left, right) = (&values[..length], &values[7..]);
+            let expected = left.iter().zip(right).map(|(x, y)| x * y).sum();
+            assert_eq!(compute_dot_product(left, right), expected);
+        }
+    }
 
     #[test]
     fn coordinate_zero_is_the_lowest_index_bit() {

@@ -99,8 +99,12 @@ impl Mul<Scalar> for Value {
 impl Neg for Value {
     type Output = Self;
 
-    fn neg(self) -> Self {
-        self * -Scalar::ONE
+    fn neg(mut self) -> Self {
+        self.constant = -self.constant;
+        if let Some(term) = &mut self.term {
+            term.coefficient = -term.coefficient;
+        }
+        self
     }
 }
 
