@@ -28,6 +28,13 @@ pub fn configure_allocator() {
     option_set(sys::mi_option_remap_threshold, 0);
 }
 
+/// A client touches little of each huge page, and clearing one can take milliseconds in a virtual
+/// machine. Child processes inherit the setting. See `journal/client-cpu.md`.
+pub fn disable_huge_pages() {
+    #[cfg(target_os = "linux")]
+    let _ = rustix::thread::disable_transparent_huge_pages(true);
+}
+
 /// Keeps freed memory from taking the process past `budget_bytes`. The memory pool bounds only the
 /// memory in use.
 pub fn limit_retained_memory(budget_bytes: u64) -> io::Result<()> {

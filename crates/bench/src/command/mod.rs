@@ -122,6 +122,10 @@ struct Bench<'a> {
 }
 
 impl BenchOptions {
+    pub fn uses_existing_network(&self) -> bool {
+        self.profile.is_some()
+    }
+
     fn is_replay(&self) -> bool {
         self.queries.is_some() || !self.streams.is_empty()
     }

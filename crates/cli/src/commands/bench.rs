@@ -15,7 +15,7 @@ const DEFAULT_NODES_PER_CLUSTER: u16 = 5;
 )]
 pub struct Arguments {
     #[command(flatten)]
-    options: BenchOptions,
+    pub options: BenchOptions,
     #[command(flatten)]
     network: NetworkArguments,
 }

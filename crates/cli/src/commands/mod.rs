@@ -62,7 +62,18 @@ pub enum Command {
 }
 
 impl Command {
+    /// Returns whether the command verifies answers and starts no node.
+    fn is_query_client(&self) -> bool {
+        match self {
+            Self::Bench(arguments) => arguments.options.uses_existing_network(),
+            _ => matches!(self, Self::Sql(_) | Self::Proxy(_) | Self::Verify(_)),
+        }
+    }
+
     pub fn run(self) -> anyhow::Result<()> {
+        if self.is_query_client() {
+            crate::allocator::disable_huge_pages();
+        }
         match self {
             Self::Demo => block_on(demo::run_demo()),
             Self::Proxy(arguments) => block_on(arguments.run()),
