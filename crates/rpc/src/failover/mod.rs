@@ -28,6 +28,9 @@ const PROBE_INTERVAL_RANGE: (Duration, Duration) =
     (Duration::from_millis(100), Duration::from_millis(400));
 /// The timeout of a probe, beyond three round trips: a new connection takes two more.
 const PROBE_MARGIN: Duration = Duration::from_millis(150);
+/// Later timers show that this process is short of CPU time, which also delays each wake-up of a probe.
+const MAX_TIMER_LAG: Duration = Duration::from_millis(5);
+const WAKE_UPS_PER_PROBE: u32 = 8;
 /// Assumed until a round trip has been measured.
 const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(250);
 /// An attempt fails once its node has ignored a probe for this long.
@@ -139,7 +142,13 @@ impl Failover {
             if !pool.has_responded_since(node, start) {
                 self.send_probe(pool, node, start);
                 let round_trip = pool.get_round_trip(node).unwrap_or(DEFAULT_ROUND_TRIP);
-                sleep(margin + 3 * round_trip).await;
+                let probe_timeout = margin + 3 * round_trip;
+                sleep(probe_timeout).await;
+                if let Some(lag) =
+                    (start.elapsed()).checked_sub(interval + probe_timeout + MAX_TIMER_LAG)
+                {
+                    sleep(LOSS_TIMEOUT.min(WAKE_UPS_PER_PROBE * lag)).await;
+                }
                 if !pool.has_responded_since(node, start) {
                     return;
                 }
