@@ -20,7 +20,8 @@ pub(crate) fn parse_datetime(
         Some(microseconds) => microseconds.into(),
         None => {
             let (date, rest) = split_date(text, order)?;
-            let rest = rest.trim_start_matches([',', ' ']);
+            let rest =
+                (rest.strip_prefix(['T', 't'])).unwrap_or(rest.trim_start_matches([',', ' ']));
             let twelve_hour_time = ["%I:%M:%S%.f %p", "%I:%M %p"]
                 .iter()
                 .find_map(|format| NaiveTime::parse_from_str(rest, format).ok());
