@@ -183,6 +183,6 @@ async fn nodes_allow_each_breakdown_until_the_table_changes() {
     let cells = query_cells(&fixture, "firm", "").await.unwrap();
     assert_eq!(cells["f2"][0], 31);
     let grants = query_lines(buyer, "SHOW GRANTS ON calls").await;
-    let expected = format!(",port, hold,firm at 121 rows,{options}");
+    let expected = format!(",port, hold,firm at 121 rows,{options}, all_time_columns = true");
     assert!(grants[0].ends_with(&expected), "{grants:?}");
 }

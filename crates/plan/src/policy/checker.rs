@@ -173,7 +173,10 @@ impl<'a> PlanChecker<'a> {
     }
 
     fn require_identifier_counts(&mut self, index: ColumnIndex) {
-        let usage = format!("counting the values of {:?}", self.get_column(index).name);
+        let usage = format!(
+            "counting the values of the identifier {:?}",
+            self.get_column(index).name
+        );
         self.require_option(
             self.policy.extensions.allows_identifier_counts,
             &usage,
