@@ -17,7 +17,7 @@ A coordinator cannot tell an honest discard from theft, so one side bears the di
 | Show the loser the voucher that paid the winner | A buyer can sign two vouchers with one count. It does not cover overtaken answers |
 | **Encrypt the answer, and count it when its key is fetched** | One more round trip, and a key stream over the answer |
 
-The first three were rejected on paper.
+The first three were rejected on paper. The ciphertext's length later turned out to leak, so [a ticket replaced it](proof-tree.md#faults-found-on-the-way).
 
 ## What the key alone does not solve
 

@@ -13,7 +13,7 @@ generator parenthesized every operator, wrote only valid SQL, and compared numbe
 | Rotate `sqlparser`'s tree in the binder | Not built: the tree has already lost `interval(0)`, `ISNULL` and continued strings |
 | A dialect that overrides `sqlparser`'s hooks, and a pass over tokens | Chosen: `statement/dialect.rs` |
 | Only extend the random generator | Not enough: 9,800 further queries found nothing that the cases below had not |
-| Cartesian products of hand-written alternatives, valid or not, compared as text | Chosen: `crates/testkit/cases`, 5,200 statements in 6 s |
+| Cartesian products of listed alternatives, valid or not, compared as text | Chosen: `crates/testkit/cases`, 5,200 statements in 6 s |
 
 ## What it found beyond the nine
 

@@ -1,6 +1,6 @@
 # The query path
 
-The scheduling and the order of delivery below have been replaced: see [scheduler.md](scheduler.md) and [delivery-order.md](delivery-order.md).
+The scheduling, the order of delivery and the choice of coordinators below have been replaced: see [scheduler.md](scheduler.md), [delivery-order.md](delivery-order.md) and [read replicas](../docs/sql.md#read-replicas).
 
 ## Who picks the state
 

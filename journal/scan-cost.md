@@ -57,7 +57,7 @@ All were counted in IFMA instructions for eight rows, and not built. The old loo
 
 ## Failures and wrong guesses
 
-- **A hand-written look-up kernel was expected to halve the time.** It gained 17% alone. Under load the old generic code ran at 1.5 times its instruction count, not 3.
+- **A specialized look-up kernel was expected to halve the time.** It gained 17% alone. Under load the old generic code ran at 1.5 times its instruction count, not 3.
 - **Better prefetching was expected to fix round 0**, which takes five times its arithmetic. A loop with the same loads read 7 to 9 GB/s under each of nine prefetch patterns, against 14 to 27 at quieter times. Only storing less helps.
 - **Recomputing a level above 32 MiB in every tree** made buses with several keys 25 ns a row slower. They keep the limit of 256 MiB.
 - **Streaming the outputs of integer programs**, so that their registers stay in the first-level cache, gained nothing measurable, and neither did blocks of 8 groups in place of 16. The first was kept for its smaller scratch space.

@@ -96,7 +96,7 @@ A script parsed a scratch copy of the verifying code and guarded each check by a
 | Equation | One check on the verifier's tape, or one circuit constraint. The witnesses stay, so honest proofs still pass |
 | Bus | A bus, or its first or last key or weight |
 | Digest | One component of a hashed tuple |
-| Written by hand, about 100 | Absorption into the transcript, separation of challenges, masks and blinders, strict inequalities |
+| Written individually, about 100 | Absorption into the transcript, separation of challenges, masks and blinders, strict inequalities |
 
 It covers `verifier`, `circuit`, `views`, `commit`, `ledger`, the verifying half of `proof`, the policy and bounds of `plan`, and the client's sessions and receipts. It does not cover the nodes' own checks of requests.
 
