@@ -42,7 +42,8 @@ use crate::run_blocking;
 /// The time from a block's timestamp to the next proposal.
 const BLOCK_INTERVAL_MS: u64 = 200;
 const WRITE_RETRY_DELAY: Duration = Duration::from_millis(600);
-/// The longest time for which a new engine declines to propose for lack of connections.
+/// The limits on the time for which an engine that joins a running chain declines to propose.
+const MIN_CONNECTING_TIME: Duration = Duration::from_secs(2);
 const MAX_CONNECTING_TIME: Duration = Duration::from_secs(30);
 
 type ProposalContext = Context<Payload, PublicKey>;
@@ -56,8 +57,9 @@ pub(super) struct Application {
     /// The highest finalization that the engine has reported.
     pub finalizations: watch::Sender<Option<SimplexFinalization>>,
     pub nullification_count: Arc<AtomicU64>,
-    pub start_time: Instant,
-    /// This validator, and those whose votes have arrived since `start_time`.
+    /// When the engine started, if the chain was running then.
+    pub join_time: Option<Instant>,
+    /// This validator, and those whose votes this engine has received.
     pub connected_clusters: Arc<Mutex<HashSet<ClusterId>>>,
     pub timeouts: TimeoutScale,
     /// Whether this is the second engine of a misbehaving validator.
@@ -85,19 +87,24 @@ fn spawn_request<T: Send + 'static>(
 }
 
 impl Application {
-    /// Returns whether this engine is joining a running chain, and has yet to hear from a quorum. A
-    /// proposal that reaches only some validators splits the votes until the view timeout, which is
-    /// longer than the timeout for no proposal.
+    /// Returns whether the mesh may be incomplete. A proposal that reaches only some validators splits
+    /// the votes until the view timeout, which is longer than the timeout for no proposal.
     fn is_connecting(&self) -> bool {
         let node = &self.validator.node;
-        self.start_time.elapsed() < MAX_CONNECTING_TIME
-            && self.connected_clusters.lock().len() < node.config.genesis.validator_quorum()
-            && !node.get_status().is_chain_stopped
+        let elapsed = self.join_time.map_or(Duration::MAX, |time| time.elapsed());
+        let has_quorum =
+            self.connected_clusters.lock().len() >= node.config.genesis.validator_quorum();
+        let limit = if has_quorum {
+            MIN_CONNECTING_TIME
+        } else {
+            MAX_CONNECTING_TIME
+        };
+        elapsed < limit && !node.get_status().is_chain_stopped
     }
 
     async fn propose_block(self, context: ProposalContext) -> Option<Payload> {
         if self.is_connecting() {
-            tracing::info!("declining to propose until a quorum is connected");
+            tracing::info!("declining to propose until the mesh is connected");
             return None;
         }
         let Validator {

@@ -41,6 +41,7 @@ const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) fn run_engine(
     validator: &Arc<Validator>,
     timeouts: TimeoutScale,
+    is_chain_running: bool,
     reported_votes: BTreeSet<Bytes>,
     stop: &mut oneshot::Receiver<()>,
 ) -> Option<TimeoutScale> {
@@ -59,7 +60,7 @@ pub(super) fn run_engine(
             pool: Pool::new(node.config.genesis.clone(), Some(&node.config.key)).with_faults(node.config.misbehavior.clone()),
             finalizations: watch::Sender::new(None),
             nullification_count: Arc::default(),
-            start_time: Instant::now(),
+            join_time: is_chain_running.then(Instant::now),
             connected_clusters: Arc::new(Mutex::new([node.config.node.cluster].into())),
             timeouts,
             is_twin: false,

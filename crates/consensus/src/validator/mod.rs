@@ -161,15 +161,21 @@ impl Validator {
                     let _exit_guard = exit_guard;
                     // The journal is this process's own, so a restart needs no recovery.
                     let mut timeouts = TimeoutScale::INITIAL;
-                    while let Some(next) =
-                        engine::run_engine(&validator, timeouts, take(&mut votes), &mut stop)
-                    {
+                    let mut is_chain_running = resumption == Resumption::AfterNewFinalization;
+                    while let Some(next) = engine::run_engine(
+                        &validator,
+                        timeouts,
+                        is_chain_running,
+                        take(&mut votes),
+                        &mut stop,
+                    ) {
                         tracing::warn!(
                             ?next,
                             "restarting the consensus engine with other timeouts"
                         );
                         validator.node.submitter.set_local_sink(None);
-                        timeouts = next;
+                        // Timeouts shrink only while the chain runs, and grow only while it stalls.
+                        (timeouts, is_chain_running) = (next, next < timeouts);
                     }
                 })?;
             _ = exit.await;

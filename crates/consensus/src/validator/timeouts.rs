@@ -27,7 +27,7 @@ const MAX_FACTOR: u32 = 8;
 const DECAY_SECONDS: std::ops::Range<u64> = 120..240;
 
 /// The factor on every timeout: 1, 2, 4 or 8.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd)]
 pub(super) struct TimeoutScale(u32);
 
 impl TimeoutScale {
