@@ -16,13 +16,14 @@ use tallyhouse_rpc::{
     Clock, Pool, Rpc, RpcError, Transport,
     messages::{
         ingest::{GetReceipt, ReceiptProof},
-        query::{AnswerQuery, QueryReply},
+        query::{AnswerQuery, CLIENT_HEDGE_DELAY, QueryReply},
         state::{HeaderChoice, ReadState, StateEvidence},
     },
 };
 use tallyhouse_schema::{Column, DataType, DayRange, Role, TableSchema};
 use tallyhouse_verifier::{ANSWER_FORMAT_VERSION, Answer, CompiledQuery};
 use tempfile::TempDir;
+use tokio::sync::watch;
 
 use crate::{
     Client, ClientError, ErrorKind, QueryResponse, SavedAnswer, Session, StatementOptions,
@@ -44,6 +45,7 @@ struct Network {
     clock: Clock,
     directory: TempDir,
     edits: Edits,
+    answer_count: watch::Sender<usize>,
 }
 
 #[derive(Clone, Copy)]
@@ -102,6 +104,7 @@ impl Network {
             key,
             parent,
             edits,
+            answer_count: watch::Sender::new(0),
         });
         let (genesis, namespace) = (network.chain.genesis.clone(), owner.identity());
         let pool = Pool::from_transport(network.clone());
@@ -154,6 +157,7 @@ impl Network {
     fn prove_answer(&self, call: AnswerQuery) -> QueryReply {
         let (request, state) = (call.request.message, self.get_state());
         (self.edits.during_query)(self);
+        self.answer_count.send_modify(|count| *count += 1);
         let table = state.get_table(request.table).unwrap();
         let query = CompiledQuery::new(&self.chain.genesis, &table, &request.plan).unwrap();
         let (result, final_proof) =
@@ -283,6 +287,26 @@ async fn an_expired_answer_moves_to_a_newer_header_only_if_its_table_is_unchange
         let outcome = run_query(&client, &format!("SELECT count(*) FROM {table}")).await;
         assert_eq!(outcome.is_ok(), is_unchanged, "table {table}");
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_verification_causes_no_hedge() {
+    let (network, client) = Network::start(HONEST);
+    let delay_verification = async {
+        network
+            .answer_count
+            .subscribe()
+            .wait_for(|count| *count > 0)
+            .await
+            .unwrap();
+        tokio::time::advance(2 * CLIENT_HEDGE_DELAY).await;
+    };
+    let (result, ()) = tokio::join!(
+        run_query(&client, "SELECT count(*) FROM a"),
+        delay_verification
+    );
+    result.unwrap();
+    assert_eq!(*network.answer_count.borrow(), 1);
 }
 
 #[tokio::test(start_paused = true)]

@@ -1,4 +1,6 @@
-use tallyhouse_primitives::ClusterId;
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use tallyhouse_primitives::{ClusterId, codec};
 
 use super::*;
 
@@ -11,6 +13,45 @@ fn list_nodes() -> Vec<NodeId> {
             index: 0,
         })
         .collect()
+}
+
+/// Responds after its caller has been woken four times.
+struct ResponsiveNodes;
+
+impl crate::Transport for ResponsiveNodes {
+    fn send_request(
+        &self,
+        _: NodeId,
+        _: &'static str,
+        _: Bytes,
+        _: usize,
+    ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
+        Box::pin(async {
+            for _ in 0..4 {
+                sleep(Duration::from_millis(1)).await;
+            }
+            Ok(codec::encode(&Err::<(), _>(RpcError::denied("a response"))).into())
+        })
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_starved_caller_takes_no_responsive_node_for_silent() {
+    let pool = Pool::from_transport(std::sync::Arc::new(ResponsiveNodes));
+    let (failover, attempt_count) = (Failover::new(1).with_probes(pool), Mutex::new(0));
+    let attempt = async |_| {
+        *attempt_count.lock() += 1;
+        sleep(Duration::from_secs(20)).await;
+        Ok::<_, RpcError>(())
+    };
+    tokio::spawn(async {
+        loop {
+            tokio::time::advance(Duration::from_millis(500)).await;
+        }
+    });
+    let call = failover.call_hedged(list_nodes(), Duration::from_secs(60), attempt);
+    call.await.unwrap();
+    assert_eq!(*attempt_count.lock(), 1);
 }
 
 #[tokio::test(start_paused = true)]
