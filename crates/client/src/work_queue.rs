@@ -22,6 +22,7 @@ use crate::ClientError;
 const JOBS_PER_THREAD: usize = 3;
 /// A job that takes longer gets a thread beyond that number.
 const TIME_SLICE: Duration = Duration::from_millis(100);
+/// Beyond this, only jobs that are expected to be short start.
 const MAX_THREADS_PER_CORE: usize = 4;
 /// Cheaper jobs overtake a job for this many times its estimated duration.
 const OVERTAKING_FACTOR: u32 = 8;
@@ -49,19 +50,25 @@ impl QueueState {
         self.next_id
     }
 
-    fn needs_thread(&self) -> bool {
+    /// Returns the key of the job that one more thread should run, if any.
+    fn find_next_job(&self) -> Option<(Instant, u64)> {
         let now = Instant::now();
         let short_count = self.slice_ends.values().filter(|end| **end > now).count();
         let target_count = (self.jobs.len() + short_count).div_ceil(JOBS_PER_THREAD);
-        !self.jobs.is_empty()
-            && short_count < target_count.min(self.core_count)
-            && self.slice_ends.len() < MAX_THREADS_PER_CORE * self.core_count
+        if short_count >= target_count.min(self.core_count) {
+            return None;
+        }
+        let is_full = self.slice_ends.len() >= MAX_THREADS_PER_CORE * self.core_count;
+        let mut jobs = self.jobs.iter();
+        jobs.find_map(|(key, (estimate, _))| {
+            (!is_full || *estimate < self.time_slice).then_some(*key)
+        })
     }
 
     /// Returns the next job of a thread, or `None` if the thread must end.
     fn take_job(&mut self, thread_id: u64) -> Option<Job> {
         self.slice_ends.remove(&thread_id);
-        let (_, (estimate, job)) = self.needs_thread().then(|| self.jobs.pop_first())??;
+        let (estimate, job) = self.jobs.remove(&self.find_next_job()?)?;
         let slice_end = Instant::now() + self.time_slice.saturating_sub(estimate);
         self.slice_ends.insert(thread_id, slice_end);
         Some(job)
@@ -129,7 +136,7 @@ impl WorkQueue {
 
     fn start_thread_if_needed(&self) {
         let mut state = self.0.lock();
-        if !state.needs_thread() {
+        if state.find_next_job().is_none() {
             return;
         }
         let (thread_id, slice_end) = (state.allocate_id(), Instant::now() + state.time_slice);
@@ -181,9 +188,12 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn neither_a_long_job_nor_a_panic_blocks_later_jobs() {
+    async fn neither_long_jobs_nor_a_panic_block_short_jobs() {
         let queue = WorkQueue::new(1, Duration::from_millis(1));
-        let _release = block_thread(&queue).await;
+        let mut releases = Vec::new();
+        for _ in 0..=MAX_THREADS_PER_CORE {
+            releases.push(block_thread(&queue).await);
+        }
         let panicking_job = queue.run_job::<()>(Duration::ZERO, || panic!("an injected panic"));
         assert!(panicking_job.await.is_err());
         assert_eq!(queue.run_job(Duration::ZERO, || 7).await, Ok(7));
