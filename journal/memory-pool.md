@@ -11,7 +11,7 @@
 
 Proving does not borrow. Its buffers stay resident in an arena, so the memory could not be given back, and a scheduler that knows its limit can refuse a query before it starts.
 
-A reservation bounds estimates, not allocations. The chain's state has no consumer: it is part of a baseline of 6%.
+A reservation bounds estimates, not allocations. The chain's state has no consumer: it is part of a baseline of 6%. So are the answers that await their buyer, which can exceed that under a budget of 3 GiB, and a worker's compiled plans of the last second.
 
 ## Libraries
 
