@@ -133,10 +133,17 @@ fn infer_owner(data_dir: &Path, genesis: &Arc<Genesis>, node: NodeId) -> anyhow:
             genesis.network_id()
         );
     }
+    // From format 2 on, a node also stores other nodes' segments, so its rows do not identify it.
+    if data_dir.join(OWNER_FILE).try_exists()? {
+        return Ok(node);
+    }
     let state =
         read_stored_state(&chain_directory, genesis.clone()).with_context(describe_failure)?;
     let is_stored = |digest: Digest| data_dir.join(format!("units/{digest}")).exists();
-    Ok(find_other_holder(&state, node, is_stored).unwrap_or(node))
+    let other = find_other_holder(&state, node, is_stored);
+    Ok(other
+        .filter(|_| state.header().version == 1)
+        .unwrap_or(node))
 }
 
 /// Returns a node whose segments are all stored, including one that is not assigned to `node`, if a

@@ -12,7 +12,7 @@ use crate::{driver::find_peak_ms, workload::derive_rng};
 
 const SNAPSHOT_EXTENSION: &str = "snapshot";
 const PROCESS_FAULTS: [&str; 5] = ["kill", "pause", "wipe", "rollback", "corrupt"];
-const BYZANTINE_FAULTS: [&str; 17] = [
+const BYZANTINE_FAULTS: [&str; 18] = [
     "partition",
     "clock-skew",
     "clock-lag",
@@ -30,6 +30,7 @@ const BYZANTINE_FAULTS: [&str; 17] = [
     "never-propose",
     "withhold-block",
     "shared-key",
+    "never-answer",
 ];
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -330,6 +331,12 @@ impl Default for FaultInjector {
 }
 
 impl FaultInjector {
+    pub fn is_faulty(&self, cluster: ClusterId) -> bool {
+        self.active_clusters
+            .values()
+            .any(|active| *active == cluster)
+    }
+
     /// `rank_clusters` returns the order that [`Target::Rank`] indexes.
     pub fn new(
         steps: Vec<FaultStep>,

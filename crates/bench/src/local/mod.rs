@@ -150,5 +150,14 @@ pub fn supervise_nodes(
             _ => std::thread::sleep(POLL_INTERVAL),
         }
     }
+    if let LocalNodes::Network(network) = &nodes {
+        for node in network.list_nodes() {
+            ensure!(
+                network.get_pid(node).is_some() || faults.is_faulty(node.cluster),
+                "node {node} has exited without a fault; see {}",
+                network.get_log_path(node).display()
+            );
+        }
+    }
     Ok(monitor.finish(&nodes))
 }

@@ -122,3 +122,41 @@ async fn a_table_outlives_all_its_first_holders_and_coordinators() {
     let lines = query_lines(&fixture.owner, "SELECT sum(id) FROM calls").await;
     assert_eq!(lines, [(0..row_count).sum::<i64>().to_string()]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_with_a_damaged_disk_is_not_taken_for_the_node_that_it_copies() {
+    let mut fixture = Fixture::start_network(NetworkOptions {
+        cluster_count: 12,
+        nodes_per_cluster: 1,
+        ..NetworkOptions::default()
+    })
+    .await;
+    fixture.append_rows(0..ROW_COUNT).await;
+    let snapshot = fixture.read_table(&fixture.owner).await;
+    let (table, candidates) = (snapshot.table.id, fixture.list_coordinators(&snapshot));
+    // A node reads the holders from its stored chain, so the full segments must have migrated.
+    let find_tail = || async {
+        let state = fetch_state(&fixture, candidates[0]).await;
+        let is_on_candidates = |nodes: &[NodeId]| nodes.iter().any(|x| candidates.contains(x));
+        let segments = state
+            .list_segments(table)
+            .filter(|(_, x)| is_on_candidates(&x.nodes));
+        match Vec::from_iter(segments)[..] {
+            [(segment, holders)] if state.header().height >= snapshot.header().height => Ok((
+                holders.nodes[0],
+                state.list_segment_units(segment)[0].content,
+            )),
+            _ => Err(tallyhouse_client::ClientError::unavailable(
+                "segments are migrating",
+            )),
+        }
+    };
+    let (node, object) = (retry_until(Instant::now() + REPAIR_TIMEOUT, find_tail).await).unwrap();
+
+    fixture.network.kill_nodes(&[node]).unwrap();
+    let directory = fixture.network.get_data_directory(node);
+    std::fs::write(directory.join("owner.v1"), "damaged").unwrap();
+    std::fs::remove_file(directory.join(format!("units/{object}"))).unwrap();
+    fixture.network.start_and_wait(TIMEOUT).await.unwrap();
+    check_totals(&fixture.owner, ROW_COUNT).await;
+}
