@@ -6,9 +6,9 @@ use tallyhouse_primitives::NodeId;
 
 use super::Executor;
 use crate::{
-    ChunkHeader, Rejection, State, StateReader, Unit, VersionReport,
+    ChunkHeader, Rejection, Replication, State, StateReader, Unit, VersionReport,
     internal::check_limit,
-    state::entry::{NodeVersions, Upgrades},
+    state::entry::{NodeVersions, Replications, Upgrades},
 };
 
 /// The delay of an upgrade that every node supports: about 10 seconds.
@@ -79,6 +79,12 @@ impl Executor {
         for (table, mut content) in self.state.tables.clone() {
             if self.version == 2 {
                 self.create_default_indexes(table);
+                // Copies would show rows to more operators before the owner could object.
+                let replication = Replication {
+                    max_read_replicas: 0,
+                    replicated_segments: 0,
+                };
+                self.state.put::<Replications>((), table, replication);
                 // The definitions stay, and holders attest the views again in their new layout.
                 for unit in content
                     .units

@@ -68,6 +68,14 @@ fn format_1_refuses_newer_records_and_migrates_in_one_block() {
     fixture.chain.commit_records(&[]);
     let (header, head) = (*fixture.chain.state.header(), fixture.get_head());
     assert!(header.version == 2 && header.is_release_point());
+    let replication = fixture.chain.state.get_replication(table);
+    assert_eq!(
+        (
+            replication.max_read_replicas,
+            replication.replicated_segments
+        ),
+        (0, 0)
+    );
     let views = fixture.chain.state.list_views(table);
     assert!(views.len() == 2 && views.iter().all(|x| x.id.is_default_index()));
     assert_eq!(
