@@ -128,9 +128,10 @@ impl WorkQueue {
             Ok(Err(_)) => Err(SqlState::Internal
                 .with_message("the evaluation of the statement panicked")
                 .into()),
-            Err(_) => Err(SqlState::Cancelled
-                .with_message("timed out while the client evaluated the statement")
-                .into()),
+            Err(_) => Err(ClientError::unavailable(
+                "timed out while the client evaluated the statement",
+            )
+            .with_sqlstate(SqlState::Cancelled.to_code())),
         }
     }
 
