@@ -55,3 +55,11 @@ The first runs, one each, with a cluster turning bad: `freight` had a p99 of 1.1
 | `lanes` refused 0.1% of its queries at 45% load, for a wait of 1.3 to 2.3 s at one hot node | A saturated node allows 2 s in place of 1 |
 
 After these changes the simulation had a polite p99 of 1.37 s beside a greedy table, against 0.63 s alone: an equal share left the cheapest half of the flood undemoted. A share of `n` accounts is now `1 / (n + 1)`.
+
+## What 60 machines showed
+
+With these rules, ten machines finished 98.7% of `dashboards` and 78% of `analysts` within 2 s, and no node passed 7,002 of 8,192 MiB. At 500 million rows the p99 was 22.8 s, and four coordinators exceeded their budget by up to a third.
+
+Ranking checks at a quarter of their query's cost was wrong there: each waited 2.8 s for 15 ms of work. That wait counted as the worker's lateness, so the job was sent again, and every reply waited for its own check, outside the memory pool. There were 2.5 further attempts for each job.
+
+A check now ranks as at most 1 s, no attempt starts while a reply is being checked, and a waiting reply has a reservation. These three were tested in the simulation and on a local network only.

@@ -13,7 +13,7 @@ use std::{
 
 use bytes::Bytes;
 use tallyhouse_primitives::{Digest, NodeId};
-use tallyhouse_rpc::{Router, RpcError};
+use tallyhouse_rpc::{ErrorKind, Router, RpcError};
 use tokio::time::Instant;
 
 use super::{
@@ -194,10 +194,32 @@ async fn dispatch_job<J: Job, T>(
     }
     let (start, attempt_count) = (Instant::now(), &AtomicU64::new(0));
     let (job, convert, estimate) = (&job, &convert, description.cost.cpu_time);
+    // The time of this node's own check is no reason to start another attempt.
+    let check_lock = &tokio::sync::Mutex::new(());
+    let alternative = alternative.map(|alternative| async move {
+        drop(check_lock.lock().await);
+        alternative.await.map(Ok)
+    });
     let attempt = |worker| async move {
+        drop(check_lock.lock().await);
         let attempt_index = attempt_count.fetch_add(1, Ordering::Relaxed);
         scheduler.metrics.job_retries.inc_by(attempt_index.min(1));
-        let (checked, cpu_time) = attempt_job(service, job, worker).await?;
+        let (output, cpu_time) = request_output(service, job, worker).await?;
+        let _checking = check_lock.lock().await;
+        let checked = match job.clone().check(service, worker, output).await {
+            Ok(checked) => checked,
+            // This node has no memory for the output, whichever worker sends it.
+            Err(JobError::Failed(error)) if error.kind == ErrorKind::Overloaded => {
+                return Ok(Err(error));
+            }
+            Err(JobError::Failed(error)) => return Err(error),
+            Err(JobError::Forged(reason)) => {
+                scheduler.failover.report_forgery(worker);
+                return Err(RpcError::unavailable(format!(
+                    "node {worker} returned an invalid result: {reason}"
+                )));
+            }
+        };
         if !cpu_time.is_zero() {
             let class = WorkClass {
                 kind: J::KIND,
@@ -218,7 +240,7 @@ async fn dispatch_job<J: Job, T>(
             total_ms = start.elapsed().as_millis(),
             "obtained a job"
         );
-        Ok(convert(checked))
+        Ok(Ok(convert(checked)))
     };
     let (failover, delay) = (
         &scheduler.failover,
@@ -230,16 +252,16 @@ async fn dispatch_job<J: Job, T>(
     result.map_err(|errors| match failover.find_confirmed_refusal(&errors) {
         Some(refusal) => refusal.clone(),
         None => RpcError::unavailable(format!("no node ran a {:?} job: {errors:?}", J::KIND)),
-    })
+    })?
 }
 
-async fn attempt_job<J: Job>(
+async fn request_output<J: Job>(
     service: &Arc<J::Service>,
     job: &Arc<J>,
     worker: NodeId,
-) -> Result<(J::Checked, Duration), RpcError> {
+) -> Result<(Output<J>, Duration), RpcError> {
     let scheduler = service.scheduler();
-    let (output, cpu_time) = if worker == scheduler.node {
+    Ok(if worker == scheduler.node {
         run_measured(service, job.clone()).await?
     } else {
         let (request, id) = (J::Service::encode_request(job.query()), job.get_id());
@@ -255,15 +277,5 @@ async fn attempt_job<J: Job>(
         let reply = scheduler.pool.call(worker, &call, JOB_TIMEOUT).await?;
         scheduler.record_load(worker, reply.load);
         (reply.output, Duration::from_micros(reply.cpu_us.into()))
-    };
-    match job.clone().check(service, worker, output).await {
-        Ok(checked) => Ok((checked, cpu_time)),
-        Err(JobError::Failed(error)) => Err(error),
-        Err(JobError::Forged(reason)) => {
-            scheduler.failover.report_forgery(worker);
-            Err(RpcError::unavailable(format!(
-                "node {worker} returned an invalid result: {reason}"
-            )))
-        }
-    }
+    })
 }

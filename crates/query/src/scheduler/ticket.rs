@@ -51,6 +51,8 @@ impl TicketState {
     pub fn get_ranked_seconds(&self, kind: TaskKind) -> f64 {
         match kind {
             TaskKind::Plan => 0.0,
+            // A result holds memory while it waits, and its query's header ages.
+            TaskKind::Check => (self.query_seconds / 4.0).min(1.0),
             TaskKind::Piece => self.query_seconds,
             _ => self.later_seconds.max(self.query_seconds / 4.0),
         }

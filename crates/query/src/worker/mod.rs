@@ -9,6 +9,8 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tallyhouse_circuit::{VerifiedPiece, check_secret};
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_primitives::{Digest, NodeId, codec};
+use tallyhouse_rpc::RpcError;
+use tallyhouse_runtime::Consumer;
 use tallyhouse_schema::VectorIndex;
 
 pub(crate) use self::{
@@ -54,6 +56,10 @@ impl QueryService {
             cpu_time: CHECK_TIME + CHECK_TIME_PER_BYTE.mul_f64(byte_count as f64),
             memory_bytes: 2 * byte_count as u64,
         };
+        let _reply = (self
+            .memory
+            .try_reserve(Consumer::PartialResults, byte_count as u64))
+        .map_err(RpcError::from)?;
         let service = self.clone();
         let work = move || check(&service);
         let checked = (self.scheduler).run_task(&query.ticket, TaskKind::Check, cost, work);

@@ -241,3 +241,16 @@ async fn a_greedy_key_or_table_at_most_doubles_the_latency_of_others() {
     println!("{p99s:.2?}");
     assert!(p99s.iter().all(|p99| *p99 <= 2.0 * p99s[0]));
 }
+
+/// The client's hedge doubles the work, since the simulated workers have no caches.
+#[tokio::test(start_paused = true)]
+async fn a_coordinator_with_slow_checks_does_not_repeat_its_jobs() {
+    let (network, mut traffic) = (Network::start(LOCAL_ROUND_TRIP), Traffic::new(6));
+    *network.check_delay.lock() = Duration::from_secs(20);
+    let (_, query) = &mut traffic.add_queries(0.0..1.0, 1.0, DASHBOARDS)[0];
+    (query.runs, query.scan_seconds) = (0..5, 5.0);
+    assert!(traffic.replay_queries(&network).await[0].is_answered);
+    let cpu_seconds: f64 = network.cpu_seconds.lock().iter().sum();
+    println!("CPU time {cpu_seconds:.1}");
+    assert!(cpu_seconds < 3.0 * 5.0);
+}

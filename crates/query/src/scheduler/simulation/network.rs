@@ -57,6 +57,8 @@ pub struct Network {
     routers: Vec<Router>,
     round_trip: Duration,
     pub faults: Mutex<HashMap<u16, Fault>>,
+    /// How long each check waits for its start.
+    pub check_delay: Mutex<Duration>,
     /// By node.
     pub cpu_seconds: Mutex<[f64; MACHINE_COUNT as usize]>,
 }
@@ -139,6 +141,7 @@ impl Network {
             ),
             round_trip,
             faults: Mutex::default(),
+            check_delay: Mutex::default(),
             cpu_seconds: Mutex::default(),
         });
         for (index, router) in (0..).zip(&network.routers) {
@@ -349,6 +352,10 @@ impl Job for ScanJob {
         worker: NodeId,
         _output: Arc<()>,
     ) -> Result<(), JobError> {
+        let delay = *node.network.check_delay.lock();
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
         if worker != get_node(node.index) {
             node.run_task(&self.query.1, TaskKind::Check, CHECK_SECONDS, 1.0)
                 .await?;
