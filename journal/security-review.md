@@ -79,12 +79,13 @@ The first two have one cause: an argument that held for format 1 was kept after 
 | Key ranges | Masks telescope for any values. Counts under MIN and MAX are non-negative in each range, so a group has no weight outside its own |
 | Finer source plans | Equal filter and suppression; nodes check both plans against the grant |
 | Deferral, truncation, digit sums and differences, gap and text widths, shared look-ups | Each function has one provable value for any input, and sums stay linear. A width only removes limbs |
+| Classes that depend on a query's constants | Under the default grant, the deferred functions read only times and one dimension. The capacity of their cells also bounds the number of distinct exact times or measures, in steps of at least 1,024 |
 | Separators and covers | NULL, negative and cut keys; dictionaries by digest; the block count and chain of an inherited view; padding does not count towards the 256 rows; cache keys and histories name the visible keys |
 | Day bounds | Those of pruned subtrees are under their parent's digest, and a column that one unit lacks is unknown in every union |
 | `codec::Extension` | Each use precedes a varint, and a marked default is rejected |
 | Withheld values in local SQL; tickets and vouchers | No operator treats a withheld value as NULL. Only the buyer's own signature or the signed state raises its totals |
 
-Not read: the planner's new rewrites other than totals and weights, the prover's searches and kernels, reservations, read replicas, the exchange of views between holders, and the proxy. The checks of format 2 have had no mutation testing.
+Not read: the binder and the calendar, the prover's kernels, the limb bounds and line formulas of the packed pairing, reservations, read replicas, the exchange of views between holders, and the proxy. The checks of format 2 have had no mutation testing.
 
 ## Mutation testing
 
