@@ -68,6 +68,30 @@ Designs that were dropped on paper:
 
 Workers used to derive canonical boundaries themselves, which walked the manifest for each piece. The coordinator now names the units. That lets it ask for one page where it could ask for one lane's pages before, which gives it little: it already sees unsuppressed groups at every version.
 
+## The number of pieces
+
+On 500 million rows and 300 nodes, the answer to an idle scan grew from 1.8 to 3.5 MB. A piece's size hardly depends on its rows, so an answer's size follows the number of pieces. `time_sql`, best of three runs:
+
+| Rows of one piece | 2^20 | 2^21 | 2^22 | 2^23 |
+|---|---|---|---|---|
+| A sum by firm: KB; ms | 23; 106 | 24; 154 | 26; 279 | 28; 436 |
+| A maximum and a mean by firm, with a threshold | 53; 296 | 57; 785 | 62; 1,443 | 70; 2,497 |
+
+The scheduler asked for three jobs for every four threads of the holders, down to 300 ms each. But each piece also costs about 15 ms that more workers do not shorten: 4 to 15 in the coordinator's check, and 3 to 8 in the client. For a query of `T` seconds, `T / n + 0.015 n` is least with jobs of `sqrt(0.015 T)` seconds, which is now a further lower bound.
+
+The effects are computed from the planner's estimates, and were not run on a cluster:
+
+- That scan is estimated at 44 s. Its pieces grow from 2^22 to 2^23 rows, which by the table saves 47% of their bytes and 22% of their CPU time. Each takes 160 ms longer.
+- In a budget of 2,560 MiB, memory limits the second query to 2^21 rows a piece. It now gets those from about 50 million rows on, where 300 ms allowed only 2^20.
+- With 40 threads, the piece size changes for none of 2,200 logged queries of `dashboards`.
+
+Wrong guesses about `date-picker`, whose answer for the busiest port has 1.25 MB and was late 29 times in one burst:
+
+- **Witnesses or index parts as pages.** Marks and a busy port's parts are already blocks. The answer has 17 pieces of about 65 KB, and such a proof alone has 27 to 43.
+- **An estimate that is twice too high.** That is the worker's, which measured times correct. The coordinator's, which sizes the pieces, was 289 ms for pieces that took 200 to 310.
+- **The size made it late.** Its coordinator was killed 1.2 s into the query. The next one needed four pieces again, and one of them took 1.55 s for 229 ms of CPU time on a saturated node. The first answer left after 3.2 s. Verification then added up to 1 s, since all buyers share one machine.
+- **Pieces should outlive their caller by 250 ms.** That would have saved one of the four. The other three, including the slow one, had been cached on the killed node.
+
 ## Faults found on the way
 
 - **Cancelling rows from a worker.** Checking key bounds would have fixed the reported case. A worker could also split or unsort groups, or name a huge capacity and so have the query refused. The coordinator now accepts only the one canonical table.
@@ -83,3 +107,5 @@ Workers used to derive canonical boundaries themselves, which walked the manifes
 - A worker compiles the plan for each request, at about 0.4 ms.
 - The manifest is sent and hashed whole. It is the only cost of a repeated query that grows with the history: 0.7 ms for 450 more segments.
 - A plan whose look-up table depends on a dictionary, as for `LIKE` or a join, is a new plan when a new entry changes that table.
+- The levels of a `ROLLUP` share their pieces, but are requested at once, so each reply contains them all.
+- A query's rank ignores how many requests wait for its answer.

@@ -47,6 +47,8 @@ const MIN_SCAN_SECONDS: f64 = 1.0;
 const MAX_RESIDENT_PERCENT: u64 = 85;
 /// Each job costs about 30 ms to open, check and merge, which is a tenth of this.
 const MIN_JOB_LIMIT: Duration = Duration::from_millis(300);
+/// The CPU time of the coordinator and the client for each job, which more workers do not shorten.
+const SERIAL_SECONDS_PER_JOB: f64 = 0.015;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum TaskKind {
@@ -102,6 +104,17 @@ impl JobCost {
     };
 }
 
+/// Returns the CPU time of one job of a query whose holders have `thread_count` threads in total.
+fn compute_job_time(query_cpu_time: Duration, thread_count: usize) -> Duration {
+    // Jobs use cores better than the threads of one job do.
+    let max_job_count = (thread_count * 3).div_ceil(4) as u32;
+    // This minimizes the time of one job plus the serial time of all.
+    let optimal_seconds = (query_cpu_time.as_secs_f64() * SERIAL_SECONDS_PER_JOB).sqrt();
+    MIN_JOB_LIMIT
+        .max(query_cpu_time / max_job_count)
+        .max(Duration::from_secs_f64(optimal_seconds))
+}
+
 impl Scheduler {
     pub fn new(
         node: NodeId,
@@ -130,10 +143,9 @@ impl Scheduler {
     /// Returns the largest job into which a query of `query_cpu_time` should be cut, if
     /// `holder_count` nodes hold its rows. Other nodes are assumed to have this node's memory.
     pub fn get_job_limit(&self, query_cpu_time: Duration, holder_count: usize) -> JobCost {
-        // Jobs use cores better than the threads of one job do.
-        let job_count = (holder_count.max(1) * self.thread_count * 3).div_ceil(4) as u32;
+        let thread_count = holder_count.max(1) * self.thread_count;
         JobCost {
-            cpu_time: MIN_JOB_LIMIT.max(query_cpu_time / job_count),
+            cpu_time: compute_job_time(query_cpu_time, thread_count),
             memory_bytes: get_max_task_bytes(self.memory.get_limit(Consumer::Proving)),
         }
     }
@@ -261,5 +273,24 @@ impl Drop for TaskEntry {
 impl Drop for CancellationGuard {
     fn drop(&mut self) {
         self.0.cancel_task();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_job_count_is_bounded_by_threads_and_by_serial_time() {
+        for (seconds, thread_count, expected_count) in [
+            (3, 1_200, 10.0),
+            (54, 40, 30.0),
+            (54, 1_200, 60.0),
+            (150, 1_200, 100.0),
+        ] {
+            let cpu_time = Duration::from_secs(seconds);
+            let job_time = compute_job_time(cpu_time, thread_count);
+            assert_eq!(cpu_time.div_duration_f64(job_time).round(), expected_count);
+        }
     }
 }
