@@ -25,7 +25,8 @@ pub use merge::{
     exceeds_row_count, prove_final, verify_final,
 };
 pub use piece::{
-    InputData, InputId, PieceProof, PieceSecret, PieceStatement, Rollup, VerifiedPiece,
-    check_secret, prove_bounded_piece, prove_piece, verify_piece,
+    AuditProof, AuditStatement, AuditedRows, InputData, InputId, KeyRanks, PieceProof, PieceSecret,
+    PieceStatement, Rollup, VerifiedPiece, check_secret, prove_bounded_piece, prove_piece,
+    verify_piece,
 };
 pub use query::QueryCircuit;

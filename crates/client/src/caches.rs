@@ -42,7 +42,7 @@ pub(crate) struct PlanRequest {
 
 /// What a client keeps between queries.
 pub(crate) struct QueryCaches {
-    verifier_key: VerifierKey,
+    pub verifier_key: VerifierKey,
     pieces: Cache<Digest, VerifiedPiece>,
     /// The pieces of the last answer to each plan, and that answer's size in bytes.
     known_pieces: Cache<Digest, (Arc<KnownPieces>, u32)>,

@@ -124,6 +124,7 @@ impl Client {
             Statement::ShowTables => self.show_tables(deadline).await?,
             Statement::Describe(table) => self.describe_table(&table, deadline).await?,
             Statement::ShowViews(table) => self.show_views(&table, deadline).await?,
+            Statement::AuditView(view) => Box::pin(self.audit_view(&view, deadline)).await?,
             Statement::ShowUsage(table) => self.show_usage(&table, deadline).await?,
             Statement::ShowGrants(table) => self.show_grants(table.as_ref(), deadline).await?,
             Statement::Insert(insert) => {
@@ -235,6 +236,7 @@ impl Client {
             Statement::ShowTables => (Vec::new(), Listing::Tables.list_columns()),
             Statement::Describe(_) => (Vec::new(), Listing::Columns.list_columns()),
             Statement::ShowViews(_) => (Vec::new(), Listing::Views.list_columns()),
+            Statement::AuditView(_) => (Vec::new(), Listing::ViewAudit.list_columns()),
             Statement::ShowUsage(_) => (Vec::new(), Listing::Usage.list_columns()),
             Statement::ShowGrants(_) => (Vec::new(), Listing::Grants.list_columns()),
             _ => Default::default(),

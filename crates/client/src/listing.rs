@@ -23,6 +23,7 @@ pub(crate) enum Listing {
     Columns,
     Grants,
     Views,
+    ViewAudit,
     Usage,
     Plan,
     Account,
@@ -58,6 +59,13 @@ impl Listing {
                 ("attested_units", BigInt),
                 ("total_units", BigInt),
                 ("row_count", BigInt),
+            ],
+            Self::ViewAudit => &[
+                ("name", Text),
+                ("table_version", BigInt),
+                ("audited_units", BigInt),
+                ("audited_rows", BigInt),
+                ("not_proved", Text),
             ],
             Self::Usage => &[
                 ("filter_columns", Text),

@@ -1,5 +1,6 @@
 //! Reads of indexes and materialized views from the verified state.
 
+mod audit;
 mod usage;
 
 use std::sync::Arc;

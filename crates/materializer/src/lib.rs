@@ -7,6 +7,7 @@
 //! `commitments`). All of it can be recomputed, so no write or answer waits for it.
 
 mod attestation;
+mod audit;
 mod catalog;
 mod commitments;
 mod data;

@@ -6,6 +6,7 @@
 //! and when.
 
 mod admission;
+mod audit;
 mod billing;
 mod cache;
 mod coordinator;

@@ -99,6 +99,7 @@ pub fn start_service(
     context
         .router
         .register_method(&service, QueryService::answer_query);
+    (context.router).register_method(&service, QueryService::audit_view);
     register_job::<PieceTask>(&context.router, &service);
     register_job::<MergeJob>(&context.router, &service);
     register_job::<RangeJob>(&context.router, &service);

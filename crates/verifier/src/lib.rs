@@ -18,6 +18,7 @@
 )]
 
 mod answer;
+mod audit;
 mod delta;
 mod error;
 mod format1;
@@ -28,6 +29,7 @@ mod tree;
 mod verify;
 
 pub use answer::{ANSWER_FORMAT_VERSION, Answer, FinalStep, Merge, Piece, RangeStep};
+pub use audit::{AuditEvidence, UnitAudit, count_auditable_keys};
 pub use delta::{KnownPieces, encode_answer};
 pub use error::AnswerError;
 pub use freshness::{FreshnessError, check_freshness};

@@ -34,5 +34,5 @@ pub use cover::{Cover, CoverError, CoveredPart, InheritedProof, PartVectors, Tre
 pub use filter::{PartFilter, RowFilter};
 pub use layout::{LayoutError, SortOrder, ViewLayout, ViewRows, is_attestable};
 pub use sort_key::{KeyRange, NULL_KEY, Separator, SortKey};
-pub use tree::{PartId, PartTree};
+pub use tree::{PartId, PartTree, disclosure::TreeDisclosure};
 pub use vectors::OpenedVectors;

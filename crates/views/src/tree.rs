@@ -1,5 +1,7 @@
 //! The search trees over the pages of one view of one unit, as its holders keep them.
 
+pub(crate) mod disclosure;
+
 use std::{collections::BTreeMap, ops::Range, sync::OnceLock};
 
 use serde::{Deserialize, Serialize};

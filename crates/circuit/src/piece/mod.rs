@@ -1,5 +1,6 @@
 //! Pieces: proofs that hidden, committed tables hold a query's partial results over some units.
 
+mod audit;
 mod coarsening;
 mod code_search;
 mod comparisons;
@@ -20,6 +21,7 @@ mod truncation;
 
 use std::ops::Range;
 
+pub use audit::{AuditProof, AuditStatement, AuditedRows, KeyRanks};
 pub use input::InputData;
 use rayon::prelude::*;
 pub use rollup::Rollup;

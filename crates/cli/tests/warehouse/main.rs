@@ -19,4 +19,5 @@ mod queries;
 mod revocation;
 mod scheduling;
 mod sharing;
+mod view_audits;
 mod views;

@@ -1,5 +1,6 @@
 //! The calls, one file per service.
 
+pub mod audit;
 pub mod chain;
 pub mod health;
 pub mod ingest;

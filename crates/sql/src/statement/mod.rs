@@ -77,6 +77,8 @@ pub enum Statement {
     ShowViews(TableName),
     /// `SHOW USAGE ON table`.
     ShowUsage(TableName),
+    /// `AUDIT [MATERIALIZED] VIEW name` or `AUDIT INDEX name`.
+    AuditView(TableName),
 }
 
 /// A parsed `SELECT`, `VALUES` or set operation. It can be executed any number of times.

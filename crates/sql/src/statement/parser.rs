@@ -221,6 +221,13 @@ fn parse_any_statement(parser: &mut Parser) -> Result<Statement> {
         Statement::ShowViews(parse_name(parser)?)
     } else if parser.parse_keywords(&[SHOW, USAGE, ON]) {
         Statement::ShowUsage(parse_name(parser)?)
+    } else if matches!(parser.peek_token().token, Token::Word(x) if x.quote_style.is_none() && x.value.eq_ignore_ascii_case("audit"))
+    {
+        parser.next_token();
+        if !parser.parse_keywords(&[MATERIALIZED, VIEW]) {
+            parser.expect_one_of_keywords(&[VIEW, INDEX])?;
+        }
+        Statement::AuditView(parse_name(parser)?)
     } else if parser.parse_keyword(DESCRIBE) {
         Statement::Describe(parse_name(parser)?)
     } else {

@@ -1,0 +1,379 @@
+//! Audits: proofs that the parts of a view hold exactly the rows, or the groups, of one unit.
+
+mod groups;
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_commit::{BatchVerifier, Commitment, ProverKey};
+use tallyhouse_plan::{ColumnDays, Expr, Interval, TableBounds};
+use tallyhouse_primitives::{Geometry, I256, IntVector, Level};
+use tallyhouse_proof::{Column, InputUnit, ProgramError, UnitShape, check_length};
+use tallyhouse_schema::{Dictionaries, Digit, Layout, TableSchema, VectorIndex};
+
+use self::groups::GroupTerms;
+use super::{InputData, Rollup};
+use crate::{
+    CircuitError, Cost,
+    builder::{Builder, CircuitProof, Role, TableRef, Wire},
+    cost::estimate_cost,
+    interval::count_bits,
+};
+
+/// The transcript also starts with the program and its input commitments, which are the statement.
+const CONTEXT: &[u8] = b"tallyhouse/view-audit/v2";
+/// The difference of two packed keys of this many bits cannot wrap in the field.
+const MAX_PACKED_KEY_BITS: usize = 240;
+/// The prover's hashes and hash tables for each row of the unit.
+const MATCHING_BYTES_PER_ROW: u64 = 192;
+
+/// A sort key, as an order-preserving map from a row to a rank in `0..count_ranks()`.
+#[derive(Debug, Clone)]
+pub enum KeyRanks {
+    /// The rank of each dictionary code.
+    Codes(VectorIndex, Vec<i64>),
+    /// NULL has rank 0. The quotients of the digits' value by `divisor` follow in increasing order.
+    Quotients {
+        /// Least significant first. The first weight divides the others and `divisor`.
+        digits: Vec<Digit>,
+        divisor: i128,
+        validity: Option<VectorIndex>,
+    },
+}
+
+/// The claim that a view was derived correctly from a full unit.
+#[derive(Debug, Clone)]
+pub struct AuditStatement {
+    pub geometry: Geometry,
+    pub unit_level: Level,
+    pub rows: AuditedRows,
+    pub keys: Vec<KeyRanks>,
+    /// For each page, the inclusive bounds of its rows' ranks, packed with the first key highest.
+    pub page_bounds: Vec<[I256; 2]>,
+    /// The first page of each block.
+    pub blocks: Vec<usize>,
+    /// Those of the unit's vectors, and then of the view's vectors in each page and each block.
+    pub commitments: Vec<Commitment>,
+}
+
+/// The vectors that an audit reads, and how those of the view follow from those of the unit.
+#[derive(Debug, Clone)]
+pub struct AuditedRows {
+    unit_vectors: Vec<VectorIndex>,
+    view_vectors: Vec<VectorIndex>,
+    groups: Option<GroupTerms>,
+}
+
+/// A zero-knowledge proof of an [`AuditStatement`]. Its shape depends on the statement alone.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditProof(CircuitProof);
+
+/// A table over committed vectors, which are zero from `row_count` on.
+struct InputTable<'a> {
+    table: TableRef<'a>,
+    row_count: usize,
+    wires: BTreeMap<VectorIndex, Wire<'a>>,
+}
+
+impl<'a> InputTable<'a> {
+    fn select_wires(&self, vectors: &[VectorIndex]) -> Vec<Wire<'a>> {
+        vectors.iter().map(|vector| self.wires[vector]).collect()
+    }
+
+    fn read_presence(&self) -> Wire<'a> {
+        self.table.read_prefix_indicator(self.row_count)
+    }
+}
+
+impl KeyRanks {
+    /// Returns the least and the greatest quotient of a value with these `digits`.
+    pub fn bound_quotients(digits: &[Digit], divisor: i128) -> [i128; 2] {
+        let min: i128 = digits.iter().map(|x| x.min * x.weight).sum();
+        let max: i128 = digits.iter().map(|x| x.max * x.weight).sum();
+        [min, max].map(|value| value.div_euclid(divisor))
+    }
+
+    pub fn count_ranks(&self) -> I256 {
+        match self {
+            Self::Codes(_, ranks) => I256::from(ranks.len() as u64),
+            Self::Quotients {
+                digits, divisor, ..
+            } => {
+                let [min, max] = Self::bound_quotients(digits, *divisor);
+                I256::from(max) - min + 2
+            }
+        }
+    }
+
+    fn emit_rank<'a>(&self, view: &InputTable<'a>) -> Wire<'a> {
+        let (table, bounds) = (view.table, Interval::new(0, self.count_ranks() - 1));
+        match self {
+            Self::Codes(vector, ranks) => {
+                let ranks = Arc::new(IntVector::I64(ranks.clone()));
+                let [rank] =
+                    (view.wires[vector].with_bounds(bounds)).commit_lookup([(ranks, bounds)]);
+                rank
+            }
+            Self::Quotients {
+                digits,
+                divisor,
+                validity,
+            } => {
+                let scale = digits.first().map_or(1, |digit| digit.weight);
+                let value = digits.iter().fold(table.add_constant(0), |sum, digit| {
+                    let bounds = Interval::new(digit.min, digit.max);
+                    sum + view.wires[&digit.vector].with_bounds(bounds) * (digit.weight / scale)
+                });
+                let (quotient, _) = value.divide(table.add_constant(divisor / scale));
+                let [min, _] = Self::bound_quotients(digits, *divisor);
+                let is_valid = validity.map_or(table.add_constant(1), |x| view.wires[&x]);
+                ((quotient - min + 1) * is_valid.with_bounds(Interval::BOOLEAN)).with_bounds(bounds)
+            }
+        }
+    }
+}
+
+impl AuditedRows {
+    /// `view_vectors` and `rollup` must be those of a view's validated definition.
+    pub fn new(
+        schema: &TableSchema,
+        dictionaries: &Dictionaries,
+        view_vectors: Vec<VectorIndex>,
+        rollup: Option<&Rollup>,
+    ) -> Self {
+        let Some(rollup) = rollup else {
+            return Self {
+                unit_vectors: view_vectors.clone(),
+                view_vectors,
+                groups: None,
+            };
+        };
+        let get_max_code = |column| dictionaries.get(&column).map_or(0, |x| x.len());
+        let (layout, bounds) = (
+            Layout::new(schema),
+            TableBounds::new(schema, get_max_code, None),
+        );
+        let lowering = crate::term::Lowering::new(schema, &layout, &bounds, &ColumnDays::new());
+        let lower = |expression: &Expr| lowering.lower_expression(expression);
+        let groups = GroupTerms {
+            key_vectors: rollup.key_vectors.clone(),
+            copied_vectors: rollup.list_table_vectors(&layout),
+            first_sum_vector: layout.vector_count() as VectorIndex,
+            summands: rollup.summands.iter().map(lower).collect(),
+            extremes: Vec::from_iter(
+                rollup
+                    .extreme_columns
+                    .iter()
+                    .map(|x| lower(&Expr::Value(*x))),
+            ),
+        };
+        let variables = groups.summands.iter().flat_map(|term| term.variables());
+        let mut unit_vectors = BTreeSet::from_iter(variables.map(|x| x.vector));
+        unit_vectors.extend(&groups.copied_vectors);
+        Self {
+            unit_vectors: unit_vectors.into_iter().collect(),
+            view_vectors,
+            groups: Some(groups),
+        }
+    }
+
+    pub fn unit_vectors(&self) -> &[VectorIndex] {
+        &self.unit_vectors
+    }
+
+    pub fn view_vectors(&self) -> &[VectorIndex] {
+        &self.view_vectors
+    }
+}
+
+impl AuditStatement {
+    /// Unlike other estimates, it includes the memory of the inputs.
+    pub fn estimate_cost(&self) -> Result<Cost, CircuitError> {
+        let mut cost = estimate_cost(self.geometry, |builder| self.build_program(builder))?;
+        let cell_count: usize = self.list_input_lengths().iter().sum();
+        cost.memory_bytes += (cell_count * size_of::<i64>()) as u64
+            + MATCHING_BYTES_PER_ROW * self.geometry.row_capacity(self.unit_level) as u64;
+        Ok(cost)
+    }
+
+    /// `inputs` follows [`Self::commitments`]. A false statement yields a proof that does not verify.
+    pub fn prove_audit(
+        &self,
+        key: &ProverKey,
+        inputs: &[InputData],
+    ) -> Result<AuditProof, CircuitError> {
+        let lengths = self.list_input_lengths();
+        check_length("inputs", lengths.len(), inputs.len())?;
+        let vectors = (inputs.iter().zip(lengths))
+            .map(|(input, length)| input.join_runs(length))
+            .collect::<Result<Vec<_>, _>>()?;
+        let parts = Vec::from_iter(vectors.iter().map(|vector| vector.as_slice()));
+        let units = Vec::from_iter(inputs.iter().zip(&self.commitments).map(
+            |(input, commitment)| InputUnit {
+                commitment: *commitment,
+                hint: input.hint.clone(),
+            },
+        ));
+        let builder = Builder::new(self.geometry, Role::Prover { parts: &parts });
+        self.build_program(&builder)?;
+        let (proof, _) = builder.finish().prove(key, CONTEXT, &parts, &units)?;
+        Ok(AuditProof(proof))
+    }
+
+    /// # Soundness
+    ///
+    /// Success means nothing until [`BatchVerifier::verify`] succeeds. As in every piece, the unit's
+    /// vectors are assumed to be in range.
+    pub fn verify_audit(
+        &self,
+        proof: &AuditProof,
+        batch: &mut BatchVerifier,
+    ) -> Result<(), CircuitError> {
+        let builder = Builder::new(self.geometry, proof.0.get_verifier_role());
+        self.build_program(&builder)?;
+        (builder.finish()).verify(batch, CONTEXT, &self.commitments, &proof.0)?;
+        Ok(())
+    }
+
+    fn list_input_lengths(&self) -> Vec<usize> {
+        let vector_count = self.rows.view_vectors.len();
+        [
+            (self.unit_level, self.rows.unit_vectors.len()),
+            (Level::Page, vector_count * self.page_bounds.len()),
+            (Level::Block, vector_count * self.blocks.len()),
+        ]
+        .map(|(level, count)| vec![self.geometry.row_capacity(level); count])
+        .concat()
+    }
+
+    fn check_shape(&self) -> Result<(), CircuitError> {
+        check_length(
+            "commitments",
+            self.list_input_lengths().len(),
+            self.commitments.len(),
+        )?;
+        let (page_count, fanout) = (self.page_bounds.len(), self.geometry.fanout());
+        let max_page_count = self.geometry.row_capacity(self.unit_level) >> self.geometry.page_bits;
+        if !(1..=max_page_count).contains(&page_count)
+            || (self.blocks.iter()).any(|first| first.saturating_add(fanout) > page_count)
+        {
+            return Err(CircuitError::MalformedProof(
+                "the view has no pages, more pages than its unit, or a block beyond its pages",
+            ));
+        }
+        let actual = (self
+            .keys
+            .iter()
+            .map(|x| count_bits(x.count_ranks()) as usize))
+        .sum();
+        if actual > MAX_PACKED_KEY_BITS {
+            let (quantity, limit) = ("the bit width of the sort keys", MAX_PACKED_KEY_BITS);
+            return Err(ProgramError::LimitExceeded {
+                quantity,
+                limit,
+                actual,
+            }
+            .into());
+        }
+        Ok(())
+    }
+
+    fn build_program<'a>(&self, builder: &'a Builder<'a>) -> Result<(), CircuitError> {
+        self.check_shape()?;
+        builder.set_fixed_classes(true);
+        let (geometry, page_count) = (self.geometry, self.page_bounds.len());
+        let AuditedRows {
+            unit_vectors,
+            view_vectors,
+            groups,
+        } = &self.rows;
+        let read_parts = |table, level, parts: Vec<usize>| {
+            let starts = parts
+                .iter()
+                .map(|part| unit_vectors.len() + part * view_vectors.len());
+            read_inputs(table, level, view_vectors, &Vec::from_iter(starts))
+        };
+        let table = builder.add_table("unit", geometry.row_capacity(self.unit_level));
+        let unit = read_inputs(table, self.unit_level, unit_vectors, &[0]);
+        let table = builder.add_table("view", page_count << geometry.page_bits);
+        let view = read_parts(table, Level::Page, (0..page_count).collect());
+        // Either branch shows that each row of the view copies one of the unit, and so is in range.
+        if let Some(groups) = groups {
+            groups.assert_groups(&unit, &view);
+        } else {
+            let bus = builder.add_bus();
+            for (side, weight) in [
+                (&unit, unit.read_presence()),
+                (&view, -view.read_presence()),
+            ] {
+                (side.table).add_interaction(bus, &side.select_wires(view_vectors), &[weight]);
+            }
+        }
+        self.assert_page_bounds(&view);
+        if !self.blocks.is_empty() {
+            let list_pages = |first: &usize| *first..first + geometry.fanout();
+            let pages = Vec::from_iter(self.blocks.iter().flat_map(list_pages));
+            let table = builder.add_table("blocks", pages.len() << geometry.page_bits);
+            let blocks = (page_count..).take(self.blocks.len()).collect();
+            let blocks = read_parts(table, Level::Block, blocks);
+            for (vector, wire) in read_parts(table, Level::Page, pages).wires {
+                (wire - blocks.wires[&vector]).assert_zero("block");
+            }
+        }
+        Ok(())
+    }
+
+    fn assert_page_bounds(&self, view: &InputTable) {
+        let table = view.table;
+        let (mut packed, mut rank_count) = (table.add_constant(0), I256::ONE);
+        for key in &self.keys {
+            packed = packed * key.count_ranks() + key.emit_rank(view);
+            rank_count *= key.count_ranks();
+        }
+        let (page_bits, max) = (u32::from(self.geometry.page_bits), rank_count - 1);
+        if self.page_bounds.iter().all(|x| *x == [I256::ZERO, max]) {
+            return;
+        }
+        let mut bounds = self.page_bounds.clone();
+        bounds.resize(table.row_count() >> page_bits, [I256::ZERO, max]);
+        let columns = [0, 1].map(|side| {
+            let values = Vec::from_iter(bounds.iter().map(|pair| pair[side]));
+            (
+                Arc::new(IntVector::from_values(&values)),
+                Interval::new(-1, rank_count),
+            )
+        });
+        let page = table.read_index_bits(page_bits, table.row_bits - page_bits);
+        let [low, high] = page.commit_lookup(columns);
+        (packed - low).assert_small(max);
+        (high - packed).assert_small(max);
+    }
+}
+
+/// Reads `vectors` of full units of one `level`. The inputs of each unit begin at its entry of `starts`.
+fn read_inputs<'a>(
+    table: TableRef<'a>,
+    level: Level,
+    vectors: &[VectorIndex],
+    starts: &[usize],
+) -> InputTable<'a> {
+    let row_count = table.builder.geometry.row_capacity(level);
+    let read_vector = |(index, vector): (usize, &VectorIndex)| {
+        let units = starts
+            .iter()
+            .map(|start| (UnitShape { level, row_count }, start + index));
+        let column = Column::Committed(table.builder.add_input(units));
+        (
+            *vector,
+            table.read_column(column, Interval::new(I256::MIN, I256::MAX)),
+        )
+    };
+    InputTable {
+        table,
+        row_count: row_count * starts.len(),
+        wires: vectors.iter().enumerate().map(read_vector).collect(),
+    }
+}

@@ -1,0 +1,35 @@
+//! Reads of every part of one view of one unit, for its audit.
+
+use tallyhouse_commit::UnitHint;
+use tallyhouse_ledger::Unit;
+use tallyhouse_primitives::IntVector;
+use tallyhouse_storage::StorageError;
+use tallyhouse_views::TreeDisclosure;
+
+use crate::{PreparedView, ViewData, ViewReader};
+
+impl ViewData {
+    pub fn disclose_trees(&self, key_count: usize) -> TreeDisclosure {
+        let parts = self.tree.list_parts().into_iter();
+        let commitments = parts.filter_map(|id| Some(self.parts.get(&id)?.commitments.clone()));
+        self.tree.disclose_trees(key_count, commitments.collect())
+    }
+}
+
+impl ViewReader<'_> {
+    /// Returns the values and the hint of each commitment of [`ViewData::disclose_trees`].
+    pub fn read_all_parts(
+        &self,
+        unit: &Unit,
+        view: &PreparedView,
+        data: &ViewData,
+    ) -> Result<Vec<(IntVector, UnitHint)>, StorageError> {
+        let (rows, mut inputs) = (self.units.open_unit(unit.content)?, Vec::new());
+        for id in data.tree.list_parts() {
+            let part =
+                (data.read_part(self.key.geometry(), id)).ok_or(StorageError::WrongCommitments)?;
+            inputs.extend(part.read_inputs(self.key, &rows, view, &view.vectors)?);
+        }
+        Ok(inputs)
+    }
+}

@@ -1,0 +1,200 @@
+//! A holder's proof that one view of one unit was derived correctly.
+
+use std::{sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use tallyhouse_circuit::{AuditStatement, InputData};
+use tallyhouse_ledger::{Rejection, StateReader, Table, Unit};
+use tallyhouse_materializer::{PreparedView, ViewData, ViewReader, compute_file_id};
+use tallyhouse_primitives::{Digest, IntVector, NodeId, Signed, codec};
+use tallyhouse_rpc::{
+    Misbehavior, RpcError,
+    messages::audit::{AuditView, ViewAuditRequest},
+};
+use tallyhouse_verifier::{AuditEvidence, UnitAudit, check_freshness, count_auditable_keys};
+use tallyhouse_views::TreeDisclosure;
+
+use crate::{
+    scheduler::{JobCost, TaskKind, Ticket},
+    service::QueryService,
+};
+
+/// How long a node waits for a header that the client has seen and it has not.
+const HEADER_TIMEOUT: Duration = Duration::from_secs(1);
+/// That of reading a view's file and building the program.
+const PLANNING_COST: JobCost = JobCost {
+    cpu_time: Duration::from_millis(20),
+    memory_bytes: 8 << 20,
+};
+
+/// An audit that its requester may ask for. It holds no rows while it waits in the queue.
+struct AuditTask {
+    service: Arc<QueryService>,
+    table: Table,
+    unit: Arc<Unit>,
+    view: Arc<PreparedView>,
+    audit: UnitAudit,
+}
+
+impl QueryService {
+    pub(crate) async fn audit_view(
+        self: Arc<Self>,
+        _peer: Option<NodeId>,
+        AuditView(request): AuditView,
+    ) -> Result<Bytes, RpcError> {
+        let task = Arc::new(self.admit_audit(&request).await?);
+        let ViewAuditRequest {
+            table, view, nonce, ..
+        } = request.message;
+        let ticket = Ticket::new(request.signer, table, u128::from_le_bytes(nonce) as u32);
+        ticket.set_shape(("audit", table, view));
+        let (scheduler, planned, proved) = (&self.scheduler, task.clone(), task.clone());
+        let _slot = scheduler.acquire_slot(&ticket)?;
+        let estimate = move || (planned.load_view()?.2.estimate_cost()).map_err(RpcError::invalid);
+        let cost = (scheduler.run_task(&ticket, TaskKind::Plan, PLANNING_COST, estimate)).await??;
+        let prove = move || proved.prove_view();
+        let evidence = (scheduler.run_task(&ticket, TaskKind::Piece, cost.into(), prove)).await??;
+        // Proving can outlast a revocation.
+        self.check_audit_grant(&request, &task.table)?;
+        Ok(codec::encode(&evidence).into())
+    }
+
+    /// Checks `request` against the latest state, and returns whether its signer may read the rows.
+    fn check_audit_grant(
+        &self,
+        request: &Signed<ViewAuditRequest>,
+        table: &Table,
+    ) -> Result<bool, RpcError> {
+        let (latest, message) = (self.chain.get_fresh()?, &request.message);
+        let access = (latest.state.get_access(table.id, request.signer))
+            .filter(|access| access.can_select || access.aggregate.is_some())
+            .ok_or_else(|| RpcError::denied("the requester has no grant on the table"))?;
+        let views = self.materializer.list_views(&latest.state, table);
+        let view = (views.iter().find(|view| view.id == message.view))
+            .ok_or_else(|| RpcError::invalid(format!("view {} does not exist", message.view.0)))?;
+        let max_key_count = count_auditable_keys(&access, table, view.layout.get_keys());
+        if usize::from(message.key_count) > max_key_count {
+            return Err(RpcError::denied(format!(
+                "key_count is {}, but the grant covers the separators of {max_key_count} keys",
+                message.key_count
+            )));
+        }
+        Ok(access.can_select)
+    }
+
+    async fn admit_audit(
+        self: &Arc<Self>,
+        request: &Signed<ViewAuditRequest>,
+    ) -> Result<AuditTask, RpcError> {
+        let (chain, genesis, message) = (&self.chain, self.chain.genesis(), &request.message);
+        (request.verify_signature(genesis.network_id())).map_err(RpcError::denied)?;
+        if message.node != self.node {
+            let reason = format!(
+                "the request is for node {}, not {}",
+                message.node, self.node
+            );
+            return Err(RpcError::denied(reason));
+        }
+        let block = chain.wait_for_block(message.height, HEADER_TIMEOUT).await?;
+        check_freshness(genesis.parameters(), block.header(), chain.clock().now_ms())
+            .map_err(RpcError::unavailable)?;
+        let state = &block.state;
+        let table =
+            (state.get_table(message.table)).ok_or(Rejection::UnknownTable(message.table))?;
+        if !self.check_audit_grant(request, &table)? && !block.header().is_release_point() {
+            return Err(RpcError::denied(format!(
+                "an aggregate grant is served at release points only, and height {} is not one",
+                message.height
+            )));
+        }
+        let id = Digest::hash_value(
+            "tallyhouse/audit-request-id/v2",
+            &(request.signer, message.nonce),
+        );
+        if !self.served_requests.entry(id).or_insert(()).is_fresh() {
+            return Err(RpcError::denied("the request's nonce has been used"));
+        }
+        let build_task = || {
+            let unit = state.get_unit(table.id, message.unit)?.clone();
+            let views = self.materializer.list_views(state, &table);
+            let view = views.into_iter().find(|view| view.id == message.view)?;
+            let audit = UnitAudit {
+                geometry: genesis.geometry(),
+                schema: table.definition.schema.clone(),
+                dictionaries: state.get_dictionaries(table.id)?.as_ref().clone(),
+                layout: view.layout.clone(),
+                key_count: message.key_count.into(),
+                unit_level: unit.id.level,
+                unit_commitments: unit.commitments.to_vec(),
+                attested_root: unit.find_attestation(view.id)?.root,
+            };
+            Some(AuditTask {
+                service: self.clone(),
+                table,
+                unit,
+                view,
+                audit,
+            })
+        };
+        build_task().ok_or_else(|| {
+            RpcError::invalid(format!(
+                "{:?} has no attestation of view {}",
+                message.unit, message.view.0
+            ))
+        })
+    }
+}
+
+impl AuditTask {
+    /// Blocks on the disk.
+    fn load_view(&self) -> Result<(ViewData, TreeDisclosure, AuditStatement), RpcError> {
+        let (service, content) = (&self.service, self.unit.content);
+        let load = || {
+            let data =
+                (service.materializer.files).read_view(compute_file_id(content, &self.view))?;
+            let trees = data.disclose_trees(self.audit.key_count);
+            let statement = self.audit.build_statement(&trees).ok()?;
+            Some((data, trees, statement))
+        };
+        (service.store.has_unit(content).then(load).flatten()).ok_or_else(|| {
+            RpcError::not_found(format!(
+                "node {} lacks the unit, or the view with the attested root",
+                service.node
+            ))
+        })
+    }
+
+    fn prove_view(&self) -> Result<AuditEvidence, RpcError> {
+        let ((data, trees, statement), service) = (self.load_view()?, &self.service);
+        let reader = ViewReader {
+            key: &service.prover_key,
+            units: &service.store,
+            files: &service.materializer.files,
+        };
+        let unit_inputs = (reader.read_inputs(&self.unit, None, statement.rows.unit_vectors()))
+            .map_err(RpcError::unavailable)?;
+        let mut view_inputs = (reader.read_all_parts(&self.unit, &self.view, &data))
+            .map_err(RpcError::unavailable)?;
+        if service.misbehavior.is_active(Misbehavior::WrongResult) {
+            let values = Vec::from_iter(view_inputs[0].0.as_slice().iter().map(|x| x ^ 1));
+            view_inputs[0].0 = IntVector::from_values(&values);
+        }
+        let unit_inputs = unit_inputs
+            .iter()
+            .map(|(x, hint)| (x.iter_runs().collect(), hint));
+        let view_inputs = view_inputs
+            .iter()
+            .map(|(x, hint)| (vec![(0, x.as_slice())], hint));
+        let inputs = Vec::from_iter(
+            unit_inputs
+                .chain(view_inputs)
+                .map(|(runs, hint)| InputData {
+                    runs,
+                    hint: hint.clone(),
+                }),
+        );
+        let proof =
+            (statement.prove_audit(&service.prover_key, &inputs)).map_err(RpcError::invalid)?;
+        Ok(AuditEvidence { trees, proof })
+    }
+}

@@ -1,0 +1,180 @@
+//! The audit of one view of one unit against the unit's own commitments.
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_circuit::{AuditProof, AuditStatement, AuditedRows, CircuitError, KeyRanks};
+use tallyhouse_commit::{BatchVerifier, Commitment, VerifierKey};
+use tallyhouse_ledger_types::{Access, Table};
+use tallyhouse_plan::{Aggregate, Expr, QueryPlan};
+use tallyhouse_primitives::{Digest, Geometry, I256, Level, codec};
+use tallyhouse_schema::{Dictionaries, Encoding, Layout, TableSchema, Value};
+use tallyhouse_views::{CoverError, NULL_KEY, SortKey, TreeDisclosure, ViewLayout};
+
+use crate::AnswerError;
+
+/// What a requester and a holder both know of an audit, from the signed state.
+#[derive(Clone)]
+pub struct UnitAudit {
+    pub geometry: Geometry,
+    pub schema: TableSchema,
+    pub dictionaries: Dictionaries,
+    pub layout: ViewLayout,
+    /// The number of leading sort keys whose separators are shown and proved.
+    pub key_count: usize,
+    /// The unit must be full.
+    pub unit_level: Level,
+    /// One for each vector of the table.
+    pub unit_commitments: Vec<Commitment>,
+    pub attested_root: Digest,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct AuditEvidence {
+    pub trees: TreeDisclosure,
+    pub proof: AuditProof,
+}
+
+/// The values that a sort key can take, besides NULL.
+enum KeyDomain {
+    Sorted(Vec<i128>),
+    Range([i128; 2]),
+}
+
+impl KeyDomain {
+    /// Returns the number of values below `key`, NULL included, and whether `key` is a value.
+    fn find_rank(&self, key: i128) -> (I256, bool) {
+        match self {
+            _ if key == NULL_KEY => (I256::ZERO, true),
+            Self::Sorted(values) => {
+                let index = values.partition_point(|value| *value < key);
+                (
+                    I256::from(index as u64 + 1),
+                    values.get(index) == Some(&key),
+                )
+            }
+            &Self::Range([min, max]) => {
+                let end = I256::from(key.max(min)).min(I256::from(max) + 1);
+                (end - min + 1, (min..=max).contains(&key))
+            }
+        }
+    }
+}
+
+/// Returns how many leading `keys` the grant in `access` lets its holder count rows by, without a
+/// further claim. An audit shows the separators of only those.
+pub fn count_auditable_keys(access: &Access, table: &Table, keys: &[SortKey]) -> usize {
+    let is_allowed = |count: &usize| {
+        let allows_counts = access.aggregate.as_ref().is_some_and(|terms| {
+            let plan = QueryPlan {
+                filter: Expr::TRUE,
+                group_keys: keys
+                    .iter()
+                    .take(*count)
+                    .map(|x| x.to_expression())
+                    .collect(),
+                aggregates: vec![Aggregate::COUNT_ROWS],
+                suppression: Some(terms.policy.suppression),
+            };
+            matches!(access.find_missing_use(table, &plan), Ok(None))
+        });
+        access.can_select || allows_counts
+    };
+    (1..=keys.len()).rfind(is_allowed).unwrap_or(0)
+}
+
+impl UnitAudit {
+    /// Returns the statement about the parts in `trees`, if they have the attested root.
+    pub fn build_statement(&self, trees: &TreeDisclosure) -> Result<AuditStatement, AnswerError> {
+        let (table, layout) = (Layout::new(&self.schema), &self.layout);
+        let vectors = layout.list_vectors(&table);
+        let ranges = trees.verify_trees(
+            self.geometry,
+            layout,
+            &vectors,
+            self.key_count,
+            self.attested_root,
+        )?;
+        let keys =
+            (layout.get_keys().iter().take(self.key_count)).map(|x| self.describe_key(&table, *x));
+        let keys: Vec<_> = keys.collect::<Option<_>>().ok_or(CoverError::Malformed)?;
+        // Returns the least packed rank that is not below `bound`, and whether it equals `bound`. The
+        // statement refuses keys that are wide enough to wrap.
+        let pack_bound = |bound: &[i128]| {
+            let (mut packed, mut is_exact) = (I256::ZERO, true);
+            for ((ranks, domain), key) in keys.iter().zip(bound) {
+                packed = packed.wrapping_mul(ranks.count_ranks());
+                if is_exact {
+                    let (rank, is_value) = domain.find_rank(*key);
+                    (packed, is_exact) = (packed.wrapping_add(rank), is_value);
+                }
+            }
+            (packed, is_exact)
+        };
+        let page_bounds = Vec::from_iter(ranges.iter().map(|range| {
+            let (high, is_exact) = pack_bound(&range.high);
+            [
+                pack_bound(&range.low).0,
+                high.wrapping_sub(I256::from(!is_exact)),
+            ]
+        }));
+        let rows = AuditedRows::new(
+            &self.schema,
+            &self.dictionaries,
+            vectors,
+            layout.get_rollup(),
+        );
+        let mut commitments = Vec::new();
+        for &vector in rows.unit_vectors() {
+            let commitment = self.unit_commitments.get(usize::from(vector));
+            commitments
+                .push(*commitment.ok_or(CircuitError::MissingCommitment { unit: 0, vector })?);
+        }
+        commitments.extend(trees.commitments.iter().flatten());
+        Ok(AuditStatement {
+            geometry: self.geometry,
+            unit_level: self.unit_level,
+            rows,
+            keys: keys.into_iter().map(|(ranks, _)| ranks).collect(),
+            page_bounds,
+            blocks: trees.blocks.clone(),
+            commitments,
+        })
+    }
+
+    /// Checks an encoded [`AuditEvidence`].
+    pub fn verify_evidence(&self, key: &VerifierKey, encoded: &[u8]) -> Result<(), AnswerError> {
+        let AuditEvidence { trees, proof } = codec::decode(encoded)?;
+        let mut batch = BatchVerifier::new(key);
+        self.build_statement(&trees)?
+            .verify_audit(&proof, &mut batch)?;
+        Ok(batch.verify()?)
+    }
+
+    fn describe_key(&self, table: &Layout, key: SortKey) -> Option<(KeyRanks, KeyDomain)> {
+        let column = table.get_column(key.column)?;
+        let Encoding::Code(vector) = column.encoding else {
+            let (digits, divisor) = (key.list_digits(column).to_vec(), i128::from(key.divisor));
+            digits.first()?;
+            let domain = KeyDomain::Range(KeyRanks::bound_quotients(&digits, divisor));
+            let validity = column.validity;
+            return Some((
+                KeyRanks::Quotients {
+                    digits,
+                    divisor,
+                    validity,
+                },
+                domain,
+            ));
+        };
+        let entries =
+            (self.dictionaries.get(&key.column).into_iter()).flat_map(|x| x.iter_values());
+        let values = Vec::from_iter((1..).zip(entries).map(|(code, entry)| match entry {
+            Value::Integer(value) => *value,
+            _ => code,
+        }));
+        let mut sorted = values.clone();
+        sorted.sort_unstable();
+        let domain = KeyDomain::Sorted(sorted);
+        let ranks = ([NULL_KEY].into_iter().chain(values)).map(|x| domain.find_rank(x).0.as_i64());
+        Some((KeyRanks::Codes(vector, ranks.collect()), domain))
+    }
+}

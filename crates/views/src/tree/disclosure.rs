@@ -1,0 +1,110 @@
+//! Whole search trees with all their commitments, as an audit shows them.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_ledger_types::CompressedPoint;
+use tallyhouse_primitives::{Digest, Geometry};
+use tallyhouse_schema::VectorIndex;
+
+use super::{PartId, PartTree};
+use crate::{
+    CoverError, KeyRange, OpenedVectors, Separator, ViewLayout,
+    cover::{hash_page, hash_tree},
+};
+
+/// The trees of one view of one unit, up to some number of keys. Covers with that many keys can show
+/// all of it but commitments, which are hiding.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct TreeDisclosure {
+    /// The first page of each block, in increasing order.
+    pub blocks: Vec<usize>,
+    /// Those of each vector, for each page and then for each block.
+    pub commitments: Vec<Vec<CompressedPoint>>,
+    separators: Vec<Separator>,
+    content_digest: Digest,
+    salts: Vec<[u8; 16]>,
+    finer_roots: Vec<Digest>,
+}
+
+impl PartTree {
+    /// Returns every page, and then every block.
+    pub fn list_parts(&self) -> Vec<PartId> {
+        let blocks = self.blocks.keys().copied().map(PartId::from_block);
+        (0..self.pages.len())
+            .map(PartId::from_page)
+            .chain(blocks)
+            .collect()
+    }
+
+    /// `commitments` follows [`Self::list_parts`].
+    pub fn disclose_trees(
+        &self,
+        key_count: usize,
+        commitments: Vec<Vec<CompressedPoint>>,
+    ) -> TreeDisclosure {
+        TreeDisclosure {
+            blocks: self.blocks.keys().copied().collect(),
+            commitments,
+            separators: Vec::from_iter(self.separators.iter().map(|x| x.truncate(key_count))),
+            content_digest: self.content_digest,
+            salts: self.salts.iter().take(key_count + 1).copied().collect(),
+            finer_roots: self.roots.iter().skip(key_count + 1).copied().collect(),
+        }
+    }
+}
+
+impl TreeDisclosure {
+    /// Checks that each tree with at most `key_count` keys under the `expected` root has exactly these
+    /// parts. Returns for each page the intersection of its key ranges in those trees.
+    pub fn verify_trees(
+        &self,
+        geometry: Geometry,
+        layout: &ViewLayout,
+        vectors: &[VectorIndex],
+        key_count: usize,
+        expected: Digest,
+    ) -> Result<Vec<KeyRange>, CoverError> {
+        let page_count = self.separators.len() + 1;
+        if self.salts.len() != key_count + 1
+            || key_count + self.finer_roots.len() != layout.get_keys().len()
+            || self.commitments.len() != page_count + self.blocks.len()
+            || self.commitments.iter().any(|x| x.len() != vectors.len())
+            || !self.blocks.is_sorted_by(|left, right| left < right)
+        {
+            return Err(CoverError::Malformed);
+        }
+        let mut roots = (self.commitments.iter()).map(|x| {
+            OpenedVectors::new(vectors, x, |_| false)
+                .compute_root()
+                .unwrap_or_default()
+        });
+        let pages = roots.by_ref().take(page_count).map(hash_page).collect();
+        let mut tree = PartTree {
+            pages,
+            blocks: BTreeMap::from_iter(self.blocks.iter().copied().zip(roots)),
+            block_page_count: geometry.fanout(),
+            separators: self.separators.clone(),
+            content_digest: self.content_digest,
+            ..PartTree::default()
+        };
+        let mut ranges = vec![KeyRange::FULL; page_count];
+        for (key_count, salt) in self.salts.iter().enumerate() {
+            let top = tree.hash_subtree(&(0..page_count), tree.get_branches(key_count));
+            tree.roots.push(hash_tree(key_count as u8, *salt, top));
+            let mut pending = vec![(0..page_count, KeyRange::FULL)];
+            while let Some(subtree) = pending.pop() {
+                if let Some((_, children)) = tree.split_subtree(&subtree, key_count) {
+                    pending.extend(children);
+                } else if let Some(KeyRange { low, high }) = ranges.get_mut(subtree.0.start) {
+                    (*low, *high) = (subtree.1.low.max(*low), subtree.1.high.min(*high));
+                }
+            }
+        }
+        tree.roots.extend(&self.finer_roots);
+        match tree.compute_root(layout.compute_digest()) {
+            actual if actual == expected => Ok(ranges),
+            actual => Err(CoverError::WrongRoot { expected, actual }),
+        }
+    }
+}
