@@ -184,13 +184,27 @@ impl TreeProver {
         self: &Arc<Self>,
         tasks: Vec<Arc<PieceTask>>,
     ) -> BoxFuture<'_, Result<Vec<Subtree>, RpcError>> {
+        let (requests, task_count) = (&self.service.metrics.piece_requests, tasks.len());
+        requests.inc_by(task_count as u64);
+        async move {
+            let pieces = self.share_pieces(tasks).await?;
+            // The parts of a divided piece count in its place, and only if they replace it.
+            requests.inc_by(pieces.len().saturating_sub(task_count) as u64);
+            Ok(pieces)
+        }
+        .boxed()
+    }
+
+    fn share_pieces(
+        self: &Arc<Self>,
+        tasks: Vec<Arc<PieceTask>>,
+    ) -> BoxFuture<'_, Result<Vec<Subtree>, RpcError>> {
         let pieces = try_join_all(tasks.into_iter().map(|task| self.share_piece(task)));
         async { Ok(pieces.await?.concat()) }.boxed()
     }
 
     /// Concurrent answers, such as those of adjacent versions, wait for one proof of `task`.
     async fn share_piece(self: &Arc<Self>, task: Arc<PieceTask>) -> Result<Vec<Subtree>, RpcError> {
-        self.service.metrics.piece_requests.inc();
         let (prover, key) = (self.clone(), task.cache_key);
         let leaves = async move { Ok((prover.obtain_piece(task).await?, usize::MAX)) };
         let rank = self.service.scheduler.get_rank(&self.query.ticket);
@@ -218,7 +232,7 @@ impl TreeProver {
         let obtain_parts = async {
             let task = task.clone();
             let parts = self.run_planning(move |x| x.service.split_task(&task, x.row_cost));
-            self.obtain_pieces(parts.await?).await
+            self.share_pieces(parts.await?).await
         };
         // The units of one segment have the same holders, so only a lack of memory divides them.
         let can_split = self.query.find_only_segment(&piece).is_none()
