@@ -143,7 +143,17 @@ impl Worker {
             (memory.reserve(consumer, byte_count.min(memory.get_limit(consumer) / 2))).await;
         let (pool, own_task) = (self.pool.clone(), task.clone());
         let job = move || pool.install(|| service.derive_file(&state, id, &own_task, claim));
-        match (tokio::task::spawn_blocking(job).await, source) {
+        let mut outcome = tokio::task::spawn_blocking(job).await;
+        // A file is hashed on its first read only. Later damage must start a repair, and must not
+        // count against the source.
+        if !matches!(outcome, Ok(Ok(()))) {
+            let (units, content) = (self.service.units.clone(), task.unit.content);
+            let audit = tokio::task::spawn_blocking(move || units.audit_unit(content));
+            if let damage @ Ok(Err(_)) = audit.await {
+                outcome = damage;
+            }
+        }
+        match (outcome, source) {
             (Ok(Ok(())), _) => None,
             (Ok(Err(StorageError::WrongCommitments)), Some(source)) => {
                 tracing::warn!(%source, "rejected the commitments of a view");
@@ -187,6 +197,7 @@ impl Materializer {
             view: &task.view,
             dictionaries: &dictionaries.unwrap_or_default(),
         };
+        let is_unchecked = claim.is_none();
         let (method, data) = match (claim, task.unit.find_attestation(task.view.id)) {
             (Some(Claim::Copy(copy)), Some(attested)) => {
                 ("copy", derivation.check_copy(*copy, attested)?)
@@ -203,6 +214,9 @@ impl Materializer {
             },
         };
         derivation.unit.check_readable()?;
+        if is_unchecked {
+            self.units.audit_unit(task.unit.content)?;
+        }
         self.files.write_view(id, data)?;
         let (elapsed, unit) = (start.elapsed(), task.unit.id);
         self.derive_seconds.inc_by(elapsed.as_secs_f64());
