@@ -40,13 +40,14 @@ are given. Each includes up to a release interval of waiting for a header.
 Extremes have not been profiled. Each column adds two witnesses, two look-ups and two range checks
 of its type's full width for every row of the unit.
 
+## A further tree
+
+The root is a hash chain over the trees that starts at a secret digest, and `Cover::verify` at first
+accepted a tree at any position in it. Dishonest signers could have started the chain at a tree of
+their own, which no audit sees. A cover's key count now fixes its position from the chain's end.
+
 ## What remains
 
-- **A further tree.** The root is a hash chain over the trees that starts at a secret digest, and
-  `Cover::verify` accepts a tree at any position in it. Dishonest signers could start the chain at a
-  tree of their own, which no audit sees. Requiring `key_count + finer_trees.len()` to equal the
-  layout's number of keys in `Cover::verify` would close this. Honest covers already satisfy it. It
-  changes the verification of answers, which the audit otherwise leaves alone.
 - **Finer trees.** A buyer cannot audit the trees that its grant does not cover, and its client does
   not refuse an answer that reads one.
 - **Inherited views** also need a proof that the blocks' commitments are those of the segment.

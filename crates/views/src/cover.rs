@@ -252,7 +252,10 @@ impl<'a> Walker<'a, '_> {
         let tree = hash_tree(proof.key_count, proof.salt, top);
         let trees = [&tree].into_iter().chain(&proof.finer_trees);
         let chain = trees.fold(proof.coarser_trees, extend_chain);
-        (nodes.len() == 0).then(|| hash_root(self.layout_digest, chain))
+        // The chain starts at a secret digest, behind which no audit would see a further tree.
+        let key_count = usize::from(proof.key_count).saturating_add(proof.finer_trees.len());
+        (nodes.len() == 0 && key_count == self.filter.count_keys())
+            .then(|| hash_root(self.layout_digest, chain))
     }
 
     fn walk_subtree(

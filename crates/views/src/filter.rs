@@ -153,6 +153,10 @@ impl RowFilter {
 }
 
 impl PartFilter<'_> {
+    pub(crate) fn count_keys(&self) -> usize {
+        self.keys.len()
+    }
+
     /// Returns whether a row whose keys are in `range` may pass.
     pub fn selects(&self, range: &KeyRange) -> bool {
         can_pass_between(&self.keys, &range.low, &range.high)

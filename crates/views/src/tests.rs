@@ -202,7 +202,10 @@ fn every_change_to_a_cover_is_rejected() {
     forge(&|proof| proof.key_count = 1);
     forge(&|proof| proof.salt[0] ^= 1);
     forge(&|proof| proof.coarser_trees = LAYOUT);
-    forge(&|proof| proof.finer_trees.push(LAYOUT));
+    assert_eq!(
+        forge(&|proof| proof.finer_trees.push(LAYOUT)),
+        CoverError::Malformed
+    );
     let nest = |proof: &mut TreeProof| {
         _ = proof
             .nodes

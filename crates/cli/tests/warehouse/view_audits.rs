@@ -10,7 +10,7 @@ use crate::{
     views::{create_views, wait_for_views},
 };
 
-const FULL_REPORT_SUFFIX: &str = ",5,4608,that the attested roots have no further search tree";
+const FULL_REPORT_SUFFIX: &str = ",5,4608,";
 
 #[tokio::test(flavor = "multi_thread")]
 async fn honest_views_pass_an_audit_within_the_grant() {

@@ -51,8 +51,7 @@ impl AuditedState<'_> {
         let inherited_count = attestations
             .filter(|x| x.view == view.to_inherited())
             .count();
-        // A cover does not prove the position of its tree in the root's hash chain, whose start is secret.
-        let mut gaps = vec!["that the attested roots have no further search tree".to_owned()];
+        let mut gaps = Vec::new();
         if let keys @ [_, ..] = &self.layout.get_keys()[self.key_count..] {
             let keys = format_keys(&table.definition.schema, keys);
             gaps.push(format!(
