@@ -133,17 +133,14 @@ fn infer_owner(data_dir: &Path, genesis: &Arc<Genesis>, node: NodeId) -> anyhow:
             genesis.network_id()
         );
     }
-    // From format 2 on, a node also stores other nodes' segments, so its rows do not identify it.
+    // A disk that has damaged this file may have lost rows too, so they do not identify its node.
     if data_dir.join(OWNER_FILE).try_exists()? {
         return Ok(node);
     }
     let state =
         read_stored_state(&chain_directory, genesis.clone()).with_context(describe_failure)?;
     let is_stored = |digest: Digest| data_dir.join(format!("units/{digest}")).exists();
-    let other = find_other_holder(&state, node, is_stored);
-    Ok(other
-        .filter(|_| state.header().version == 1)
-        .unwrap_or(node))
+    Ok(find_other_holder(&state, node, is_stored).unwrap_or(node))
 }
 
 /// Returns a node whose segments are all stored, including one that is not assigned to `node`, if a
@@ -161,7 +158,9 @@ fn find_other_holder(
         let units = state.list_segment_units(segment);
         if !units.iter().all(|unit| is_stored(unit.content)) {
             incomplete_holders.extend(&holders.nodes);
-        } else if !state.list_assigned_nodes(segment).contains(&node) {
+        } else if !state.list_assigned_nodes(segment).contains(&node)
+            && (state.header().version == 1 || !state.is_read_replica(segment, node))
+        {
             other_holders.extend(&holders.nodes);
         }
     }
