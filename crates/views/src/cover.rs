@@ -186,6 +186,7 @@ impl Cover {
             filter,
             parts: Vec::new(),
             is_complete: true,
+            has_misplaced_tree: false,
         };
         let actual = match &self.body {
             _ if !self.format1_tree.0.is_empty() => None,
@@ -196,6 +197,7 @@ impl Cover {
         let expected = find_root(attestations, self.get_attested_view())?;
         match actual.ok_or(CoverError::Malformed)? {
             actual if actual != expected => Err(CoverError::WrongRoot { expected, actual }),
+            _ if walker.has_misplaced_tree => Err(CoverError::Malformed),
             _ if walker.is_complete => Ok(walker.parts),
             _ => Err(CoverError::Incomplete),
         }
@@ -227,6 +229,7 @@ struct Walker<'a, 'f> {
     filter: &'f PartFilter<'f>,
     parts: Vec<CoveredPart<'a>>,
     is_complete: bool,
+    has_misplaced_tree: bool,
 }
 
 impl<'a> Walker<'a, '_> {
@@ -254,8 +257,8 @@ impl<'a> Walker<'a, '_> {
         let chain = trees.fold(proof.coarser_trees, extend_chain);
         // The chain starts at a secret digest, behind which no audit would see a further tree.
         let key_count = usize::from(proof.key_count).saturating_add(proof.finer_trees.len());
-        (nodes.len() == 0 && key_count == self.filter.count_keys())
-            .then(|| hash_root(self.layout_digest, chain))
+        self.has_misplaced_tree |= key_count != self.filter.count_keys();
+        (nodes.len() == 0).then(|| hash_root(self.layout_digest, chain))
     }
 
     fn walk_subtree(

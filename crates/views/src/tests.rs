@@ -186,6 +186,26 @@ fn a_view_without_parts_covers_nothing() {
 }
 
 #[test]
+fn a_tree_that_precedes_the_audited_ones_in_the_chain_is_rejected() {
+    let (tree, filter) = (build_tree(13, 0, 1), build_filter([0, 1], [25, 45]));
+    let filter = filter.for_view(&KEYS, &NO_DAYS);
+    let mut proof = prove_parts(&tree, &filter, 2);
+    let root = prove_parts(&tree, &filter, 1).finer_trees[0];
+    proof.finer_trees = vec![LAYOUT; 3];
+    let roots = [&root].into_iter().chain(&proof.finer_trees);
+    let attestation = ViewAttestation {
+        view: ViewId(0),
+        root: cover::hash_root(LAYOUT, roots.fold(proof.coarser_trees, cover::extend_chain)),
+        page_count: 0,
+    };
+    let cover = Cover::new(ViewId(0), proof);
+    assert_eq!(
+        cover.verify(&[attestation], LAYOUT, &filter),
+        Err(CoverError::Malformed)
+    );
+}
+
+#[test]
 fn every_change_to_a_cover_is_rejected() {
     let (tree, filter) = (build_tree(13, 0, 1), build_filter([0, 1], [25, 45]));
     let filter = filter.for_view(&KEYS, &NO_DAYS);
@@ -202,10 +222,7 @@ fn every_change_to_a_cover_is_rejected() {
     forge(&|proof| proof.key_count = 1);
     forge(&|proof| proof.salt[0] ^= 1);
     forge(&|proof| proof.coarser_trees = LAYOUT);
-    assert_eq!(
-        forge(&|proof| proof.finer_trees.push(LAYOUT)),
-        CoverError::Malformed
-    );
+    forge(&|proof| proof.finer_trees.push(LAYOUT));
     let nest = |proof: &mut TreeProof| {
         _ = proof
             .nodes
