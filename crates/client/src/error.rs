@@ -84,7 +84,7 @@ impl ClientError {
 
     /// Returns whether a later attempt, or one on other nodes, can succeed.
     pub fn is_retryable(&self) -> bool {
-        self.get_class() != ErrorClass::Refusal
+        self.get_class() != ErrorClass::Refusal && self.sqlstate != SqlState::Cancelled.to_code()
     }
 
     /// Summarizes the errors of a hedged call. An error keeps its kind only if more than
