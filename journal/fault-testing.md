@@ -97,3 +97,62 @@ After the changes to circuits, commitment checks, payment and the default grant,
 **Both runs missed the p99 latency targets.** The load average fell from over 400 during the first half. Both networks were slow in the same two periods, under different faults, which points to the shared machine; the second period began about when 5 GB were deleted from their disk. That cause was not confirmed by a quiet run. From 260 s on, with faults continuing, the p90 of each 5 s was at most 1.1 s in both. An earlier run on a starved machine had writes of up to 33 s, and no violation either.
 
 The records do not test revocation, loss of quorum or the dimension rule. Their tests do.
+
+## A third check, for format 2
+
+The scheduler, the tree of proofs, indexes, read replicas, repair and payment had been rewritten. Someone who wrote none of them checked the release build of ac92ef6, and after the fixes that of bbb9fc5, with views, indexes, caches, suppression and payment on. Several networks ran at once on tmpfs, at a load average of 17 to 200, so no latency here is a benchmark result.
+
+Besides the history checker, a script that shares no code with the product read each history. Every kind of warning and error in the nodes' logs was read too.
+
+| Promise | The separate check |
+|---|---|
+| P1: saved rows are signed, and in every later version once | Receipts cover each write exactly. Each named version has the bulk rows plus those of the receipts up to it |
+| P2: no wrong answer | One SQL text at one version has one result. Unfiltered counts without suppression add up to the row count. In the run *Grants*, a Python model computes every result |
+| P3: order and age | One digest for a version, and one version and time for a height. A client's versions never fall, across restarts. No state is over 10 s old, or lacks a version that any client had 10 s earlier |
+| P4: refusal without a quorum, and recovery | The times of receipts and answers, and the code of each error |
+| P5: no raw rows or small groups | No count is under 10. In *Grants*, queries for rows or identifiers are denied, and so is every query after a revocation |
+| One payment for each answer | Each buyer's settled credits equal the reported ones, and the prices of its recorded answers plus at most its unrecorded first one |
+| `f` faults cause only delays; a damaged node catches up; no panic | No error while there is a quorum. The logs |
+
+```sh
+common="--threads-per-node 2 --batch-interval-ms 1000 --buyers 10 --restart-clients-after 15 --history out.jsonl"
+small="--nodes-per-cluster 1 --small-geometry --rows 12000 --ingest-rate 80 --query-rate 100"
+tallyhouse bench $common $small --clusters 13 --seed 4 --duration 260 --random-faults
+```
+
+The runs use `$small` and 10 clusters unless noted. The streamed table always has read replicas. *In turn* is `--fault hot=KIND@START+13`, every 22 s from second 5. The counts are the same for both builds, since the load is seeded.
+
+| Run | Seed, seconds | Faults | Answers | Writes | ac92ef6 | bbb9fc5 |
+|---|---|---|---|---|---|---|
+| Kinds A | 1, 250 | In turn: `kill`, `wrong-result`, `wipe`, `omit-segment`, `partition`, `stale-state`, `clock-skew`, `early-ack`, `equivocate`, `censor`, `never-propose` | 380 | 8,150 | Clean | Clean |
+| Kinds B | 2, 250 | In turn: `pause`, `drop-data`, `rollback`, `slow`, `corrupt`, `false-commitment`, `clock-lag`, `withhold-certificate`, `post-dated-header`, `withhold-block`, `shared-key` | 385 | 8,150 | Clean | Clean |
+| No quorum, `--timeout 8` | 3, 80 | Two clusters killed, one paused and one partitioned, from 20 to 45 s | 93 of 126 | 2,600 | Clean | Clean |
+| 13 clusters | 4, 260 | Random | 435 | 8,476 | **A node stayed down** | Clean |
+| `--page-bits 10`, 1.6 million rows, 1,500 rows/s, 150 queries/min | 5, 240 | Six faults on clusters 3 and 4, which are not candidates; the sequencer killed for 55 s; `never-answer` twice | 557 | 9,600 | Clean | Clean |
+| Retail, 10 x 2 nodes, 100,000 rows, 100 rows/s, 40 queries/min | 6, 170 | `wrong-result`, `omit-segment`, `corrupt`, `pause`, `wipe` and `slow`, on six clusters | 120 | 2,040 | Clean | Clean |
+| Disks, 13 clusters | 7, 250 | In turn: `corrupt` eight times, `rollback` twice and `wipe` | 421 | 8,150 | **12 panics** | Clean |
+| 20 clusters, `f` = 2 | 8, 280 | Random | 456 | 9,128 | **A node stayed down** | Clean |
+
+Adding `never-answer` to the benchmark changed the random draws. So the failed schedule of the 13 clusters was also given to bbb9fc5 as explicit faults, and was clean; that of the 20 clusters was not. In all, bbb9fc5 gave 3,282 answers, 2,436 of them with suppressed groups, saved 64,770 writes and settled 16,770 credits, with 177 restarts of clients. Its oldest state was 3.9 s old. With a quorum, its slowest write took 3.9 s. Without one, 33 queries timed out as unavailable, and the first answer and receipt came 0.6 and 1.0 s after the healing. Neither build lost a row, gave a wrong answer or charged wrongly. At 8ea8676, one line before bbb9fc5, seven of these runs and *Grants* were clean too, and two more were stopped at their start because the build was replaced.
+
+*Grants* drives the command line against 13 clusters. While one cluster returns wrong results, the owner creates and drops an index and a view, and turns read replicas off and on. Then all nodes are killed for 14 s, and later the grant is revoked while a cluster is partitioned. The two builds gave 137 and 130 answers, all equal to the model and paid once, and denied 63 and 58 queries for rows. The first answer came 3.0 and 2.7 s after the restart.
+
+### Findings
+
+**The history checker passed all three runs that failed.** Clients do not see one lost node, so both faults were found in the logs.
+
+**A node refused its own directory.** After `corrupt` had damaged `owner.v1`, the node inferred the owner from the stored units. A coordinator that lacks one of its units can hold all segments of another node, so it exited with "belongs to node 10.0, but the key is that of node 2.0". That happened in 2 of 14 restarts after corruption. The next fault was then a second one, and writes stopped for 10.4 s. A damaged file no longer leads to that inference, and both kept directories then started and caught up. The benchmark now fails if a node has exited without a fault. A *missing* file still leads to the inference, which now ignores a read replica's copies; no run deleted that file alone.
+
+**Deriving a view panicked on damaged rows.** A section is hashed on its first read only, and a dictionary code changed after that. The task panicked again 5 s later, and the node blamed the three honest holders for wrong commitments. It now audits the unit after a failed derivation, and before it stores a view that it computed itself. At bbb9fc5 the same run logs a checksum error instead.
+
+### Not covered
+
+- Scale, overload, real networks and disks. On tmpfs, `kill` loses no unsynced write. The tables are small, and the record does not show that a merge ran on another node.
+- Most kinds lasted 13 s, which is about 20 queries over all coordinators. The history has no rejected attempts, so it does not show that each lying coordinator was asked. The logs do show rejected pieces from workers in the modes `wrong-result` and `omit-segment`, and from corrupt ones.
+- The client denies a query before a node does, so *Grants* does not test the nodes' own checks of grants and revocation. `warehouse/endpoints.rs` and `warehouse/revocation.rs` do.
+- The dimension rule, query budgets, a full disk, an upgrade from format 1, the proxy and the Python client.
+- The history has no payment event for the key that sends the two idle queries.
+
+### Changed fault tests
+
+The same reader compared the simulation, `chain_faults.rs`, `durability.rs`, `warehouse/{outages,bad_pieces,endpoints}.rs` and the consensus crate's tests with 14adee8. No timeout, seed or attempt limit was eased. The simulation now counts only synced copies, which is stricter. Two scenarios and one endpoint test let read replicas store rows or receive partial results. That is a wider rule by design, and they still refuse every other node. `bad_pieces.rs` loads twice the rows, so that a coordinator still needs workers, with the same assertions.
