@@ -55,7 +55,7 @@ struct Settings {
     /// [default: 1024 per thread]
     #[arg(long)]
     memory_budget_mib: Option<u32>,
-    /// The memory for cached proofs [default: an eighth of the budget]
+    /// The memory for cached proofs [default: a tenth of the budget]
     #[arg(long)]
     query_cache_mib: Option<u32>,
 }
