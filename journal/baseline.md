@@ -8,7 +8,7 @@ On an otherwise idle 32-core machine, `tallyhouse bench --no-views` ran three ti
 
 Commit 00b8069 ran alternately with it and did little better: it finished the load late in its second run, at 69,000 rows/s. Neither was profiled there. On 60 machines the baseline's load collapsed from retransmissions and sequencer rotations, and 00b8069 derived views for every short-lived bulk block; both were fixed separately. A later build loads setup S in 108 s.
 
-The mistake was to start the comparison without having loaded setup S once. It gave no latency figure for either side, and an alternating comparison on a smaller table is still to be done.
+The mistake was to start the comparison without having loaded setup S once. It gave no latency figure for either side.
 
 ## On a smaller table
 
@@ -22,3 +22,20 @@ The mistake was to start the comparison without having loaded setup S once. It g
 The gains of those changes were not separated here; `rollups.md` separates indexes from views. In the baseline's profile, zeroing fresh pages was the largest single item, at 13% of all samples.
 
 One core, about the time of the tag: Q1 at 11 to 21 million rows/s.
+
+## Against release 0.1.0
+
+On 6 million rows, 4 nodes and 600 queries a minute, three alternating runs missed 82, 97 and 97% of the queries at the baseline, and none at 14adee8 (p99 3.8, 2.5 and 3.5 s). The idle whole-table scan went from 1.6 to 2.8 s. That has not been explained, and the partitioning and scheduling that it ran on have since been replaced.
+
+## Release 0.1.0 against b8fdd8c
+
+`freight` at setup H, 240 s a run. Each of two sets of machines held both networks, and ran new, old, new, old.
+
+| Machines | Seed, fault | p99 at 14adee8 | Missed | p99 at b8fdd8c | Missed | Idle scan, old; new |
+|---|---|---|---|---|---|---|
+| A | 101, rollback | 1.07 s | 0 | 0.77 s | 0 | 0.55 s, 207 KB; 0.57 s, 353 KB |
+| B | 101, rollback | 1.53 s | 0 | 0.86 s | 0 | 0.46 s, 207 KB; 0.36 s, 353 KB |
+| A | 102, pause | 2.65 s | 0.18% | 1.06 s | 0 | 1.22 s, 252 KB; 0.96 s, 387 KB |
+| B | 103, wrong results | 6.37 s | 0.32% | 0.90 s | 0 | 0.60 s, 252 KB; 0.63 s, 387 KB |
+
+With seed 101 the total CPU hardly fell: 11.8 and 12.1 cores against 11.2 and 11.8. The gain on this workload is in the tail. The idle scan's answer grew, because it has more pieces.
