@@ -158,9 +158,7 @@ fn find_other_holder(
         let units = state.list_segment_units(segment);
         if !units.iter().all(|unit| is_stored(unit.content)) {
             incomplete_holders.extend(&holders.nodes);
-        } else if !state.list_assigned_nodes(segment).contains(&node)
-            && (state.header().version == 1 || !state.is_read_replica(segment, node))
-        {
+        } else if !state.list_assigned_nodes(segment).contains(&node) {
             other_holders.extend(&holders.nodes);
         }
     }
