@@ -52,9 +52,14 @@ Two clients with one key and separate state directories were delivered 15,335 cr
 
 | Option | Why not |
 |---|---|
-| A channel for each machine in the ledger | Exact under every fault, but each short-lived container adds a ledger entry that can never be deleted, and a cloned state directory collides again |
+| A permanent channel for each machine in the ledger | Each short-lived container adds an entry that can never be deleted, and a cloned state directory collides again |
 | A vector of per-machine totals beside each voucher | Grows in the same way, in every request |
 | Sign again when the coordinator shows an equal voucher | A lying coordinator shows the conflict to both machines, without end. A fixed tie-break makes it safe, but its loser may be the one that was already acknowledged |
-| **Lock the account at the coordinator while signing** | Chosen. One more round trip, after the rows are returned, and concurrent answers share it |
+| Lock the account at the coordinator while signing | Built first, in `b9cbdda`. It cost a round trip and a sync for each payment, and still underpaid if the coordinator was down, had lost its unsynced files, or let the lock expire |
+| **Channels that expire** | Chosen. The ledger deletes them, as it does write sessions. No lock, no stored debt and no sync |
 
-Each verified answer is still added once to totals that the key itself signed, so the buyer's guarantee is unchanged. The debt is stored between the answer and its voucher, since a script may exit in between. Its removal is synced before the voucher is sent: otherwise a power loss would restore it, and it would be paid twice.
+A channel's nonce covers the inode and creation time of its file, and the file's name has the boot id. So a copied directory, a container from the same image and a machine after a power loss each get a new channel. Only a rollback in place or the clone of a running machine repeats one. The client then finds a later voucher of its own channel in the coordinator's reply, and opens another. Payments that the clones make before that can still count once.
+
+A client used to learn of the other machines' spending from the shared totals. Without that, three machines could empty an escrow that each believed two thirds full. The reply to a payment now has the total of all channels. It only triggers a refill, and a false one can at most double an escrow.
+
+A coordinator refuses a voucher that expires within a day. Otherwise a buyer could clear its credit window with one that cannot be settled.

@@ -12,6 +12,8 @@
 
 The last three are built. Holds are locked files beside the high-water marks, because the marks bind all processes of a key. The lock ends the hold of a process that was killed.
 
+A waiting answer polled those files every 15 ms, so the cost of a backlog grew with its square. It now waits on a channel for the holds of its own process, and polls only for others. Statements whose holds expire in the same 250 ms share one.
+
 ## Dictionaries
 
 The client kept only the longest prefix of each dictionary. A statement at an older header rebuilt its own from the first value, one hash for each of up to 262,143, and each of a page's concurrent statements downloaded a cold one. It now keeps 16 versions, which share their memory, and downloads once.

@@ -20,8 +20,14 @@ one Parquet writer. A pass over every Parquet type and every branch of the detec
 
 A wrong choice loses a row, so a line is skipped only on evidence: it has fewer fields than a header
 with text above a typed column, or a blank line follows it. Everything else names `--header-line`.
-Two inputs stay undecidable with `--create`: a headerless file of only distinct texts, whose first row
-becomes the names that the printed `CREATE TABLE` shows, and dates saved as serial numbers.
+Dates saved as serial numbers stay undecidable with `--create`.
+
+A headerless file of only distinct texts has the structure of one with a header, and lost its first
+row. Always asking would refuse `name,country`, an ordinary file. A first field of another length or
+case than the rest is no evidence by itself: `Ann,Peru` above `Bob,USA`. So the header needs common
+column names, or one spelling that eight values lack. Words alone fail on `Jakarta,ID`, `Kansas City`
+and `Ann,Customer`, hence the rules on abbreviations, whole fields and a majority. A first row that
+reads like a header, such as `name,nom` in a word list, is still taken for one.
 
 Scoring delimiters by the number of equally wide lines fails on `name;cost, EUR\na;1,5`, where two
 tie. Each delimiter now gets its own header search, and two successes are an error.
@@ -53,10 +59,31 @@ columns. A task now has at most 2^19 values.
 A write registered its values batch by batch, so one that exceeded a limit had already used up nearly
 the whole dictionary. Removing unused entries would reuse codes, which signed batches in flight,
 cached pieces and clients' dictionary prefixes all rely on. Registering everything in one transaction
-does not fit its 512 KiB. The client now runs the ledger's own quota check on all values first. It
-still registers them only just before their rows are sent, so an interrupt leaves few, and the resumed
-load uses those. Two concurrent writers can both pass the check; preventing that needs reservations
-in the ledger.
+does not fit its 512 KiB. The client now runs the ledger's own quota check on all values first.
+Two concurrent writers can both pass the check; preventing that needs reservations in the ledger.
+
+We assumed that an interrupt then left few values. But a load encodes a whole segment before it
+reserves a lane, and encoding registered, so an interrupt could leave those of two million rows.
+
+| Option | Why not |
+|---|---|
+| Truncate the unused end of a dictionary | The ledger would need each chunk's highest code, which shows a lone row's value. One later value pins the rest |
+| Do not count unused values | Every client still downloads them, and every look-up table has them |
+| Hold raw rows until they are sent | 32 bytes a value in place of about 2 |
+| Cut batches at 8,192 new values | Bounds a crash to 6% of a dictionary in place of 25%, but earlier loads would no longer be recognized |
+| **Pack with provisional codes, and register when a batch is sent** | Chosen. Only batches with new values are packed twice |
+
+An abort still sends the batch whose registration has started. No more are registered while 4,096
+values have no saved row, which bounds what a crash or an outage leaves.
+
+One run each on a shared machine, for 1.5 million rows with 250,000 new values, interrupted at the
+table's third version:
+
+| | Before | After |
+|---|---|---|
+| Unused values after Ctrl-C | 54,614 | 0 |
+| After `SIGKILL` | 43,691 | 10,923, which is one batch's |
+| The whole load | 11.2 s | 18.9 s, since such batches wait for each other |
 
 ## Measurements
 

@@ -127,3 +127,14 @@ def test_interrupted_demo_stops_its_nodes() -> None:
         process.send_signal(signal.SIGINT)
         assert process.wait(TIMEOUT_SECONDS) == 4
     assert_demo_left_nothing(first_line)
+
+
+def test_replication_limits_are_set_at_creation_and_shown(owner: User) -> None:
+    owner.run_sql("CREATE TABLE limited (a INT) WITH (measures = 'a', max_read_replicas = 0)")
+    assert owner.query_rows("SHOW REPLICATION ON limited") == [[0, 32]]
+    owner.run_sql("ALTER TABLE limited SET (replicated_segments = 255)")
+    owner.run_sql("CREATE TABLE IF NOT EXISTS limited (a INT) WITH (max_read_replicas = 7)")
+    error = owner.run_sql("ALTER TABLE limited SET (replicated_segments = 256)", expected_code=2)
+    assert "replicated_segments: expected an integer from 0 to 255" in error.stderr
+    assert owner.query_rows("SHOW REPLICATION ON limited") == [[0, 255]]
+    owner.run_sql("DROP TABLE limited")

@@ -59,5 +59,6 @@ def test_sale_reaches_the_audit_log_and_the_writer(network: Network) -> None:
 
     # The withdrawal after the delay of 5 minutes is tested in the ledger.
     run_credits(buyer, "close", "sold")
-    assert "withdrawal" in buyer.run_command("credits", "withdraw", "sold", expected_code=2).stderr
+    error = buyer.run_command("credits", "withdraw", "sold", expected_code=2).stderr
+    assert "no escrow for table sold " in error and "withdrawal" in error
     assert buyer.query_json(query)["price"] == 90

@@ -8,10 +8,15 @@ use tallyhouse_ledger::{
 };
 use tallyhouse_materializer::{GetViewCommitments, SignViews, ViewData};
 use tallyhouse_primitives::Signed;
-use tallyhouse_query::messages::{GetWorkerLoad, ProveMerge, ProvePiece, ReadTexts};
+use tallyhouse_query::messages::{
+    GetWorkerLoad, ProveMerge, ProvePiece, ReadTexts, SetWaiterCount, ShareDemand,
+};
 use tallyhouse_rpc::{
     Rpc, RpcError,
-    messages::{chain::*, health::*, ingest::*, payment::*, query::*, state::*, sync::*, usage::*},
+    messages::{
+        audit::*, chain::*, health::*, ingest::*, payment::*, query::*, state::*, sync::*,
+        usage::*, version::*,
+    },
 };
 use tallyhouse_verifier::Answer;
 
@@ -28,10 +33,12 @@ macro_rules! fuzz_calls {
 }
 
 fuzz_calls! {
-    chain_calls: SubmitRecord, GetHeader, GetStatus;
+    chain_calls: SubmitRecord, GetHeader, GetStatus, GetVersion;
     ingest_calls: SubmitBatches, GetReceipt, ProposeChunk, FetchObject;
     query_calls: AnswerQuery, FetchAnswer, ProvePiece, ProveMerge, GetWorkerLoad, ReadTexts;
-    payment_calls: LockAccount, PayVoucher;
+    scheduler_calls: SetWaiterCount, ShareDemand;
+    audit_calls: DiscloseShards, CompareFingerprints;
+    payment_calls: PayVoucher;
     health_calls: GetStorageHealth, ListAvoidedWorkers;
     state_calls: ReadState, ReadDictionary, ReadManifest;
     sync_calls: GetBlocks, GetSnapshot, GetCandidate, GetRecoveryReport, ForwardRecord;

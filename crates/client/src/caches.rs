@@ -1,10 +1,6 @@
-//! What a client keeps from earlier answers, and the verification of a reply with it.
+//! What a client keeps from earlier answers.
 
-use std::{
-    hash::Hash,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{hash::Hash, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use moka::{
@@ -13,13 +9,12 @@ use moka::{
 };
 use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_commit::VerifierKey;
-use tallyhouse_ledger::{Header, Replication, TableId, TableName};
-use tallyhouse_plan::QueryPlan;
-use tallyhouse_primitives::{Digest, NodeId, codec};
+use tallyhouse_ledger::{Replication, TableId, TableName};
+use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_sql::PlanOutput;
-use tallyhouse_verifier::{CompiledQuery, KnownPieces, PieceCache, verify_decoded_answer};
+use tallyhouse_verifier::{KnownPieces, PieceCache};
 
-use crate::{ClientError, catalog::PlanAnswer};
+use crate::pending_requests::PendingRequests;
 
 /// Repair replaces a coordinator after 30 s of failed audits, so a cached list misses at most one
 /// round of replacements.
@@ -30,24 +25,16 @@ const RELEASE_TABLE_TIMEOUT: Duration = Duration::from_secs(3_600);
 const MAX_KNOWN_PIECE_BYTES: u64 = 16 << 20;
 const MAX_CACHED_ANSWER_BYTES: u64 = 8 << 20;
 
-/// One plan of a statement, with what its replies are verified against.
-pub(crate) struct PlanRequest {
-    pub query: CompiledQuery,
-    /// A finer plan of the same statement, whose pieces this one shares.
-    pub source_plan: Option<QueryPlan>,
-    /// That of `source_plan`, if there is one.
-    pub plan_id: Digest,
-    pub known_pieces: Arc<KnownPieces>,
-}
-
 /// What a client keeps between queries.
 pub(crate) struct QueryCaches {
     pub verifier_key: VerifierKey,
     pieces: Cache<Digest, VerifiedPiece>,
+    final_steps: Cache<Digest, ()>,
     /// The pieces of the last answer to each plan, and that answer's size in bytes.
     known_pieces: Cache<Digest, (Arc<KnownPieces>, u32)>,
     /// Free answers by plan and table version, such as the rows of a joined table.
     pub answers: Cache<(Digest, Digest), (Arc<PlanOutput>, Bytes)>,
+    pub pending_requests: PendingRequests,
     /// The candidates of each table's first stream lane and its replication, from a verified state.
     pub coordinators: Cache<TableId, (Vec<NodeId>, Replication)>,
     /// The tables that have begun a query under an aggregate grant, which needs a release point.
@@ -69,6 +56,8 @@ impl QueryCaches {
         Self {
             verifier_key,
             pieces: build_lru_cache(MAX_CACHED_PIECES).build(),
+            final_steps: build_lru_cache(MAX_CACHED_PIECES).build(),
+            pending_requests: PendingRequests::default(),
             known_pieces: build_lru_cache(MAX_KNOWN_PIECE_BYTES)
                 .weigher(|_, (_, byte_count)| *byte_count)
                 .build(),
@@ -88,33 +77,9 @@ impl QueryCaches {
         self.known_pieces.get(&plan_id).unwrap_or_default().0
     }
 
-    /// Restores the pieces that `reply` omits, verifies the answer, and keeps its pieces.
-    pub fn verify_reply(
-        &self,
-        header: &Header,
-        request: &PlanRequest,
-        reply: &[u8],
-    ) -> Result<PlanAnswer, ClientError> {
-        let start = Instant::now();
-        let restored = request.known_pieces.restore_answer(&request.query, reply);
-        let restored = restored.map_err(ClientError::verification)?;
-        verify_decoded_answer(&self.verifier_key, header, &request.query, &restored, self)
-            .map_err(ClientError::verification)?;
-        let encoded = Bytes::from(codec::encode(&restored));
-        let pieces = Arc::new(KnownPieces::new(restored.pieces, restored.merges));
-        let byte_count = encoded.len().try_into().unwrap_or(u32::MAX);
-        self.known_pieces
-            .insert(request.plan_id, (pieces, byte_count));
-        Ok(PlanAnswer {
-            received_bytes: reply.len(),
-            verify_time: start.elapsed(),
-            output: Arc::new(PlanOutput {
-                result: restored.result,
-                long_texts: restored.long_texts,
-            }),
-            encoded,
-            charge: None,
-        })
+    pub fn insert_known_pieces(&self, plan_id: Digest, pieces: KnownPieces, byte_count: usize) {
+        let weight = byte_count.try_into().unwrap_or(u32::MAX);
+        self.known_pieces.insert(plan_id, (pieces.into(), weight));
     }
 }
 
@@ -125,5 +90,13 @@ impl PieceCache for QueryCaches {
 
     fn insert_piece(&self, key: Digest, piece: VerifiedPiece) {
         self.pieces.insert(key, piece);
+    }
+
+    fn has_final_step(&self, key: &Digest) -> bool {
+        self.final_steps.contains_key(key)
+    }
+
+    fn insert_final_step(&self, key: Digest) {
+        self.final_steps.insert(key, ());
     }
 }

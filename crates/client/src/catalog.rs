@@ -16,8 +16,7 @@ use tallyhouse_sql::{Access, Catalog, NamedRelation, PlanOutput, Query, TableInf
 use tallyhouse_verifier::{CompiledQuery, PieceCache, verify_answer};
 
 use crate::{
-    ClientError, TableSnapshot, charge::Charge, tables::UNKNOWN_TABLE_SQLSTATE,
-    work_queue::WorkQueue,
+    ClientError, TableSnapshot, attempts::AttemptFailure, charge::Charge, work_queue::WorkQueue,
 };
 
 /// A verified answer to one plan.
@@ -36,13 +35,13 @@ pub(crate) trait AnswerSource: Sync {
     fn read_table(
         &self,
         name: &TableName,
-    ) -> impl Future<Output = Result<TableSnapshot, ClientError>> + Send;
+    ) -> impl Future<Output = Result<TableSnapshot, AttemptFailure>> + Send;
 
     /// Returns the materialized view `name`, if it exists.
     fn read_view(
         &self,
         name: &TableName,
-    ) -> impl Future<Output = Result<Option<(Query, StateProof)>, ClientError>> + Send;
+    ) -> impl Future<Output = Result<Option<(Query, StateProof)>, AttemptFailure>> + Send;
 
     /// Returns whether [`Self::answer_plan`] can answer the plan with this [`compute_plan_id`].
     fn can_answer_plan(&self, _plan_id: &Digest) -> bool {
@@ -53,7 +52,7 @@ pub(crate) trait AnswerSource: Sync {
         &self,
         table: &TableSnapshot,
         plan: &QueryPlan,
-    ) -> impl Future<Output = Result<PlanAnswer, ClientError>> + Send;
+    ) -> impl Future<Output = Result<PlanAnswer, AttemptFailure>> + Send;
 }
 
 /// The tables and answers that a query has used.
@@ -174,7 +173,7 @@ impl<S: AnswerSource> RecordingCatalog<S> {
     pub async fn open_table(
         &self,
         name: &tallyhouse_sql::TableName,
-    ) -> Result<(Arc<TableSnapshot>, Arc<TableInfo>), ClientError> {
+    ) -> Result<(Arc<TableSnapshot>, Arc<TableInfo>), AttemptFailure> {
         let name = resolve_name(name, self.default_namespace);
         if let Some(table) = self.record.lock().tables.get(&name) {
             return Ok(table.clone());
@@ -192,21 +191,21 @@ impl<S: AnswerSource> RecordingCatalog<S> {
 }
 
 impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
-    type Error = ClientError;
+    type Error = AttemptFailure;
 
     async fn get_table(
         &self,
         name: &tallyhouse_sql::TableName,
-    ) -> Result<Arc<TableInfo>, ClientError> {
+    ) -> Result<Arc<TableInfo>, AttemptFailure> {
         Ok(self.open_table(name).await?.1)
     }
 
     async fn get_relation(
         &self,
         name: &tallyhouse_sql::TableName,
-    ) -> Result<NamedRelation, ClientError> {
+    ) -> Result<NamedRelation, AttemptFailure> {
         let error = match self.get_table(name).await {
-            Err(error) if error.sqlstate == UNKNOWN_TABLE_SQLSTATE => error,
+            Err(error) if error.is_unknown_table() => error,
             result => return result.map(NamedRelation::Table),
         };
         let name = resolve_name(name, self.default_namespace);
@@ -218,9 +217,9 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
     async fn run_blocking<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
-    ) -> Result<T, ClientError> {
+    ) -> Result<T, AttemptFailure> {
         match &self.executor {
-            Some((queue, deadline)) => queue.run_evaluation(*deadline, work).await,
+            Some((queue, deadline)) => Ok(queue.run_evaluation(*deadline, work).await?),
             None => Ok(work()),
         }
     }
@@ -237,7 +236,7 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
         &self,
         name: &tallyhouse_sql::TableName,
         plan: &QueryPlan,
-    ) -> Result<Arc<PlanOutput>, ClientError> {
+    ) -> Result<Arc<PlanOutput>, AttemptFailure> {
         let (table, _) = self.open_table(name).await?;
         let plan_id = compute_plan_id(&table, plan);
         if let Some(answer) = self.record.lock().answers.get(&plan_id) {

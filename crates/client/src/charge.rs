@@ -46,6 +46,10 @@ impl Charge {
         self.stage = Stage::Fetched;
     }
 
+    pub fn record_refused_fetch(&mut self) {
+        self.stage = Stage::NotOwed;
+    }
+
     pub fn record_verification(&mut self) {
         self.stage = Stage::Verified;
     }

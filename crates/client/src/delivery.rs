@@ -57,11 +57,13 @@ struct SharedSnapshot {
 pub(crate) struct Delivery {
     session: Arc<Session>,
     gate: Arc<DeliveryGate>,
-    start: Instant,
+    pub start: Instant,
     is_retry: AtomicBool,
+    has_reply: AtomicBool,
+    was_refused: AtomicBool,
     snapshots: Mutex<Vec<Arc<SharedSnapshot>>>,
-    holds: Mutex<Vec<Hold>>,
-    reservations: Mutex<Vec<Hold>>,
+    holds: Mutex<Vec<Arc<Hold>>>,
+    reservations: Mutex<Vec<Arc<Hold>>>,
 }
 
 impl Default for DeliveryGate {
@@ -77,6 +79,8 @@ impl Delivery {
             gate: gate.clone(),
             start: Instant::now(),
             is_retry: AtomicBool::new(false),
+            has_reply: AtomicBool::new(false),
+            was_refused: AtomicBool::new(false),
             snapshots: Mutex::default(),
             holds: Mutex::default(),
             reservations: Mutex::default(),
@@ -86,6 +90,21 @@ impl Delivery {
     /// Makes the holds of the following attempts strong.
     pub fn begin_retry(&self) {
         self.is_retry.store(true, Ordering::Relaxed);
+    }
+
+    pub fn record_reply(&self) {
+        self.has_reply.store(true, Ordering::Relaxed);
+    }
+
+    /// Returns whether a coordinator has proved a plan of the statement, in any attempt.
+    pub fn has_reply(&self) -> bool {
+        self.has_reply.load(Ordering::Relaxed)
+    }
+
+    /// Records a lack of capacity, and returns whether the statement is repeated after it. That happens
+    /// once, and only to save the work of an earlier reply.
+    pub fn record_refusal(&self) -> bool {
+        self.has_reply() && !self.was_refused.swap(true, Ordering::Relaxed)
     }
 
     pub fn end_attempt(&self) {
@@ -152,7 +171,7 @@ impl Delivery {
 
     async fn add_hold(
         &self,
-        holds: &Mutex<Vec<Hold>>,
+        holds: &Mutex<Vec<Arc<Hold>>>,
         table: &TableSnapshot,
         strength: HoldStrength,
     ) -> Result<Option<u64>, ClientError> {
@@ -185,3 +204,6 @@ impl Delivery {
             .await
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -1,5 +1,7 @@
 //! The verifying client.
 
+mod admission;
+mod attempts;
 mod caches;
 mod catalog;
 mod charge;
@@ -14,13 +16,17 @@ mod insert_buffer;
 mod listing;
 #[cfg(test)]
 mod lying_nodes;
+mod pending_requests;
+mod plan_request;
 mod query;
 mod remote;
 mod response;
+mod retry;
 mod routing;
 mod saved;
 mod session;
 mod tables;
+mod verification;
 mod views;
 mod wallet;
 mod work_queue;
@@ -32,8 +38,9 @@ pub use error::{ClientError, ErrorKind};
 pub use high_water::Advance;
 pub use insert_buffer::InsertBuffer;
 pub use response::{QueryResponse, Response, TableCommitment};
+pub use retry::retry_until;
 pub use saved::SavedAnswer;
-pub use session::{Session, StateRead, retry_until};
+pub use session::{Session, StateRead};
 pub use tables::{TableSnapshot, UNKNOWN_TABLE_SQLSTATE};
 pub use tallyhouse_rpc::{credentials::read_genesis_file, messages::state::HeaderChoice};
 pub use tallyhouse_sql as sql;

@@ -1,7 +1,5 @@
 //! Statements that describe tables, grants and plans from the verified state.
 
-use std::sync::Arc;
-
 use tallyhouse_ledger::{Grant, ProvenState, StateQuery, StateReader, Table};
 use tallyhouse_plan::DimensionAllowance;
 use tallyhouse_schema::{Column, Role, TableSchema};
@@ -11,9 +9,7 @@ use tallyhouse_sql::{
 use tokio::time::Instant;
 
 use crate::{
-    Advance, Client, ClientError, QueryResponse,
-    catalog::compile_query,
-    query::{Attempt, RemoteCatalog},
+    Advance, Client, ClientError, QueryResponse, attempts::RemoteCatalog, catalog::compile_query,
     retry_until,
 };
 
@@ -25,6 +21,7 @@ pub(crate) enum Listing {
     Views,
     ViewAudit,
     Usage,
+    Replication,
     Plan,
     Account,
     Audit,
@@ -59,6 +56,8 @@ impl Listing {
                 ("attested_units", BigInt),
                 ("total_units", BigInt),
                 ("row_count", BigInt),
+                ("generations", BigInt),
+                ("merged_segments", BigInt),
             ],
             Self::ViewAudit => &[
                 ("name", Text),
@@ -73,6 +72,10 @@ impl Listing {
                 ("proofs", BigInt),
                 ("rows_read", BigInt),
                 ("suggested_index", Text),
+            ],
+            Self::Replication => &[
+                ("max_read_replicas", BigInt),
+                ("replicated_segments", BigInt),
             ],
             Self::Account => &[
                 ("balance", BigInt),
@@ -214,6 +217,22 @@ impl Client {
         ))
     }
 
+    pub(crate) async fn show_replication(
+        &self,
+        name: &TableName,
+        deadline: Instant,
+    ) -> Result<QueryResponse, ClientError> {
+        let table = self.find_table(name, deadline).await?.id;
+        let queries = vec![StateQuery::Replication(table)];
+        let read = self.read_current_state(queries, deadline, |state| state.get_replication(table));
+        let replication = read.await?;
+        let limits: [u64; 2] = [
+            replication.max_read_replicas.into(),
+            replication.replicated_segments.into(),
+        ];
+        Ok(Listing::Replication.build_response([limits.map(to_integer).to_vec()]))
+    }
+
     pub(crate) async fn show_grants(
         &self,
         name: Option<&TableName>,
@@ -275,8 +294,8 @@ impl Client {
         bindings: &Bindings,
         deadline: Instant,
     ) -> Result<QueryResponse, ClientError> {
-        let explain = |catalog: Arc<RemoteCatalog<'a>>| async move {
-            let explanation = query.explain(catalog.as_ref(), bindings).await?;
+        let explain = |catalog: RemoteCatalog<'a>| async move {
+            let explanation = query.explain(&catalog, bindings).await?;
             let mut lines = explanation.lines;
             for (number, (name, plan)) in (1..).zip(&explanation.plans) {
                 let (table, _) = catalog.open_table(name).await?;
@@ -301,9 +320,7 @@ impl Client {
             }
             Ok(lines)
         };
-        let (lines, _) = self
-            .evaluate_at_header(Attempt::new(self)?, deadline, explain)
-            .await?;
+        let lines = self.run_attempts(deadline, explain).await?;
         Ok(Listing::Plan.build_response(lines.into_iter().map(|line| vec![to_text(line)])))
     }
 }

@@ -3,12 +3,12 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, try_join_all};
+use parking_lot::Mutex;
 use serde::Serialize;
-use tallyhouse_circuit::prove_final;
 use tallyhouse_commit::ProverKey;
 use tallyhouse_ledger::{
-    BatchInfo, LaneId, SessionId, State, StateQuery, StateReader, TableId,
+    BatchInfo, LaneId, SessionId, State, StateQuery, StateReader, TableHead, TableId,
     testing::{TestChain, build_genesis_config, derive_user_key},
 };
 use tallyhouse_primitives::{Digest, Geometry, NodeId, codec};
@@ -16,18 +16,19 @@ use tallyhouse_rpc::{
     Clock, Pool, Rpc, RpcError, Transport,
     messages::{
         ingest::{GetReceipt, ReceiptProof},
-        query::{AnswerQuery, CLIENT_HEDGE_DELAY, QueryReply},
+        query::{AnswerQuery, CLIENT_HEDGE_DELAY, FetchAnswer, QueryReply},
         state::{HeaderChoice, ReadState, StateEvidence},
     },
 };
 use tallyhouse_schema::{Column, DataType, DayRange, Role, TableSchema};
 use tallyhouse_verifier::{ANSWER_FORMAT_VERSION, Answer, CompiledQuery};
+use tallyhouse_witness::prove_final;
 use tempfile::TempDir;
-use tokio::sync::watch;
+use tokio::{sync::watch, time::Instant};
 
 use crate::{
     Client, ClientError, ErrorKind, QueryResponse, SavedAnswer, Session, StatementOptions,
-    high_water::HighWaterMarks, write::receipt::fetch_receipt,
+    high_water::HighWaterMarks, holds::HoldStrength, write::receipt::fetch_receipt,
 };
 
 const LANE: LaneId = LaneId::Stream(0);
@@ -46,23 +47,38 @@ struct Network {
     directory: TempDir,
     edits: Edits,
     answer_count: watch::Sender<usize>,
+    /// The flag `is_continuation` of each request for an answer.
+    continuation_flags: Mutex<Vec<bool>>,
+    /// The answer of the latest ticket.
+    pending_answer: Mutex<Bytes>,
 }
 
 #[derive(Clone, Copy)]
 struct Edits {
     evidence: fn(&mut StateEvidence),
     receipt: fn(&mut ReceiptProof),
+    /// Gets the index of the request, and the encoded answer.
+    answer: fn(usize, &mut [u8]),
+    reply_delay: Duration,
     /// Runs while a query is being answered.
     during_query: fn(&Network),
     /// The time from the start to the last block. If it is positive, the start is at its parent.
     last_block_delay_ms: u64,
+    /// The indexes of the requests for an answer that are refused for lack of capacity.
+    refused_requests: &'static [usize],
+    /// If set, replies are tickets, and the fetches of this many first tickets get no response.
+    stalled_ticket_count: Option<u8>,
 }
 
 const HONEST: Edits = Edits {
     evidence: |_| (),
     receipt: |_| (),
+    answer: |_, _| (),
+    reply_delay: Duration::ZERO,
     during_query: |_| (),
     last_block_delay_ms: 0,
+    refused_requests: &[],
+    stalled_ticket_count: None,
 };
 
 fn encode_reply(reply: impl Serialize) -> Bytes {
@@ -105,12 +121,19 @@ impl Network {
             parent,
             edits,
             answer_count: watch::Sender::new(0),
+            continuation_flags: Mutex::default(),
+            pending_answer: Mutex::default(),
         });
         let (genesis, namespace) = (network.chain.genesis.clone(), owner.identity());
         let pool = Pool::from_transport(network.clone());
         let session = Session::new(genesis, pool, owner, network.directory.path());
         let session = Arc::new(session.with_clock(network.clock.clone()));
         (network, Client::new(session, namespace).unwrap())
+    }
+
+    fn open_marks(&self) -> HighWaterMarks {
+        let directory = (self.directory.path()).join(self.chain.genesis.network_id().to_string());
+        HighWaterMarks::new(directory.join(derive_user_key(0).identity().to_string()))
     }
 
     fn get_state(&self) -> &State {
@@ -153,6 +176,23 @@ impl Network {
         receipt
     }
 
+    fn reply_to_query(&self, call: AnswerQuery) -> Result<QueryReply, RpcError> {
+        let index = self.continuation_flags.lock().len();
+        self.continuation_flags.lock().push(call.is_continuation);
+        if self.edits.refused_requests.contains(&index) {
+            return Err(RpcError::over_capacity("an injected refusal"));
+        }
+        let mut reply = self.prove_answer(call);
+        let mut encoded = reply.answer.to_vec();
+        (self.edits.answer)(index, &mut encoded);
+        reply.answer = encoded.into();
+        if self.edits.stalled_ticket_count.is_some() {
+            *self.pending_answer.lock() = std::mem::take(&mut reply.answer);
+            reply.ticket = Some([index as u8; 16]);
+        }
+        Ok(reply)
+    }
+
     /// Answers a query on an empty table, which needs no pieces.
     fn prove_answer(&self, call: AnswerQuery) -> QueryReply {
         let (request, state) = (call.request.message, self.get_state());
@@ -163,6 +203,7 @@ impl Network {
         let (result, final_proof) =
             prove_final(&self.key, query.circuit(), &query.context().0, &[]).unwrap();
         let answer = Answer {
+            generations: None,
             format_version: ANSWER_FORMAT_VERSION,
             manifest: state.prove_manifest(query.manifest_query()).unwrap(),
             vectors: query.manifest_query().vectors.clone(),
@@ -197,12 +238,22 @@ impl Transport for Network {
             GetReceipt::METHOD => Ok(encode_reply(
                 self.prove_receipt(codec::decode(&body).unwrap()),
             )),
-            AnswerQuery::METHOD => Ok(encode_reply(
-                self.prove_answer(codec::decode(&body).unwrap()),
-            )),
+            AnswerQuery::METHOD => {
+                (self.reply_to_query(codec::decode(&body).unwrap())).map(encode_reply)
+            }
+            FetchAnswer::METHOD => {
+                let FetchAnswer([index, ..]) = codec::decode(&body).unwrap();
+                if Some(index) < self.edits.stalled_ticket_count {
+                    return Box::pin(std::future::pending());
+                }
+                Ok(encode_reply(&*self.pending_answer.lock()))
+            }
             _ => Err(RpcError::unavailable(method)),
         };
-        Box::pin(async { reply })
+        Box::pin(async {
+            tokio::time::sleep(self.edits.reply_delay).await;
+            reply
+        })
     }
 }
 
@@ -252,12 +303,11 @@ async fn a_state_needs_a_certificate_and_the_requested_header() {
 #[tokio::test(start_paused = true)]
 async fn an_answer_that_expires_or_is_overtaken_on_its_way_is_not_delivered() {
     let overtake = |network: &Network| {
-        let (genesis, state) = (&network.chain.genesis, &network.chain.state);
-        let directory = (network.directory.path()).join(genesis.network_id().to_string());
+        let state = &network.chain.state;
         let mut head = state.get_table_head(TableId(0)).unwrap().clone();
         head.version += 1;
-        let marks = HighWaterMarks::new(directory.join(derive_user_key(0).identity().to_string()));
-        marks
+        network
+            .open_marks()
             .advance_marks(state.header().height + 1, &[head])
             .unwrap();
     };
@@ -306,6 +356,143 @@ async fn slow_verification_causes_no_hedge() {
         delay_verification
     );
     result.unwrap();
+    assert_eq!(*network.answer_count.borrow(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stalled_fetch_costs_one_hedge_delay() {
+    let (network, client) = Network::start(Edits {
+        stalled_ticket_count: Some(1),
+        ..HONEST
+    });
+    let start = Instant::now();
+    run_query(&client, "SELECT count(*) FROM a").await.unwrap();
+    assert_eq!(start.elapsed(), CLIENT_HEDGE_DELAY);
+    assert_eq!(*network.continuation_flags.lock(), [false, true]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_confirmed_lack_of_capacity_is_returned_without_a_delay() {
+    let (network, client) = Network::start(Edits {
+        refused_requests: &[0, 1],
+        ..HONEST
+    });
+    let start = Instant::now();
+    let outcome = run_query(&client, "SELECT count(*) FROM a").await;
+    assert_eq!(outcome.unwrap_err().sqlstate, "53000");
+    assert_eq!(start.elapsed(), Duration::ZERO);
+    assert_eq!(*network.continuation_flags.lock(), [false, false]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_that_has_a_reply_is_repeated_after_a_lack_of_capacity() {
+    let (network, client) = Network::start(Edits {
+        stalled_ticket_count: Some(1),
+        refused_requests: &[1, 2],
+        ..HONEST
+    });
+    run_query(&client, "SELECT count(*) FROM a").await.unwrap();
+    assert_eq!(
+        *network.continuation_flags.lock(),
+        [false, true, true, true]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn equal_concurrent_statements_share_one_answer() {
+    let (network, client) = Network::start(Edits {
+        reply_delay: Duration::from_millis(100),
+        ..HONEST
+    });
+    let queries = [(); 5].map(|()| run_query(&client, "SELECT count(*) FROM a"));
+    for response in try_join_all(queries).await.unwrap() {
+        let saved = response.saved_answer.unwrap();
+        assert_eq!(
+            saved
+                .verify(&network.chain.genesis)
+                .await
+                .unwrap()
+                .output
+                .rows,
+            response.output.rows
+        );
+    }
+    assert_eq!(*network.answer_count.borrow(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_false_equation_rejects_only_its_own_answer_of_a_batch() {
+    let (network, client) = Network::start(Edits {
+        reply_delay: Duration::from_millis(100),
+        // Only the pairing reads an answer's last point. This negates it.
+        answer: |index, bytes| {
+            let offset = bytes.len() - 48;
+            bytes[offset] ^= if index == 1 { 0x20 } else { 0 };
+        },
+        ..HONEST
+    });
+    let texts = ["count(*)", "count(x)", "sum(x)"].map(|x| format!("SELECT {x} FROM a"));
+    let responses = try_join_all(texts.iter().map(|sql| run_query(&client, sql))).await;
+    for response in responses.unwrap() {
+        let saved = response.saved_answer.unwrap();
+        saved.verify(&network.chain.genesis).await.unwrap();
+    }
+    assert_eq!(*network.answer_count.borrow(), 4);
+    assert_eq!(client.session().failover().list_avoided_nodes().len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_hold_is_shared_until_it_is_passed_and_a_strong_one_delays_until_it_ends() {
+    let (network, client) = Network::start(HONEST);
+    let (session, state) = (client.session(), &network.chain.state);
+    let build_head = |version| TableHead {
+        version,
+        ..state.get_table_head(TableId(0)).unwrap().clone()
+    };
+    let expiry_ms = network.clock.now_ms() + 5_000;
+    let add_hold = async |version, strength| {
+        session
+            .add_hold(version, build_head(version), strength, expiry_ms)
+            .await
+            .unwrap()
+    };
+    let report = async |version| {
+        session
+            .advance_marks(version, vec![build_head(version)])
+            .await
+            .unwrap()
+    };
+    let (weak, _) = add_hold(1, HoldStrength::Weak).await;
+    assert!(Arc::ptr_eq(&weak, &add_hold(1, HoldStrength::Weak).await.0));
+    report(2).await;
+    assert_eq!(add_hold(1, HoldStrength::Weak).await.1, Some(2));
+
+    let (strong, start) = (add_hold(2, HoldStrength::Strong).await, Instant::now());
+    let hold_time = Duration::from_millis(1_001);
+    let release = async {
+        tokio::time::sleep(hold_time).await;
+        drop(strong);
+    };
+    tokio::join!(report(3), release);
+    assert_eq!(start.elapsed(), hold_time);
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_survives_a_reported_change_of_other_definitions() {
+    let (network, client) = Network::start(Edits {
+        during_query: |network| {
+            network.clock.add_offset(500);
+            let height = network.chain.state.header().height;
+            network.open_marks().advance_catalog_mark(height).unwrap();
+        },
+        last_block_delay_ms: 500,
+        ..HONEST
+    });
+    let response = run_query(&client, "SELECT count(*) FROM a").await.unwrap();
+    assert_eq!(
+        response.commitments[0].height,
+        network.chain.state.header().height
+    );
     assert_eq!(*network.answer_count.borrow(), 1);
 }
 

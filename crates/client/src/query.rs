@@ -1,51 +1,30 @@
-//! Queries: attempts at successive headers, until one is verified, fresh and in order.
+//! Queries: one attempt evaluates the SQL, and delivers its rows if they are fresh and in order.
 
-use std::sync::Arc;
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use tallyhouse_sql::{Bindings, Query, QueryOutput, TableName};
-use tallyhouse_verifier::check_freshness;
 use tokio::time::Instant;
 
 use crate::{
-    Advance, Client, ClientError, ErrorKind, QueryResponse, SavedAnswer,
-    catalog::{QueryRecord, RecordingCatalog},
-    delivery::Delivery,
-    remote::{HeaderMinimum, OVERTAKEN_SQLSTATE, RemoteSource},
-    retry_until,
-    tables::UNKNOWN_TABLE_SQLSTATE,
+    Advance, Client, ClientError, QueryResponse, SavedAnswer,
+    attempts::{AttemptFailure, RemoteCatalog},
+    catalog::QueryRecord,
     work_queue::WorkQueue,
 };
 
-pub(crate) type RemoteCatalog<'a> = RecordingCatalog<RemoteSource<'a>>;
+/// A verified result stops waiting for older statements this long before its timeout.
+const TIMEOUT_MARGIN: Duration = Duration::from_millis(100);
 
-/// One pass over a statement.
-#[derive(Clone)]
-pub(crate) struct Attempt {
-    pub delivery: Arc<Delivery>,
-    pub minimum: HeaderMinimum,
-    /// The start of the statement.
-    pub start: Instant,
-}
+/// A result with everything that it was computed from.
+type Evaluation = (QueryOutput, QueryRecord);
 
-impl Attempt {
-    pub fn new(client: &Client) -> Result<Self, ClientError> {
-        Ok(Self {
-            delivery: Arc::new(Delivery::new(client.session(), &client.delivery_gate)),
-            start: Instant::now(),
-            minimum: HeaderMinimum {
-                height: client.session().get_write_height()?,
-                timestamp_ms: 0,
-            },
-        })
-    }
-}
-
-/// Returns whether everything that `record` read is the same in `catalog`. A result that became stale
-/// while it was computed is then valid at the catalog's header too.
+/// Returns whether everything that `record` read is the same in `catalog`. A result that expired,
+/// or that only a change of other definitions overtook, is then valid at the catalog's header too.
 async fn has_equal_tables(
     catalog: &RemoteCatalog<'_>,
     record: &QueryRecord,
-) -> Result<bool, ClientError> {
+) -> Result<bool, AttemptFailure> {
     if !record.views.is_empty() {
         return Ok(false);
     }
@@ -62,6 +41,34 @@ async fn has_equal_tables(
     Ok(true)
 }
 
+/// Evaluates `query`, unless the result of an `undelivered` attempt is still valid.
+async fn evaluate_query(
+    catalog: &RemoteCatalog<'_>,
+    query: &Query,
+    bindings: &Bindings,
+    undelivered: &Mutex<Option<Evaluation>>,
+) -> Result<Evaluation, AttemptFailure> {
+    let previous = undelivered.lock().take();
+    if let Some((output, old_record)) = previous {
+        match has_equal_tables(catalog, &old_record).await {
+            Ok(true) => {
+                let record = QueryRecord {
+                    answers: old_record.answers,
+                    ..catalog.take_record()
+                };
+                return Ok((output, record));
+            }
+            Ok(false) => {}
+            Err(failure) => {
+                *undelivered.lock() = Some((output, old_record));
+                return Err(failure);
+            }
+        }
+    }
+    let output = query.execute(catalog, bindings).await?;
+    Ok((output, catalog.take_record()))
+}
+
 impl Client {
     /// Runs `work` outside the runtime's worker threads. Its SQL evaluation stops at `deadline`, or
     /// when the returned future is dropped.
@@ -72,65 +79,6 @@ impl Client {
         WorkQueue::default().run_evaluation(deadline, work).await
     }
 
-    /// Runs `evaluate` on a catalog at one header, and retries at newer ones after a failure.
-    pub(crate) async fn evaluate_at_header<'a, T, F>(
-        &'a self,
-        attempt: Attempt,
-        deadline: Instant,
-        evaluate: impl Fn(Arc<RemoteCatalog<'a>>) -> F,
-    ) -> Result<(T, QueryRecord), ClientError>
-    where
-        F: Future<Output = Result<T, ClientError>>,
-    {
-        let Attempt {
-            delivery,
-            minimum,
-            start,
-        } = attempt;
-        let start_ms = self.session().clock().now_ms();
-        let (delivery, evaluate) = (&delivery, &evaluate);
-        let attempt = |minimum| async move {
-            loop {
-                let attempt = Attempt {
-                    delivery: delivery.clone(),
-                    minimum,
-                    start,
-                };
-                let source = RemoteSource::new(self, attempt, deadline);
-                let mut catalog = RecordingCatalog::new(source, self.namespace());
-                catalog.executor = Some((self.session().work_queue.clone(), deadline));
-                let catalog = Arc::new(catalog);
-                let result = evaluate(catalog.clone()).await;
-                match result.inspect_err(|_| delivery.end_attempt()) {
-                    Err(error) if error.sqlstate == OVERTAKEN_SQLSTATE => delivery.begin_retry(),
-                    result => return Ok((result?, catalog.take_record())),
-                }
-            }
-        };
-        match retry_until(deadline, || attempt(minimum)).await {
-            // The table or grant may be newer than the header, which can be a second old.
-            Err(error)
-                if error.kind == ErrorKind::Denied || error.sqlstate == UNKNOWN_TABLE_SQLSTATE =>
-            {
-                let result = retry_until(deadline, || {
-                    attempt(HeaderMinimum {
-                        timestamp_ms: start_ms,
-                        ..minimum
-                    })
-                })
-                .await;
-                result.map_err(|later| {
-                    if later.kind == ErrorKind::Unavailable {
-                        error
-                    } else {
-                        later
-                    }
-                })
-            }
-            result => result,
-        }
-    }
-
     pub(crate) async fn run_query<'a>(
         &'a self,
         sql: &str,
@@ -138,76 +86,38 @@ impl Client {
         bindings: &Bindings,
         deadline: Instant,
     ) -> Result<QueryResponse, ClientError> {
-        let session = self.session();
-        let mut attempt = Attempt::new(self)?;
-        let mut stale: Option<(QueryOutput, QueryRecord)> = None;
-        loop {
-            let stale_record = stale.as_ref().map(|(_, record)| record);
-            let execute = |catalog: Arc<RemoteCatalog<'a>>| async move {
-                match stale_record {
-                    Some(record) if has_equal_tables(&catalog, record).await? => Ok(None),
-                    _ => query.execute(catalog.as_ref(), bindings).await.map(Some),
-                }
-            };
-            let (output, mut record) = self
-                .evaluate_at_header(attempt.clone(), deadline, execute)
-                .await?;
-            let output = match (output, stale.take()) {
-                (Some(output), _) => output,
-                (None, None) => continue,
-                (None, Some((output, stale_record))) => {
-                    record.answers = stale_record.answers;
-                    output
-                }
-            };
+        let undelivered = &Mutex::default();
+        let attempt = |catalog: RemoteCatalog<'a>| async move {
+            let (output, mut record) =
+                evaluate_query(&catalog, query, bindings, undelivered).await?;
             let mut response = QueryResponse::new(output, &record);
-            let Some((first_table, _)) = record.tables.values().next() else {
+            let snapshots = || record.tables.values().map(|(snapshot, _)| snapshot);
+            let Some(header) = snapshots().next().map(|snapshot| *snapshot.header()) else {
                 return Ok(response);
             };
-            let header = *first_table.header();
-            let check_age = || {
-                check_freshness(
-                    session.genesis().parameters(),
-                    &header,
-                    session.clock().now_ms(),
-                )
-            };
-            let heads = record
-                .tables
-                .values()
-                .map(|(snapshot, _)| snapshot.table.head.clone())
-                .collect();
-            let (advance, _guard) = attempt
-                .delivery
-                .advance_marks(header.height, heads, deadline)
+            let heads = Vec::from_iter(snapshots().map(|snapshot| snapshot.table.head.clone()));
+            let (advance, _guard) = (catalog.source.delivery)
+                .advance_marks(header.height, heads, deadline - TIMEOUT_MARGIN)
                 .await?;
-            let reason = match (advance, check_age()) {
-                (Advance::Current { sequence }, Ok(())) => {
-                    for charge in
-                        (record.answers.values_mut()).filter_map(|answer| answer.charge.take())
-                    {
-                        response.price += charge.pay()?;
-                    }
-                    response.delivery_sequence = sequence;
-                    response.saved_answer = Some(SavedAnswer::new(self, sql, bindings, record));
-                    return Ok(response);
+            let sequence = match advance {
+                Advance::Current { sequence } => {
+                    (catalog.source.check_age(&header, Duration::ZERO)).map(|()| sequence)
                 }
-                (Advance::Overtaken { height }, _) => {
-                    attempt.minimum.height = height;
-                    "newer versions of the table overtook every answer".to_owned()
-                }
-                (_, Err(error)) => {
-                    attempt.minimum.height = header.height + 1;
-                    stale = Some((response.output, record));
-                    error.to_string()
-                }
+                Advance::Overtaken { height } => Err(AttemptFailure::Overtaken { height }),
             };
-            if Instant::now() >= deadline {
-                return Err(ClientError::unavailable(format!("timed out: {reason}")));
+            match sequence {
+                Ok(sequence) => response.delivery_sequence = sequence,
+                Err(failure) => {
+                    *undelivered.lock() = Some((response.output, record));
+                    return Err(failure);
+                }
             }
-            tracing::debug!(reason, "repeating a query at a newer header");
-            attempt.delivery.end_attempt();
-            attempt.delivery.begin_retry();
-        }
+            for charge in (record.answers.values_mut()).filter_map(|answer| answer.charge.take()) {
+                response.price += charge.pay()?;
+            }
+            response.saved_answer = Some(SavedAnswer::new(self, sql, bindings, record));
+            Ok(response)
+        };
+        self.run_attempts(deadline, attempt).await
     }
 }

@@ -1,24 +1,10 @@
 //! Tables and answers from the network.
 
-use std::{
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering},
-    },
-    time::Duration,
-};
+use std::{sync::Arc, time::Duration};
 
-use bytes::Bytes;
-use tallyhouse_ledger::{Operation, StateProof, StateQuery, TableId, TableName};
+use tallyhouse_ledger::{Header, Operation, StateProof, StateQuery, TableId, TableName};
 use tallyhouse_plan::QueryPlan;
-use tallyhouse_primitives::NodeId;
-use tallyhouse_rpc::{
-    AttemptError, ErrorClass, ErrorKind as RpcErrorKind,
-    messages::{
-        query::{AnswerQuery, AnswerTicket, CLIENT_HEDGE_DELAY, FetchAnswer, QueryRequest},
-        state::HeaderChoice,
-    },
-};
+use tallyhouse_rpc::messages::state::HeaderChoice;
 use tallyhouse_sql::Query;
 use tallyhouse_verifier::check_freshness;
 use tokio::{
@@ -28,50 +14,31 @@ use tokio::{
 
 use crate::{
     Client, ClientError, Session, TableSnapshot,
-    caches::{PlanRequest, QueryCaches},
+    attempts::{AttemptFailure, HeaderMinimum},
+    caches::QueryCaches,
     catalog::{AnswerSource, PlanAnswer, compile_query, compute_plan_id},
-    charge::Charge,
     delivery::Delivery,
+    plan_request::PlanRequest,
     price_limit::PriceLimit,
-    query::Attempt,
     routing::rank_coordinators,
-    session::CALL_TIMEOUT,
+    verification::{ExpectedAnswer, ReplyVerifier},
     views::find_view,
     wallet::Wallet,
 };
 
 /// No answer is fetched that would be stale after this time.
 const DELIVERY_MARGIN: Duration = Duration::from_millis(500);
-const VERIFY_NANOSECONDS_PER_BYTE: u64 = 100;
-const FETCH_RETRY_DELAY: Duration = Duration::from_millis(20);
-/// PostgreSQL's serialization failure. The statement is repeated at once, at a newer header.
-pub(crate) const OVERTAKEN_SQLSTATE: &str = "40001";
-
-/// An unverified answer, or a ticket for one that costs nothing until it is fetched.
-struct Reply {
-    coordinator: NodeId,
-    answer: Bytes,
-    ticket: Option<AnswerTicket>,
-    charge: Option<Charge>,
-}
-
-/// The lower bounds on the header of an attempt.
-#[derive(Debug, Clone, Copy, Default)]
-pub(crate) struct HeaderMinimum {
-    pub height: u64,
-    pub timestamp_ms: u64,
-}
 
 /// The network as of one header, which the first read of a table selects.
 pub(crate) struct RemoteSource<'a> {
-    session: &'a Session,
-    caches: &'a Arc<QueryCaches>,
-    wallet: &'a Arc<Wallet>,
+    pub session: &'a Session,
+    pub caches: &'a Arc<QueryCaches>,
+    pub verifier: &'a ReplyVerifier,
+    pub wallet: &'a Arc<Wallet>,
+    pub delivery: Arc<Delivery>,
+    pub deadline: Instant,
     price_limit: &'a PriceLimit,
-    delivery: Arc<Delivery>,
     minimum: HeaderMinimum,
-    start: Instant,
-    deadline: Instant,
     /// The first table that was read, and the height that it selected.
     header: Mutex<Option<(TableName, u64)>>,
     /// Read-locked by each plan that awaits its reply. No answer is fetched until all have one, since
@@ -81,42 +48,34 @@ pub(crate) struct RemoteSource<'a> {
     plans: parking_lot::Mutex<Vec<(TableId, QueryPlan)>>,
 }
 
-fn check_not_overtaken(newer_height: Option<u64>) -> Result<(), ClientError> {
-    newer_height.map_or(Ok(()), |height| {
-        let message = format!("the state at height {height} overtook the answer");
-        Err(ClientError::unavailable(message).with_sqlstate(OVERTAKEN_SQLSTATE))
-    })
+fn check_not_overtaken(newer_height: Option<u64>) -> Result<(), AttemptFailure> {
+    newer_height.map_or(Ok(()), |height| Err(AttemptFailure::Overtaken { height }))
 }
 
 impl<'a> RemoteSource<'a> {
     pub fn new(
         client: &'a Client,
-        Attempt {
-            delivery,
-            minimum,
-            start,
-        }: Attempt,
+        delivery: Arc<Delivery>,
+        minimum: HeaderMinimum,
         deadline: Instant,
     ) -> Self {
         Self {
             session: client.session(),
             caches: &client.caches,
+            verifier: &client.verifier,
             wallet: &client.wallet,
             price_limit: &client.price_limit,
             delivery,
             minimum,
             deadline,
-            start,
             header: Mutex::default(),
             pending_replies: RwLock::default(),
             plans: Default::default(),
         }
     }
 
-    fn choose_header(&self, is_release_point: bool, min_height: u64) -> HeaderChoice {
-        let mut choice = self
-            .session
-            .choose_recent_header(is_release_point, min_height);
+    fn choose_header(&self, is_release_point: bool) -> HeaderChoice {
+        let mut choice = (self.session).choose_recent_header(is_release_point, self.minimum.height);
         if let HeaderChoice::Latest {
             min_timestamp_ms, ..
         } = &mut choice
@@ -127,20 +86,27 @@ impl<'a> RemoteSource<'a> {
     }
 
     /// Reads the first table of a query, at a header from which the query can be answered.
-    async fn read_first_table(&self, name: &TableName) -> Result<TableSnapshot, ClientError> {
-        let mut min_height = self.minimum.height;
-        loop {
-            let is_release_point = self.caches.release_tables.contains_key(name);
-            let choice = self.choose_header(is_release_point, min_height);
-            let table = self.delivery.read_table(name, choice).await?;
-            if table.lacks_release_point() {
-                self.caches.release_tables.insert(name.clone(), ());
-            } else if let Some(height) = self.delivery.hold_table(&table).await? {
-                min_height = height;
-            } else {
-                return Ok(table);
-            }
+    async fn read_first_table(&self, name: &TableName) -> Result<TableSnapshot, AttemptFailure> {
+        let choice = self.choose_header(self.caches.release_tables.get(name).is_some());
+        let table = self.delivery.read_table(name, choice).await?;
+        self.check_release_point(&table, name)?;
+        match self.delivery.hold_table(&table).await? {
+            Some(height) => Err(AttemptFailure::Superseded { height }),
+            None => Ok(table),
         }
+    }
+
+    /// If this fails, later statements that begin with the table `first_name` read a release point.
+    fn check_release_point(
+        &self,
+        table: &TableSnapshot,
+        first_name: &TableName,
+    ) -> Result<(), AttemptFailure> {
+        if table.lacks_release_point() {
+            self.caches.release_tables.insert(first_name.clone(), ());
+            return Err(AttemptFailure::NoReleasePoint);
+        }
+        Ok(())
     }
 
     /// Records the plan's use of a dimension in the grant, unless it is there already. Returns the
@@ -173,12 +139,16 @@ impl<'a> RemoteSource<'a> {
         &self,
         table: &TableSnapshot,
         plan: &QueryPlan,
-    ) -> Result<PlanAnswer, ClientError> {
-        let mut pending_reply = Some(self.pending_replies.read().await);
+    ) -> Result<PlanAnswer, AttemptFailure> {
+        let pending_reply = self.pending_replies.read().await;
         let table_id = table.table.id;
         let source_plan = self.find_source_plan(table_id, plan);
+        // Only a plan's own pieces are sorted so that a large distinct count can be divided.
+        let source_plan =
+            source_plan.filter(|_| !plan.counts_unbounded_values(&table.table.definition.schema));
         let plan_id = compute_plan_id(table, source_plan.as_ref().unwrap_or(plan));
-        let query = Arc::new(PlanRequest {
+        let expected = Arc::new(ExpectedAnswer {
+            header: *table.header(),
             query: compile_query(self.session.genesis(), table, plan)?,
             source_plan,
             plan_id,
@@ -195,176 +165,39 @@ impl<'a> RemoteSource<'a> {
             }
         }
         let claim_height = self
-            .claim_dimension(table, query.source_plan.as_ref().unwrap_or(plan))
+            .claim_dimension(table, expected.source_plan.as_ref().unwrap_or(plan))
             .await?;
-        let mut errors = Vec::new();
-        while !coordinators.is_empty() {
-            let (start, pending_count, query) = (Instant::now(), &AtomicUsize::new(0), &query);
-            let attempt = |coordinator| async move {
-                let is_hedge = pending_count.fetch_add(1, Ordering::Relaxed) > 0;
-                let waited = Some(start.elapsed()).filter(|x| is_hedge && *x >= CLIENT_HEDGE_DELAY);
-                let waited_ms = waited.unwrap_or_default().as_millis() as u32;
-                let reply =
-                    self.fetch_reply(coordinator, table, plan, claim_height, waited_ms, query);
-                reply
-                    .await
-                    .inspect_err(|_| _ = pending_count.fetch_sub(1, Ordering::Relaxed))
-            };
-            let result = (self.session.failover())
-                .call_hedged(coordinators.clone(), CLIENT_HEDGE_DELAY, attempt)
-                .await;
-            let reply = match result {
-                Ok(reply) => reply,
-                Err(failures) => {
-                    errors.extend(failures);
-                    break;
-                }
-            };
-            if reply.ticket.is_some() {
-                drop(pending_reply.take());
-                drop(self.pending_replies.write().await);
-                self.reserve_delivery(table).await?;
-            }
-            // Outside the hedged call, so that a slow client neither hedges nor penalizes its coordinator.
-            let coordinator = reply.coordinator;
-            match self.complete_reply(reply, table, query).await {
-                Ok(answer) => return Ok(answer),
-                Err(error) => {
-                    self.delivery.cancel_reservations();
-                    match error.get_class() {
-                        ErrorClass::Forgery => self.session.failover().report_forgery(coordinator),
-                        _ => self.session.failover().report_failure(coordinator),
-                    }
-                    coordinators.retain(|other| other.cluster != coordinator.cluster);
-                    errors.push(error);
-                }
-            }
-        }
-        let max_faulty = self.session.genesis().max_faulty_clusters();
-        let error = ClientError::from_attempts(errors, max_faulty);
-        if error.get_class() == ErrorClass::Failure {
-            self.caches.coordinators.invalidate(&table_id);
-        }
-        Err(error)
-    }
-
-    async fn fetch_reply(
-        &self,
-        coordinator: NodeId,
-        table: &TableSnapshot,
-        plan: &QueryPlan,
-        claim_height: u64,
-        waited_ms: u32,
-        query: &Arc<PlanRequest>,
-    ) -> Result<Reply, ClientError> {
-        let (table_id, terms) = (table.table.id, table.get_aggregate_terms());
-        let request = QueryRequest {
-            coordinator,
-            nonce: rand::random(),
-            height: table.header().height,
+        let request = PlanRequest {
+            source: self,
+            table,
+            plan,
             claim_height,
-            table: table_id,
-            plan: plan.clone(),
-            source_plan: query.source_plan.clone(),
+            expected,
         };
-        let voucher = terms.map(|_| self.wallet.sign_latest_voucher(table_id, coordinator));
-        let call = AnswerQuery {
-            request: self.session.sign(request),
-            voucher: voucher.transpose()?,
-            waited_ms,
-            known_pieces: query.known_pieces.digests().to_vec(),
-        };
-        let timeout = self.deadline.saturating_duration_since(Instant::now());
-        let reply = self
-            .session
-            .pool()
-            .call(coordinator, &call, timeout)
-            .await?;
-        let charge = terms.map(|terms| {
-            Charge::new(
-                self.wallet,
-                table_id,
-                coordinator,
-                terms.price,
-                reply.voucher,
-            )
-        });
-        Ok(Reply {
-            coordinator,
-            answer: reply.answer,
-            ticket: reply.ticket,
-            charge,
-        })
+        request.obtain_answer(coordinators, pending_reply).await
     }
 
-    /// Fails if an answer from `table` could not be delivered. Otherwise keeps this client's other
-    /// statements from overtaking it.
-    async fn reserve_delivery(&self, table: &TableSnapshot) -> Result<(), ClientError> {
-        let (session, header) = (self.session, table.header());
+    /// Waits for the replies to the statement's other plans. Fails if an answer from `table` could
+    /// then not be delivered, and otherwise keeps this client's other statements from overtaking it.
+    pub async fn reserve_delivery(&self, table: &TableSnapshot) -> Result<(), AttemptFailure> {
+        drop(self.pending_replies.write().await);
         check_not_overtaken(self.delivery.reserve_table(table).await?)?;
-        let delivery_time_ms = session.clock().now_ms() + DELIVERY_MARGIN.as_millis() as u64;
-        check_freshness(session.genesis().parameters(), header, delivery_time_ms)
-            .map_err(ClientError::unavailable)
+        self.check_age(table.header(), DELIVERY_MARGIN)
     }
 
-    async fn fetch_answer(
-        &self,
-        coordinator: NodeId,
-        ticket: AnswerTicket,
-    ) -> Result<Bytes, ClientError> {
-        let (request, deadline) = (FetchAnswer(ticket), Instant::now() + CALL_TIMEOUT);
-        // A statement that has run for long may have a large answer.
-        let timeout = CALL_TIMEOUT + self.start.elapsed();
-        loop {
-            match self
-                .session
-                .pool()
-                .call(coordinator, &request, timeout)
-                .await
-            {
-                // The credit window is full until the vouchers of concurrent statements arrive.
-                Err(error)
-                    if error.kind == RpcErrorKind::Overloaded && Instant::now() < deadline =>
-                {
-                    tokio::time::sleep(FETCH_RETRY_DELAY).await
-                }
-                result => return Ok(result?),
-            }
-        }
-    }
-
-    /// Fetches the answer if `reply` has a ticket, and verifies it.
-    async fn complete_reply(
-        &self,
-        Reply {
-            coordinator,
-            mut answer,
-            ticket,
-            mut charge,
-        }: Reply,
-        table: &TableSnapshot,
-        query: &Arc<PlanRequest>,
-    ) -> Result<PlanAnswer, ClientError> {
-        let mut owed_charge = charge.as_mut().filter(|_| ticket.is_some());
-        if let Some(ticket) = ticket {
-            owed_charge.iter_mut().for_each(|x| x.record_fetch());
-            answer = self.fetch_answer(coordinator, ticket).await?;
-        }
-        let estimate = Duration::from_nanos(answer.len() as u64 * VERIFY_NANOSECONDS_PER_BYTE);
-        let (header, query, caches) = (*table.header(), query.clone(), self.caches.clone());
-        let verify = move || caches.verify_reply(&header, &query, &answer);
-        let answer = (self.session.work_queue.run_job(estimate, verify).await)
-            .map_err(|_| ClientError::verification("the verifier panicked"))?
-            .inspect_err(|error| tracing::warn!(%coordinator, %error, "rejected an answer"))?;
-        owed_charge
-            .into_iter()
-            .for_each(Charge::record_verification);
-        Ok(PlanAnswer { charge, ..answer })
+    /// Fails unless `header` is fresh after `margin`.
+    pub fn check_age(&self, header: &Header, margin: Duration) -> Result<(), AttemptFailure> {
+        let time_ms = self.session.clock().now_ms() + margin.as_millis() as u64;
+        let result = check_freshness(self.session.genesis().parameters(), header, time_ms);
+        result.map_err(|error| AttemptFailure::Expired {
+            height: header.height,
+            reason: error.to_string(),
+        })
     }
 }
 
 impl AnswerSource for RemoteSource<'_> {
-    async fn read_table(&self, name: &TableName) -> Result<TableSnapshot, ClientError> {
+    async fn read_table(&self, name: &TableName) -> Result<TableSnapshot, AttemptFailure> {
         let mut header = self.header.lock().await;
         let Some((first_name, height)) = &*header else {
             let table = self.read_first_table(name).await?;
@@ -375,12 +208,7 @@ impl AnswerSource for RemoteSource<'_> {
             .delivery
             .read_table(name, HeaderChoice::AtHeight(*height))
             .await?;
-        if table.lacks_release_point() {
-            self.caches.release_tables.insert(first_name.clone(), ());
-            return Err(ClientError::unavailable(
-                "an aggregate grant is answered at release points only",
-            ));
-        }
+        self.check_release_point(&table, first_name)?;
         check_not_overtaken(self.delivery.hold_table(&table).await?)?;
         Ok(table)
     }
@@ -388,14 +216,14 @@ impl AnswerSource for RemoteSource<'_> {
     async fn read_view(
         &self,
         name: &TableName,
-    ) -> Result<Option<(Query, StateProof)>, ClientError> {
+    ) -> Result<Option<(Query, StateProof)>, AttemptFailure> {
         let read_at = |header| {
             let queries = vec![StateQuery::View(name.clone())];
             self.session
                 .read_state(header, queries, |state| find_view(state, name))
         };
         // The view's table may be the one that selects the header.
-        let recent = read_at(self.choose_header(false, self.minimum.height)).await?;
+        let recent = read_at(self.choose_header(false)).await?;
         let Some((table, _)) = recent.value else {
             return Ok(None);
         };
@@ -408,15 +236,19 @@ impl AnswerSource for RemoteSource<'_> {
         &self,
         table: &TableSnapshot,
         plan: &QueryPlan,
-    ) -> Result<PlanAnswer, ClientError> {
-        if !table.access.can_select {
-            return self.request_answer(table, plan).await;
-        }
-        let key = (
-            table.table.head.compute_digest(),
-            compute_plan_id(table, plan),
-        );
-        if let Some((output, encoded)) = self.caches.answers.get(&key) {
+    ) -> Result<PlanAnswer, AttemptFailure> {
+        let plan_id = compute_plan_id(table, plan);
+        let cache_key =
+            (table.access.can_select).then(|| (table.table.head.compute_digest(), plan_id));
+        // A priced answer is still requested after the wait, because only its coordinator can tell
+        // whether the grant, the budget and the escrow allow another one.
+        let request_key = (table.header().height, plan_id);
+        let _guard = self
+            .caches
+            .pending_requests
+            .wait_or_register(request_key)
+            .await;
+        if let Some((output, encoded)) = cache_key.and_then(|key| self.caches.answers.get(&key)) {
             return Ok(PlanAnswer {
                 output,
                 encoded,
@@ -426,9 +258,11 @@ impl AnswerSource for RemoteSource<'_> {
             });
         }
         let answer = self.request_answer(table, plan).await?;
-        self.caches
-            .answers
-            .insert(key, (answer.output.clone(), answer.encoded.clone()));
+        if let Some(key) = cache_key {
+            self.caches
+                .answers
+                .insert(key, (answer.output.clone(), answer.encoded.clone()));
+        }
         Ok(answer)
     }
 }

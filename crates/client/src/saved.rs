@@ -15,6 +15,7 @@ use tallyhouse_verifier::{Answer, NoCache};
 
 use crate::{
     Client, ClientError, QueryResponse, TableSnapshot,
+    attempts::AttemptFailure,
     catalog::{
         AnswerSource, PlanAnswer, QueryRecord, RecordingCatalog, compile_query, compute_plan_id,
     },
@@ -187,14 +188,14 @@ impl SavedAnswer {
             parameter_types: self.parameter_types.clone(),
             ..Bindings::default()
         };
-        let output =
-            query
-                .execute(&catalog, &bindings)
-                .await
-                .map_err(|error| match error.kind {
-                    crate::ErrorKind::Verification => error,
-                    _ => ClientError::verification(error),
-                })?;
+        let output = query
+            .execute(&catalog, &bindings)
+            .await
+            .map_err(AttemptFailure::into_error)
+            .map_err(|error| match error.kind {
+                crate::ErrorKind::Verification => error,
+                _ => ClientError::verification(error),
+            })?;
         Ok(QueryResponse::new(output, &catalog.take_record()))
     }
 }
@@ -205,7 +206,7 @@ fn compute_checksum(body: &[u8]) -> Digest {
 }
 
 impl AnswerSource for SavedSource<'_> {
-    async fn read_table(&self, name: &TableName) -> Result<TableSnapshot, ClientError> {
+    async fn read_table(&self, name: &TableName) -> Result<TableSnapshot, AttemptFailure> {
         let (proof, saved_dictionaries) = self
             .saved
             .tables
@@ -238,7 +239,7 @@ impl AnswerSource for SavedSource<'_> {
     async fn read_view(
         &self,
         name: &TableName,
-    ) -> Result<Option<(Query, StateProof)>, ClientError> {
+    ) -> Result<Option<(Query, StateProof)>, AttemptFailure> {
         let Some(proof) = self.saved.views.get(name) else {
             return Ok(None);
         };
@@ -254,7 +255,7 @@ impl AnswerSource for SavedSource<'_> {
         &self,
         table: &TableSnapshot,
         plan: &QueryPlan,
-    ) -> Result<PlanAnswer, ClientError> {
+    ) -> Result<PlanAnswer, AttemptFailure> {
         let encoded = self.saved.answers.get(&compute_plan_id(table, plan));
         let encoded = encoded.ok_or_else(|| {
             ClientError::verification("the file has no proof for the query's plan")
@@ -263,12 +264,12 @@ impl AnswerSource for SavedSource<'_> {
         // A cached answer was made at an earlier header, for the same version of the table.
         let mut answer = Answer::decode(&query, encoded).map_err(ClientError::verification)?;
         answer.manifest.replace_head(table.evidence.proof.clone());
-        PlanAnswer::verify(
+        Ok(PlanAnswer::verify(
             &self.verifier_key,
             table.header(),
             &query,
             codec::encode(&answer).into(),
             &NoCache,
-        )
+        )?)
     }
 }

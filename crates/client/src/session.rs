@@ -1,9 +1,9 @@
 //! One identity's connection to a network: verified state reads and transactions.
 
 use std::{
-    collections::VecDeque,
+    collections::{BTreeMap, VecDeque},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, Weak},
     time::Duration,
 };
 
@@ -25,10 +25,10 @@ use tallyhouse_rpc::{
 use tokio::{sync::MutexGuard, time::Instant};
 
 use crate::{
-    ClientError, ErrorKind,
-    error::NETWORK_OVERLOADED_SQLSTATE,
+    ClientError,
     high_water::{Advance, HighWaterMarks},
     holds::{Hold, HoldStrength, Holds},
+    retry_until,
     tables::DictionaryCache,
     work_queue::WorkQueue,
 };
@@ -37,12 +37,15 @@ use crate::{
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 pub(crate) const READ_HEDGE_DELAY: Duration = Duration::from_millis(250);
 const STATE_WAIT_MS: u32 = 2_000;
-const RETRY_DELAY: Duration = Duration::from_millis(100);
 const HOLD_POLL_INTERVAL: Duration = Duration::from_millis(15);
+const HOLD_EXPIRY_STEP_MS: u64 = 250;
 const RESUBMIT_INTERVAL: Duration = Duration::from_secs(1);
 const MAX_TRANSACTION_LIFETIME: Duration = Duration::from_secs(300);
 const WRITE_HEIGHT_FILE: &str = "write.height";
 const VERIFIED_HEADER_CAPACITY: usize = 64;
+
+/// A height, a table, and the strength and expiry of a hold on its version at that height.
+type HoldKey = (u64, TableId, HoldStrength, u64);
 
 /// A value that was read from the state of a finalized header.
 #[derive(Debug, Clone)]
@@ -63,6 +66,7 @@ pub struct Session {
     verified_headers: Mutex<VecDeque<CertifiedHeader>>,
     marks: Arc<HighWaterMarks>,
     holds: Arc<Holds>,
+    shared_holds: tokio::sync::Mutex<BTreeMap<HoldKey, Weak<Hold>>>,
     /// Held from a change of the marks until its answer is returned.
     report_lock: tokio::sync::Mutex<()>,
     /// Specific to this network.
@@ -89,6 +93,7 @@ impl Session {
             verified_headers: Mutex::default(),
             holds: Arc::new(Holds::new(key_directory.join("holds"))),
             marks: Arc::new(HighWaterMarks::new(key_directory)),
+            shared_holds: Default::default(),
             report_lock: Default::default(),
             state_directory,
             dictionaries: DictionaryCache::default(),
@@ -264,13 +269,22 @@ impl Session {
         deadline: Instant,
     ) -> Result<(Advance, MutexGuard<'_, ()>), ClientError> {
         loop {
-            let guard = self.report_lock.lock().await;
-            let min_strength = [
+            let phases = [
                 (weak_deadline, HoldStrength::Weak),
                 (deadline, HoldStrength::Strong),
-            ]
-            .into_iter()
-            .find_map(|(end, strength)| (Instant::now() < end).then_some(strength));
+            ];
+            let phase = phases.into_iter().find(|(end, _)| Instant::now() < *end);
+            let now_ms = self.clock.now_ms();
+            if let Some((end, strength)) = phase
+                && let Some((expiry_ms, mut hold)) =
+                    self.holds.find_local_hold(&heads, strength, now_ms)
+            {
+                let expiry = Instant::now() + Duration::from_millis(expiry_ms - now_ms);
+                _ = tokio::time::timeout_at(end.min(expiry), hold.changed()).await;
+                continue;
+            }
+            let guard = self.report_lock.lock().await;
+            let min_strength = phase.map(|(_, strength)| strength);
             let (marks, holds, heads) = (self.marks.clone(), self.holds.clone(), heads.clone());
             let now_ms = self.clock.now_ms();
             let task = tokio::task::spawn_blocking(move || {
@@ -316,20 +330,38 @@ impl Session {
         task.await.map_err(ClientError::unavailable)?
     }
 
-    /// Holds back the versions after `head`, and then does [`Self::find_newer_height`].
+    /// Holds back the versions after `head` until about `expiry_ms`, and then does
+    /// [`Self::find_newer_height`]. Concurrent statements share one hold, which spares them its files.
     pub(crate) async fn add_hold(
         &self,
         height: u64,
         head: TableHead,
         strength: HoldStrength,
         expiry_ms: u64,
-    ) -> Result<(Hold, Option<u64>), ClientError> {
+    ) -> Result<(Arc<Hold>, Option<u64>), ClientError> {
+        let expiry_ms = expiry_ms - expiry_ms % HOLD_EXPIRY_STEP_MS;
+        let (key, mut shared) = (
+            (height, head.table, strength, expiry_ms),
+            self.shared_holds.lock().await,
+        );
+        shared.retain(|_, hold| hold.strong_count() > 0);
+        if let Some(hold) = shared
+            .get(&key)
+            .and_then(Weak::upgrade)
+            .filter(|x| x.is_active())
+        {
+            return Ok((hold, None));
+        }
         let (marks, holds) = (self.marks.clone(), self.holds.clone());
         let task = tokio::task::spawn_blocking(move || {
-            let hold = holds.add_hold(&head, strength, expiry_ms)?;
-            Ok((hold, marks.find_newer_height(height, &head)?))
+            let hold = Arc::new(holds.add_hold(&head, strength, expiry_ms)?);
+            marks
+                .find_newer_height(height, &head)
+                .map(|height| (hold, height))
         });
-        task.await.map_err(ClientError::unavailable)?
+        let (hold, newer_height) = task.await.map_err(ClientError::unavailable)??;
+        shared.extend(newer_height.is_none().then(|| (key, Arc::downgrade(&hold))));
+        Ok((hold, newer_height))
     }
 
     /// Sends a record to one node. A node may acknowledge it and drop it, so each call tries others.
@@ -410,58 +442,4 @@ fn choose_read_nodes(genesis: &Genesis) -> Vec<NodeId> {
         .filter(|node| clusters.insert(node.cluster))
         .take(genesis.candidate_count())
         .collect()
-}
-
-/// Repeats `attempt` until it succeeds, is refused, reports an overloaded network, or `deadline` passes.
-pub async fn retry_until<T, F: Future<Output = Result<T, ClientError>>>(
-    deadline: Instant,
-    mut attempt: impl FnMut() -> F,
-) -> Result<T, ClientError> {
-    let mut last_error: Option<ClientError> = None;
-    let mut delay = RETRY_DELAY;
-    let attempts = async {
-        loop {
-            match attempt().await {
-                // A later timeout must not replace a failed verification.
-                Err(error) if error.is_retryable() => {
-                    let errors = last_error.take().into_iter().chain([error]);
-                    last_error = errors.max_by_key(|error| error.kind);
-                    if let Some(error) =
-                        last_error.take_if(|x| x.sqlstate == NETWORK_OVERLOADED_SQLSTATE)
-                    {
-                        return Err(error);
-                    }
-                }
-                result => return result,
-            }
-            tokio::time::sleep(delay).await;
-            delay = (2 * delay).min(RESUBMIT_INTERVAL);
-        }
-    };
-    let result = tokio::time::timeout_at(deadline, attempts).await;
-    result.unwrap_or_else(|_| {
-        Err(match last_error {
-            Some(error) if error.kind == ErrorKind::Verification => error,
-            Some(error) => {
-                ClientError::unavailable(format!("timed out; the last error was: {error}"))
-            }
-            None => ClientError::unavailable("timed out before any node answered"),
-        })
-    })
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[tokio::test(start_paused = true)]
-    async fn a_failed_verification_outlasts_later_errors() {
-        let mut errors = [ClientError::verification("a forged proof")].into_iter();
-        let attempt = || {
-            let error = errors.next().unwrap_or(ClientError::unavailable("down"));
-            std::future::ready(Err::<(), _>(error))
-        };
-        let result = retry_until(Instant::now() + Duration::from_secs(60), attempt).await;
-        assert_eq!(result.unwrap_err().kind, ErrorKind::Verification);
-    }
 }

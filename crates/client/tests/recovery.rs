@@ -161,3 +161,23 @@ async fn saturated_machines_keep_their_sequencer() {
     assert_eq!((fixture.count_rows(), epoch), (6_000, 0));
     assert!(max_latency < Duration::from_secs(25), "{max_latency:?}");
 }
+
+/// With `f` candidates down, every other one must sign every chunk.
+#[tokio::test(start_paused = true)]
+async fn a_slow_replica_in_the_quorum_builds_no_queue_of_chunks() {
+    let mut fixture = Fixture::start(4, 1).await;
+    let lane = fixture.get_lane(LaneId::Stream(0));
+    let mut replicas = (lane.candidates.iter()).filter(|node| **node != lane.get_sequencer());
+    fixture.network.crash_node(*replicas.next().unwrap());
+    // A chunk takes two jobs, so 240 ms on average.
+    let slow_replica = &fixture.network.nodes[replicas.next().unwrap()];
+    *slow_replica.max_job_delay.lock() = Duration::from_millis(240);
+    let stream = fixture.start_stream(250).await;
+    let max_latency = fixture.network.run_until(stream).await.unwrap();
+    println!("{max_latency:?}");
+    assert_eq!(fixture.count_rows(), 2_500);
+    assert!(
+        max_latency < Duration::from_millis(1_500),
+        "{max_latency:?}"
+    );
+}

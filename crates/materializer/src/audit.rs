@@ -6,7 +6,7 @@ use tallyhouse_primitives::IntVector;
 use tallyhouse_storage::StorageError;
 use tallyhouse_views::TreeDisclosure;
 
-use crate::{PreparedView, ViewData, ViewReader};
+use crate::{PreparedView, ViewData, ViewReader, data::read_part_inputs};
 
 impl ViewData {
     pub fn disclose_trees(&self, key_count: usize) -> TreeDisclosure {
@@ -24,12 +24,15 @@ impl ViewReader<'_> {
         view: &PreparedView,
         data: &ViewData,
     ) -> Result<Vec<(IntVector, UnitHint)>, StorageError> {
-        let (rows, mut inputs) = (self.units.open_unit(unit.content)?, Vec::new());
-        for id in data.tree.list_parts() {
-            let part =
-                (data.read_part(self.key.geometry(), id)).ok_or(StorageError::WrongCommitments)?;
-            inputs.extend(part.read_inputs(self.key, &rows, view, &view.vectors)?);
-        }
-        Ok(inputs)
+        let file = self
+            .files
+            .open_view(unit.content, view)
+            .ok_or(StorageError::WrongCommitments)?;
+        let rows = self.open_rows(unit.content, &file, view)?;
+        let (geometry, ids) = (self.key.geometry(), data.tree.list_parts().into_iter());
+        let parts: Option<Vec<_>> = ids.map(|id| data.read_part(geometry, id)).collect();
+        let parts = parts.ok_or(StorageError::WrongCommitments)?;
+        let requests = (parts.iter()).flat_map(|part| view.vectors.iter().map(move |x| (part, *x)));
+        read_part_inputs(geometry, &rows, view, &Vec::from_iter(requests))
     }
 }

@@ -3,10 +3,10 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use tallyhouse_ledger::{Access, Unit, ViewAttestation};
-use tallyhouse_plan::{Aggregate, DimensionUse, Expr, QueryPlan, RowFacts};
+use tallyhouse_plan::{DimensionUse, RowFacts};
 use tallyhouse_schema::ColumnIndex;
 use tallyhouse_verifier::CompiledQuery;
-use tallyhouse_views::SortKey;
+use tallyhouse_views::{SortKey, build_count_plan};
 
 use crate::PreparedView;
 
@@ -18,6 +18,8 @@ pub struct UsableView {
     pub key_count: usize,
     /// The columns whose conditions the days of a unit must decide.
     decided_columns: Vec<ColumnIndex>,
+    /// The first key of an index, if the filter selects a range of that number, date or timestamp.
+    range_column: Option<ColumnIndex>,
 }
 
 impl UsableView {
@@ -30,6 +32,19 @@ impl UsableView {
         let ids = [self.view.id, self.view.id.to_inherited()];
         let attestation = ids.into_iter().find_map(|id| unit.find_attestation(id));
         attestation.filter(|attestation| attestation.page_count > 0)
+    }
+
+    /// Returns how many pages of a unit with these `facts` cost as much to prove as `page_count` pages
+    /// of the view. Only the two pages at the ends of a range compare its column, and a comparison is
+    /// about a third of a row's cost.
+    pub fn estimate_equivalent_pages(&self, facts: &RowFacts, page_count: f64) -> f64 {
+        match self
+            .range_column
+            .filter(|column| !facts.outcomes.contains_key(column))
+        {
+            Some(_) => page_count - (page_count - 2.0).max(0.0) / 3.0,
+            None => page_count,
+        }
     }
 
     pub fn get_keys(&self) -> &[SortKey] {
@@ -48,6 +63,18 @@ pub fn list_usable_views(
     query: &CompiledQuery,
     access: Option<&Access>,
 ) -> Vec<UsableView> {
+    list_usable_views_with(views, query, access, |view| {
+        query.check_layout(&view.layout)
+    })
+}
+
+/// As [`list_usable_views`], with an equivalent of [`CompiledQuery::check_layout`].
+pub fn list_usable_views_with(
+    views: Vec<Arc<PreparedView>>,
+    query: &CompiledQuery,
+    access: Option<&Access>,
+    check_layout: impl Fn(&PreparedView) -> Option<Vec<ColumnIndex>>,
+) -> Vec<UsableView> {
     let is_restricted = |key: &&SortKey| query.filter().restricts_column(key.column);
     let check_view = |view: Arc<PreparedView>| {
         let (keys, is_index) = (view.layout.get_keys(), view.layout.get_rollup().is_none());
@@ -58,9 +85,12 @@ pub fn list_usable_views(
         let is_visible = |count: &usize| {
             *count == 0 || access.is_some_and(|access| covers_keys(access, query, &keys[..*count]))
         };
+        let range_key =
+            (keys.first()).filter(|key| is_index && view.has_range_key && is_restricted(key));
         Some(UsableView {
+            range_column: range_key.map(|key| key.column),
             key_count: (min_key_count..=keys.len()).rfind(is_visible)?,
-            decided_columns: query.check_layout(&view.layout)?,
+            decided_columns: check_layout(&view)?,
             view,
         })
     };
@@ -84,13 +114,8 @@ pub fn list_usable_views(
 /// Separators tell roughly how many rows each range of keys has, so a requester may see them only if
 /// its grant lets it count rows by those keys.
 fn covers_keys(access: &Access, query: &CompiledQuery, keys: &[SortKey]) -> bool {
-    let plan = query.circuit().plan();
-    let counts = QueryPlan {
-        filter: Expr::TRUE,
-        group_keys: keys.iter().map(|key| key.to_expression()).collect(),
-        aggregates: vec![Aggregate::COUNT_ROWS],
-        suppression: plan.suppression,
-    };
+    let (plan, schema) = (query.circuit().plan(), &query.table().definition.schema);
+    let counts = build_count_plan(keys, schema, plan.suppression);
     let find_missing_use = |plan| access.find_missing_use(query.table(), plan).ok();
     // The claim that `query` itself needs may be later than `access`.
     let is_claimed = |missing: Option<DimensionUse>| {

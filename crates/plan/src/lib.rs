@@ -1,9 +1,22 @@
 //! Provable query plans and the grant policy.
 
+// No panics: `clippy.toml` lists the functions and macros that can panic.
+#![cfg_attr(
+    not(test),
+    deny(
+        clippy::disallowed_macros,
+        clippy::disallowed_methods,
+        clippy::indexing_slicing,
+        clippy::string_slice
+    )
+)]
+
 mod allowance;
 mod bounds;
+mod day_edges;
 mod expression;
 mod facts;
+mod outer;
 mod policy;
 mod query;
 pub mod reference;
@@ -12,12 +25,14 @@ mod step;
 
 pub use allowance::{DimensionAllowance, DimensionUse};
 pub use bounds::{Interval, TableBounds};
+pub use day_edges::DayFilter;
 pub use expression::{Expr, MAX_EXPRESSION_DEPTH, Operand};
-pub use facts::{ColumnDays, FilterOutcome, RowFacts, RowSet};
+pub use facts::{DaysByColumn, FilterOutcome, RowFacts, RowSet};
+pub use outer::OuterAggregation;
 pub use policy::{AggregatePolicy, PolicyExtensions, PolicyViolation, format_column_sets};
 pub use query::{
-    Aggregate, AggregateFunction, ContributorMinimum, Fraction, PlanError, QueryPlan, Suppression,
-    ViewDefinition, ViewKind,
+    AVERAGE_DIGITS, AVERAGE_FACTOR, Aggregate, AggregateFunction, ContributorMinimum, Fraction,
+    PlanError, QueryPlan, Suppression, ViewDefinition, ViewKind,
 };
 pub use result::{Cell, QueryResult, ResultRow};
 pub use step::StepFunction;

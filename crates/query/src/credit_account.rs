@@ -1,7 +1,7 @@
 //! What one buyer owes one coordinator for one table.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_ledger::Voucher;
+use tallyhouse_ledger::PaymentTotals;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(from = "StoredAccount", into = "StoredAccount")]
@@ -57,7 +57,7 @@ impl From<CreditAccount> for StoredAccount {
 
 impl CreditAccount {
     /// Deducts the answers that the growth of the buyer's totals pays for.
-    pub fn apply_payments(&mut self, paid: &Voucher) {
+    pub fn apply_payments(&mut self, paid: PaymentTotals) {
         let funded_count = (paid.amount.saturating_sub(self.applied_amount))
             .checked_div(self.unpaid_price)
             .unwrap_or(u64::MAX);
@@ -94,8 +94,7 @@ impl CreditAccount {
 
 #[cfg(test)]
 mod tests {
-    use tallyhouse_ledger::TableId;
-    use tallyhouse_primitives::{ClusterId, codec};
+    use tallyhouse_primitives::codec;
 
     use super::*;
 
@@ -110,9 +109,7 @@ mod tests {
         for delivered_count in 1..=1_000 {
             account.record_delivery(5, 7, has_budget);
             let answer_count = delivered_count - delivered_count / discard_interval;
-            account.apply_payments(&Voucher {
-                table: TableId(0),
-                cluster: ClusterId(0),
+            account.apply_payments(PaymentTotals {
                 answer_count,
                 amount: answer_count * amount_per_answer,
             });

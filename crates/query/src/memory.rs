@@ -6,8 +6,8 @@ use std::{
     time::Duration,
 };
 
-use tallyhouse_field::pool;
-use tallyhouse_runtime::{Consumer, MemoryPool};
+use tallyhouse_prover::arena;
+use tallyhouse_runtime::{Consumer, MemoryPool, Reclaimable};
 use tallyhouse_storage::Store;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -24,7 +24,8 @@ const HEAP_BLOCK_BYTES: usize = 16 << 20;
 pub(crate) fn start_prefaulting(store: &Arc<Store>, memory: &MemoryPool) -> std::io::Result<()> {
     // The arena stays resident, and so does the peak of the heap, where the rest of a proof lies.
     let arena_bytes = (memory.get_limit(Consumer::Proving) / 5 * 2) as usize;
-    pool::set_capacity(arena_bytes);
+    arena::set_capacity(arena_bytes);
+    memory.add_reclaimer(Reclaimable::FreeBuffers, arena::release_free_memory);
     let store = Arc::downgrade(store);
     let builder = std::thread::Builder::new().name("prefault".into());
     builder.spawn(move || follow_store(&store, arena_bytes))?;
@@ -38,7 +39,7 @@ fn follow_store(store: &Weak<Store>, arena_bytes: usize) {
         let needed_bytes = ARENA_BYTES_PER_STORED_BYTE * stored_bytes as usize;
         let size_bytes = arena_bytes.min(needed_bytes / STEP_BYTES * STEP_BYTES);
         if size_bytes > resident_bytes {
-            pool::prefault_arena(size_bytes);
+            arena::prefault_arena(size_bytes);
             // The node's allocator keeps freed blocks.
             let blocks =
                 (0..size_bytes / 2 / HEAP_BLOCK_BYTES).map(|_| vec![1u8; HEAP_BLOCK_BYTES]);

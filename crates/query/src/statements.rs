@@ -2,12 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use tallyhouse_circuit::{Cost, FinalStatement, MergeStatement, PieceStatement};
-use tallyhouse_ledger::ManifestUnit;
+use tallyhouse_circuit::{FinalStatement, MergeStatement, PieceStatement};
+use tallyhouse_ledger::{CompressedPoint, LaneId, ManifestUnit};
 use tallyhouse_rpc::RpcError;
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_verifier::{AnswerError, Source};
 use tallyhouse_views::Cover;
+use tallyhouse_witness::{Cost, FinalStatementExt};
 
 use crate::{admission::AdmittedQuery, scheduler::JobCost};
 
@@ -47,9 +48,17 @@ impl AdmittedQuery {
         (self.compiled).build_covered_statement(&units, vectors, covers, &self.views.bound)
     }
 
-    /// Returns the statement that reads no view.
+    /// Returns the statement that reads no view, for estimates and cache keys. A shard counts as a
+    /// segment with the same bounds.
     pub fn build_raw_statement(&self, units: &[ManifestUnit]) -> Result<PieceStatement, RpcError> {
-        let built = self.build_statement(units, &vec![None; units.len()]);
+        let (mut units, vector_count) =
+            (units.to_vec(), self.compiled.manifest_query().vectors.len());
+        for shard in units.iter_mut().filter(|unit| unit.id.is_shard()) {
+            shard.id.lane = LaneId::Late;
+            shard.info.row_count = self.get_geometry().row_capacity(shard.info.level) as u32;
+            shard.commitments = vec![CompressedPoint([0; 48]); vector_count];
+        }
+        let built = self.build_statement(&units, &vec![None; units.len()]);
         Ok(built.map_err(RpcError::invalid)?.0)
     }
 

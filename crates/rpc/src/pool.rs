@@ -27,6 +27,12 @@ pub trait Transport: Send + Sync + 'static {
         body: Bytes,
         max_response_bytes: usize,
     ) -> BoxFuture<'_, Result<Bytes, RpcError>>;
+
+    /// Returns the bytes that have arrived from `node` so far, those of incomplete responses included.
+    /// A transport that delivers whole responses need not count them.
+    fn count_received_bytes(&self, _node: NodeId) -> u64 {
+        0
+    }
 }
 
 /// Connections to the nodes of a network: one per node, opened on first use and reopened after a

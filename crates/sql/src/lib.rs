@@ -27,7 +27,8 @@ pub use local::PartialOperation;
 pub use lower::MAX_FULL_READ_ROWS;
 pub use output::{Description, Explanation, OutputColumn, QueryOutput};
 pub use statement::{
-    GrantStatement, IndexKey, Insert, MAX_STATEMENT_BYTES, Query, Statement, describe_options,
-    normalize_identifier, parse_query_syntax, parse_statement, split_statements,
+    GrantStatement, IndexDefinition, Insert, MAX_STATEMENT_BYTES, Query, ReplicationOptions,
+    Statement, ViewOptions, describe_options, normalize_identifier, parse_query_syntax,
+    parse_statement, split_statements,
 };
 pub use value::{Datum, SqlType, TimeInterval};

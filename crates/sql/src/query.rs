@@ -17,7 +17,7 @@ use crate::{
         ColumnId, ColumnSet, Node, Relation, empty::remove_empty_relations, fold,
         limit::narrow_limits, prune::prune_columns,
     },
-    lower::{Planner, Request, rewrite_totals},
+    lower::{Planner, Request, has_nested_aggregation, rewrite_totals},
 };
 
 /// A bound query, and the progress of its execution.
@@ -28,12 +28,39 @@ struct Execution {
     tables: Tables,
     allocator: ColumnId,
     window_scope: WindowScope,
+    /// See [`Planner::hides_inner_groups`].
+    hides_inner_groups: bool,
     /// The decoded result of each request so far.
     results: Vec<Rows>,
     /// The later requests, which are answered but not yet decoded.
     answers: Vec<(Arc<Request>, Arc<PlanOutput>)>,
     /// The flags so far.
     output: QueryOutput,
+}
+
+/// A way to prove an aggregate of groups that a grant denies or withholds.
+#[derive(Clone, Copy)]
+enum Rewrite {
+    AggregateRows,
+    HideInnerGroups,
+}
+
+/// In order of cost.
+const REWRITES: [Rewrite; 2] = [Rewrite::AggregateRows, Rewrite::HideInnerGroups];
+
+impl Rewrite {
+    /// Returns whether `execution` has such an aggregate.
+    fn apply_to(self, execution: &mut Execution) -> bool {
+        match self {
+            Self::AggregateRows => {
+                rewrite_totals(&mut execution.relation, &mut execution.allocator)
+            }
+            Self::HideInnerGroups => {
+                execution.hides_inner_groups = true;
+                has_nested_aggregation(&execution.relation)
+            }
+        }
+    }
 }
 
 impl Query {
@@ -56,7 +83,7 @@ impl Query {
         execution.prepare(Some(bindings))?;
         let mut with_totals = execution.clone();
         let mut result = execution.run(catalog, |_| true).await?;
-        let is_affected = match &result {
+        let is_affected = |result: &Result<QueryOutput, SqlError>| match result {
             Ok(_) if bindings.window_scope == WindowScope::ShownData => false,
             Ok(output) => {
                 output.partial_operation.is_some()
@@ -65,10 +92,13 @@ impl Query {
             Err(error) => error.state == SqlState::Denied,
         };
         // A total costs an answer, so it is proved only if the groups turn out not to add up to it.
-        if is_affected && rewrite_totals(&mut with_totals.relation, &mut with_totals.allocator) {
+        for rewrite in REWRITES {
+            if !is_affected(&result) || !rewrite.apply_to(&mut with_totals) {
+                continue;
+            }
             let is_available =
                 |request: &Request| catalog.can_execute_plan(&request.table, &request.plan);
-            match with_totals.run(catalog, is_available).await? {
+            match with_totals.clone().run(catalog, is_available).await? {
                 Err(_) if result.is_ok() => {}
                 exact => result = exact,
             }
@@ -86,11 +116,18 @@ impl Query {
         let mut execution = self.bind(catalog, &bindings.parameter_types).await?;
         execution.prepare(Some(bindings))?;
         let (tables, mut plans) = (execution.tables.clone(), Vec::new());
+        let (mut rewritten, mut rewrites) = (execution.clone(), REWRITES.into_iter());
         loop {
             let requests;
             (requests, execution) = catalog
                 .run_blocking(move || (execution.plan_round(false), execution))
                 .await?;
+            if (requests.as_ref()).is_err_and(|error| error.state == SqlState::Denied)
+                && rewrites.any(|rewrite| rewrite.apply_to(&mut rewritten))
+            {
+                (execution, plans) = (rewritten.clone(), Vec::new());
+                continue;
+            }
             let requests = requests?;
             plans.extend(
                 requests
@@ -145,6 +182,7 @@ impl Query {
             table,
             ViewDefinition {
                 kind: ViewKind::Materialized,
+                is_merged: true,
                 sql: self.syntax.to_string(),
                 plan,
             },
@@ -175,6 +213,7 @@ impl Query {
                     tables,
                     allocator,
                     window_scope: WindowScope::default(),
+                    hides_inner_groups: false,
                     results: Vec::new(),
                     answers: Vec::new(),
                     output: QueryOutput::default(),
@@ -251,12 +290,13 @@ impl Execution {
         for (request, output) in self.answers.drain(..) {
             self.results.push(request.decode_result(&output)?);
         }
-        let planner = Planner::new(
+        let mut planner = Planner::new(
             &self.results,
             &mut self.allocator,
             is_view,
             self.window_scope,
         );
+        planner.hides_inner_groups = self.hides_inner_groups;
         let (requests, partial_operation) = planner.plan_round(&mut self.relation)?;
         self.output.partial_operation = self.output.partial_operation.or(partial_operation);
         Ok(requests)

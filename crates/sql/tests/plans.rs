@@ -1,6 +1,8 @@
 //! The plans that queries are lowered to.
 
 mod common;
+#[path = "plans/nested_queries.rs"]
+mod nested_queries;
 
 use futures::executor::block_on;
 use tallyhouse_plan::{

@@ -76,6 +76,7 @@ pub fn build_units(
         store,
         append,
         long_texts: texts.map(|text| (encode_text(text), text)).collect(),
+        previous_days: (append.open_units.last()).map_or(DayRange::EMPTY, |unit| unit.days),
         objects: Vec::new(),
         block_points: Vec::new(),
         claimed_points: claimed_points.map_err(|_| StorageError::WrongCommitments)?,
@@ -127,6 +128,8 @@ struct Builder<'a> {
     store: &'a Store,
     append: &'a Append<'a>,
     long_texts: BTreeMap<I256, &'a String>,
+    /// The bounds of the lane's last unit so far.
+    previous_days: DayRange,
     objects: Vec<Object>,
     /// The hints of every vector of each completed block, in row order.
     block_points: Vec<UnblindedCommitment>,
@@ -153,8 +156,10 @@ impl<'a> Builder<'a> {
             Kind::Segment { info } => info.days,
             _ => object.get_info()?.days,
         };
+        self.previous_days = days;
         let unit = Unit {
             id,
+            number: None,
             row_count,
             column_days,
             days,
@@ -296,6 +301,10 @@ impl<'a> Builder<'a> {
         let vectors = Vec::from_iter(vectors.iter().map(IntVector::as_slice));
         let is_full = row_count as usize == self.key.geometry().row_capacity(id.level);
         let column_days = self.append.bounder.compute_bounds(&vectors, is_full);
+        let days = self
+            .append
+            .bounder
+            .bound_time_column(&vectors, self.previous_days);
         match self.claimed_points.get(self.block_points.len()..) {
             Some(claims @ [_, ..]) if id.level == Level::Block => {
                 hints = check_block(self.key, id, &vectors, claims)?;
@@ -314,10 +323,9 @@ impl<'a> Builder<'a> {
             sections.extend([bytes, codec::encode(&hints)]);
         }
 
-        let (mut days, mut writers) = (DayRange::EMPTY, Vec::new());
+        let mut writers = Vec::new();
         let (mut texts, mut children) = (BTreeSet::new(), Vec::new());
         for page in &pages {
-            days = days.union(page.get_info()?.days);
             writers.extend(page.read_writers()?);
             texts.extend(page.read_texts()?);
             children.extend(&page.metadata.children);
@@ -328,7 +336,6 @@ impl<'a> Builder<'a> {
             rows,
         } in slices
         {
-            days = days.union(batch.compute_day_range(self.append.layout, rows.clone()));
             let row_count = rows.len() as u32;
             match writers.last_mut() {
                 Some(run) if run.writer == writer => run.row_count += row_count,

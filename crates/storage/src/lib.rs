@@ -32,5 +32,8 @@ pub use index::ObjectSummary;
 pub use memory_disk::MemoryDisk;
 pub use object::{Object, ObjectMap, Origin};
 pub use packing::{PackedVector, StoredVector, concatenate_vectors, find_bounds};
-pub use reader::{UnitReader, UnitVector, WriterRun};
+pub use reader::{
+    UnitReader, UnitVector, WriterRun,
+    gather::{RowSelection, gather_rows},
+};
 pub use store::Store;

@@ -3,14 +3,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tallyhouse_circuit::{Cut, FinalProof, PieceProof};
+use tallyhouse_circuit::{Cut, FinalProof, PieceProof, Reduction};
 use tallyhouse_ledger_types::{ManifestProof, ViewId};
 use tallyhouse_plan::{Cell, QueryPlan, QueryResult, ResultRow};
 use tallyhouse_primitives::{I256, codec};
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_views::{Cover, ViewLayout};
 
-use crate::{AnswerError, CompiledQuery, format1::AnswerV1};
+use crate::{AnswerError, CompiledQuery, GenerationProof, format1::AnswerV1};
 
 pub const ANSWER_FORMAT_VERSION: u8 = 2;
 
@@ -28,6 +28,9 @@ pub struct Answer<R = QueryResult> {
     pub format_version: u8,
     /// The units that the plan reads, each with its commitments or the attestation of its cover.
     pub manifest: ManifestProof,
+    /// The generations that stand in for the segments that `manifest` omits.
+    #[serde(with = "codec::Extension::<2>")]
+    pub generations: Option<GenerationProof>,
     /// The vectors whose commitments the manifest has.
     pub vectors: BTreeSet<VectorIndex>,
     /// The views that the pieces read. The manifest has attestations exactly if there are any.
@@ -46,7 +49,7 @@ pub struct Answer<R = QueryResult> {
 /// A proof over some units. A [`PieceProof`] outputs a hidden partial result.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Piece<P = PieceProof> {
-    /// Indexes into the manifest's units.
+    /// Indexes into the manifest's units, followed by the shards of the generations.
     pub unit_indexes: Vec<u32>,
     /// For each unit, the parts of a view that are read in place of its rows.
     pub covers: Vec<Option<Cover>>,
@@ -68,7 +71,12 @@ pub enum FinalStep {
     Whole(Piece<FinalProof>),
     /// One proof for each range of the group keys, in increasing order.
     Ranges(Vec<RangeStep>),
+    /// One proof, which reads the outputs of reductions in place of their inputs.
+    Reduced(ReductionProofs, FinalProof),
 }
+
+/// The end and the proof of each range of each reduction, in increasing order.
+pub type ReductionProofs = BTreeMap<Reduction, Vec<(Cut, PieceProof)>>;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct RangeStep {
@@ -114,8 +122,8 @@ impl Answer {
 impl CompiledQuery {
     /// Returns the number of keys and cells in a row of the result.
     pub fn count_result_columns(&self) -> usize {
-        let plan = self.circuit().plan();
-        plan.group_keys.len() + plan.aggregates.len()
+        let (keys, aggregates) = self.circuit().plan().get_result_columns();
+        keys.len() + aggregates.len()
     }
 
     /// Returns the most groups that an answer may have.
@@ -125,10 +133,10 @@ impl CompiledQuery {
 
     /// Returns the memory of one row of the result.
     pub fn count_result_row_bytes(&self) -> usize {
-        let plan = self.circuit().plan();
+        let (keys, aggregates) = self.circuit().plan().get_result_columns();
         size_of::<ResultRow>()
-            + plan.group_keys.len() * size_of::<I256>()
-            + plan.aggregates.len() * size_of::<Cell>()
+            + keys.len() * size_of::<I256>()
+            + aggregates.len() * size_of::<Cell>()
     }
 
     /// Decodes proofs and one result, within the memory that the largest valid result needs.

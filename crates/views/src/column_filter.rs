@@ -237,6 +237,27 @@ mod tests {
     }
 
     #[test]
+    fn a_condition_that_is_too_large_or_too_wide_prunes_nothing() {
+        let is_positive = test_minimum(Expr::Value(0), 1);
+        let wide = Expr::Value(0).apply_step(StepFunction::new(0, [(I256::ONE, 1 << 64)]));
+        let is_square_positive = test_minimum(Expr::Multiply(wide.clone().into(), wide.into()), 1);
+        let values = (0..=MAX_DICTIONARY_MATCHES as i128).map(Value::Integer);
+        let dictionary = Dictionary::from(Vec::from_iter(values));
+        for (role, conjunct) in [
+            (
+                Role::Measure,
+                Expr::And(vec![is_positive.clone().into(); MAX_COLUMN_NODES]),
+            ),
+            (Role::Measure, is_square_positive),
+            (Role::Dimension, is_positive),
+        ] {
+            let column = Column::new("size", DataType::Integer, role);
+            let filter = ColumnFilter::new(0, &column, &[conjunct], Some(&dictionary));
+            assert!(!filter.is_restrictive() && !filter.is_exact);
+        }
+    }
+
+    #[test]
     fn a_date_dimension_is_filtered_by_value_and_only_with_its_dictionary() {
         let column = Column::new("day", DataType::Date, Role::Dimension);
         let dictionary = Dictionary::from([7, -2, 9, 8, 30].map(Value::Integer).to_vec());

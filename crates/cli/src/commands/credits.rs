@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::Context;
-use tallyhouse_client::{Client, parse_table_name};
+use tallyhouse_client::{Client, ClientError, parse_table_name};
 use tallyhouse_ledger::Operation;
 use tallyhouse_primitives::Identity;
 use tokio::time::Instant;
@@ -134,6 +134,16 @@ impl Arguments {
         }))
     }
 
+    /// Replaces the table's id in `error`, since the ledger's rejection has no name.
+    fn insert_table_name(&self, operation: &Operation, mut error: ClientError) -> ClientError {
+        if let (Self::Withdraw(arguments), Operation::WithdrawEscrows { table }) = (self, operation)
+        {
+            let name = format!("table {} ", arguments.table);
+            error.message = error.message.replace(&format!("table {table} "), &name);
+        }
+        error
+    }
+
     /// After a transaction, prints the signer's account.
     pub async fn run(self) -> anyhow::Result<()> {
         let common = self.get_common_arguments();
@@ -153,10 +163,11 @@ impl Arguments {
         let operation = self.build_operation(&client, deadline).await?;
         let is_transaction = operation.is_some();
         if let Some(operation) = operation {
-            let header = client
-                .session()
-                .execute_transaction(vec![operation], deadline)
-                .await?;
+            let session = client.session();
+            let result = session
+                .execute_transaction(vec![operation.clone()], deadline)
+                .await;
+            let header = result.map_err(|error| self.insert_table_name(&operation, error))?;
             print_note(format!(
                 "the transaction is final at height {}",
                 header.height

@@ -1,10 +1,12 @@
 //! Charges for answers.
 
-use std::time::Duration;
+use std::{fs, path::Path, time::Duration};
 
 use futures::future::join_all;
 use tallyhouse_client::{Client, ErrorKind, Profile, parse_table_name, retry_until};
-use tallyhouse_ledger::{Account, Operation, Parameters, StateQuery, StateReader, Voucher};
+use tallyhouse_ledger::{
+    Account, ChannelId, Operation, Parameters, StateQuery, StateReader, Voucher,
+};
 use tallyhouse_primitives::codec;
 use tallyhouse_rpc::{
     RpcError,
@@ -16,6 +18,21 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{fixture::*, sharing::build_allowed_plan};
 
 const COUNT_ROWS: &str = "SELECT count(*) FROM calls";
+
+/// Opens the buyer's profile with a copy of its `state_dir`, which has the height of the grant.
+fn open_machine(fixture: &Fixture, state_directory: &Path) -> Client {
+    for entry in fs::read_dir(fixture.load_profile("buyer").state_dir).unwrap() {
+        let entry = entry.unwrap();
+        if entry.path().is_file() {
+            fs::copy(entry.path(), state_directory.join(entry.file_name())).unwrap();
+        }
+    }
+    let profile = Profile {
+        state_dir: state_directory.into(),
+        ..fixture.load_profile("buyer")
+    };
+    Client::from_profile(&profile).unwrap()
+}
 
 async fn read_account(client: &Client) -> Account {
     let (session, key) = (client.session(), client.session().identity());
@@ -89,13 +106,9 @@ async fn machines_that_share_a_key_pay_for_all_their_answers() {
     let fixture = Fixture::start_with_rows().await;
     fixture.grant_aggregate("price = 5").await;
     let directories = [(); 3].map(|()| tempfile::tempdir().unwrap());
-    let clients = directories.each_ref().map(|directory| {
-        let profile = Profile {
-            state_dir: directory.path().into(),
-            ..fixture.load_profile("buyer")
-        };
-        Client::from_profile(&profile).unwrap()
-    });
+    let clients = directories
+        .each_ref()
+        .map(|x| open_machine(&fixture, x.path()));
     let (round_count, concurrency) = (10, 4 * clients.len());
     for _ in 0..round_count {
         let queries = (clients.iter().cycle().take(concurrency)).map(|x| run_sql(x, COUNT_ROWS));
@@ -108,6 +121,31 @@ async fn machines_that_share_a_key_pay_for_all_their_answers() {
         wait_until_spent(&clients[0], expected).await.spent,
         expected
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn machines_that_share_a_key_refill_an_escrow_that_none_would_empty_alone() {
+    let fixture = Fixture::start_with_rows().await;
+    fixture.grant_aggregate("price = 5").await;
+    let directories = [(); 3].map(|()| tempfile::tempdir().unwrap());
+    let clients = directories
+        .each_ref()
+        .map(|x| open_machine(&fixture, x.path()));
+    // Each of the 4 escrows covers 200 answers, and one plan goes to one coordinator.
+    let (round_count, concurrency) = (10, 8 * clients.len());
+    for _ in 0..round_count {
+        let queries = (clients.iter().cycle().take(concurrency)).map(|x| run_sql(x, COUNT_ROWS));
+        assert!(
+            join_all(queries)
+                .await
+                .into_iter()
+                .all(|x| x.unwrap().price == 5)
+        );
+    }
+    let expected = 5 * round_count * concurrency as u64;
+    let account = wait_until_spent(&clients[0], expected).await;
+    assert_eq!(account.spent, expected);
+    assert!(account.spent + account.escrowed > 5 * 800, "{account:?}");
 }
 
 /// Fetches an encoded answer from the first coordinator. Returns `None` if the credit window is full.
@@ -171,22 +209,27 @@ async fn a_buyer_gets_no_more_unpaid_answers_than_the_credit_window() {
     codec::decode::<Answer>(&encoded).unwrap();
     let mut taken_counts = vec![1 + count_taken_answers(&fixture, window + 8).await];
 
-    // Each payment buys exactly one more answer, and a restart none.
-    let voucher = Voucher {
-        table,
-        cluster: coordinator.cluster,
-        answer_count: 12,
-        amount: 12 * 5,
-    };
-    let payment = PayVoucher {
-        voucher: session.sign(voucher),
-        lock: None,
-    };
-    session
-        .pool()
-        .call(coordinator, &payment, TIMEOUT)
-        .await
-        .unwrap();
+    // Each payment buys exactly one more answer. A replay, an expiring channel and a restart buy none.
+    let now_ms = session.clock().now_ms();
+    for (lifetime_hours, answer_count) in [
+        (None, 3),
+        (Some(48), 4),
+        (Some(72), 5),
+        (Some(48), 4),
+        (Some(1), 6),
+    ] {
+        let channel = lifetime_hours.map(|hours| ChannelId {
+            expires_at_ms: now_ms + hours * 3_600_000,
+            nonce: [0; 16],
+        });
+        let payment = PayVoucher(session.sign(Voucher {
+            answer_count,
+            amount: answer_count * 5,
+            ..Voucher::new(table, coordinator.cluster, channel)
+        }));
+        let result = session.pool().call(coordinator, &payment, TIMEOUT).await;
+        assert_eq!(result.is_ok(), lifetime_hours != Some(1), "{result:?}");
+    }
     taken_counts.push(count_taken_answers(&fixture, 20).await);
     fixture.network.kill_nodes(&[coordinator]).unwrap();
     fixture.network.start_and_wait(TIMEOUT).await.unwrap();

@@ -1,8 +1,8 @@
 //! Funding the escrows out of which coordinators are paid.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use tallyhouse_ledger::{Operation, StateQuery, StateReader, TableId};
+use tallyhouse_ledger::{EscrowId, Operation, ProvenState, StateQuery, StateReader, TableId};
 use tallyhouse_primitives::{ClusterId, NodeId};
 use tokio::time::Instant;
 
@@ -23,6 +23,19 @@ impl Wallet {
         (FUNDED_ANSWER_COUNT / coordinators.len() as u64).max(window.saturating_mul(2))
     }
 
+    /// Returns the escrow's settled amount plus what this channel has signed since.
+    fn get_signed_amount(&self, table: TableId, cluster: ClusterId) -> Result<u64, ClientError> {
+        let channel = self.open_channel(None)?;
+        let (voucher, _) = self.lock_voucher(table, cluster, channel)?;
+        let funds = self.funds.lock();
+        let Some(funds) = funds.get(&table) else {
+            return Ok(voucher.amount);
+        };
+        let settled = funds.settled_amounts.get(&(channel, cluster));
+        let unsettled = voucher.amount.saturating_sub(settled.copied().unwrap_or(0));
+        Ok(unsettled.saturating_add(funds.escrows.get(&cluster).map_or(0, |x| x.settled_amount)))
+    }
+
     /// Returns the total that `cluster` expects this key's escrow to have covered.
     fn get_committed_amount(
         &self,
@@ -30,12 +43,12 @@ impl Wallet {
         cluster: ClusterId,
         price: u64,
     ) -> Result<u64, ClientError> {
-        let (payments, _lock) = self.lock_payments(table, cluster)?;
-        let (debt, _) = self.lock_debt(table, cluster)?;
-        let unpaid_amount = price.saturating_mul(payments.unpaid_count.into());
-        Ok((payments.voucher.amount)
-            .saturating_add(debt.amount)
-            .saturating_add(unpaid_amount))
+        let (payments, _) = self.lock_payments(table, cluster)?;
+        let reported = self.reported_amounts.lock().get(&(table, cluster)).copied();
+        let paid = self
+            .get_signed_amount(table, cluster)?
+            .max(reported.unwrap_or(0));
+        Ok(paid.saturating_add(price.saturating_mul(payments.unpaid_count.into())))
     }
 
     /// Returns for each coordinator the credits in its escrow that are not committed.
@@ -151,38 +164,49 @@ impl Wallet {
         Ok(funded)
     }
 
-    pub(super) async fn read_funds(
+    async fn read_funds(
         &self,
         table: TableId,
         min_height: u64,
         deadline: Instant,
     ) -> Result<u64, ClientError> {
         let (session, buyer) = (&self.session, self.session.identity());
-        let read = retry_until(deadline, || {
-            let queries = vec![
-                StateQuery::Account(buyer),
-                StateQuery::Escrows { table, buyer },
-            ];
-            session.read_state(
-                session.choose_recent_header(false, min_height),
-                queries,
-                |state| {
-                    (
-                        state.get_account(buyer).balance,
-                        state.list_escrows(table, buyer),
-                    )
-                },
-            )
-        });
-        let (balance, escrows) = read.await?.value;
-        self.funds.lock().insert(
-            table,
-            Funds {
-                balance,
-                escrows: escrows.into_iter().collect(),
-                read_at: Instant::now(),
+        let channel = self.open_channel(None)?;
+        let queries = vec![
+            StateQuery::Account(buyer),
+            StateQuery::Channel {
+                table,
+                buyer,
+                channel,
             },
-        );
+        ];
+        let build_funds = |state: &ProvenState<'_>| {
+            let escrows = HashMap::from_iter(state.list_escrows(table, buyer));
+            let read_settled = |&cluster: &ClusterId| {
+                let id = EscrowId {
+                    table,
+                    buyer,
+                    cluster,
+                };
+                (
+                    (channel, cluster),
+                    state.get_settled_totals(id, Some(channel)).amount,
+                )
+            };
+            Funds {
+                balance: state.get_account(buyer).balance,
+                settled_amounts: escrows.keys().map(read_settled).collect(),
+                escrows,
+                read_at: Instant::now(),
+            }
+        };
+        let read = retry_until(deadline, || {
+            let header = session.choose_recent_header(false, min_height);
+            session.read_state(header, queries.clone(), build_funds)
+        });
+        let funds = read.await?.value;
+        let balance = funds.balance;
+        self.funds.lock().insert(table, funds);
         self.surpluses.lock().remove(&table);
         Ok(balance)
     }
@@ -196,6 +220,15 @@ impl Wallet {
         deadline: Instant,
     ) -> Result<(), ClientError> {
         let mut balance = self.read_funds(table, 0, deadline).await?;
+        // A false report must not lock the whole balance in one escrow.
+        let max_unsettled = price.saturating_mul(self.count_funded_answers(coordinators));
+        for node in coordinators {
+            let limit = self
+                .get_signed_amount(table, node.cluster)?
+                .saturating_add(max_unsettled);
+            (self.reported_amounts.lock().entry((table, node.cluster)))
+                .and_modify(|amount| *amount = limit.min(*amount));
+        }
         let available = self.list_available(table, price, coordinators)?;
         let total = available
             .iter()

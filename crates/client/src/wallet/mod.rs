@@ -1,20 +1,17 @@
 //! The buyer's side of payment: funding escrows, and signing a voucher for each delivered answer.
 //!
-//! A voucher's totals are the largest that this key has signed, plus answers that no voucher has
-//! counted. So no response of a node can make the buyer pay for more than it has verified.
+//! A voucher's totals are the stored ones of its channel plus one verified answer. So no response
+//! of a node can make the buyer pay for more than it has verified.
 
+mod channels;
 mod escrows;
 mod vouchers;
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tallyhouse_ledger::{Escrow, Parameters, TableId, Voucher};
+use tallyhouse_ledger::{ChannelId, Escrow, Parameters, TableId, Voucher};
 use tallyhouse_primitives::{ClusterId, NodeId};
 use tallyhouse_rpc::state_file::StateFile;
 use tokio::{task::JoinSet, time::Instant};
@@ -27,7 +24,8 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 /// This key's account with one cluster for one table.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Payments {
-    voucher: Voucher,
+    /// The last voucher from before channels.
+    format_1_voucher: Voucher,
     /// The answers of `unpaid_day` whose key was requested and that were not paid for.
     unpaid_count: u8,
     unpaid_day: u64,
@@ -38,6 +36,8 @@ struct Payments {
 struct Funds {
     balance: u64,
     escrows: HashMap<ClusterId, Escrow>,
+    /// The amounts that the channel of that time had settled.
+    settled_amounts: HashMap<(ChannelId, ClusterId), u64>,
     read_at: Instant,
 }
 
@@ -53,17 +53,10 @@ pub(crate) struct Wallet {
     funds: Mutex<HashMap<TableId, Funds>>,
     surpluses: Mutex<HashMap<TableId, Surplus>>,
     refill_lock: tokio::sync::Mutex<()>,
-    /// The accounts for which a task waits for the coordinator's lock.
-    pending_payments: Mutex<HashSet<(TableId, NodeId)>>,
+    channel: Mutex<Option<ChannelId>>,
+    /// What each coordinator says that all channels of this key have paid. Unverified.
+    reported_amounts: Mutex<HashMap<(TableId, ClusterId), u64>>,
     tasks: Mutex<JoinSet<()>>,
-}
-
-fn merge_vouchers(left: Voucher, right: Voucher) -> Voucher {
-    Voucher {
-        answer_count: left.answer_count.max(right.answer_count),
-        amount: left.amount.max(right.amount),
-        ..left
-    }
 }
 
 impl Wallet {
@@ -73,7 +66,8 @@ impl Wallet {
             funds: Mutex::default(),
             surpluses: Mutex::default(),
             refill_lock: Default::default(),
-            pending_payments: Mutex::default(),
+            channel: Mutex::default(),
+            reported_amounts: Mutex::default(),
             tasks: Mutex::default(),
         }
     }
@@ -89,26 +83,19 @@ impl Wallet {
         Ok(StateFile::lock(&self.session.state_directory, &name)?)
     }
 
-    /// Returns the largest totals that are stored locally or settled, and the locked file.
+    /// Returns today's account, and the locked file.
     fn lock_payments(
         &self,
         table: TableId,
         cluster: ClusterId,
     ) -> Result<(Payments, StateFile<Payments>), ClientError> {
         let file = self.lock_file::<Payments>(table, cluster, "payments")?;
-        let escrow = self.get_escrow(table, cluster);
-        let settled = Voucher {
-            table,
-            cluster,
-            answer_count: escrow.settled_answer_count,
-            amount: escrow.settled_amount,
-        };
         let today = Parameters::get_credit_day(self.session.clock().now_ms());
         let current = file.value.filter(|stored| stored.unpaid_day >= today);
         let payments = Payments {
-            voucher: file
-                .value
-                .map_or(settled, |stored| merge_vouchers(settled, stored.voucher)),
+            format_1_voucher: (file.value).map_or(Voucher::new(table, cluster, None), |stored| {
+                stored.format_1_voucher
+            }),
             unpaid_count: current.map_or(0, |stored| stored.unpaid_count),
             unpaid_day: current.map_or(today, |stored| stored.unpaid_day),
         };

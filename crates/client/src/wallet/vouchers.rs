@@ -1,194 +1,127 @@
 //! Turning verified answers into vouchers, and delivering those.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use tallyhouse_ledger::{Record, TableId, Voucher};
+use tallyhouse_ledger::{
+    ChannelId, ProvenState, Record, StateQuery, StateReader, TableId, Voucher,
+};
 use tallyhouse_primitives::{ClusterId, NodeId, Signed};
 use tallyhouse_rpc::{
-    messages::{
-        chain::SubmitRecord,
-        payment::{ACCOUNT_LOCK_TIMEOUT, AccountLock, AccountLockRequest, LockAccount, PayVoucher},
-    },
+    messages::{chain::SubmitRecord, payment::PayVoucher},
     state_file::StateFile,
 };
-use tokio::{task::spawn_blocking, time::Instant};
+use tokio::time::Instant;
 
-use super::{Payments, Wallet, merge_vouchers};
+use super::{Wallet, channels::submit_settlements};
 use crate::{ClientError, charge::Charge, retry_until, session::CALL_TIMEOUT};
 
 const PAYMENT_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// Verified answers that no voucher counts yet.
-pub(super) struct Debt {
-    pub answer_count: u64,
-    pub amount: u64,
-}
-
-/// An encoding of constant length, which can be overwritten in place.
-type StoredDebt = [[u8; 8]; 2];
-
 impl Wallet {
-    pub(super) fn lock_debt(
+    /// Returns the latest voucher of `channel`, and its locked file.
+    pub(super) fn lock_voucher(
         &self,
         table: TableId,
         cluster: ClusterId,
-    ) -> Result<(Debt, StateFile<StoredDebt>), ClientError> {
-        let file = self.lock_file::<StoredDebt>(table, cluster, "debt")?;
-        let [answer_count, amount] = file.value.unwrap_or_default().map(u64::from_le_bytes);
-        Ok((
-            Debt {
-                answer_count,
-                amount,
-            },
-            file,
-        ))
+        channel: ChannelId,
+    ) -> Result<(Voucher, StateFile<Voucher>), ClientError> {
+        let file = self.lock_file(table, cluster, &format!("{channel}.voucher"))?;
+        let initial = Voucher::new(table, cluster, Some(channel));
+        Ok((file.value.unwrap_or(initial), file))
     }
 
-    /// Returns the voucher to send with a query, and resumes the payment of any debt that an earlier
-    /// process left.
+    /// Returns the voucher to send with a query, in case the coordinator lacks it.
     pub fn sign_latest_voucher(
-        self: &Arc<Self>,
+        &self,
         table: TableId,
         coordinator: NodeId,
     ) -> Result<Signed<Voucher>, ClientError> {
-        let (debt, _) = self.lock_debt(table, coordinator.cluster)?;
-        if debt.answer_count > 0 {
-            self.start_payment(table, coordinator, None);
-        }
-        let (payments, _) = self.lock_payments(table, coordinator.cluster)?;
-        Ok(self.session.sign(payments.voucher))
+        let (voucher, _) =
+            self.lock_voucher(table, coordinator.cluster, self.open_channel(None)?)?;
+        Ok(self.session.sign(voucher))
     }
 
-    /// Records the debt, and pays it in the background.
+    /// Returns whether `signed` proves that the channel of `stored` was extended without its file,
+    /// as after the restore of a backup or in the clone of a running machine.
+    fn is_superseded(&self, stored: &Voucher, signed: &Signed<Voucher>) -> bool {
+        let (session, other) = (&self.session, signed.message);
+        other.answer_count > stored.answer_count
+            && other.channel == stored.channel
+            && other.get_escrow_id(signed.signer) == stored.get_escrow_id(session.identity())
+            && (signed.verify_signature(session.genesis().network_id())).is_ok()
+    }
+
+    /// Stores a voucher that includes `charge`, and sends it in the background: to the coordinator,
+    /// or to the validators if that is down.
     pub fn pay_charge(self: &Arc<Self>, charge: &Charge) -> Result<(), ClientError> {
-        let (debt, mut file) = self.lock_debt(charge.table, charge.coordinator.cluster)?;
-        let totals = [
-            debt.answer_count.saturating_add(1),
-            debt.amount.saturating_add(charge.price),
-        ];
-        file.write_value(&totals.map(u64::to_le_bytes))?;
-        self.start_payment(
-            charge.table,
-            charge.coordinator,
-            charge.coordinator_voucher.clone(),
-        );
-        Ok(())
-    }
-
-    /// Sends a voucher for the debt to the coordinator, or to the validators if the coordinator is
-    /// down. The voucher then extends `known_voucher`, which is unverified.
-    fn start_payment(
-        self: &Arc<Self>,
-        table: TableId,
-        coordinator: NodeId,
-        known_voucher: Option<Signed<Voucher>>,
-    ) {
-        if !self.pending_payments.lock().insert((table, coordinator)) {
-            return;
-        }
+        let (table, coordinator) = (charge.table, charge.coordinator);
+        let mut abandoned = None;
+        let voucher = loop {
+            let channel = self.open_channel(abandoned)?;
+            let (mut voucher, mut file) = self.lock_voucher(table, coordinator.cluster, channel)?;
+            let known = charge.coordinator_voucher.as_ref();
+            if known.is_some_and(|signed| self.is_superseded(&voucher, signed)) {
+                abandoned = Some(channel);
+                continue;
+            }
+            voucher.answer_count = voucher.answer_count.saturating_add(1);
+            voucher.amount = voucher.amount.saturating_add(charge.price);
+            file.write_value(&voucher)?;
+            break voucher;
+        };
         let wallet = self.clone();
         self.spawn_task(async move {
-            let lock = wallet.lock_account(table, coordinator).await.ok();
-            wallet.pending_payments.lock().remove(&(table, coordinator));
-            let (lock, latest) = lock.map(|lock| (lock.id, lock.voucher)).unzip();
-            let latest = latest.flatten().or(known_voucher);
-            let signer = wallet.clone();
-            let sign = move || signer.sign_debt(table, coordinator.cluster, latest);
-            let voucher = (spawn_blocking(sign).await).map_err(ClientError::unavailable)??;
-            let settlement = SubmitRecord(Record::Settlement(voucher.clone()));
-            let (session, payment) = (&wallet.session, PayVoucher { voucher, lock });
+            let session = &wallet.session;
+            let payment = PayVoucher(session.sign(voucher));
+            let settlement = SubmitRecord(Record::Settlement(payment.0.clone()));
             let pay_or_settle = || async {
                 match (session.pool().call(coordinator, &payment, CALL_TIMEOUT)).await {
-                    Ok(()) => Ok(()),
+                    Ok(receipt) => {
+                        let mut amounts = wallet.reported_amounts.lock();
+                        amounts.insert((table, coordinator.cluster), receipt.paid_amount);
+                        Ok(())
+                    }
                     Err(_) => session.submit_record(&settlement).await,
                 }
             };
             retry_until(Instant::now() + PAYMENT_TIMEOUT, pay_or_settle).await
         });
+        Ok(())
     }
 
-    /// Also reads the escrows again if the latest totals are known only to the ledger.
-    async fn lock_account(
-        &self,
-        table: TableId,
-        coordinator: NodeId,
-    ) -> Result<AccountLock, ClientError> {
-        let (session, cluster) = (&self.session, coordinator.cluster);
-        let request = LockAccount(session.sign(AccountLockRequest { table, cluster }));
-        let timeout = ACCOUNT_LOCK_TIMEOUT + CALL_TIMEOUT;
-        let lock = session.pool().call(coordinator, &request, timeout).await?;
-        let local_count = self.lock_payments(table, cluster)?.0.voucher.answer_count;
-        let remote_count = (lock.voucher.as_ref()).map_or(0, |signed| signed.message.answer_count);
-        if lock.settled_answer_count > local_count.max(remote_count) {
-            (self.read_funds(table, lock.height, Instant::now() + CALL_TIMEOUT)).await?;
-        }
-        Ok(lock)
-    }
-
-    /// Adds the debt to the largest known totals. `latest` counts only if this key signed it.
-    /// Blocks on a sync.
-    fn sign_debt(
-        &self,
-        table: TableId,
-        cluster: ClusterId,
-        latest: Option<Signed<Voucher>>,
-    ) -> Result<Signed<Voucher>, ClientError> {
-        let session = &self.session;
-        let is_own = |signed: &Signed<Voucher>| {
-            signed.signer == session.identity()
-                && (signed.message.table, signed.message.cluster) == (table, cluster)
-                && (signed.verify_signature(session.genesis().network_id())).is_ok()
-        };
-        let latest = latest.filter(is_own).map(|signed| signed.message);
-        let (payments, mut file) = self.lock_payments(table, cluster)?;
-        let (debt, mut debt_file) = self.lock_debt(table, cluster)?;
-        let paid = latest.into_iter().fold(payments.voucher, merge_vouchers);
-        let voucher = Voucher {
-            answer_count: paid.answer_count.saturating_add(debt.answer_count),
-            amount: paid.amount.saturating_add(debt.amount),
-            ..paid
-        };
-        // A debt that survived a power loss would be paid twice, so its removal is synced before the
-        // voucher exists. Lost totals are restored from the coordinator's copy.
-        if debt.answer_count > 0 {
-            debt_file.write_value(&StoredDebt::default())?;
-            debt_file.sync_value()?;
-        }
-        file.write_value(&Payments {
-            voucher,
-            ..payments
-        })?;
-        Ok(session.sign(voucher))
-    }
-
-    /// Submits each voucher of `table` that is ahead of its escrow, until the state has them all.
+    /// Submits each stored voucher of `table` that is ahead of the state, until it has them all.
     pub async fn settle_vouchers(
         &self,
         table: TableId,
         deadline: Instant,
     ) -> Result<(), ClientError> {
         self.flush_tasks().await;
-        let session = &self.session;
+        let (session, buyer) = (&self.session, self.session.identity());
+        let mut vouchers = self.collect_stored_vouchers();
+        vouchers.retain(|voucher| voucher.table == table);
+        let mut queries = vec![StateQuery::Escrows { table, buyer }];
+        let channels = vouchers.iter().filter_map(|voucher| voucher.channel);
+        queries.extend(channels.map(|channel| StateQuery::Channel {
+            table,
+            buyer,
+            channel,
+        }));
+        let list_unsettled = |state: &ProvenState<'_>| {
+            let escrows = BTreeMap::from_iter(state.list_escrows(table, buyer));
+            Vec::from_iter(vouchers.iter().copied().filter(|voucher| {
+                let id = voucher.get_escrow_id(buyer);
+                escrows.get(&id.cluster).is_some_and(|x| x.balance > 0)
+                    && voucher.amount > state.get_settled_totals(id, voucher.channel).amount
+            }))
+        };
         let submit_unsettled = || async {
-            self.read_funds(table, 0, deadline).await?;
-            let mut unsettled_count = 0;
-            for cluster in session.genesis().list_clusters() {
-                let escrow = self.get_escrow(table, cluster);
-                if escrow.balance == 0 {
-                    continue;
-                }
-                let signed = self.sign_debt(table, cluster, None)?;
-                if signed.message.amount > escrow.settled_amount {
-                    unsettled_count += 1;
-                    // A refusal means that the operator settled it first. The next read decides.
-                    _ = session
-                        .submit_record(&SubmitRecord(Record::Settlement(signed)))
-                        .await;
-                }
-            }
-            match unsettled_count {
+            let header = session.choose_recent_header(false, 0);
+            let read = session.read_state(header, queries.clone(), list_unsettled);
+            let unsettled = read.await?.value;
+            submit_settlements(session, &unsettled).await;
+            match unsettled.len() {
                 0 => Ok(()),
-                _ => Err(ClientError::unavailable(format!(
+                unsettled_count => Err(ClientError::unavailable(format!(
                     "{unsettled_count} vouchers of table {table} are not settled"
                 ))),
             }

@@ -12,12 +12,13 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use tallyhouse_ledger::{LaneId, SessionId, Table, TableId, TableName};
+use tallyhouse_ledger::{LaneId, SessionId, Table, TableHead, TableId, TableName};
 use tallyhouse_rpc::messages::ingest::build_session_id;
 use tallyhouse_schema::{MICROSECONDS_PER_DAY, RowBatch, Value};
 use tokio::sync::Semaphore;
 
 use super::{
+    DimensionValues,
     encoder::{BatchCutter, TableEncoder, convert_batch_error},
     lane_choice::LaneChoice,
     outcome::{BatchOutcome, BatchReceipt, WriteError, insert_range},
@@ -31,6 +32,8 @@ const MAX_BUFFERED_BYTES: usize = 64 << 20;
 const SESSION_USE_MS: u64 = 600_000;
 /// Rows within this many days of the table's newest day are not late.
 const CURRENT_DAY_SPAN: i64 = 1;
+/// How far the public bound of a dense table can be rounded past its newest row.
+const ROUNDING_DAYS: i64 = 8;
 const MAX_CACHED_WRITERS: usize = 64;
 
 /// The rows of a write that became one batch. A signed state contains them exactly if its
@@ -100,6 +103,18 @@ struct LaneRows {
     rows: RowBatch,
 }
 
+fn convert_to_day(timestamp_ms: u64) -> i64 {
+    timestamp_ms as i64 / (MICROSECONDS_PER_DAY / 1_000)
+}
+
+/// A table whose bound includes today is taken to have rows of today.
+fn estimate_newest_day(head: &TableHead, now_ms: u64) -> i64 {
+    match i64::from(head.days.last) {
+        last if last >= convert_to_day(now_ms) => last,
+        last => last - ROUNDING_DAYS,
+    }
+}
+
 impl TableWriter {
     /// Opens the table `name`. A write fails if the network saves nothing of it for `timeout`.
     pub async fn open(
@@ -113,7 +128,10 @@ impl TableWriter {
             lane_choice: Arc::new(Mutex::new(LaneChoice::new(lane_count))),
             sessions: Mutex::default(),
             buffer: Arc::new(Semaphore::new(MAX_BUFFERED_BYTES)),
-            newest_day: Arc::new(AtomicI64::new(encoder.table.head.days.last.into())),
+            newest_day: Arc::new(AtomicI64::new(estimate_newest_day(
+                &encoder.table.head,
+                session.clock().now_ms(),
+            ))),
             encoder,
         })
     }
@@ -206,7 +224,7 @@ impl TableWriter {
                 _ => None,
             },
         ));
-        let today = self.encoder.client.clock().now_ms() as i64 * 1_000 / MICROSECONDS_PER_DAY;
+        let today = convert_to_day(self.encoder.client.clock().now_ms());
         let batch_day = days.iter().flatten().copied().max().unwrap_or(i64::MIN);
         let newest_day = self
             .newest_day
@@ -242,24 +260,17 @@ impl TableWriter {
         })))
     }
 
-    async fn submit_batches(
-        &self,
-        mut batches: Vec<LaneRows>,
-    ) -> Result<PendingWrite, ClientError> {
-        if batches.len() > 1 {
-            let values = self
-                .encoder
-                .find_new_values(batches.iter_mut().map(|batch| &mut batch.rows))?;
-            self.encoder.register_values(values).await?;
+    async fn submit_batches(&self, batches: Vec<LaneRows>) -> Result<PendingWrite, ClientError> {
+        let (mut drafts, mut values) = (Vec::new(), DimensionValues::default());
+        for batch in batches {
+            let draft = self.encoder.draft_batch(batch.rows, 0).await?;
+            values.merge_values(self.encoder.list_new_values(&draft).await?);
+            drafts.push((batch.lane, batch.indexes, draft));
         }
+        self.encoder.register_values(values).await?;
         let mut packed = Vec::new();
-        for LaneRows {
-            lane,
-            indexes,
-            rows,
-        } in batches
-        {
-            packed.push((lane, indexes, self.encoder.encode_batch(rows, 0).await?));
+        for (lane, indexes, draft) in drafts {
+            packed.push((lane, indexes, self.encoder.finalize_batch(draft).await?));
         }
         let mut pending = PendingWrite {
             parts: Vec::new(),
@@ -330,8 +341,8 @@ impl PendingWrite {
         for (part, outcome) in self.parts.into_iter().zip(self.outcomes) {
             let ranges = match outcome.await {
                 Ok(receipt) => {
-                    self.newest_day
-                        .fetch_max(receipt.head.days.last.into(), Ordering::Relaxed);
+                    let day = estimate_newest_day(&receipt.head, receipt.timestamp_ms);
+                    self.newest_day.fetch_max(day, Ordering::Relaxed);
                     (self.lane_choice.lock()).record_receipt(&receipt, &mut rand::rng());
                     receipts.push(receipt);
                     &mut saved_rows

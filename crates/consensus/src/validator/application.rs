@@ -35,6 +35,7 @@ use super::{
     candidates::{BlockId, Candidate, get_parent_id},
     committee::{Payload, Scheme, SimplexFinalization, SimplexVote},
     mesh::Mesh,
+    relay::RelayRouter,
     timeouts::TimeoutScale,
 };
 use crate::run_blocking;
@@ -52,6 +53,7 @@ type ProposalContext = Context<Payload, PublicKey>;
 pub(super) struct Application {
     pub validator: Arc<Validator>,
     pub mesh: Arc<Mesh>,
+    pub relays: Arc<RelayRouter>,
     /// Belongs to the engine's runtime, so that busy services cannot delay a fetch.
     pub pool: Pool,
     /// The highest finalization that the engine has reported.
@@ -234,6 +236,7 @@ impl Application {
     fn record_vote(&self, signer: Participant, vote: SimplexVote) {
         let cluster = self.validator.committee.members[usize::from(signer)].1;
         self.connected_clusters.lock().insert(cluster);
+        self.relays.record_vote(cluster, vote.view().get());
         self.validator.peer_votes.insert_vote(cluster, &vote);
     }
 

@@ -30,6 +30,7 @@ use super::{
     elector::ShuffledRotations,
     journal,
     mesh::{Connections, connect_validators},
+    relay::{Channel, RelayRouter},
     timeouts::TimeoutScale,
 };
 
@@ -57,6 +58,7 @@ pub(super) fn run_engine(
         let application = Application {
             validator: validator.clone(),
             mesh: mesh.clone(),
+            relays: RelayRouter::new(node.config.genesis.clone(), node.config.node.cluster, &validator.committee.members),
             pool: Pool::new(node.config.genesis.clone(), Some(&node.config.key)).with_faults(node.config.misbehavior.clone()),
             finalizations: watch::Sender::new(None),
             nullification_count: Arc::default(),
@@ -154,5 +156,11 @@ pub(super) fn start_simplex(
         forward: ForwardPolicy::Disabled,
     };
     let [votes, certificates, resolver] = channels;
-    Engine::new(context, config).start(votes, certificates, resolver)
+    let wrap_channel =
+        |channel, (sender, receiver)| (application.relays.wrap_sender(channel, sender), receiver);
+    Engine::new(context, config).start(
+        wrap_channel(Channel::Votes, votes),
+        wrap_channel(Channel::Certificates, certificates),
+        resolver,
+    )
 }

@@ -11,6 +11,7 @@ mod mempool;
 mod mesh;
 mod peer_votes;
 mod recovery;
+mod relay;
 mod timeouts;
 #[cfg(feature = "byzantine")]
 mod twins;

@@ -1,6 +1,12 @@
 //! Collecting replicas' signatures on a chunk, and submitting its certificate.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use tallyhouse_ledger::{Certificate, Lane, LaneId, Record};
 use tallyhouse_primitives::{NodeId, Signature};
@@ -140,6 +146,7 @@ pub(super) async fn certify_chunk(
     active: Arc<ActiveLane>,
     chunk: Arc<SignedChunk>,
     mut replies: mpsc::Receiver<Reply>,
+    is_certified: Arc<AtomicBool>,
 ) {
     let genesis = &node.context.genesis;
     let check_decided = || {
@@ -174,6 +181,8 @@ pub(super) async fn certify_chunk(
         }
     }
     drop(replies);
+    is_certified.store(true, Ordering::Relaxed);
+    active.change.notify_waiters();
     if node.is_misbehaving(Misbehavior::WithholdCertificate) {
         return;
     }

@@ -1,10 +1,16 @@
 //! Packing queued batches into a pipeline of chunks.
 
-use std::{collections::VecDeque, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use bytes::Bytes;
 use tallyhouse_ledger::{Lane, LaneId, State};
-use tallyhouse_primitives::Level;
 use tallyhouse_rpc::{
     Misbehavior,
     messages::ingest::{MAX_BLOCK_HINT_BYTES, ProposeChunk},
@@ -14,21 +20,28 @@ use tokio::time::Instant;
 use super::{
     ActiveLane,
     certificate::{certify_chunk, request_signatures},
+    count_chunk_rows,
     queue::PendingSequences,
     replica::{SLOW_DELAY, SignedChunk, sign_chunk},
 };
 use crate::{batch::ChunkCapacity, node::Node};
 
 /// The shortest time between the chunks of a streaming lane. Every chunk costs each replica a
-/// blinding per vector and an fsync, and a batch that finds the lane idle does not wait.
-const CHUNK_INTERVAL: Duration = Duration::from_millis(100);
+/// blinding per vector and an fsync, and each validator `f + 2` signature checks, so a block gets
+/// about one. A batch that finds the lane idle does not wait.
+const CHUNK_INTERVAL: Duration = Duration::from_millis(190);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// Replicas sign a lane's chunks in sequence. If the quorum is slow, batches wait here and form
+/// larger chunks, and not in a queue of small ones. See `journal/write-recovery.md`.
+const MAX_UNCERTIFIED_CHUNKS: usize = 2;
 const MAX_STREAM_PIPELINE_DEPTH: usize = 16;
 const MAX_BULK_PIPELINE_DEPTH: usize = 2;
 
 #[derive(Default)]
 pub(super) struct Sequencer {
-    /// The proposed chunks that are not saved yet, each the parent of the next.
-    pipeline: VecDeque<Arc<SignedChunk>>,
+    /// The proposed chunks that are not saved yet, each the parent of the next, and whether each has
+    /// its certificate.
+    pipeline: VecDeque<(Arc<SignedChunk>, Arc<AtomicBool>)>,
     next_chunk_time: Option<Instant>,
 }
 
@@ -42,12 +55,12 @@ impl Sequencer {
         state: &State,
         lane: &Lane,
     ) -> Option<Instant> {
-        self.pipeline.retain(|chunk| chunk.is_undecided(lane));
+        self.pipeline.retain(|(chunk, _)| chunk.is_undecided(lane));
         // A chunk that this node proposed before a restart may have been saved in their place.
         if self
             .pipeline
             .front()
-            .is_some_and(|chunk| chunk.header.parent != lane.head)
+            .is_some_and(|(chunk, _)| chunk.header.parent != lane.head)
         {
             self.pipeline.clear();
         }
@@ -61,12 +74,16 @@ impl Sequencer {
         {
             return self.next_chunk_time;
         }
-        if self.pipeline.len() >= max_depth || !node.context.chain.is_caught_up() {
+        let uncertified = (self.pipeline.iter()).filter(|(_, x)| !x.load(Ordering::Relaxed));
+        if uncertified.count() >= MAX_UNCERTIFIED_CHUNKS
+            || self.pipeline.len() >= max_depth
+            || !node.context.chain.is_caught_up()
+        {
             return None;
         }
         let no_sequences = PendingSequences::new();
         let (parent, first_row, sequences) = match self.pipeline.back() {
-            Some(chunk) => (chunk.digest, chunk.end.row_count, &chunk.end.sequences),
+            Some((chunk, _)) => (chunk.digest, chunk.end.row_count, &chunk.end.sequences),
             None => (lane.head, lane.row_count, &no_sequences),
         };
         let capacity = ChunkCapacity::new(state, lane.table).ok()?;
@@ -95,12 +112,9 @@ impl Sequencer {
             tokio::time::sleep(SLOW_DELAY).await;
         }
         // The replicas compute pages at the same time as this node, and check its blocks afterwards.
-        let row_count: u64 = (proposal.batches.iter())
-            .map(|batch| u64::from(batch.info.row_count))
-            .sum();
-        let block_bits = state.genesis().geometry().row_bits(Level::Block);
-        let signatures = (first_row >> block_bits == (first_row + row_count) >> block_bits)
-            .then(|| request_signatures(node, active, lane, &proposal));
+        let (_, completes_block) = count_chunk_rows(state, &proposal);
+        let signatures =
+            (!completes_block).then(|| request_signatures(node, active, lane, &proposal));
         match sign_chunk(node, active, proposal.clone()).await {
             Ok(chunk) => {
                 let signatures = signatures.unwrap_or_else(|| {
@@ -109,17 +123,19 @@ impl Sequencer {
                     }
                     request_signatures(node, active, lane, &proposal)
                 });
-                self.pipeline.push_back(chunk.clone());
+                let is_certified = Arc::<AtomicBool>::default();
+                (self.pipeline).push_back((chunk.clone(), is_certified.clone()));
                 node.spawn_task(certify_chunk(
                     node.clone(),
                     active.clone(),
                     chunk,
                     signatures,
+                    is_certified,
                 ));
             }
             Err(error) => {
                 active.complain(node, lane.epoch, &error.message);
-                self.next_chunk_time = Some(Instant::now() + 5 * CHUNK_INTERVAL);
+                self.next_chunk_time = Some(Instant::now() + RETRY_DELAY);
             }
         }
         self.next_chunk_time

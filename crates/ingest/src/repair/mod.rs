@@ -7,6 +7,7 @@ mod downloads;
 mod duties;
 mod garbage;
 mod maintainer;
+mod pacing;
 mod read_replica;
 mod transfer;
 
@@ -18,7 +19,7 @@ use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::Failover;
 pub(crate) use transfer::{Purpose, download_units, handle_fetch, probe_peer};
 
-use self::{downloads::DownloadQueue, duties::Duties};
+use self::{downloads::DownloadQueue, duties::Duties, pacing::Pacer};
 use crate::node::Node;
 
 /// The interval between rounds of maintenance and of audits: about one block.
@@ -32,6 +33,7 @@ pub(crate) struct Repair {
     silent_peers: Mutex<BTreeSet<NodeId>>,
     /// Orders the sources of downloads.
     sources: Failover,
+    pub pacer: Pacer,
 }
 
 impl Repair {
@@ -39,6 +41,7 @@ impl Repair {
         Self {
             downloads: DownloadQueue::default(),
             duties: Mutex::default(),
+            pacer: Pacer::default(),
             silent_peers: Mutex::default(),
             sources: Failover::new(genesis.max_faulty_clusters()),
         }

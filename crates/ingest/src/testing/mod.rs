@@ -54,6 +54,8 @@ pub struct TestNode {
     /// Stays readable while the node is down.
     pub store: Arc<Store>,
     pub misbehavior: MisbehaviorSwitch,
+    /// Each computation and each disk access is delayed by a random time up to this.
+    pub max_job_delay: Arc<Mutex<Duration>>,
     process: Option<(Arc<Node>, ChainPublisher)>,
 }
 
@@ -67,7 +69,6 @@ pub struct TestNetwork {
     latest: Arc<Finalized>,
     links: Arc<Mutex<Links>>,
     run_count: u64,
-    max_job_delay: Arc<Mutex<Duration>>,
 }
 
 fn open_store(disk: &MemoryDisk) -> Arc<Store> {
@@ -95,7 +96,6 @@ impl TestNetwork {
                 records: Vec::new(),
             })),
             run_count: 0,
-            max_job_delay: Arc::default(),
             ledger,
         };
         for (id, _) in network.genesis().list_nodes() {
@@ -107,6 +107,7 @@ impl TestNetwork {
                     disk,
                     store,
                     misbehavior,
+                    max_job_delay: Arc::default(),
                     process: None,
                 },
             );
@@ -123,9 +124,11 @@ impl TestNetwork {
         MutexGuard::map(self.links.lock(), |links| &mut links.faults)
     }
 
-    /// Delays each computation and each disk access of every node by a random time up to `delay`.
+    /// Sets [`TestNode::max_job_delay`] of every node.
     pub fn set_max_job_delay(&self, delay: Duration) {
-        *self.max_job_delay.lock() = delay;
+        for node in self.nodes.values() {
+            *node.max_job_delay.lock() = delay;
+        }
     }
 
     /// Returns the value of the ingest metric `name` of a running `node`.
@@ -195,7 +198,7 @@ impl TestNetwork {
             .insert(id, (self.run_count, context.router.clone()));
         let executor = Executor::Inline(Box::new(InlineExecutor {
             rng: Mutex::new(StdRng::from_rng(&mut links.rng)),
-            max_delay: self.max_job_delay.clone(),
+            max_delay: node.max_job_delay.clone(),
         }));
         node.process = Some((
             Node::start(context, node.store.clone(), executor),

@@ -3,7 +3,9 @@
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::Identity;
 
-use crate::{EscrowId, LaneId, SessionId, StateReader, TableId, TableName, TransactionId};
+use crate::{
+    ChannelId, EscrowId, LaneId, SessionId, StateReader, TableId, TableName, TransactionId, ViewId,
+};
 
 /// The limit on the queries of one proof.
 pub const MAX_STATE_QUERIES: usize = 4_096;
@@ -66,6 +68,14 @@ pub enum StateQuery {
     Upgrade(u16),
     /// `get_replication`.
     Replication(TableId),
+    /// `list_generations` and `get_generation`.
+    Generations { table: TableId, view: ViewId },
+    /// `list_escrows`, and `get_settled_totals` of `channel` for each of them.
+    Channel {
+        table: TableId,
+        buyer: Identity,
+        channel: ChannelId,
+    },
 }
 
 impl StateQuery {
@@ -113,6 +123,21 @@ impl StateQuery {
             Self::Reservation { table, writer, id } => _ = state.get_reservation(table, writer, id),
             Self::Upgrade(version) => _ = state.get_upgrade_height(version),
             Self::Replication(table) => _ = state.get_replication(table),
+            Self::Generations { table, view } => _ = state.list_generations(table, view),
+            Self::Channel {
+                table,
+                buyer,
+                channel,
+            } => {
+                for (cluster, _) in state.list_escrows(table, buyer) {
+                    let id = EscrowId {
+                        table,
+                        buyer,
+                        cluster,
+                    };
+                    _ = state.get_settled_totals(id, Some(channel));
+                }
+            }
             Self::Escrow(id) => _ = state.get_escrow(id),
             Self::Escrows { table, buyer } => _ = state.list_escrows(table, buyer),
             Self::Contribution { table, writer } => {

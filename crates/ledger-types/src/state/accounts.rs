@@ -1,9 +1,9 @@
 //! The state of credits: balances, escrows and revenue.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::Identity;
+use tallyhouse_primitives::{ClusterId, Identity, codec::Extension};
 
-use crate::{AggregateTerms, Parameters, Rejection, Voucher};
+use crate::{AggregateTerms, Parameters, PaymentTotals, Rejection};
 
 /// The fractional bits of revenue per row.
 pub const REVENUE_FRACTION_BITS: u32 = 48;
@@ -49,6 +49,9 @@ pub struct Escrow {
     pub balance: u64,
     pub settled_amount: u64,
     pub settled_answer_count: u64,
+    /// The part of the settled totals that vouchers with a channel paid.
+    #[serde(with = "Extension::<2>")]
+    pub channel_totals: PaymentTotals,
     /// Set while the escrow is closed.
     pub withdrawable_at_ms: Option<u64>,
 }
@@ -126,23 +129,31 @@ impl Contribution {
 }
 
 impl Escrow {
+    pub fn settled_totals(&self) -> PaymentTotals {
+        PaymentTotals {
+            answer_count: self.settled_answer_count,
+            amount: self.settled_amount,
+        }
+    }
+
     /// Decides whether a cluster gives the buyer one more answer under `terms`.
     ///
-    /// `voucher` is the buyer's latest voucher for the cluster (zero totals if there is none), and
-    /// `unpaid_count` the delivered answers that it does not cover.
+    /// `paid` is the sum of the latest vouchers of all the buyer's channels with `cluster`, and
+    /// `unpaid_count` the delivered answers that they do not cover.
     ///
     /// # Soundness
     ///
-    /// The caller has verified the voucher's signature, and that its `amount` grew by the price of
-    /// each answer that it acknowledges.
+    /// The caller has verified the vouchers' signatures, and that their `amount` grew by the price
+    /// of each answer that they acknowledge.
     pub fn check_admission(
         &self,
         parameters: &Parameters,
         terms: &AggregateTerms,
-        voucher: &Voucher,
+        cluster: ClusterId,
+        paid: PaymentTotals,
         unpaid_count: u64,
     ) -> Result<(), Rejection> {
-        let paid_count = voucher.answer_count.max(self.settled_answer_count);
+        let paid_count = paid.answer_count.max(self.settled_answer_count);
         if let Some(budget) = terms.query_budget
             && paid_count.saturating_add(unpaid_count) >= budget
         {
@@ -158,12 +169,12 @@ impl Escrow {
                 limit,
             });
         }
-        let unsettled = voucher.amount.saturating_sub(self.settled_amount);
+        let unsettled = paid.amount.saturating_sub(self.settled_amount);
         let required = unsettled.saturating_add(terms.price.saturating_mul(unpaid_count + 1));
         let available = self.withdrawable_at_ms.map_or(self.balance, |_| 0);
         if available < required {
             return Err(Rejection::InsufficientEscrow {
-                cluster: voucher.cluster,
+                cluster,
                 available,
                 required,
             });

@@ -12,9 +12,10 @@ use tallyhouse_primitives::{ClusterId, Digest, Identity, NodeId};
 
 use super::{runs::RunAllocator, tables::DictionaryUsage};
 use crate::{
-    Account, Contribution, Escrow, Grant, Grantee, Lane, LaneId, Outcome, Privilege, Purchases,
-    Rejection, Replication, Reservation, Revenue, SegmentHolders, Session, SessionId,
-    TableDefinition, TableHead, TableId, TableUsage, Totals, TransactionId, VersionReport, View,
+    Account, ChannelId, Contribution, Escrow, Generation, Grant, Grantee, Lane, LaneId, Outcome,
+    PaymentTotals, Privilege, Purchases, Rejection, Replication, Reservation, Revenue,
+    SegmentHolders, Session, SessionId, TableDefinition, TableHead, TableId, TableUsage, Totals,
+    TransactionId, VersionReport, View, ViewId,
 };
 
 pub type Path = [u8; 64];
@@ -34,10 +35,9 @@ pub trait Collection {
     }
 
     fn compute_path(group: &Self::Group, key: &Self::Key) -> [u8; 64] {
-        let mut path = [0; 64];
-        path[..32].copy_from_slice(&Self::compute_prefix(group));
-        path[32..].copy_from_slice(&Digest::hash_value("tallyhouse/state-key/v1", key).0);
-        path
+        let suffix = Digest::hash_value("tallyhouse/state-key/v1", key).0;
+        let mut bytes = Self::compute_prefix(group).into_iter().chain(suffix);
+        std::array::from_fn(|_| bytes.next().unwrap_or(0))
     }
 }
 
@@ -118,6 +118,10 @@ define_collections! {
     ReservationCounts: TableId, Grantee => u64;
     /// Absent while the table has the defaults.
     Replications: (), TableId => Replication;
+    /// Sorted by id, and absent if there are none.
+    Generations: TableId, ViewId => Vec<Generation>;
+    /// The settled totals of unexpired channels, grouped by table, buyer and channel.
+    Channels: (TableId, Identity, ChannelId), ClusterId => PaymentTotals;
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +151,7 @@ impl Entry {
             Self::Sessions(_, (_, session), _) | Self::Reservations(_, (_, session), _) => {
                 (session.expires_at_ms, crate::SESSION_RETENTION_MS)
             }
+            Self::Channels((_, _, channel), ..) => (channel.expires_at_ms, 0),
             _ => return None,
         };
         expires_at_ms.checked_add(retention_ms)

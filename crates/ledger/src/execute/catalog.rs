@@ -158,6 +158,7 @@ impl Executor {
         state.remove::<TableUsages>(&(), &table);
         state.remove::<Replications>(&(), &table);
         state.remove_group::<Views>(&table);
+        state.remove_group::<Generations>(&table);
         state.remove_group::<Grants>(&table);
         state.remove_group::<Allowances>(&table);
         state.remove_group::<DictionaryUsages>(&table);
@@ -219,9 +220,11 @@ impl Executor {
             .state
             .get::<Views>(&table, name)
             .ok_or_else(|| Rejection::UnknownView(name.clone()))?;
-        if !view.id.is_default_index() {
+        let id = view.id;
+        if !id.is_default_index() {
             self.resize_metadata(table, count_bytes(view), 0)?;
         }
+        self.state.remove::<Generations>(&table, &id);
         self.state.remove::<Views>(&table, name);
         self.state.remove::<ViewNames>(&signer, name);
         Ok(())

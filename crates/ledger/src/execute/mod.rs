@@ -2,6 +2,7 @@
 
 mod append;
 mod catalog;
+mod generations;
 mod payments;
 mod repair;
 mod reservation;
@@ -213,6 +214,7 @@ impl Executor {
             }
             Record::LossReport(signed) => executor.apply_loss_report(signed.node, &signed.message),
             Record::ViewBackfill(certificate) => executor.apply_view_backfill(certificate),
+            Record::GenerationChange(certificate) => executor.apply_generation_change(certificate),
             Record::Settlement(signed) => executor.settle_voucher(signed.signer, &signed.message),
             Record::VersionReport(signed) => {
                 executor.apply_version_report(signed.node, signed.message)

@@ -6,11 +6,15 @@ use tallyhouse_primitives::{ClusterId, Identity};
 
 use super::Executor;
 use crate::{
-    Account, Escrow, EscrowId, Privilege, Rejection, Revenue, StateReader, TableId, Voucher,
+    Account, Escrow, EscrowId, MAX_CHANNEL_LIFETIME_MS, PaymentTotals, Privilege, Rejection,
+    Revenue, StateReader, TableId, Voucher,
     internal::check_limit,
     state::{
         accounts::REVENUE_FRACTION_BITS,
-        entry::{Accounts, BuyerPurchases, Contributions, Escrows, NetworkTotals, Revenues},
+        check_expiry,
+        entry::{
+            Accounts, BuyerPurchases, Channels, Contributions, Escrows, NetworkTotals, Revenues,
+        },
     },
 };
 
@@ -213,13 +217,10 @@ impl Executor {
                 Escrow::default()
             }
         };
-        let amount = voucher
-            .amount
-            .saturating_sub(escrow.settled_amount)
-            .min(escrow.balance);
-        let answer_count = voucher
-            .answer_count
-            .saturating_sub(escrow.settled_answer_count);
+        let settled =
+            (self.state).get_settled_totals(voucher.get_escrow_id(buyer), voucher.channel);
+        let unsettled = voucher.totals().saturating_sub(settled);
+        let (answer_count, amount) = (unsettled.answer_count, unsettled.amount.min(escrow.balance));
         if amount == 0 && answer_count == 0 {
             return Err(Rejection::NoEffect);
         }
@@ -233,7 +234,25 @@ impl Executor {
         let contributor_share = amount - operator_share;
         escrow.balance -= amount;
         escrow.settled_amount += amount;
-        escrow.settled_answer_count += answer_count;
+        escrow.settled_answer_count = escrow.settled_answer_count.saturating_add(answer_count);
+        if let Some(channel) = voucher.channel {
+            check_expiry(
+                "the payment channel's lifetime in ms",
+                channel.expires_at_ms,
+                self.timestamp_ms,
+                MAX_CHANNEL_LIFETIME_MS,
+            )?;
+            let paid = PaymentTotals {
+                answer_count,
+                amount,
+            };
+            escrow.channel_totals = escrow.channel_totals.saturating_add(paid);
+            (self.state).put::<Channels>(
+                (table, buyer, channel),
+                cluster,
+                settled.saturating_add(paid),
+            );
+        }
         self.state.put::<Escrows>((table, buyer), cluster, escrow);
         self.update_account(buyer, |account| {
             account.escrowed -= amount;

@@ -4,6 +4,7 @@ mod allowances;
 mod chain;
 mod column_bounds;
 mod fixture;
+mod generations;
 mod lanes;
 mod manifest_forgeries;
 mod payments;

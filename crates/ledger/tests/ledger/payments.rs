@@ -30,7 +30,16 @@ fn build_funded_fixture() -> Fixture {
 }
 
 fn settle_answers(fixture: &mut Fixture, answer_count: u64) -> Result<(), Rejection> {
+    settle_channel(fixture, None, answer_count)
+}
+
+fn settle_channel(
+    fixture: &mut Fixture,
+    channel: Option<ChannelId>,
+    answer_count: u64,
+) -> Result<(), Rejection> {
     let voucher = Voucher {
+        channel,
         table: fixture.table,
         cluster: CLUSTER,
         answer_count,
@@ -76,6 +85,63 @@ fn only_the_treasury_issues_and_redeems() {
     chain.execute_operation(&treasury, redeem(4)).unwrap();
     assert_eq!(chain.state.get_account(treasury.identity()).balance, 6);
     assert_eq!(chain.state.get_totals().redeemed, 4);
+}
+
+#[test]
+fn channels_add_up_and_pay_once_even_after_their_deletion() {
+    let mut fixture = build_funded_fixture();
+    let start_ms = fixture.chain.state.header().timestamp_ms;
+    let build_channel = |lifetime_ms, nonce| {
+        Some(ChannelId {
+            expires_at_ms: start_ms + lifetime_ms,
+            nonce: [nonce; 16],
+        })
+    };
+    let channels = [build_channel(60_000, 1), None, build_channel(60_000, 2)];
+    for answer_count in [3, 4] {
+        for channel in channels {
+            settle_channel(&mut fixture, channel, answer_count).unwrap();
+            assert_error!(
+                settle_channel(&mut fixture, channel, answer_count),
+                Rejection::NoEffect
+            );
+        }
+    }
+    assert_error!(
+        settle_channel(
+            &mut fixture,
+            build_channel(2 * MAX_CHANNEL_LIFETIME_MS, 1),
+            1
+        ),
+        Rejection::LimitExceeded { .. }
+    );
+    let (table, buyer) = (fixture.table, derive_user_key(BUYER).identity());
+    let id = EscrowId {
+        table,
+        buyer,
+        cluster: CLUSTER,
+    };
+    for channel in (0..64).filter_map(|nonce| build_channel(60_000, nonce)) {
+        let query = StateQuery::Channel {
+            table,
+            buyer,
+            channel,
+        };
+        let totals = read_proven(&fixture.chain.state, query, |state| {
+            state.get_settled_totals(id, Some(channel))
+        });
+        assert_eq!(totals.amount == 20, channels.contains(&Some(channel)));
+    }
+    while fixture.chain.state.header().timestamp_ms < start_ms + 60_000 {
+        fixture.chain.commit_records(&[]);
+    }
+    let amounts = channels.map(|x| fixture.chain.state.get_settled_totals(id, x).amount);
+    assert_eq!(amounts, [0, 20, 0]);
+    assert_error!(
+        settle_channel(&mut fixture, channels[0], 4),
+        Rejection::Expired { .. }
+    );
+    assert_eq!(get_account(&fixture, BUYER).spent, 60);
 }
 
 #[test]
@@ -190,7 +256,7 @@ fn admission_enforces_the_escrow_the_credit_window_and_the_budget() {
         balance: 40,
         settled_amount: 10,
         settled_answer_count: 2,
-        withdrawable_at_ms: None,
+        ..Escrow::default()
     };
     let closed = Escrow {
         withdrawable_at_ms: Some(1),
@@ -201,13 +267,11 @@ fn admission_enforces_the_escrow_the_credit_window_and_the_budget() {
             query_budget,
             ..build_terms(price)
         };
-        let voucher = Voucher {
-            table: TableId(0),
-            cluster: CLUSTER,
+        let paid = PaymentTotals {
             answer_count,
             amount: price * answer_count,
         };
-        escrow.check_admission(&parameters, &terms, &voucher, unpaid_count)
+        escrow.check_admission(&parameters, &terms, CLUSTER, paid, unpaid_count)
     };
     assert_eq!(check(open, 5, None, 6, 3), Ok(()));
     assert_error!(

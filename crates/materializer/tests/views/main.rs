@@ -4,5 +4,7 @@ mod answers;
 mod exchange;
 mod fixture;
 mod forgeries;
+mod generations;
+mod measures;
 mod separators;
 mod verification;

@@ -7,7 +7,7 @@
 //! Each buyer's account is written to a file before an answer is returned. The file is not synced:
 //! vouchers are cumulative, so after a power loss the buyer's next one restores its payments.
 
-mod account_locks;
+mod vouchers;
 
 use std::{collections::HashMap, fs, io, path::PathBuf, sync::Arc, time::Duration};
 
@@ -15,42 +15,45 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{
-    AggregateTerms, Escrow, EscrowId, LaneId, Parameters, Privilege, Record, Rejection,
-    StateReader, TableId, Voucher,
+    AggregateTerms, ChannelId, Escrow, EscrowId, LaneId, Parameters, Privilege, Record, Rejection,
+    StateReader, Voucher,
 };
-use tallyhouse_primitives::{ClusterId, NodeId, Signable, Signed};
+use tallyhouse_primitives::{ClusterId, NodeId, Signed};
 use tallyhouse_rpc::{
     Chain, RpcError, ServiceContext,
     messages::{
-        payment::{AccountLock, AccountLockRequest, LockAccount, PayVoucher},
-        query::{AnswerTicket, FetchAnswer, MAX_REPLY_BYTES, QueryReply},
+        payment::{PayVoucher, PaymentReceipt},
+        query::{AnswerTicket, FetchAnswer, QueryReply},
     },
     state_file::{StateFile, StateFileError},
 };
+use tallyhouse_runtime::{Consumer, MemoryPool, Reservation};
 use tallyhouse_verifier::check_freshness;
 
-use self::account_locks::AccountLocks;
+use self::vouchers::{ChannelVouchers, VoucherFiles, check_lifetime, read_state_files};
 use crate::{admission::AdmittedQuery, credit_account::CreditAccount};
 
 const SETTLEMENT_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_TRACKED_BUYERS: usize = 1 << 20;
-/// A client fetches its answer within a round trip, so the oldest ones are abandoned.
-const MAX_PENDING_BYTES: u64 = MAX_REPLY_BYTES as u64 / 4 * 5;
 
 pub(crate) struct Billing {
     chain: Chain,
     cluster: ClusterId,
     directory: PathBuf,
     buyers: Mutex<HashMap<EscrowId, BuyerState>>,
-    locks: AccountLocks,
+    voucher_files: VoucherFiles,
     tickets: moka::sync::Cache<AnswerTicket, Arc<PendingAnswer>>,
+    memory: MemoryPool,
 }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 struct BuyerState {
-    voucher: Option<Signed<Voucher>>,
+    /// Format 1 stored the buyer's only voucher with its account.
+    format_1_voucher: Option<Signed<Voucher>>,
     account: CreditAccount,
-    /// The voucher is kept until the end of this day, for a buyer that has lost its totals.
+    #[serde(skip)]
+    vouchers: ChannelVouchers,
+    /// The buyer is kept until the end of this day.
     #[serde(skip)]
     last_query_day: u64,
 }
@@ -58,6 +61,8 @@ struct BuyerState {
 /// The terms of an answer under an aggregate grant.
 pub(crate) struct Sale {
     escrow: EscrowId,
+    /// That of the voucher that came with the query.
+    channel: Option<ChannelId>,
     /// The grant when the query was admitted.
     terms: AggregateTerms,
     /// The price that the buyer saw, which is that of the header it names.
@@ -68,6 +73,8 @@ struct PendingAnswer {
     sale: Sale,
     encoded: Bytes,
     is_delivered: Mutex<bool>,
+    /// Released on eviction, since the cache drops its values later.
+    reservation: Mutex<Option<Reservation>>,
 }
 
 fn get_file_name(id: EscrowId) -> String {
@@ -77,36 +84,35 @@ fn get_file_name(id: EscrowId) -> String {
 impl Billing {
     pub fn start(context: &ServiceContext) -> io::Result<Arc<Self>> {
         let directory = context.data_dir.join("buyers-v1");
-        fs::create_dir_all(&directory)?;
-        let mut buyers = HashMap::new();
-        for entry in fs::read_dir(&directory)? {
-            let entry = entry?;
-            match StateFile::<(EscrowId, BuyerState)>::lock(
-                &directory,
-                &entry.file_name().to_string_lossy(),
-            ) {
-                Ok(file) => buyers.extend(file.value),
-                Err(error) => {
-                    tracing::warn!(%error, "discarded the account of a buyer");
-                    fs::remove_file(entry.path())?;
-                }
-            }
+        let voucher_files = VoucherFiles(context.data_dir.join("vouchers-v2"));
+        let mut buyers = HashMap::<EscrowId, BuyerState>::from_iter(read_state_files(&directory)?);
+        let mut vouchers = read_state_files::<Signed<Voucher>>(&voucher_files.0)?;
+        vouchers.extend(buyers.values().filter_map(|x| x.format_1_voucher.clone()));
+        for signed in vouchers {
+            let buyer = buyers.entry(signed.message.get_escrow_id(signed.signer));
+            _ = buyer.or_default().vouchers.insert_voucher(&signed);
         }
         let ticket_lifetime_ms = context.genesis.parameters().max_header_age_ms;
+        // A client fetches its answer within a round trip, so the oldest ones are abandoned. A larger
+        // answer is kept alone.
+        let pending_bytes = context.memory.get_limit(Consumer::PartialResults) / 2;
         let billing = Arc::new(Self {
+            memory: context.memory.clone(),
             chain: context.chain.clone(),
             cluster: context.node.cluster,
             directory,
             buyers: Mutex::new(buyers),
-            locks: AccountLocks::default(),
+            voucher_files,
             tickets: moka::sync::Cache::builder()
-                .max_capacity(MAX_PENDING_BYTES)
-                .weigher(|_, answer: &Arc<PendingAnswer>| answer.encoded.len() as u32)
+                .max_capacity(pending_bytes)
+                .weigher(move |_, answer: &Arc<PendingAnswer>| {
+                    pending_bytes.min(answer.encoded.len() as u64) as u32
+                })
+                .eviction_listener(|_, answer, _| *answer.reservation.lock() = None)
                 .eviction_policy(moka::policy::EvictionPolicy::lru())
                 .time_to_live(Duration::from_millis(ticket_lifetime_ms))
                 .build(),
         });
-        context.router.register_method(&billing, Self::lock_account);
         context
             .router
             .register_method(&billing, Self::receive_payment);
@@ -121,22 +127,18 @@ impl Billing {
         Parameters::get_credit_day(self.chain.clock().now_ms())
     }
 
-    fn store_buyer(&self, id: EscrowId, buyer: &BuyerState) -> Result<(), StateFileError> {
-        StateFile::lock(&self.directory, &get_file_name(id))?.write_value(&(id, buyer.clone()))
-    }
-
-    /// Returns the larger of the buyer's latest voucher and its settled totals.
-    fn get_paid_totals(&self, id: EscrowId, buyer: &BuyerState) -> Voucher {
-        let escrow = self.chain.get_latest().state.get_escrow(id);
-        let (answer_count, amount) = buyer.voucher.as_ref().map_or((0, 0), |signed| {
-            (signed.message.answer_count, signed.message.amount)
-        });
-        Voucher {
-            table: id.table,
-            cluster: id.cluster,
-            answer_count: answer_count.max(escrow.settled_answer_count),
-            amount: amount.max(escrow.settled_amount),
-        }
+    fn store_account(
+        &self,
+        id: EscrowId,
+        buyer: &BuyerState,
+        account: CreditAccount,
+    ) -> Result<(), StateFileError> {
+        let stored = BuyerState {
+            format_1_voucher: buyer.format_1_voucher.clone(),
+            account,
+            ..BuyerState::default()
+        };
+        StateFile::lock(&self.directory, &get_file_name(id))?.write_value(&(id, stored))
     }
 
     fn update_buyer<T>(
@@ -153,13 +155,14 @@ impl Billing {
         update(buyers.entry(id).or_default())
     }
 
-    /// Returns the account of the signer of `signed`, if that may pay this cluster for `table`.
-    fn authenticate_buyer(
-        &self,
-        signed: &Signed<impl Signable>,
-        table: TableId,
-        cluster: ClusterId,
-    ) -> Result<EscrowId, RpcError> {
+    /// Returns the account that `signed` pays from, if its signer may pay this cluster.
+    fn authenticate_buyer(&self, signed: &Signed<Voucher>) -> Result<EscrowId, RpcError> {
+        let id = signed.message.get_escrow_id(signed.signer);
+        let EscrowId {
+            table,
+            buyer,
+            cluster,
+        } = id;
         signed
             .verify_signature(self.chain.genesis().network_id())
             .map_err(RpcError::denied)?;
@@ -169,12 +172,7 @@ impl Billing {
                 self.cluster
             )));
         }
-        let (buyer, latest) = (signed.signer, self.chain.get_latest());
-        let id = EscrowId {
-            table,
-            buyer,
-            cluster,
-        };
+        let latest = self.chain.get_latest();
         // A funded escrow can be settled after a revocation.
         if latest.state.get_escrow(id).balance == 0 {
             (latest.state).check_privilege(table, buyer, Privilege::Aggregate)?;
@@ -182,58 +180,30 @@ impl Billing {
         Ok(id)
     }
 
-    async fn lock_account(
-        self: Arc<Self>,
-        _peer: Option<NodeId>,
-        LockAccount(signed): LockAccount,
-    ) -> Result<AccountLock, RpcError> {
-        let AccountLockRequest { table, cluster } = signed.message;
-        let account = self.authenticate_buyer(&signed, table, cluster)?;
-        let id = self.locks.acquire_lock(account).await;
-        let voucher = (self.buyers.lock().get(&account)).and_then(|buyer| buyer.voucher.clone());
-        let latest = self.chain.get_latest();
-        Ok(AccountLock {
-            id,
-            voucher,
-            settled_answer_count: latest.state.get_escrow(account).settled_answer_count,
-            height: latest.height(),
-        })
-    }
-
     async fn receive_payment(
         self: Arc<Self>,
         _peer: Option<NodeId>,
-        PayVoucher { voucher, lock }: PayVoucher,
-    ) -> Result<(), RpcError> {
-        let Voucher { table, cluster, .. } = voucher.message;
-        let buyer = voucher.signer;
-        self.accept_voucher(voucher)?;
-        if let Some(lock) = lock {
-            self.locks.release_lock(
-                EscrowId {
-                    table,
-                    buyer,
-                    cluster,
-                },
-                lock,
-            );
-        }
-        Ok(())
+        PayVoucher(signed): PayVoucher,
+    ) -> Result<PaymentReceipt, RpcError> {
+        self.accept_voucher(&signed)
     }
 
-    pub fn accept_voucher(&self, signed: Signed<Voucher>) -> Result<(), RpcError> {
-        let voucher = signed.message;
-        let id = self.authenticate_buyer(&signed, voucher.table, voucher.cluster)?;
+    fn accept_voucher(&self, signed: &Signed<Voucher>) -> Result<PaymentReceipt, RpcError> {
+        let id = self.authenticate_buyer(signed)?;
+        check_lifetime(&signed.message, self.chain.clock().now_ms())?;
         self.update_buyer(id, |buyer| {
-            let paid = self.get_paid_totals(id, buyer);
-            if voucher.answer_count > paid.answer_count && voucher.amount >= paid.amount {
-                buyer.voucher = Some(signed);
-                buyer.account.apply_payments(&voucher);
-                if let Err(error) = self.store_buyer(id, buyer) {
-                    tracing::warn!(%error, "a voucher is held in memory only until it is settled");
+            let is_new = buyer.vouchers.insert_voucher(signed)?;
+            let paid = (buyer.vouchers).compute_paid_totals(&self.chain.get_latest().state, id);
+            if is_new {
+                self.voucher_files.store_voucher(signed);
+                buyer.account.apply_payments(paid);
+                if let Err(error) = self.store_account(id, buyer, buyer.account) {
+                    tracing::warn!(%error, "a buyer's account was not stored");
                 }
             }
-            Ok(())
+            Ok(PaymentReceipt {
+                paid_amount: paid.amount,
+            })
         })
     }
 
@@ -244,17 +214,26 @@ impl Billing {
         terms: &AggregateTerms,
         buyer: &mut BuyerState,
     ) -> Result<(), RpcError> {
-        let escrow = self.chain.get_latest().state.get_escrow(id);
-        let (paid, today) = (self.get_paid_totals(id, buyer), self.get_today());
+        let (state, today) = (&self.chain.get_latest().state, self.get_today());
+        let (escrow, paid) = (
+            state.get_escrow(id),
+            buyer.vouchers.compute_paid_totals(state, id),
+        );
         buyer.last_query_day = today;
         // The buyer may have sent a voucher straight to the validators.
-        buyer.account.apply_payments(&paid);
+        buyer.account.apply_payments(paid);
         if terms.query_budget.is_none() {
             buyer.account.restore_expiry(today);
         }
         buyer.account.expire_unpaid(today);
         let parameters = self.chain.genesis().parameters();
-        let result = escrow.check_admission(parameters, terms, &paid, buyer.account.unpaid_count);
+        let result = escrow.check_admission(
+            parameters,
+            terms,
+            id.cluster,
+            paid,
+            buyer.account.unpaid_count,
+        );
         result.map_err(|rejection| match rejection {
             // A voucher or a refill may be on its way, so the buyer retries.
             Rejection::CreditWindowFull { .. } | Rejection::InsufficientEscrow { .. }
@@ -266,8 +245,16 @@ impl Billing {
         })
     }
 
-    /// Refuses a query whose answer could not be delivered now. Returns `None` for a SELECT holder.
-    pub fn admit_sale(&self, query: &AdmittedQuery) -> Result<Option<Sale>, RpcError> {
+    /// Accepts `voucher`, and refuses a query whose answer could not be delivered now. Returns
+    /// `None` for a SELECT holder.
+    pub fn admit_sale(
+        &self,
+        query: &AdmittedQuery,
+        voucher: Option<Signed<Voucher>>,
+    ) -> Result<Option<Sale>, RpcError> {
+        if let Some(signed) = &voucher {
+            self.accept_voucher(signed)?;
+        }
         let Some(terms) = &query.terms else {
             return Ok(None);
         };
@@ -290,36 +277,47 @@ impl Billing {
         let named_terms = named_access.and_then(|access| access.aggregate);
         Ok(Some(Sale {
             escrow: id,
+            channel: voucher.and_then(|signed| signed.message.channel),
             price: named_terms.map_or(terms.price, |terms| terms.price),
             terms: terms.clone(),
         }))
     }
 
     /// Returns the reply with the encoded `answer`, or with a ticket for it if its delivery counts.
-    pub fn build_reply(&self, sale: Option<Sale>, answer: Vec<u8>) -> QueryReply {
-        let voucher =
-            (sale.as_ref()).and_then(|sale| self.buyers.lock().get(&sale.escrow)?.voucher.clone());
+    pub fn build_reply(&self, sale: Option<Sale>, answer: Vec<u8>) -> Result<QueryReply, RpcError> {
+        let voucher = (sale.as_ref()).and_then(|sale| {
+            let buyers = self.buyers.lock();
+            buyers
+                .get(&sale.escrow)?
+                .vouchers
+                .get_voucher(sale.channel)
+                .cloned()
+        });
         let Some(sale) =
             sale.filter(|sale| sale.terms.price > 0 || sale.terms.query_budget.is_some())
         else {
-            return QueryReply {
+            return Ok(QueryReply {
                 answer: answer.into(),
                 ticket: None,
                 voucher,
-            };
+            });
         };
         let ticket = rand::random();
+        let reservation =
+            (self.memory).try_reserve(Consumer::PartialResults, answer.len() as u64)?;
         let pending = PendingAnswer {
+            reservation: Mutex::new(Some(reservation)),
             sale,
             encoded: answer.into_boxed_slice().into(),
             is_delivered: Mutex::new(false),
         };
         self.tickets.insert(ticket, Arc::new(pending));
-        QueryReply {
+        self.tickets.run_pending_tasks();
+        Ok(QueryReply {
             answer: Bytes::new(),
             ticket: Some(ticket),
             voucher,
-        }
+        })
     }
 
     async fn deliver_answer(
@@ -334,6 +332,7 @@ impl Billing {
             escrow: id,
             ref terms,
             price,
+            ..
         } = answer.sale;
         let mut is_delivered = answer.is_delivered.lock();
         // The ticket must not outlast a revocation.
@@ -349,14 +348,11 @@ impl Billing {
         if !*is_delivered {
             self.update_buyer(id, |buyer| {
                 self.check_credit(id, terms, buyer)?;
-                let mut updated = buyer.clone();
-                (updated.account).record_delivery(
-                    price,
-                    self.get_today(),
-                    terms.query_budget.is_some(),
-                );
-                self.store_buyer(id, &updated).map_err(RpcError::internal)?;
-                *buyer = updated;
+                let mut account = buyer.account;
+                account.record_delivery(price, self.get_today(), terms.query_budget.is_some());
+                self.store_account(id, buyer, account)
+                    .map_err(RpcError::internal)?;
+                buyer.account = account;
                 Ok(())
             })?;
             *is_delivered = true;
@@ -368,7 +364,7 @@ impl Billing {
     async fn settle_periodically(self: Arc<Self>) {
         loop {
             tokio::time::sleep(SETTLEMENT_INTERVAL).await;
-            self.locks.remove_expired();
+            self.tickets.run_pending_tasks();
             for record in self.list_settlements() {
                 if let Err(error) = self.chain.submit_record(record).await {
                     tracing::debug!(%error, "a settlement was not submitted, and will be again");
@@ -381,25 +377,17 @@ impl Billing {
     fn list_settlements(&self) -> Vec<Record> {
         let (latest, today, mut records) = (self.chain.get_latest(), self.get_today(), Vec::new());
         self.buyers.lock().retain(|id, buyer| {
-            let escrow = latest.state.get_escrow(*id);
-            let is_unsettled = |signed: &&Signed<Voucher>| {
-                signed.message.answer_count > escrow.settled_answer_count
-                    || signed.message.amount > escrow.settled_amount && escrow.balance > 0
-            };
-            let record = buyer
-                .voucher
-                .as_ref()
-                .filter(is_unsettled)
-                .cloned()
-                .map(Record::Settlement);
+            let settlements = (buyer.vouchers).list_settlements(&latest.state, &self.voucher_files);
             buyer.account.expire_unpaid(today);
-            let is_active =
-                record.is_some() || buyer.account.unpaid_count > 0 || buyer.last_query_day >= today;
+            let is_active = !settlements.is_empty()
+                || buyer.account.unpaid_count > 0
+                || buyer.last_query_day >= today;
             if !is_active {
+                buyer.vouchers.remove_files(&self.voucher_files);
                 // A file that remains is loaded and removed after the next start.
                 let _ = fs::remove_file(self.directory.join(get_file_name(*id)));
             }
-            records.extend(record);
+            records.extend(settlements);
             is_active
         });
         records

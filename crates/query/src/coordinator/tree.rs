@@ -7,17 +7,19 @@ use futures::{
     future::{BoxFuture, try_join_all},
 };
 use parking_lot::Mutex;
-use tallyhouse_circuit::{MergeStatement, PieceSecret, VerifiedPiece};
+use tallyhouse_circuit::{MergeStatement, VerifiedPiece};
 use tallyhouse_ledger::{Unit, UnitId};
 use tallyhouse_primitives::{Digest, Level, NodeId};
 use tallyhouse_rpc::RpcError;
 use tallyhouse_runtime::{Consumer, Reservation};
+use tallyhouse_witness::{MergeStatementExt, PieceSecret};
 
 use super::{
     assembly::ProvedAnswer,
     history::{PlanHistory, Subtree},
     partition::rank_node,
     planning::{FIXED_PROOF_TIME, RowCost},
+    size_check::ReceivedTrees,
 };
 use crate::{
     admission::AdmittedQuery,
@@ -29,6 +31,10 @@ use crate::{
 
 /// After this time, another node proves the streamed units that this one lacks.
 const TAIL_TIMEOUT: Duration = Duration::from_millis(60);
+/// All of a shard's few holders may be faulty. After this time, plus a multiple of the piece's own, the
+/// query reads the segments instead. That costs more, so like a hedge it also waits for a spare core.
+const SHARD_TIMEOUT: Duration = Duration::from_secs(3);
+const SHARD_TIMEOUT_FACTOR: u32 = 8;
 /// The most children of a final step. A merge has half as many.
 const MAX_FAN_IN: usize = 64;
 /// The time that a final step spends on one child, and on each of its committed values.
@@ -46,6 +52,7 @@ pub struct TreeProver {
     pub admitted_time: Duration,
     /// The memory of the partial results, and its size.
     held: Mutex<(Option<Reservation>, u64)>,
+    pub received: Mutex<ReceivedTrees>,
 }
 
 pub fn split_outputs(trees: &[Subtree]) -> (Vec<Arc<VerifiedPiece>>, Vec<&PieceSecret>) {
@@ -72,6 +79,7 @@ impl QueryService {
     pub(super) async fn prove_tree(
         self: Arc<Self>,
         query: Arc<AdmittedQuery>,
+        manifest_units: Arc<[Arc<Unit>]>,
         units: Arc<[Arc<Unit>]>,
     ) -> Result<ProvedAnswer, RpcError> {
         let (ticket, version) = (&query.ticket, query.compiled.table().head.version);
@@ -99,6 +107,7 @@ impl QueryService {
             row_cost: plan.row_cost,
             admitted_time: plan.final_cost.cpu_time,
             held: Mutex::default(),
+            received: Mutex::default(),
         });
         let reused_count = plan.reused.iter().flat_map(Subtree::list_leaves).count();
         self.metrics.piece_requests.inc_by(reused_count as u64);
@@ -110,6 +119,7 @@ impl QueryService {
             scanned_row_count = plan.scan.row_count,
             "planned a query"
         );
+        prover.check_received_trees(&plan.reused).await?;
         let (mut roots, pieces) = futures::try_join!(
             prover.merge_history(plan.reused),
             prover.obtain_pieces(plan.tasks)
@@ -137,9 +147,9 @@ impl QueryService {
         }
         let (roots, step) = prover.prove_final_step(roots, plan.scan).await?;
         ticket.end_stage("final");
-        let long_texts = self.collect_texts(&query, &units, step.list_text_digests());
+        let long_texts = self.collect_texts(&query, step.list_text_digests());
         let long_texts = long_texts.await?;
-        Ok(ProvedAnswer::new(&units, &roots, step, long_texts))
+        Ok(ProvedAnswer::new(&manifest_units, &roots, step, long_texts))
     }
 }
 
@@ -187,7 +197,13 @@ impl TreeProver {
         let (requests, task_count) = (&self.service.metrics.piece_requests, tasks.len());
         requests.inc_by(task_count as u64);
         async move {
-            let pieces = self.share_pieces(tasks).await?;
+            let obtain_checked = |task| async move {
+                let leaves = self.share_piece(task).await?;
+                self.check_received_trees(&leaves).await.map(|()| leaves)
+            };
+            let pieces = try_join_all(tasks.into_iter().map(obtain_checked))
+                .await?
+                .concat();
             // The parts of a divided piece count in its place, and only if they replace it.
             requests.inc_by(pieces.len().saturating_sub(task_count) as u64);
             Ok(pieces)
@@ -206,13 +222,31 @@ impl TreeProver {
     /// Concurrent answers, such as those of adjacent versions, wait for one proof of `task`.
     async fn share_piece(self: &Arc<Self>, task: Arc<PieceTask>) -> Result<Vec<Subtree>, RpcError> {
         let (prover, key) = (self.clone(), task.cache_key);
-        let leaves = async move { Ok((prover.obtain_piece(task).await?, usize::MAX)) };
+        let has_shard = task.piece.units.iter().any(|unit| unit.id.is_shard());
+        let leaves = async move {
+            let timeout = prover.wait_for_shard_timeout(task.cost.cpu_time);
+            tokio::select! {
+                leaves = prover.obtain_piece(task) => Ok((leaves?, usize::MAX)),
+                error = timeout, if has_shard => Err(error),
+            }
+        };
         let rank = self.service.scheduler.get_rank(&self.query.ticket);
         let leaves = self
             .service
             .pending_pieces
             .get_or_compute(key, rank, leaves);
         Ok(Arc::unwrap_or_clone(leaves.await?))
+    }
+
+    /// Returns the error with which a query abandons a piece of `cpu_time` that reads a shard.
+    async fn wait_for_shard_timeout(&self, cpu_time: Duration) -> RpcError {
+        let (service, margin) = (&self.service, SHARD_TIMEOUT_FACTOR * cpu_time);
+        let timeout = SHARD_TIMEOUT + margin;
+        tokio::time::sleep(timeout).await;
+        (service.scheduler)
+            .wait_for_spare_core(&self.query.ticket, service.node, margin.as_secs_f64())
+            .await;
+        RpcError::unavailable(format!("no node proved a shard within {timeout:?}"))
     }
 
     /// Obtains `task` as one piece, or as several if no node proves all of it in time.

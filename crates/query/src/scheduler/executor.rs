@@ -19,6 +19,8 @@ use tallyhouse_rpc::RpcError;
 use tallyhouse_runtime::{configure_thread_pool, get_thread_cpu_time};
 use tokio::sync::SetOnce;
 
+use super::background::{TaskTimes, ThreadClock};
+
 /// The scheduler's control over one task.
 #[derive(Default)]
 pub struct Gate {
@@ -41,11 +43,13 @@ pub struct TaskPool {
     kind: PoolKind,
     threads: ThreadPool,
     gate: Arc<RwLock<Arc<Gate>>>,
+    clocks: Arc<Mutex<Vec<ThreadClock>>>,
 }
 
 pub struct Executor {
     /// For each kind.
     max_idle_count: usize,
+    pub task_times: TaskTimes,
     idle_pools: Mutex<HashMap<PoolKind, Vec<Arc<TaskPool>>>>,
 }
 
@@ -75,14 +79,17 @@ impl Gate {
         self.change.notify_all();
     }
 
+    pub fn is_cancelled(&self) -> bool {
+        self.is_cancelled.load(Ordering::Relaxed)
+    }
+
     /// Blocks while the task is preempted, and unwinds it if it is cancelled.
     fn wait_for_threads(&self) -> usize {
-        let is_cancelled = || self.is_cancelled.load(Ordering::Relaxed);
         if self.get_thread_count() == 0 {
-            let is_preempted = |(): &mut ()| self.get_thread_count() == 0 && !is_cancelled();
+            let is_preempted = |(): &mut ()| self.get_thread_count() == 0 && !self.is_cancelled();
             (self.change).wait_while(&mut self.change_lock.lock(), is_preempted);
         }
-        if is_cancelled() {
+        if self.is_cancelled() {
             resume_unwind(Box::new("the task was cancelled"));
         }
         self.get_thread_count().max(1)
@@ -93,6 +100,7 @@ impl Executor {
     pub fn new(thread_count: usize) -> Arc<Self> {
         Arc::new(Self {
             max_idle_count: 2 * thread_count.min(8),
+            task_times: TaskTimes::default(),
             idle_pools: Mutex::default(),
         })
     }
@@ -108,14 +116,18 @@ impl Executor {
         let threads = builder.build().map_err(RpcError::internal)?;
         let gate = Arc::<RwLock<Arc<Gate>>>::default();
         let current_gate = gate.clone();
+        let clocks = Arc::<Mutex<Vec<_>>>::default();
+        let own_clocks = clocks.clone();
         threads.spawn_broadcast(move |_| {
+            own_clocks.lock().extend(ThreadClock::for_current_thread());
             let gate = current_gate.clone();
-            tallyhouse_proof::set_checkpoint_hook(move || gate.read().wait_for_threads());
+            tallyhouse_prover::set_checkpoint_hook(move || gate.read().wait_for_threads());
         });
         Ok(Arc::new(TaskPool {
             kind,
             threads,
             gate,
+            clocks,
         }))
     }
 
@@ -134,11 +146,20 @@ impl Executor {
             let sum_cpu_time =
                 || -> Duration { rayon::broadcast(|_| get_thread_cpu_time()).iter().sum() };
             let start_time = sum_cpu_time();
+            executor
+                .task_times
+                .begin_task(used_pool.clocks.lock().clone(), start_time);
             let result = catch_unwind(AssertUnwindSafe(work)).ok();
             let cpu_time = sum_cpu_time() - start_time;
+            executor.task_times.end_task(cpu_time);
             executor.return_pool(used_pool);
             finish(result, cpu_time);
         });
+    }
+
+    /// A thread's heap keeps freed memory until the thread exits.
+    pub fn stop_idle_pools(&self) {
+        self.idle_pools.lock().clear();
     }
 
     fn return_pool(&self, pool: Arc<TaskPool>) {
@@ -154,7 +175,7 @@ impl Executor {
 mod tests {
     use std::sync::mpsc;
 
-    use tallyhouse_proof::pass_checkpoint;
+    use tallyhouse_prover::pass_checkpoint;
 
     use super::*;
 

@@ -3,10 +3,11 @@
 
 use std::sync::Arc;
 
-use tallyhouse_circuit::{CircuitError, FinalProof};
+use tallyhouse_circuit::FinalProof;
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::RpcError;
+use tallyhouse_witness::{FinalStatementExt, MergeStatementExt, WitnessError};
 
 use super::{CheckError, CheckedPiece};
 use crate::{
@@ -35,11 +36,11 @@ pub(crate) trait Step: MergeOutput {
     fn estimate_cost(
         query: &AdmittedQuery,
         input: &MergeInput<Self>,
-    ) -> Result<JobCost, CircuitError>;
+    ) -> Result<JobCost, WitnessError>;
     fn prove_step(
         job: &PartialTableJob<Self>,
         service: &QueryService,
-    ) -> Result<Self, CircuitError>;
+    ) -> Result<Self, WitnessError>;
     fn count_checked_bytes(&self, query: &AdmittedQuery) -> usize;
     fn check_step(
         self: Arc<Self>,
@@ -55,11 +56,11 @@ impl Step for ProvedPiece {
     fn estimate_cost(
         query: &AdmittedQuery,
         input: &MergeInput<Self>,
-    ) -> Result<JobCost, CircuitError> {
+    ) -> Result<JobCost, WitnessError> {
         Ok((input.statement.estimate_cost(query.compiled.circuit())?).into())
     }
 
-    fn prove_step(job: &MergeJob, service: &QueryService) -> Result<Self, CircuitError> {
+    fn prove_step(job: &MergeJob, service: &QueryService) -> Result<Self, WitnessError> {
         let (input, circuit) = (&job.input, job.query.compiled.circuit());
         let (proof, secret) =
             (input.statement).prove_outputs(&service.prover_key, circuit, &input.secret)?;
@@ -87,6 +88,10 @@ impl Step for ProvedPiece {
         let circuit = job.query.compiled.circuit();
         let verified = (job.input.statement).verify_outputs(circuit, &self.proof, &mut batch)?;
         let checked = service.check_outputs(worker, self, verified, batch)?;
+        if job.input.statement.reduction.is_some() {
+            // Its key does not identify its inputs, and no later answer has its cuts.
+            return Ok(checked.into());
+        }
         let byte_count = checked.byte_count;
         Ok((service.checked_pieces).insert_value(job.key, checked, byte_count))
     }
@@ -98,13 +103,13 @@ impl Step for ProvedRange {
     fn estimate_cost(
         query: &AdmittedQuery,
         input: &MergeInput<Self>,
-    ) -> Result<JobCost, CircuitError> {
+    ) -> Result<JobCost, WitnessError> {
         Ok(query
             .estimate_final_cost(&input.statement, None, usize::MAX)
             .0)
     }
 
-    fn prove_step(job: &RangeJob, service: &QueryService) -> Result<Self, CircuitError> {
+    fn prove_step(job: &RangeJob, service: &QueryService) -> Result<Self, WitnessError> {
         let statement = job.query.build_final_statement(&job.input.statement, None);
         let (result, proof) =
             statement.prove_result(&service.prover_key, &job.input.secret, &[], usize::MAX)?;

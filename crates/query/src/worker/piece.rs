@@ -2,10 +2,11 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use tallyhouse_circuit::{CircuitError, prove_bounded_piece, verify_piece};
+use tallyhouse_circuit::verify_piece;
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::RpcError;
+use tallyhouse_witness::{PieceStatementExt, WitnessError, prove_bounded_piece};
 
 use super::{CheckError, CheckedPiece};
 use crate::{
@@ -125,7 +126,7 @@ impl PieceTask {
                 ))
             })?;
         let (proof, secret) = match outcome {
-            Err(CircuitError::TooManyGroups(_)) => return Ok(None),
+            Err(WitnessError::TooManyGroups(_)) => return Ok(None),
             outcome => outcome.map_err(RpcError::invalid)?,
         };
         let views = BTreeSet::from_iter(covers.iter().map(|x| Some(x.as_ref()?.view.0)));
@@ -204,7 +205,7 @@ impl Job for PieceTask {
         id: PieceId,
     ) -> Result<Arc<Self>, RpcError> {
         service.delay_if_slow().await;
-        let piece = service.corrupt_piece(PieceUnits::from_id(&query, &id)?);
+        let piece = service.corrupt_piece(PieceUnits::from_id(service, &query, &id)?);
         let ticket = query.ticket.clone();
         let build = move || Self::new(&query, piece, JobCost::default()).map(Arc::new);
         (service
@@ -236,7 +237,11 @@ impl Job for PieceTask {
 
 impl QueryService {
     pub(crate) fn check_units_held(&self, piece: &PieceUnits) -> Result<(), RpcError> {
-        match piece.units.iter().find(|x| !self.store.has_unit(x.content)) {
+        match piece
+            .units
+            .iter()
+            .find(|x| !x.id.is_shard() && !self.store.has_unit(x.content))
+        {
             None => Ok(()),
             Some(missing) => Err(RpcError::not_found(format!(
                 "node {} does not hold {:?}",

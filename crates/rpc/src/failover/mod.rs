@@ -1,11 +1,17 @@
 //! Hedged calls to a list of interchangeable nodes, some of which may be slow, down or lying.
 
+mod hedge_budget;
 mod outcomes;
 mod penalties;
 #[cfg(test)]
 mod tests;
 
-use std::{collections::HashMap, future::Pending, pin::pin, time::Duration};
+use std::{
+    collections::HashMap,
+    future::{Pending, pending},
+    pin::pin,
+    time::Duration,
+};
 
 use futures::{
     StreamExt,
@@ -14,9 +20,13 @@ use futures::{
 };
 use parking_lot::Mutex;
 use tallyhouse_primitives::NodeId;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::Notify,
+    time::{Instant, sleep, timeout},
+};
 
 use self::{
+    hedge_budget::HedgeBudget,
     outcomes::{Attempt, Outcomes},
     penalties::Peer,
 };
@@ -36,10 +46,6 @@ const DEFAULT_ROUND_TRIP: Duration = Duration::from_millis(250);
 /// An attempt fails once its node has ignored a probe for this long.
 const LOSS_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Each call earns one credit, and hedging a late attempt costs this many. Under overload every
-/// attempt is late, and hedging them all would double the load.
-const HEDGE_COST: u32 = 10;
-const MAX_HEDGE_CREDITS: u32 = 16 * HEDGE_COST;
 /// The hedge delay is this many times longer without credits, or if the node completes other calls.
 const UNFUNDED_FACTOR: u32 = 6;
 
@@ -67,7 +73,14 @@ pub struct Failover {
     max_faulty_clusters: usize,
     peers: Mutex<HashMap<NodeId, Peer>>,
     probe_pool: Option<Pool>,
-    hedge_credits: Mutex<u32>,
+    hedge_budget: HedgeBudget,
+    penalty_added: Notify,
+}
+
+/// Why a call starts another attempt beside a pending one.
+enum HedgeCause {
+    Silence,
+    Lateness { is_charged: bool },
 }
 
 impl AttemptError for RpcError {
@@ -87,7 +100,8 @@ impl Failover {
             max_faulty_clusters,
             peers: Mutex::default(),
             probe_pool: None,
-            hedge_credits: Mutex::new(MAX_HEDGE_CREDITS),
+            hedge_budget: HedgeBudget::new(),
+            penalty_added: Notify::new(),
         }
     }
 
@@ -107,23 +121,29 @@ impl Failover {
         refusals.nth(self.max_faulty_clusters)
     }
 
-    fn try_spend_credits(&self) -> bool {
-        let mut credits = self.hedge_credits.lock();
-        let remainder = credits.checked_sub(HEDGE_COST);
-        remainder.inspect(|value| *credits = *value).is_some()
-    }
-
-    /// Returns when an attempt on `node` should be hedged: with `true` if it is late, and with `false`
-    /// if the node is silent.
-    async fn wait_for_hedge(&self, node: Option<NodeId>, delay: Duration) -> bool {
+    /// Returns once an attempt on `node` is late, with whether the budget was charged for its hedge.
+    async fn wait_for_lateness(
+        &self,
+        node: Option<NodeId>,
+        delay: Duration,
+        spare_capacity: impl Future,
+    ) -> bool {
         let round_trip = (self.probe_pool.as_ref()).and_then(|pool| pool.get_round_trip(node?));
         let delay = delay + 2 * round_trip.unwrap_or_default().min(DEFAULT_ROUND_TRIP);
-        let mut silence = pin!(self.wait_for_silence(node, PROBE_INTERVAL_RANGE, PROBE_MARGIN));
         let start = Instant::now();
-        let is_busy = || node.is_some_and(|node| self.has_succeeded_since(node, start));
-        timeout(delay, &mut silence).await.is_err()
-            && (!is_busy() && self.try_spend_credits()
-                || (timeout((UNFUNDED_FACTOR - 1) * delay, silence).await).is_err())
+        sleep(delay).await;
+        let is_busy = node.is_some_and(|node| self.has_succeeded_since(node, start));
+        if !is_busy && self.hedge_budget.try_charge_hedge() {
+            return true;
+        }
+        // Once another call's hedge has shown that the node is stalled, this one needs no credits.
+        let (penalty, spare_capacity) = (pin!(self.wait_for_penalty(node)), pin!(spare_capacity));
+        _ = timeout(
+            (UNFUNDED_FACTOR - 1) * delay,
+            select(penalty, spare_capacity),
+        )
+        .await;
+        false
     }
 
     /// Returns once `node` has answered neither a probe nor any other call.
@@ -134,7 +154,7 @@ impl Failover {
         margin: Duration,
     ) {
         let Some((pool, node)) = self.probe_pool.as_ref().zip(node) else {
-            return std::future::pending().await;
+            return pending().await;
         };
         loop {
             let start = Instant::now();
@@ -180,25 +200,28 @@ impl Failover {
         hedge_delay: Duration,
         attempt: impl Fn(NodeId) -> F,
     ) -> Result<T, Vec<E>> {
-        (self.call_hedged_or(nodes, hedge_delay, attempt, None::<Pending<_>>)).await
+        (self.call_hedged_or(nodes, hedge_delay, attempt, None::<Pending<_>>, |_| {
+            pending::<()>()
+        }))
+        .await
     }
 
     /// As [`Self::call_hedged`], with one more attempt after those on the nodes without a penalty.
-    pub async fn call_hedged_or<T, E: AttemptError, F: Future<Output = Result<T, E>>>(
+    /// A late attempt is also hedged, for free, once `wait_for_spare_capacity` returns for the next
+    /// node, or for `None` if `alternative` is next.
+    pub async fn call_hedged_or<T, E: AttemptError, F: Future<Output = Result<T, E>>, S: Future>(
         &self,
         nodes: Vec<NodeId>,
         mut hedge_delay: Duration,
         attempt: impl Fn(NodeId) -> F,
         mut alternative: Option<impl Future<Output = Result<T, E>>>,
+        wait_for_spare_capacity: impl Fn(Option<NodeId>) -> S,
     ) -> Result<T, Vec<E>> {
         // `None` stands for the alternative.
         let mut targets = Vec::from_iter(nodes.into_iter().map(Some));
         targets.extend(alternative.is_some().then_some(None));
         targets.sort_by_cached_key(|node| self.access_peer((*node)?, |x| x.get_penalty_end()));
-        {
-            let mut credits = self.hedge_credits.lock();
-            *credits = MAX_HEDGE_CREDITS.min(*credits + 1);
-        }
+        self.hedge_budget.record_call();
         let (mut attempts, mut outcomes) = (FuturesUnordered::new(), Outcomes::default());
         let mut starts_next = true;
         loop {
@@ -216,19 +239,29 @@ impl Failover {
             let may_be_late = outcomes.count_working_clusters() <= self.max_faulty_clusters;
             let hedge = async {
                 let node = targets[started_count - 1];
-                if may_be_late {
-                    return self.wait_for_hedge(node, hedge_delay).await;
+                let spare_capacity = wait_for_spare_capacity(targets[started_count]);
+                let lateness = self.wait_for_lateness(node, hedge_delay, spare_capacity);
+                tokio::select! {
+                    biased;
+                    () = self.wait_for_silence(node, PROBE_INTERVAL_RANGE, PROBE_MARGIN) => {
+                        HedgeCause::Silence
+                    }
+                    is_charged = lateness, if may_be_late => {
+                        HedgeCause::Lateness { is_charged }
+                    }
                 }
-                self.wait_for_silence(node, PROBE_INTERVAL_RANGE, PROBE_MARGIN)
-                    .await;
-                false
             };
             let finished = tokio::select! {
                 biased;
                 finished = attempts.next() => finished,
-                is_late = hedge, if started_count < targets.len() => {
-                    hedge_delay *= if is_late { 2 } else { 1 };
-                    outcomes.silent_indexes.extend((!is_late).then_some(started_count - 1));
+                cause = hedge, if started_count < targets.len() => {
+                    match cause {
+                        HedgeCause::Silence => outcomes.silent_indexes.push(started_count - 1),
+                        HedgeCause::Lateness { is_charged } => {
+                            hedge_delay *= 2;
+                            outcomes.charged_indexes.extend(is_charged.then_some(started_count));
+                        }
+                    }
                     starts_next = true;
                     continue;
                 }
@@ -237,6 +270,9 @@ impl Failover {
                 None => return Err(outcomes.errors),
                 Some((index, Ok(value))) => {
                     self.judge_attempts(&outcomes.attempts, index);
+                    if outcomes.charged_indexes.contains(&index) {
+                        self.hedge_budget.refund_hedge();
+                    }
                     return Ok(value);
                 }
                 Some((index, Err(error))) => {

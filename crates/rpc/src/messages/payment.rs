@@ -1,60 +1,22 @@
-//! The calls by which a buyer pays a coordinator.
-//!
-//! Vouchers are cumulative, so two machines with one key must not extend the same totals. Each
-//! locks the buyer's account at the coordinator, which returns the latest voucher, and unlocks it
-//! with the next voucher.
-
-use std::time::Duration;
+//! The call by which a buyer pays a coordinator.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_ledger::{TableId, Voucher};
-use tallyhouse_primitives::{ClusterId, Signable, Signed};
+use tallyhouse_ledger::Voucher;
+use tallyhouse_primitives::Signed;
 
 use crate::Rpc;
 
-/// A lock that no payment ends is released after this time.
-pub const ACCOUNT_LOCK_TIMEOUT: Duration = Duration::from_secs(3);
+/// Pays a coordinator for answers that the buyer has verified.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct PayVoucher(pub Signed<Voucher>);
 
-pub type AccountLockId = [u8; 16];
-
-/// Signed by the buyer. Settled vouchers are public, so a voucher would not authenticate it.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct AccountLockRequest {
-    pub table: TableId,
-    pub cluster: ClusterId,
-}
-
-impl Signable for AccountLockRequest {
-    const NAMESPACE: &'static str = "tallyhouse/account-lock/v1";
-}
-
-/// Waits until no other payment of the signer is in progress.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct LockAccount(pub Signed<AccountLockRequest>);
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct AccountLock {
-    pub id: AccountLockId,
-    /// The latest voucher that the coordinator has from this buyer.
-    pub voucher: Option<Signed<Voucher>>,
-    /// The answers that are settled at `height`. It only tells the buyer to read its escrow again.
-    pub settled_answer_count: u64,
-    pub height: u64,
-}
-
-impl Rpc for LockAccount {
-    const METHOD: &'static str = "/tallyhouse.v1.Query/LockAccount";
-    type Response = AccountLock;
-}
-
-/// Pays a coordinator for answers that the buyer has verified, and releases `lock`.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct PayVoucher {
-    pub voucher: Signed<Voucher>,
-    pub lock: Option<AccountLockId>,
+pub struct PaymentReceipt {
+    /// The buyer's total over all its channels. It only tells the buyer when to refill its escrow.
+    pub paid_amount: u64,
 }
 
 impl Rpc for PayVoucher {
     const METHOD: &'static str = "/tallyhouse.v1.Query/PayVoucher";
-    type Response = ();
+    type Response = PaymentReceipt;
 }

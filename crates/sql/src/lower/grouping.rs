@@ -2,7 +2,7 @@
 
 use tallyhouse_plan::Expr;
 
-use super::{Lowerer, Request, request::RequestBuilder, source::Source};
+use super::{Lowerer, Request, nested::OuterQuery, request::RequestBuilder, source::Source};
 use crate::{
     Access, SqlError, SqlState,
     error::{Result, bail},
@@ -25,6 +25,8 @@ pub struct SourcePlanner<'a> {
     pub consumer: &'static str,
     /// The number of rows that is enough for it, if any of the table's will do.
     pub sample_size: Option<u32>,
+    /// The aggregation of the groups that the plan also proves. It needs an aggregate grant.
+    pub outer: Option<OuterQuery>,
 }
 
 impl SourcePlanner<'_> {
@@ -33,12 +35,17 @@ impl SourcePlanner<'_> {
     pub fn plan_node(&mut self, source: Source, node: &Node) -> Result<(Request, Relation)> {
         let can_join_locally =
             !source.sides.is_empty() && source.scan.table.access == Access::Select;
-        match self.plan_with_options(source.clone(), node, true) {
-            Err(error) if can_join_locally && error.state == SqlState::LimitExceeded => {
-                self.plan_with_options(source, node, false)
-            }
-            result => result,
+        let is_too_large = |result: &Result<_>| {
+            (result.as_ref()).is_err_and(|error| error.state == SqlState::LimitExceeded)
+        };
+        let mut result = self.plan_with_options(source.clone(), node, true, false);
+        if can_join_locally && is_too_large(&result) {
+            result = self.plan_with_options(source.clone(), node, false, false);
         }
+        if is_too_large(&result) {
+            result = self.plan_with_options(source, node, true, true);
+        }
+        result
     }
 
     fn plan_with_options(
@@ -46,9 +53,11 @@ impl SourcePlanner<'_> {
         mut source: Source,
         node: &Node,
         attaches_sides: bool,
+        uses_truth_codes: bool,
     ) -> Result<(Request, Relation)> {
         let scan = source.scan.clone();
         let mut lowerer = Lowerer::new(&scan.table, &scan.columns, self.evaluator, !self.is_view);
+        lowerer.uses_truth_codes = uses_truth_codes;
         let join_failure = attaches_sides
             .then(|| source.attach_sides(&mut lowerer, self.allocator))
             .flatten();
@@ -61,8 +70,12 @@ impl SourcePlanner<'_> {
             && sets.len() == 1
         {
             let mut builder = RequestBuilder::new(&lowerer, &scan.name, &filter, self.allocator);
-            match plan_exact_groups(&mut builder, grouping) {
-                Ok(projection) => planned = Some((builder.request, vec![projection])),
+            let projection = match self.outer.clone() {
+                Some(outer) => outer.plan_groups(&mut builder, grouping),
+                None => plan_exact_groups(&mut builder, grouping),
+            };
+            match projection {
+                Ok(outputs) => planned = Some((builder.request, vec![Node::Project(outputs)])),
                 Err(error) => failure = Some(error),
             }
         }
@@ -157,8 +170,11 @@ impl SourcePlanner<'_> {
     }
 }
 
-/// Makes the plan's groups those of `grouping`, and returns the projection of its outputs.
-fn plan_exact_groups(builder: &mut RequestBuilder, grouping: &Grouping) -> Result<Node> {
+/// Makes the plan's groups those of `grouping`, and returns the values of its outputs.
+pub(super) fn plan_exact_groups(
+    builder: &mut RequestBuilder,
+    grouping: &Grouping,
+) -> Result<Vec<(ColumnId, Scalar)>> {
     builder.request.has_default_row = grouping.keys.is_empty();
     let mut outputs = vec![(grouping.set_column, Scalar::from_integer(0))];
     for (column, key) in &grouping.keys {
@@ -167,7 +183,7 @@ fn plan_exact_groups(builder: &mut RequestBuilder, grouping: &Grouping) -> Resul
     for (column, call) in &grouping.calls {
         outputs.push((*column, builder.add_call(call)?));
     }
-    Ok(Node::Project(outputs))
+    Ok(outputs)
 }
 
 /// Groups by everything that the remaining joins, the remaining conjuncts and `node` read, and

@@ -13,6 +13,7 @@ mod domain;
 mod grouping;
 mod join;
 mod key;
+mod nested;
 mod number;
 mod outer_join;
 mod planner;
@@ -24,6 +25,7 @@ mod source;
 mod sum_terms;
 mod text_key;
 mod totals;
+mod truth_codes;
 mod weights;
 
 use std::{
@@ -37,6 +39,7 @@ use tallyhouse_schema::{Column, ColumnIndex, TableSchema};
 
 pub use decode::Request;
 pub use grouping::MAX_FULL_READ_ROWS;
+pub use nested::has_nested_aggregation;
 pub use planner::Planner;
 pub use totals::rewrite_totals;
 
@@ -69,7 +72,11 @@ struct Lowerer<'a> {
     joined_domains: Vec<domain::Domain>,
     /// The domains over time columns, by column and resolution in microseconds.
     time_domains: RefCell<BTreeMap<(ColumnIndex, i64), domain::Domain>>,
+    /// The columns of hidden inner groups, if those are the rows.
+    group_columns: BTreeMap<ColumnId, number::Number>,
     step_count: Cell<usize>,
+    /// Whether nested logic becomes [`truth_codes`].
+    uses_truth_codes: bool,
 }
 
 impl<'a> Lowerer<'a> {
@@ -88,7 +95,9 @@ impl<'a> Lowerer<'a> {
             dictionary_domains: columns.iter().map(|_| OnceCell::new()).collect(),
             joined_domains: Vec::new(),
             time_domains: RefCell::default(),
+            group_columns: BTreeMap::new(),
             step_count: Cell::new(0),
+            uses_truth_codes: false,
         }
     }
 

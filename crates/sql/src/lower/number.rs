@@ -13,7 +13,8 @@ use super::{
         build_disjunction, compare_values, divide_floor, select_by_sign, select_predicate,
         select_value,
     },
-    calendar::{extract_from_day, truncate_day},
+    calendar::{convert_to_date_bin, extract_from_day, truncate_day},
+    key::zero_if_null,
 };
 use crate::{
     Datum, SqlState, SqlType,
@@ -96,6 +97,17 @@ impl Lowerer<'_> {
             _ if matches!(scalar.sql_type, SqlType::Text | SqlType::Double) => {
                 Err(self.refuse(scalar))
             }
+            (Operator::Column(id), _) if let Some(number) = self.group_columns.get(id) => {
+                Ok(number.clone())
+            }
+            (Operator::AddParts, parts) => parts.iter().try_fold(Number::NULL, |sum, part| {
+                let (sum, part) = sum.align(lower(part)?)?;
+                Ok(Number {
+                    value: sum.value + zero_if_null(part.value, &part.validity),
+                    validity: build_disjunction([sum.validity, part.validity]),
+                    scale: sum.scale,
+                })
+            }),
             (Operator::Column(_), _) => match self.match_column(scalar) {
                 Some((index, column)) if !column.has_dictionary() => Ok(Number {
                     value: Expr::Value(index),
@@ -169,6 +181,12 @@ impl Lowerer<'_> {
                 (_, SqlType::Date) => lower(operand)?.map_value(|time| divide_floor(time, day)),
                 _ => lower(operand)?,
             },
+            (Function::Add, [start, offset])
+                if self.get_policy().is_some()
+                    && let Some(bin) = convert_to_date_bin(start, offset) =>
+            {
+                self.lower_number(&bin)?
+            }
             (Function::Add | Function::Subtract, [left, right]) => {
                 let (left, right) = lower(left)?.align(lower(right)?)?;
                 let value = if function == Function::Add {

@@ -50,6 +50,9 @@ impl Lowerer<'_> {
     }
 
     fn derive_validity(&self, scalar: &Scalar) -> Result<Expr> {
+        if let Some(validity) = self.test_truth_code(scalar, |truth| truth.is_some()) {
+            return validity;
+        }
         let lower_operands = || {
             scalar
                 .operands
@@ -58,6 +61,9 @@ impl Lowerer<'_> {
                 .collect::<Result<Vec<_>>>()
         };
         match &scalar.operator {
+            Operator::Column(id) if let Some(number) = self.group_columns.get(id) => {
+                Ok(number.validity.clone())
+            }
             Operator::IsNull | Operator::IsTrue => Ok(Expr::TRUE),
             // The divisor must be evaluated, because a zero is an error.
             Operator::Call(Function::Divide | Function::Modulo)
@@ -73,7 +79,9 @@ impl Lowerer<'_> {
                 Ok(self.lower_number(scalar)?.validity)
             }
             Operator::Call(_) => Ok(Expr::all(lower_operands()?)),
-            Operator::Coalesce | Operator::Extreme(_) => Ok(build_disjunction(lower_operands()?)),
+            Operator::Coalesce | Operator::Extreme(_) | Operator::AddParts => {
+                Ok(build_disjunction(lower_operands()?))
+            }
             Operator::Case => {
                 self.lower_branches(&scalar.operands, |result| self.lower_validity(result))
             }
@@ -151,8 +159,17 @@ impl Lowerer<'_> {
     }
 
     fn lower_logic(&self, scalar: &Scalar, expected: bool) -> Result<Expr> {
+        if let Some(predicate) = self.test_truth_code(scalar, |truth| truth == Some(expected)) {
+            return predicate;
+        }
         let match_expected = |is_true: Expr| if expected { is_true } else { !is_true };
         Ok(match (&scalar.operator, scalar.operands.as_slice()) {
+            (Operator::Column(id), _) if let Some(number) = self.group_columns.get(id) => {
+                Expr::all([
+                    number.validity.clone(),
+                    match_expected(number.value.clone()),
+                ])
+            }
             (Operator::Column(_), _) => match self.match_column(scalar) {
                 Some((index, _)) if expected => Expr::Value(index),
                 Some((index, _)) => Expr::all([self.get_validity(index), !Expr::Value(index)]),

@@ -7,7 +7,7 @@ use sqlparser::{
 use tallyhouse_schema::{Column, ColumnIndex, DataType, Role, TableSchema};
 
 use super::{
-    normalize_identifier,
+    ReplicationOptions, normalize_identifier,
     options::{Options, resolve_columns},
 };
 use crate::{
@@ -26,10 +26,14 @@ const ROLE_OPTIONS: [(&str, Role); 5] = [
     (WRITER_OPTION, Role::Dimension),
 ];
 
-/// Parses `(columns) [WITH (roles)]`.
-pub fn parse_schema(parser: &mut Parser) -> Result<TableSchema> {
+/// Parses `(columns) [WITH (options)]`.
+pub fn parse_definition(parser: &mut Parser) -> Result<(TableSchema, ReplicationOptions)> {
     let (definitions, constraints) = parser.parse_columns()?;
-    let options = Options::parse(parser, &ROLE_OPTIONS.map(|(name, _)| name))?;
+    let role_names = ROLE_OPTIONS.map(|(name, _)| name);
+    let options = Options::parse(
+        parser,
+        &[&role_names[..], &ReplicationOptions::NAMES].concat(),
+    )?;
     let mut checks = Vec::new();
     let mut columns = definitions
         .iter()
@@ -63,8 +67,9 @@ pub fn parse_schema(parser: &mut Parser) -> Result<TableSchema> {
             }
         }
     }
-    TableSchema::new(columns)
-        .map_err(|error| SqlState::InvalidDefinition.with_message(error.to_string()))
+    let schema = TableSchema::new(columns)
+        .map_err(|error| SqlState::InvalidDefinition.with_message(error.to_string()))?;
+    Ok((schema, ReplicationOptions::from_options(&options)?))
 }
 
 fn convert_column<'a>(definition: &'a ColumnDef, checks: &mut Vec<&'a Expr>) -> Result<Column> {

@@ -7,6 +7,7 @@ mod index;
 mod insert;
 mod options;
 mod parser;
+mod replication;
 
 use sqlparser::ast;
 use tallyhouse_ledger::{Grantee, Privilege};
@@ -14,13 +15,14 @@ use tallyhouse_plan::ViewKind;
 use tallyhouse_schema::TableSchema;
 
 pub use grant::{GrantStatement, describe_options};
-pub use index::IndexKey;
+pub use index::IndexDefinition;
 pub use insert::Insert;
 pub(crate) use parser::parse_table_name;
 pub use parser::{
     MAX_STATEMENT_BYTES, normalize_identifier, parse_query_syntax, parse_statement,
     split_statements,
 };
+pub use replication::ReplicationOptions;
 
 use crate::TableName;
 
@@ -31,6 +33,7 @@ pub enum Statement {
     CreateTable {
         table: TableName,
         schema: TableSchema,
+        replication: ReplicationOptions,
         if_not_exists: bool,
     },
     DropTable {
@@ -40,8 +43,7 @@ pub enum Statement {
     /// `ALTER TABLE table SET (option = value, ...)`.
     AlterTable {
         table: TableName,
-        max_read_replicas: Option<u16>,
-        replicated_segments: Option<u8>,
+        replication: ReplicationOptions,
     },
     Insert(Insert),
     Grant(GrantStatement),
@@ -54,13 +56,14 @@ pub enum Statement {
     CreateView {
         view: TableName,
         query: Query,
+        options: ViewOptions,
         if_not_exists: bool,
     },
     /// `CREATE INDEX [IF NOT EXISTS] [name] ON table (key, ...)`.
     CreateIndex {
         index: TableName,
         table: TableName,
-        keys: Vec<IndexKey>,
+        definition: IndexDefinition,
         if_not_exists: bool,
     },
     /// `DROP MATERIALIZED VIEW` or `DROP INDEX`. An index is a kind of view.
@@ -77,8 +80,18 @@ pub enum Statement {
     ShowViews(TableName),
     /// `SHOW USAGE ON table`.
     ShowUsage(TableName),
+    /// `SHOW REPLICATION ON table`.
+    ShowReplication(TableName),
     /// `AUDIT [MATERIALIZED] VIEW name` or `AUDIT INDEX name`.
     AuditView(TableName),
+}
+
+/// The `WITH` clause of `CREATE MATERIALIZED VIEW`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ViewOptions {
+    pub is_merged: bool,
+    /// `inclusive_ranges`: see [`tallyhouse_plan::QueryPlan::add_edge_aggregates`].
+    pub has_edge_sums: bool,
 }
 
 /// A parsed `SELECT`, `VALUES` or set operation. It can be executed any number of times.
