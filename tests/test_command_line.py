@@ -127,3 +127,10 @@ def test_interrupted_demo_stops_its_nodes() -> None:
         process.send_signal(signal.SIGINT)
         assert process.wait(TIMEOUT_SECONDS) == 4
     assert_demo_left_nothing(first_line)
+
+
+def test_script_with_a_byte_order_mark_is_never_truncated(owner: User) -> None:
+    script = "\ufeff" + "SELECT 1;".ljust(4 << 20)
+    owner.run_command("sql", stdin=script)
+    result = owner.run_command("sql", stdin=script + "SELECT 2", expected_code=2)
+    assert "the limit is 4194304" in result.stderr

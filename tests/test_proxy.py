@@ -191,6 +191,8 @@ def test_pipelined_inserts_are_saved_together(connection: Connection, owner: Use
     # The rows before an invalid one are saved, and a later statement of a pipeline reads them.
     with pytest.raises(psycopg.errors.IntegrityError):
         cursor.executemany(insert, [(0, ""), (0, ""), (0, ""), (None, ""), (0, "")])
+    with pytest.raises(psycopg.NotSupportedError, match="cannot roll back 504 writes"):
+        connection.rollback()
     with connection.pipeline():
         cursor.executemany(insert, [(0, "")] * 4)
         assert connection.execute(totals).fetchall() == [(507, sum(range(500)))]
@@ -205,13 +207,11 @@ def test_failed_save_of_a_pipeline_is_an_error(buyer: User) -> None:
         assert connection.execute("SELECT count(*) FROM shipments").fetchall() == [(34,)]
 
 
-def test_rollback_warns_that_writes_stay(connection: Connection) -> None:
-    notices: list[str | None] = []
-    connection.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+def test_rollback_fails_because_writes_stay(connection: Connection) -> None:
     connection.execute("CREATE TABLE notes (id INTEGER, body VARCHAR)")
     assert connection.execute("INSERT INTO notes VALUES (%s, %s)", [1, "a"]).rowcount == 1
-    connection.rollback()
-    assert notices == ["ROLLBACK undoes nothing: every write was final when it returned"]
+    with pytest.raises(psycopg.NotSupportedError, match="cannot roll back 2 writes"):
+        connection.rollback()
     assert connection.execute("SELECT * FROM notes").fetchall() == [(1, "a")]
 
 

@@ -2,7 +2,7 @@
 
 import socket
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from urllib.parse import urlsplit
 
 import psycopg
@@ -14,12 +14,23 @@ TERMINATE = (b"X", b"")
 SYNC = (b"S", b"")
 
 
-def exchange_messages(uri: str, *messages: tuple[bytes, bytes]) -> list[tuple[bytes, bytes]]:
-    """Sends a startup packet and `messages`, and returns the replies until the proxy closes."""
-    packets = [(b"", struct.pack("!I", PROTOCOL_VERSION) + b"user\0test\0\0"), *messages, TERMINATE]
-    request = b"".join(tag + struct.pack("!I", len(body) + 4) + body for tag, body in packets)
-    address = urlsplit(uri)
+def exchange_messages(
+    uri: str, *messages: tuple[bytes, bytes] | Callable[[], object]
+) -> list[tuple[bytes, bytes]]:
+    """Sends a startup packet and `messages`, and returns the replies until the proxy closes.
+
+    A function among `messages` is called once those before it are sent.
+    """
+    startup = (b"", struct.pack("!I", PROTOCOL_VERSION) + b"user\0test\0\0")
+    address, request = urlsplit(uri), b""
     with socket.create_connection((address.hostname, address.port), TIMEOUT_SECONDS) as connection:
+        for message in (startup, *messages, TERMINATE):
+            if isinstance(message, tuple):
+                request += message[0] + struct.pack("!I", len(message[1]) + 4) + message[1]
+            else:
+                connection.sendall(request)
+                request = b""
+                message()
         connection.sendall(request)
         return list(split_replies(connection.makefile("rb").read()))
 

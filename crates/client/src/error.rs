@@ -31,6 +31,8 @@ pub struct ClientError {
     /// The PostgreSQL error code.
     pub sqlstate: &'static str,
     pub message: String,
+    /// Whether a failed write has rows that may still be saved.
+    pub has_unconfirmed_rows: bool,
 }
 
 impl ErrorKind {
@@ -56,6 +58,7 @@ impl ClientError {
             kind,
             sqlstate,
             message: message.to_string(),
+            has_unconfirmed_rows: false,
         }
     }
 

@@ -5,7 +5,10 @@ use std::sync::Arc;
 use tallyhouse_schema::{RowBatch, Value};
 use tallyhouse_sql::{Statement, TableName, parse_statement};
 
-use crate::{Client, ClientError, StatementOptions, TableWriter, resolve_name};
+use crate::{
+    Client, ClientError, StatementOptions, TableWriter, WriteError, find_invalid_writer,
+    resolve_name,
+};
 
 /// The memory at which a buffer is saved.
 const MAX_BUFFERED_BYTES: usize = 16 << 20;
@@ -19,9 +22,19 @@ pub struct InsertBuffer {
 }
 
 impl InsertBuffer {
+    pub fn get_row_count(&self) -> usize {
+        self.rows.row_count()
+    }
+
+    /// Returns whether a row of `table` can be added without saving the buffer first.
+    pub fn has_space_for(&self, table: &TableName) -> bool {
+        self.byte_count < MAX_BUFFERED_BYTES
+            && self.target.as_ref().is_none_or(|(name, _)| name == table)
+    }
+
     /// Returns once a signed version has the buffered rows. The buffer is empty afterwards, also
     /// after an error, which says which of its rows were saved.
-    pub async fn save_rows(&mut self) -> Result<(), ClientError> {
+    pub async fn save_rows(&mut self) -> Result<(), WriteError> {
         let Self { target, rows, .. } = std::mem::take(self);
         if let Some((_, writer)) = target.filter(|_| rows.row_count() > 0) {
             writer.write_rows(rows).await?;
@@ -44,11 +57,7 @@ impl Client {
             _ => return Ok(false),
         };
         let writer = match &buffer.target {
-            Some((name, writer))
-                if *name == insert.table && buffer.byte_count < MAX_BUFFERED_BYTES =>
-            {
-                writer
-            }
+            Some((_, writer)) if buffer.has_space_for(&insert.table) => writer,
             _ => {
                 buffer.save_rows().await?;
                 let name = resolve_name(&insert.table, self.namespace());
@@ -59,10 +68,11 @@ impl Client {
                 &buffer.target.insert((insert.table.clone(), writer)).1
             }
         };
-        let row = insert.to_batch(
-            &writer.table().definition.schema,
-            &self.create_bindings(options),
-        )?;
+        let schema = &writer.table().definition.schema;
+        let row = insert.to_batch(schema, &self.create_bindings(options))?;
+        if let Some((_, cause)) = find_invalid_writer(schema, &row, self.session().identity()) {
+            return Err(ClientError::invalid(cause));
+        }
         buffer.rows.columns.resize(row.columns.len(), Vec::new());
         for (column, values) in buffer.rows.columns.iter_mut().zip(row.columns) {
             if let [Value::Text(text)] = &values[..] {

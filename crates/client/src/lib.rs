@@ -39,7 +39,7 @@ pub use tallyhouse_rpc::{credentials::read_genesis_file, messages::state::Header
 pub use tallyhouse_sql as sql;
 pub use write::{
     BatchReceipt, DimensionValues, Load, LoadOptions, LoadReport, PendingWrite, TableWriter,
-    WriteError, WritePart,
+    WriteError, WritePart, find_invalid_writer,
 };
 
 mod price_limit;

@@ -1,8 +1,16 @@
 //! The state of one connection, and the statements that the proxy answers itself.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
+use pgwire::{
+    error::{ErrorInfo, PgWireError},
+    messages::response::TransactionStatus,
+};
 use sqlparser::{
     dialect::PostgreSqlDialect,
     tokenizer::{Token, Tokenizer},
@@ -10,37 +18,44 @@ use sqlparser::{
 use tallyhouse_client::{
     Client, ClientError, InsertBuffer, QueryResponse, Response, StatementOptions,
     sql::{
-        Datum, Description, OutputColumn, QueryOutput, SqlError, SqlState, SqlType,
-        parse_query_syntax, parse_statement,
+        Datum, Description, OutputColumn, QueryOutput, SqlError, SqlState, SqlType, Statement,
+        TableName, parse_query_syntax, parse_statement,
     },
 };
 use tokio::time::Instant;
 
 use crate::{
     catalog::{CatalogQuery, CatalogState, TableDescription},
+    command::parse_session_command,
     copy::{CopyFormat, parse_copy},
     settings::Settings,
+    transaction::Transaction,
 };
 
-const ROLLBACK_WARNING: &str = "ROLLBACK undoes nothing: every write was final when it returned";
+const PIPELINE_SCOPE: &str = ", counted from the start of the pipeline or script";
 const MAX_STATEMENT_NAMES: usize = 10_000;
 
 #[derive(Clone)]
 pub(crate) enum Request {
     /// SQL for the verifying client.
-    Statement(String),
+    Statement(String, Effect),
     Catalog(Arc<CatalogQuery>),
     /// `COPY (query) TO STDOUT`.
     Copy(Arc<Request>, CopyFormat),
-    Begin,
-    Commit,
-    Rollback {
-        is_partial: bool,
+    Begin {
+        is_read_only: Option<bool>,
     },
+    Commit,
+    Rollback,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
+    CloseAll,
     /// `None` restores the default.
     Set {
         name: String,
         value: Option<String>,
+        is_local: bool,
     },
     Show(String),
     Deallocate(Option<String>),
@@ -48,11 +63,19 @@ pub(crate) enum Request {
     Ignored(&'static str),
 }
 
+/// What a statement changes.
+#[derive(Clone, PartialEq)]
+pub(crate) enum Effect {
+    Nothing,
+    Rows { table: TableName, row_count: usize },
+    Definitions,
+}
+
 pub(crate) enum Outcome {
     Rows(QueryOutput),
     Command(String),
-    TransactionStart(&'static str),
-    TransactionEnd(&'static str),
+    /// The tag of a command that closes every portal.
+    PortalsClosed(&'static str),
     /// Of one prepared statement, or of all.
     Deallocation(Option<String>),
 }
@@ -60,25 +83,44 @@ pub(crate) enum Outcome {
 pub(crate) struct Connection {
     client: Arc<Client>,
     state: Mutex<State>,
-    /// `Some` from the first statement of an extended-protocol pipeline until its Sync.
-    pipeline: tokio::sync::Mutex<Option<InsertBuffer>>,
+    buffer: tokio::sync::Mutex<InsertBuffer>,
 }
 
 struct State {
-    settings: Settings,
+    transaction: Transaction,
     /// The number that a cancel request names.
     process_id: i32,
     /// Without its rows and proofs.
     last_answer: QueryResponse,
-    has_written_in_transaction: bool,
+    /// Whether a statement of the current pipeline has run, so that more are likely to follow.
+    is_buffering: bool,
+    /// Set while a write runs. A cancellation leaves it set.
+    is_writing: bool,
+    /// The rows that the current pipeline or script has saved.
+    saved_row_count: u64,
     statement_names: BTreeSet<String>,
+}
+
+impl Effect {
+    fn from_statement(statement: &Statement) -> Self {
+        use Statement::*;
+        match statement {
+            Query(_) | Explain(_) | ShowTables | Describe(_) | ShowViews(_) | AuditView(_)
+            | ShowUsage(_) | ShowGrants(_) => Self::Nothing,
+            Insert(insert) => Self::Rows {
+                table: insert.table.clone(),
+                row_count: insert.row_count(),
+            },
+            _ => Self::Definitions,
+        }
+    }
 }
 
 impl Request {
     pub fn parse(sql: &str) -> Result<Self, ClientError> {
-        let client_error = match parse_statement(sql) {
+        let effect = match parse_statement(sql) {
             Err(error) if error.state == SqlState::LimitExceeded => return Err(error.into()),
-            result => result.err(),
+            result => result.map(|statement| Effect::from_statement(&statement)),
         };
         let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, sql)
             .tokenize()
@@ -95,45 +137,10 @@ impl Request {
         if let Some(query) = CatalogQuery::parse(sql, &tokens)? {
             return Ok(Self::Catalog(Arc::new(query)));
         }
-        match client_error {
-            None => Ok(Self::Statement(sql.to_owned())),
-            Some(error) => Self::parse_session_command(&tokens).ok_or(error.into()),
+        match effect {
+            Ok(effect) => Ok(Self::Statement(sql.to_owned(), effect)),
+            Err(error) => parse_session_command(&tokens)?.ok_or(error.into()),
         }
-    }
-
-    fn parse_session_command(tokens: &[Token]) -> Option<Self> {
-        let texts = Vec::from_iter(tokens.iter().map(get_token_text));
-        let mut words = Vec::from_iter(texts.iter().map(String::as_str));
-        if let ["set", "session" | "local", ..] | ["deallocate", "prepare", ..] = words[..] {
-            words.remove(1);
-        }
-        let build_setter = |name: &str, value: &[&str]| Self::Set {
-            name: name.to_owned(),
-            value: Some(value.concat()).filter(|value| value != "default"),
-        };
-        Some(match &words[..] {
-            ["begin", ..] | ["start", "transaction", ..] => Self::Begin,
-            ["commit" | "end"] | ["commit" | "end", "work" | "transaction"] => Self::Commit,
-            ["rollback" | "abort", rest @ ..] => Self::Rollback {
-                is_partial: rest.contains(&"to"),
-            },
-            ["savepoint", _] => Self::Ignored("SAVEPOINT"),
-            ["release", ..] => Self::Ignored("RELEASE"),
-            ["unlisten", _] => Self::Ignored("UNLISTEN"),
-            ["close", "all"] => Self::Ignored("CLOSE CURSOR ALL"),
-            ["set", "transaction" | "characteristics", ..] => Self::Ignored("SET"),
-            ["set", "time", "zone", value @ ..] => build_setter("timezone", value),
-            ["set", "names", value @ ..] => build_setter("client_encoding", value),
-            ["set", name, "=" | "to", value @ ..] => build_setter(name, value),
-            ["reset" | "discard", name] => build_setter(name, &["default"]),
-            ["deallocate", name] => Self::Deallocate((*name != "all").then(|| (*name).to_owned())),
-            ["show", "time", "zone"] => Self::Show("timezone".to_owned()),
-            ["show", "transaction", "isolation", "level"] => {
-                Self::Show("transaction_isolation".to_owned())
-            }
-            ["show", name] => Self::Show((*name).to_owned()),
-            _ => return None,
-        })
     }
 }
 
@@ -142,7 +149,11 @@ pub(crate) fn get_token_text(token: &Token) -> String {
     match token {
         Token::Word(word) if word.quote_style.is_none() => word.value.to_ascii_lowercase(),
         Token::Word(word) => word.value.clone(),
-        Token::SingleQuotedString(text) => text.clone(),
+        Token::SingleQuotedString(text)
+        | Token::EscapedStringLiteral(text)
+        | Token::UnicodeStringLiteral(text)
+        | Token::NationalStringLiteral(text) => text.clone(),
+        Token::DollarQuotedString(text) => text.value.clone(),
         _ => token.to_string(),
     }
 }
@@ -157,17 +168,29 @@ fn describe_setting(name: &str) -> Vec<OutputColumn> {
 impl Connection {
     pub fn new(client: Arc<Client>, timeout: Duration) -> Self {
         let state = State {
-            settings: Settings::new(timeout),
+            transaction: Transaction::new(Settings::new(timeout)),
             process_id: 0,
             last_answer: QueryResponse::default(),
-            has_written_in_transaction: false,
+            is_buffering: false,
+            is_writing: false,
+            saved_row_count: 0,
             statement_names: BTreeSet::new(),
         };
         Self {
             client,
             state: Mutex::new(state),
-            pipeline: Default::default(),
+            buffer: Default::default(),
         }
+    }
+
+    pub fn apply_startup_parameters(
+        &self,
+        parameters: &BTreeMap<String, String>,
+    ) -> Result<(), ClientError> {
+        let mut settings = self.get_settings();
+        settings.apply_startup_parameters(parameters)?;
+        self.state.lock().transaction = Transaction::new(settings);
+        Ok(())
     }
 
     pub fn set_process_id(&self, process_id: i32) {
@@ -186,8 +209,12 @@ impl Connection {
         std::mem::take(&mut self.state.lock().statement_names)
     }
 
-    fn get_timeout(&self) -> Duration {
-        self.state.lock().settings.get_timeout()
+    fn get_settings(&self) -> Settings {
+        self.state.lock().transaction.get_settings().clone()
+    }
+
+    pub fn get_transaction_status(&self) -> TransactionStatus {
+        self.state.lock().transaction.get_status()
     }
 
     pub async fn describe_request(
@@ -196,9 +223,9 @@ impl Connection {
         parameter_types: Vec<Option<SqlType>>,
     ) -> Result<Description, ClientError> {
         let columns = match request {
-            Request::Statement(sql) => {
+            Request::Statement(sql, _) => {
                 let options = StatementOptions {
-                    timeout: self.get_timeout(),
+                    timeout: self.get_settings().get_timeout(),
                     parameters: Vec::new(),
                     parameter_types,
                     ..StatementOptions::default()
@@ -215,30 +242,72 @@ impl Connection {
         })
     }
 
-    /// Saves the rows that a pipeline has buffered. As in PostgreSQL, its statements count as
-    /// committed only once its Sync is answered.
-    pub async fn end_pipeline(&self) -> Result<(), ClientError> {
-        match self.pipeline.lock().await.take() {
-            Some(mut buffer) => buffer.save_rows().await,
-            None => Ok(()),
-        }
+    pub fn set_buffering(&self, is_buffering: bool) {
+        self.state.lock().is_buffering = is_buffering;
     }
 
-    /// Buffers `request` if it is a single-row `INSERT` that follows another statement of its
-    /// pipeline. Otherwise saves the buffered rows, and returns `false`.
-    async fn buffer_request(
-        &self,
-        request: &Request,
-        options: &StatementOptions,
-    ) -> Result<bool, ClientError> {
-        let mut pipeline = self.pipeline.lock().await;
-        if let Some((Request::Statement(sql), buffer)) = Some(request).zip(pipeline.as_mut())
-            && self.client.buffer_insert(sql, options, buffer).await?
-        {
-            return Ok(true);
+    /// Returns whether `request` is a single-row `INSERT` that follows another statement of its
+    /// pipeline. Its completion must wait for [`Self::save_buffered_rows`].
+    pub fn is_buffered(&self, request: &Request) -> bool {
+        matches!(
+            request,
+            Request::Statement(_, Effect::Rows { row_count: 1, .. })
+        ) && self.state.lock().is_buffering
+    }
+
+    /// Returns whether the row of `request` can join the buffered ones.
+    pub async fn has_buffer_space(&self, request: &Request) -> bool {
+        let buffer = self.buffer.lock().await;
+        matches!(request, Request::Statement(_, Effect::Rows { table, .. }) if buffer.has_space_for(table))
+    }
+
+    /// Returns the number of buffered rows before the first that is not saved, and that row's error,
+    /// which numbers the rows from the start of the pipeline.
+    pub async fn save_buffered_rows(&self) -> (usize, Result<(), ClientError>) {
+        let mut buffer = self.buffer.lock().await;
+        let row_count = buffer.get_row_count();
+        let result = buffer.save_rows().await;
+        let mut state = self.state.lock();
+        let Err(error) = result else {
+            state.saved_row_count += row_count as u64;
+            state.transaction.record_writes(row_count as u64);
+            return (row_count, Ok(()));
+        };
+        for range in error.saved_rows.iter().chain(&error.unconfirmed_rows) {
+            state.transaction.record_writes(range.end - range.start);
         }
-        pipeline.get_or_insert_default().save_rows().await?;
-        Ok(false)
+        let prefix = error.saved_rows.first().filter(|range| range.start == 0);
+        let saved_count = prefix.map_or(0, |range| range.end as usize);
+        let mut error = ClientError::from(error.prepend_saved_rows(state.saved_row_count));
+        error.message += PIPELINE_SCOPE;
+        (saved_count, Err(error))
+    }
+
+    /// Adds to the `error` of a statement what is saved nevertheless.
+    pub fn describe_failure(&self, error: PgWireError) -> PgWireError {
+        let (mut state, mut info) = (self.state.lock(), ErrorInfo::from(error));
+        if std::mem::take(&mut state.is_writing) {
+            state.transaction.record_writes(1);
+            info.message += "; the write may or may not be saved";
+        }
+        if let count @ 1.. = state.saved_row_count {
+            info.message = format!(
+                "in this statement: {}. Before it, {count} rows (1-{count}) were saved{PIPELINE_SCOPE}",
+                info.message
+            );
+        }
+        PgWireError::UserError(Box::new(info))
+    }
+
+    pub fn record_error(&self) {
+        self.state.lock().transaction.record_error();
+    }
+
+    /// Ends a pipeline or a script, whose buffer is empty.
+    pub fn end_pipeline(&self) {
+        let mut state = self.state.lock();
+        state.saved_row_count = 0;
+        state.transaction.end_implicit_transaction();
     }
 
     /// Returns the outcome, and a warning for the user.
@@ -247,62 +316,69 @@ impl Connection {
         request: &Request,
         parameters: Vec<Datum>,
         types: &[SqlType],
-        is_in_transaction: bool,
     ) -> Result<(Outcome, Option<String>), ClientError> {
+        let settings = self.get_settings();
         let options = StatementOptions {
-            timeout: self.get_timeout(),
+            timeout: settings.get_timeout(),
             parameters,
             parameter_types: types.iter().copied().map(Some).collect(),
-            window_scope: self.state.lock().settings.get_window_scope(),
+            window_scope: settings.get_window_scope(),
         };
-        if self.buffer_request(request, &options).await? {
-            self.state.lock().has_written_in_transaction |= is_in_transaction;
-            return Ok((Outcome::Command("INSERT 0 1".to_owned()), None));
-        }
         let outcome = match request {
-            Request::Statement(sql) => {
-                return self
-                    .execute_statement(sql, &options, is_in_transaction)
-                    .await;
+            Request::Statement(sql, effect) => {
+                if *effect != Effect::Nothing {
+                    self.state.lock().transaction.check_writable()?;
+                }
+                if !self.is_buffered(request) {
+                    return self.execute_statement(sql, effect, &options).await;
+                }
+                let mut buffer = self.buffer.lock().await;
+                self.client
+                    .buffer_insert(sql, &options, &mut buffer)
+                    .await?;
+                Outcome::Command("INSERT 0 1".to_owned())
             }
             Request::Catalog(query) => {
                 Outcome::Rows(self.execute_catalog_query(query.clone(), options).await?)
             }
             Request::Copy(query, _) => {
-                return Box::pin(self.execute_request(
-                    query,
-                    options.parameters,
-                    types,
-                    is_in_transaction,
-                ))
-                .await;
+                return Box::pin(self.execute_request(query, options.parameters, types)).await;
             }
-            Request::Begin => Outcome::TransactionStart("BEGIN"),
+            Request::Begin { is_read_only } => {
+                self.state.lock().transaction.begin_block(*is_read_only)?;
+                Outcome::Command("BEGIN".to_owned())
+            }
             Request::Commit => {
-                self.state.lock().has_written_in_transaction = false;
-                Outcome::TransactionEnd("COMMIT")
+                Outcome::PortalsClosed(self.state.lock().transaction.commit_block()?)
             }
-            Request::Rollback { is_partial } => {
-                let has_written = std::mem::take(&mut self.state.lock().has_written_in_transaction);
-                let build_outcome = if *is_partial {
-                    Outcome::TransactionStart
-                } else {
-                    Outcome::TransactionEnd
-                };
-                return Ok((
-                    build_outcome("ROLLBACK"),
-                    has_written.then(|| ROLLBACK_WARNING.into()),
-                ));
+            Request::Rollback => {
+                self.state.lock().transaction.roll_back_block()?;
+                Outcome::PortalsClosed("ROLLBACK")
             }
-            Request::Set { name, value } => {
-                self.state
-                    .lock()
-                    .settings
-                    .set_value(name, value.as_deref())?;
+            Request::Savepoint(name) => {
+                self.state.lock().transaction.create_savepoint(name)?;
+                Outcome::Command("SAVEPOINT".to_owned())
+            }
+            Request::Release(name) => {
+                self.state.lock().transaction.release_savepoint(name)?;
+                Outcome::Command("RELEASE".to_owned())
+            }
+            Request::RollbackTo(name) => {
+                self.state.lock().transaction.roll_back_to_savepoint(name)?;
+                Outcome::Command("ROLLBACK".to_owned())
+            }
+            Request::CloseAll => Outcome::PortalsClosed("CLOSE CURSOR ALL"),
+            Request::Set {
+                name,
+                value,
+                is_local,
+            } => {
+                let transaction = &mut self.state.lock().transaction;
+                transaction.set_value(name, value.as_deref(), *is_local)?;
                 Outcome::Command("SET".to_owned())
             }
             Request::Show(name) => {
-                let rows = vec![vec![self.state.lock().settings.get_value(name)?.into()]];
+                let rows = vec![vec![settings.get_value(name)?.into()]];
                 Outcome::Rows(QueryOutput {
                     columns: describe_setting(name),
                     rows,
@@ -341,7 +417,7 @@ impl Connection {
                     .map(|table| TableDescription::new(table, &grants))
                     .collect(),
                 last_answer: state.last_answer.clone(),
-                settings: state.settings.clone(),
+                settings: state.transaction.get_settings().clone(),
                 process_id: state.process_id,
                 parameters: options.parameters,
             }
@@ -352,14 +428,26 @@ impl Connection {
     async fn execute_statement(
         &self,
         sql: &str,
+        effect: &Effect,
         options: &StatementOptions,
-        is_in_transaction: bool,
     ) -> Result<(Outcome, Option<String>), ClientError> {
-        let response = self.client.execute(sql, options).await?;
+        self.state.lock().is_writing = *effect != Effect::Nothing;
+        let result = self.client.execute(sql, options).await;
         let mut state = self.state.lock();
-        match response {
+        state.is_writing = false;
+        let may_have_written = match (effect, &result) {
+            (Effect::Nothing, _) => false,
+            (_, Ok(_)) => true,
+            (Effect::Rows { .. }, Err(error)) => error.has_unconfirmed_rows,
+            (Effect::Definitions, Err(error)) => error.is_retryable(),
+        };
+        state.transaction.record_writes(may_have_written.into());
+        match result? {
             Response::Rows(mut response) => {
-                state.settings.check_partial_result(&response.output)?;
+                state
+                    .transaction
+                    .get_settings()
+                    .check_partial_result(&response.output)?;
                 let warnings = response
                     .describe_withheld_data()
                     .map(String::from)
@@ -384,7 +472,7 @@ impl Connection {
                 row_count,
                 notice,
             } => {
-                state.has_written_in_transaction |= is_in_transaction;
+                state.saved_row_count += row_count.unwrap_or(0);
                 Ok((
                     Outcome::Command(
                         row_count.map_or(tag.to_owned(), |count| format!("{tag} 0 {count}")),

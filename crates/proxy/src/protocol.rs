@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use futures::{Sink, SinkExt, stream};
 use pgwire::{
     api::{
-        ClientInfo, ClientPortalStore, DEFAULT_NAME, Type,
+        ClientInfo, ClientPortalStore, Type,
         copy::send_copy_out_response,
         portal::{Format, Portal},
         query::{
@@ -20,8 +20,7 @@ use pgwire::{
     error::{ErrorInfo, PgWireError, PgWireResult},
     messages::{
         PgWireBackendMessage,
-        extendedquery::{Execute, Flush, Sync as SyncMessage},
-        response::TransactionStatus,
+        extendedquery::{Execute, Sync as SyncMessage},
     },
 };
 use tallyhouse_client::{
@@ -41,7 +40,7 @@ pub(crate) struct QueryHandler(pub Arc<Connection>);
 
 #[derive(Clone)]
 pub(crate) struct PreparedStatement {
-    request: Request,
+    pub request: Request,
     description: Description,
 }
 
@@ -143,10 +142,9 @@ impl QueryHandler {
     {
         let types = prepared.map_or(&[][..], |description| &description.parameter_types);
         self.0.set_process_id(socket.pid_and_secret_key().0);
-        let is_in_transaction = socket.transaction_status() != TransactionStatus::Idle;
         let (outcome, warning) = self
             .0
-            .execute_request(request, parameters, types, is_in_transaction)
+            .execute_request(request, parameters, types)
             .await
             .map_err(convert_error)?;
         if let Some(warning) = warning {
@@ -181,8 +179,10 @@ impl QueryHandler {
                 Response::Query(QueryResponse::new(fields, stream::iter(rows)))
             }
             Outcome::Command(tag) => Response::Execution(Tag::new(&tag)),
-            Outcome::TransactionStart(tag) => Response::TransactionStart(Tag::new(tag)),
-            Outcome::TransactionEnd(tag) => Response::TransactionEnd(Tag::new(tag)),
+            Outcome::PortalsClosed(tag) => {
+                socket.portal_store().clear_portals();
+                Response::Execution(Tag::new(tag))
+            }
             Outcome::Deallocation(name) => {
                 match name {
                     Some(name) => socket.portal_store().rm_statement(&name),
@@ -215,29 +215,16 @@ impl SimpleQueryHandler for QueryHandler {
             .collect::<Result<Vec<_>, _>>()
             .map_err(convert_error)?;
         for request in &requests {
-            let status = socket.transaction_status();
-            // Each statement of a script is final before the next one runs.
-            self.0.end_pipeline().await.map_err(convert_error)?;
             let response = self
                 .run_request(socket, request, Vec::new(), None, &Format::UnifiedText)
-                .await;
-            self.0.end_pipeline().await.map_err(convert_error)?;
-            let (tag, status) = match response? {
-                Response::Query(rows) => {
-                    send_query_response(socket, rows, true).await?;
-                    continue;
-                }
-                Response::CopyOut(rows) => {
-                    send_copy_out_response(socket, rows).await?;
-                    continue;
-                }
-                Response::Execution(tag) => (tag, status),
-                Response::TransactionStart(tag) => (tag, TransactionStatus::Transaction),
-                Response::TransactionEnd(tag) => (tag, TransactionStatus::Idle),
-                _ => continue,
-            };
-            socket.set_transaction_status(status);
-            send_execution_response(socket, tag).await?;
+                .await?;
+            socket.set_transaction_status(self.0.get_transaction_status());
+            match response {
+                Response::Query(rows) => send_query_response(socket, rows, true).await?,
+                Response::CopyOut(rows) => send_copy_out_response(socket, rows).await?,
+                Response::Execution(tag) => send_execution_response(socket, tag).await?,
+                _ => {}
+            }
         }
         Ok(Vec::from_iter(
             requests.is_empty().then_some(Response::EmptyQuery),
@@ -313,16 +300,6 @@ impl ExtendedQueryHandler for QueryHandler {
         self.0.clone()
     }
 
-    async fn on_flush<C>(&self, socket: &mut C, _: Flush) -> PgWireResult<()>
-    where
-        C: ClientInfo + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
-        C::Error: Debug,
-        PgWireError: From<C::Error>,
-    {
-        self.0.end_pipeline().await.map_err(convert_error)?;
-        Ok(socket.flush().await?)
-    }
-
     async fn on_sync<C>(&self, socket: &mut C, _: SyncMessage) -> PgWireResult<()>
     where
         C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
@@ -330,15 +307,8 @@ impl ExtendedQueryHandler for QueryHandler {
         C::Error: Debug,
         PgWireError: From<C::Error>,
     {
-        // After a returned error, the library would wait for another Sync.
-        if let Err(error) = self.0.end_pipeline().await {
-            let info = build_error_info("ERROR", error.sqlstate, &error.message);
-            socket
-                .feed(PgWireBackendMessage::ErrorResponse(info.into()))
-                .await?;
-        }
-        socket.portal_store().rm_portal(DEFAULT_NAME);
-        let status = socket.transaction_status();
+        let status = self.0.get_transaction_status();
+        socket.set_transaction_status(status);
         send_ready_for_query(socket, status).await
     }
 

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use futures::Sink;
 use pgwire::{
     api::{
-        ClientInfo, ConnectionManager, PgWireServerHandlers,
+        ClientInfo, ConnectionManager,
         auth::{
             AuthSource, DefaultServerParameterProvider, LoginInfo, Password, StartupHandler,
             noop::NoopStartupHandler,
@@ -15,12 +15,10 @@ use pgwire::{
                 scram::{SCRAM_ITERATIONS, ScramAuth, gen_salted_password},
             },
         },
-        cancel::{CancelHandler, DefaultCancelHandler},
-        query::{ExtendedQueryHandler, SimpleQueryHandler},
+        cancel::DefaultCancelHandler,
     },
     error::{ErrorInfo, PgWireError, PgWireResult},
     messages::{PgWireBackendMessage, PgWireFrontendMessage},
-    tokio::process_socket,
 };
 use tallyhouse_client::{Client, ClientError};
 use tokio::{
@@ -31,6 +29,7 @@ use tokio::{
 
 use crate::{
     connection::Connection,
+    message_loop::serve_socket,
     protocol::{QueryHandler, convert_error},
     settings::SERVER_VERSION,
 };
@@ -62,17 +61,18 @@ enum Authenticator {
     Trust(Trust),
 }
 
-struct Startup {
+pub(crate) struct Startup {
+    connection: Arc<Connection>,
     authenticator: Authenticator,
     /// `None` if there were too many connections when the socket was accepted.
     permit: Option<OwnedSemaphorePermit>,
 }
 
 /// The handlers of one connection.
-struct Handlers {
-    startup: Arc<Startup>,
-    queries: Arc<QueryHandler>,
-    connections: Arc<ConnectionManager>,
+pub(crate) struct Handlers {
+    pub startup: Arc<Startup>,
+    pub queries: Arc<QueryHandler>,
+    pub cancellation: Arc<DefaultCancelHandler>,
 }
 
 impl Proxy {
@@ -105,7 +105,7 @@ impl Proxy {
                 Some(result) = tasks.join_next() => tracing::debug!(?result, "a connection ended"),
                 accepted = listener.accept() => match accepted {
                     Ok(_) if tasks.len() >= MAX_SOCKETS => tracing::debug!("closed an excess socket"),
-                    Ok((socket, _)) => drop(tasks.spawn(process_socket(socket, None, self.build_handlers()))),
+                    Ok((socket, _)) => drop(tasks.spawn(serve_socket(socket, self.build_handlers()))),
                     Err(error) => {
                         tracing::warn!(%error, "cannot accept a connection");
                         tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -128,16 +128,15 @@ impl Proxy {
             ),
             None => Authenticator::Trust(Trust(self.connections.clone())),
         };
+        let connection = Arc::new(Connection::new(self.client.clone(), self.timeout));
         Handlers {
             startup: Arc::new(Startup {
+                connection: connection.clone(),
                 authenticator,
                 permit: self.permits.clone().try_acquire_owned().ok(),
             }),
-            queries: Arc::new(QueryHandler(Arc::new(Connection::new(
-                self.client.clone(),
-                self.timeout,
-            )))),
-            connections: self.connections.clone(),
+            queries: Arc::new(QueryHandler(connection)),
+            cancellation: Arc::new(DefaultCancelHandler::new(self.connections.clone())),
         }
     }
 }
@@ -173,7 +172,14 @@ impl StartupHandler for Startup {
         C::Error: fmt::Debug,
         PgWireError: From<C::Error>,
     {
+        let settings_result = match &message {
+            PgWireFrontendMessage::Startup(startup) => self
+                .connection
+                .apply_startup_parameters(&startup.parameters),
+            _ => Ok(()),
+        };
         let result = match &self.authenticator {
+            _ if let Err(error) = settings_result => Err(convert_error(error)),
             _ if self.permit.is_none() => {
                 let message = format!("too many connections: the limit is {MAX_CONNECTIONS}");
                 Err(convert_error(
@@ -189,23 +195,5 @@ impl StartupHandler for Startup {
             info.severity = "FATAL".to_owned();
             PgWireError::UserError(Box::new(info))
         })
-    }
-}
-
-impl PgWireServerHandlers for Handlers {
-    fn startup_handler(&self) -> Arc<impl StartupHandler> {
-        self.startup.clone()
-    }
-
-    fn simple_query_handler(&self) -> Arc<impl SimpleQueryHandler> {
-        self.queries.clone()
-    }
-
-    fn extended_query_handler(&self) -> Arc<impl ExtendedQueryHandler> {
-        self.queries.clone()
-    }
-
-    fn cancel_handler(&self) -> Arc<impl CancelHandler> {
-        Arc::new(DefaultCancelHandler::new(self.connections.clone()))
     }
 }

@@ -1,25 +1,26 @@
 //! `SET` and `SHOW`. A value that would change results is refused, not ignored.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use tallyhouse_client::{
     ClientError,
-    sql::{QueryOutput, SqlState, WindowScope},
+    sql::{Datum, QueryOutput, SqlState, SqlType, WindowScope},
 };
 
 pub(crate) const SERVER_VERSION: &str = "18.0";
 const PARTIAL_RESULTS: &str = "partial_results";
+pub(crate) const READ_ONLY: &str = "transaction_read_only";
+pub(crate) const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 const MAX_SETTINGS: usize = 256;
 const MAX_VALUE_BYTES: usize = 1_024;
 
 /// The settings that cannot change: the name, the value, and its other spellings in lower case
 /// without spaces.
-const FIXED_SETTINGS: [(&str, &str, &[&str]); 16] = [
+const FIXED_SETTINGS: [(&str, &str, &[&str]); 15] = [
     ("client_encoding", "UTF8", &["utf-8", "unicode"]),
     ("datestyle", "ISO, YMD", &["iso", "iso,mdy", "iso,dmy"]),
     ("default_table_access_method", "heap", &[]),
     ("default_transaction_isolation", "read committed", &[]),
-    ("default_transaction_read_only", "off", &["false"]),
     ("integer_datetimes", "on", &[]),
     ("intervalstyle", "postgres", &[]),
     ("max_identifier_length", "63", &[]),
@@ -40,7 +41,9 @@ const FIXED_SETTINGS: [(&str, &str, &[&str]); 16] = [
 #[derive(Clone)]
 pub(crate) struct Settings {
     default_timeout: Duration,
-    values: BTreeMap<String, String>,
+    /// The values of the connection options, which `RESET` restores.
+    startup_values: Arc<BTreeMap<String, String>>,
+    values: Arc<BTreeMap<String, String>>,
 }
 
 /// Parses milliseconds, or a number with the unit `ms`, `s`, `min` or `h`.
@@ -62,12 +65,60 @@ fn parse_timeout(text: &str) -> Option<Duration> {
     ))
 }
 
+/// Returns the settings `-c name=value` and `--name=value` of the startup parameter `options`.
+fn parse_options(options: &str) -> Vec<(String, String)> {
+    // A parameter has no NUL, so that can stand for an escaped space.
+    let options = options.replace("\\ ", "\0");
+    let parse_setting = |argument: &str| {
+        let setting = argument.strip_prefix("--").or(argument.strip_prefix("-c"));
+        let (name, value) = setting.unwrap_or(argument).split_once('=')?;
+        Some((name.replace('-', "_"), value.replace('\0', " ")))
+    };
+    options
+        .split_ascii_whitespace()
+        .filter_map(parse_setting)
+        .collect()
+}
+
 impl Settings {
     pub fn new(default_timeout: Duration) -> Self {
         Self {
             default_timeout,
-            values: BTreeMap::new(),
+            startup_values: Arc::default(),
+            values: Arc::default(),
         }
+    }
+
+    /// Applies the parameters of a startup message. Drivers send values for fixed settings without
+    /// being asked to, and adopt those that the server reports, so these are no error.
+    pub fn apply_startup_parameters(
+        &mut self,
+        parameters: &BTreeMap<String, String>,
+    ) -> Result<(), ClientError> {
+        let options = parse_options(parameters.get("options").map_or("", String::as_str));
+        for (name, value) in options.into_iter().chain(parameters.clone()) {
+            let name = name.to_ascii_lowercase();
+            let is_fixed = FIXED_SETTINGS.iter().any(|(fixed, ..)| *fixed == name);
+            if !is_fixed && !["user", "database", "options"].contains(&name.as_str()) {
+                self.set_value(&name, Some(&value))?;
+            }
+        }
+        self.startup_values = self.values.clone();
+        Ok(())
+    }
+
+    fn get_flag(&self, name: &str) -> Option<bool> {
+        let value = Datum::from(self.values.get(name)?.as_str());
+        Some(matches!(
+            value.cast(SqlType::Boolean),
+            Ok(Datum::Boolean(true))
+        ))
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.get_flag(READ_ONLY)
+            .or(self.get_flag(DEFAULT_READ_ONLY))
+            == Some(true)
     }
 
     /// A `statement_timeout` of 0 is the proxy's default.
@@ -118,8 +169,11 @@ impl Settings {
 
     pub fn get_value(&self, name: &str) -> Result<String, ClientError> {
         let name = name.to_ascii_lowercase();
+        let format_flag = |is_on| Ok(if is_on { "on" } else { "off" }.to_owned());
         match FIXED_SETTINGS.iter().find(|(fixed, ..)| *fixed == name) {
             Some((_, value, _)) => Ok((*value).to_owned()),
+            None if name == READ_ONLY => format_flag(self.is_read_only()),
+            None if name == DEFAULT_READ_ONLY => format_flag(self.get_flag(&name) == Some(true)),
             None if name == "statement_timeout" => {
                 Ok(format!("{}ms", self.get_timeout().as_millis()))
             }
@@ -134,7 +188,11 @@ impl Settings {
     pub fn set_value(&mut self, name: &str, value: Option<&str>) -> Result<(), ClientError> {
         let name = name.to_ascii_lowercase();
         let Some(value) = value else {
-            self.values.retain(|key, _| name != "all" && *key != name);
+            let is_reset = |key: &str| key == name || name == "all" && key != READ_ONLY;
+            let values = Arc::make_mut(&mut self.values);
+            values.retain(|key, _| !is_reset(key));
+            let defaults = self.startup_values.iter().filter(|(key, _)| is_reset(key));
+            values.extend(defaults.map(|(key, value)| (key.clone(), value.clone())));
             return Ok(());
         };
         if value.len().max(name.len()) > MAX_VALUE_BYTES || self.values.len() >= MAX_SETTINGS {
@@ -165,7 +223,10 @@ impl Settings {
         if name == "window_scope" {
             value.parse::<WindowScope>()?;
         }
-        self.values.insert(name, value.to_owned());
+        if name == READ_ONLY || name == DEFAULT_READ_ONLY {
+            Datum::from(value).cast(SqlType::Boolean)?;
+        }
+        Arc::make_mut(&mut self.values).insert(name, value.to_owned());
         Ok(())
     }
 }

@@ -228,7 +228,13 @@ fn decode_binary(bytes: &[u8], sql_type: SqlType) -> Option<Datum> {
             Some(Datum::Integer(read_integer(bytes)))
         }
         (SqlType::Numeric, _) => Datum::from(decode_numeric(bytes)?).cast(sql_type).ok(),
-        (SqlType::Double, 4) => build_double(f32::from_be_bytes(bytes.try_into().ok()?).into()),
+        // As in text format, a `real` is its shortest decimal. Widening it would add digits.
+        (SqlType::Double, 4) => build_double(
+            f32::from_be_bytes(bytes.try_into().ok()?)
+                .to_string()
+                .parse()
+                .ok()?,
+        ),
         (SqlType::Double, _) => build_double(f64::from_be_bytes(bytes.try_into().ok()?)),
         (SqlType::Date, 4) => build_datetime(EPOCH_DAY.into(), DataType::Date),
         (SqlType::Timestamp, 8) => build_datetime(EPOCH_MICROSECONDS, DataType::Timestamp),

@@ -63,6 +63,7 @@ fn convert_error(error: impl Into<ClientError>) -> PyErr {
         kind,
         sqlstate,
         message,
+        ..
     } = error.into();
     match kind {
         ErrorKind::Invalid => InvalidRequestError::new_err((message, sqlstate)),

@@ -61,11 +61,17 @@ fn parse_script(text: &str) -> anyhow::Result<String> {
 }
 
 fn read_standard_input() -> anyhow::Result<String> {
-    let script = io::read_to_string(io::stdin().take(MAX_STATEMENT_BYTES as u64 + 1));
-    Ok(script
-        .context("cannot read SQL from standard input")?
-        .trim_start_matches('\u{feff}')
-        .to_owned())
+    const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
+    let (mut bytes, context) = (Vec::new(), "cannot read SQL from standard input");
+    let mut input = io::stdin().take((BYTE_ORDER_MARK.len() + MAX_STATEMENT_BYTES + 1) as u64);
+    input.read_to_end(&mut bytes).context(context)?;
+    let script = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(&bytes);
+    ensure!(
+        script.len() <= MAX_STATEMENT_BYTES,
+        "the SQL on standard input has too many bytes; the limit is {MAX_STATEMENT_BYTES}"
+    );
+    let script = str::from_utf8(script).context(context)?;
+    Ok(script.trim_start_matches('\u{feff}').to_owned())
 }
 
 /// Fails before anything is paid for if `path` cannot be written.

@@ -12,9 +12,11 @@ pub(crate) mod receipt;
 mod sender;
 mod stream;
 mod window;
+mod writer_column;
 
 pub use dimensions::DimensionValues;
 pub use load::{Load, LoadOptions, LoadReport};
 pub use outcome::{BatchReceipt, WriteError};
 pub(crate) use stream::WriterCache;
 pub use stream::{PendingWrite, TableWriter, WritePart};
+pub use writer_column::find_invalid_writer;

@@ -55,19 +55,25 @@ pub(super) fn insert_range(ranges: &mut Vec<Range<u64>>, rows: Range<u64>) {
     ranges.splice(first..end, [merged]);
 }
 
-/// Formats `ranges` as row numbers that count from 1.
+/// Formats `ranges` as row numbers that count from 1. An omitted range would count as not saved.
 fn format_rows(ranges: &[Range<u64>]) -> String {
-    const MAX_LISTED_RANGES: usize = 64;
     let format_range = |range: &Range<u64>| format!("{}-{}", range.start + 1, range.end);
-    let mut parts = Vec::from_iter(ranges.iter().take(MAX_LISTED_RANGES).map(format_range));
-    if ranges.len() > MAX_LISTED_RANGES {
-        parts.push(format!(
-            "and {} more ranges",
-            ranges.len() - MAX_LISTED_RANGES
-        ));
-    }
+    let parts = Vec::from_iter(ranges.iter().map(format_range));
     let row_count: u64 = ranges.iter().map(|range| range.end - range.start).sum();
     format!("{row_count} rows ({})", parts.join(", "))
+}
+
+impl WriteError {
+    /// Returns the error of an input in which `row_count` saved rows precede those of this write.
+    pub fn prepend_saved_rows(mut self, row_count: u64) -> Self {
+        for range in self.saved_rows.iter_mut().chain(&mut self.unconfirmed_rows) {
+            *range = range.start + row_count..range.end + row_count;
+        }
+        if row_count > 0 {
+            insert_range(&mut self.saved_rows, 0..row_count);
+        }
+        self
+    }
 }
 
 impl fmt::Display for WriteError {
@@ -105,6 +111,7 @@ impl From<WriteError> for ClientError {
     fn from(error: WriteError) -> Self {
         Self {
             message: error.to_string(),
+            has_unconfirmed_rows: !error.unconfirmed_rows.is_empty(),
             ..error.cause
         }
     }

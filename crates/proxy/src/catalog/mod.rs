@@ -10,6 +10,7 @@ mod from;
 mod functions;
 mod relations;
 mod select;
+mod table_references;
 
 use std::{cell::RefCell, collections::HashMap, time::Duration};
 
@@ -107,6 +108,7 @@ impl CatalogQuery {
             _ => None,
         });
         let syntax = parse_query_syntax(sql)?;
+        table_references::check_table_references(tokens, &words)?;
         Ok(Some(Self {
             description: Description {
                 parameter_types: vec![SqlType::Text; parameter_numbers.max().unwrap_or(0).into()],

@@ -1,0 +1,127 @@
+//! The syntax of the statements that control a connection and its transaction.
+
+use sqlparser::tokenizer::Token;
+use tallyhouse_client::sql::{SqlError, SqlState};
+
+use crate::{
+    connection::{Request, get_token_text},
+    settings::{DEFAULT_READ_ONLY, READ_ONLY},
+};
+
+/// Returns `None` unless `tokens` start such a statement. Each token must belong to it, since
+/// the rest may be another statement after a missing semicolon.
+pub(crate) fn parse_session_command(tokens: &[Token]) -> Result<Option<Request>, SqlError> {
+    let texts = Vec::from_iter(tokens.iter().map(get_token_text));
+    let mut words = Vec::from_iter(texts.iter().map(String::as_str));
+    let is_local = words.starts_with(&["set", "local"]);
+    if let ["set", "session" | "local", ..]
+    | ["deallocate", "prepare", _, ..]
+    | [
+        "begin" | "commit" | "end" | "rollback" | "abort",
+        "work" | "transaction",
+        ..,
+    ] = words[..]
+    {
+        words.remove(1);
+    }
+    let build_setter = |name: &str, value: Option<String>| Request::Set {
+        name: name.to_owned(),
+        value,
+        is_local,
+    };
+    let parse_setter = |name: &str, value: &[&str]| {
+        let value = parse_value(&tokens[tokens.len() - value.len()..])?;
+        Ok::<_, SqlError>(build_setter(
+            name,
+            Some(value).filter(|value| value != "default"),
+        ))
+    };
+    let parse_mode_setter = |name: &str, modes: &[&str]| {
+        Ok::<_, SqlError>(match parse_access_mode(modes)? {
+            Some(is_read_only) => build_setter(name, Some(is_read_only.to_string())),
+            None => Request::Ignored("SET"),
+        })
+    };
+    Ok(Some(match &words[..] {
+        ["begin", modes @ ..] | ["start", "transaction", modes @ ..] => Request::Begin {
+            is_read_only: parse_access_mode(modes)?,
+        },
+        ["commit" | "end"] | ["commit" | "end", "and", "no", "chain"] => Request::Commit,
+        ["rollback" | "abort"] | ["rollback" | "abort", "and", "no", "chain"] => Request::Rollback,
+        ["rollback", "to", name] | ["rollback", "to", "savepoint", name] => {
+            Request::RollbackTo((*name).to_owned())
+        }
+        ["savepoint", name] => Request::Savepoint((*name).to_owned()),
+        ["release", name] | ["release", "savepoint", name] => Request::Release((*name).to_owned()),
+        ["unlisten", _] => Request::Ignored("UNLISTEN"),
+        ["close", "all"] => Request::CloseAll,
+        ["set", "transaction", "snapshot", _] => Request::Ignored("SET"),
+        ["set", "transaction", modes @ ..] => parse_mode_setter(READ_ONLY, modes)?,
+        ["set", "characteristics", "as", "transaction", modes @ ..] => {
+            parse_mode_setter(DEFAULT_READ_ONLY, modes)?
+        }
+        ["set", "time", "zone", value @ ..] => parse_setter("timezone", value)?,
+        ["set", "names", value @ ..] => parse_setter("client_encoding", value)?,
+        ["set", name, "=" | "to", value @ ..] => parse_setter(name, value)?,
+        ["reset" | "discard", name] => build_setter(name, None),
+        ["deallocate", name] => Request::Deallocate((*name != "all").then(|| (*name).to_owned())),
+        ["show", "time", "zone"] => Request::Show("timezone".to_owned()),
+        ["show", "transaction", "isolation", "level"] => {
+            Request::Show("transaction_isolation".to_owned())
+        }
+        ["show", name] => Request::Show((*name).to_owned()),
+        ["commit" | "end" | "rollback" | "abort", word, ..]
+        | ["savepoint" | "release", _, word, ..]
+            if *word != "and" =>
+        {
+            return Err(report_unexpected_word(word));
+        }
+        _ => return Ok(None),
+    }))
+}
+
+fn report_unexpected_word(word: &str) -> SqlError {
+    SqlState::Syntax.with_message(format!(
+        "syntax error at {word:?}, expected the end of the statement; is a semicolon missing?"
+    ))
+}
+
+/// Returns whether the transaction modes `words` say `READ ONLY`, if they have an access mode.
+fn parse_access_mode(mut words: &[&str]) -> Result<Option<bool>, SqlError> {
+    let mut is_read_only = None;
+    loop {
+        words = match words {
+            [] => return Ok(is_read_only),
+            ["read", mode @ ("only" | "write"), rest @ ..] => {
+                is_read_only = Some(*mode == "only");
+                rest
+            }
+            ["isolation", "level", "serializable", rest @ ..]
+            | ["isolation", "level", "repeatable", "read", rest @ ..]
+            | [
+                "isolation",
+                "level",
+                "read",
+                "committed" | "uncommitted",
+                rest @ ..,
+            ]
+            | ["not", "deferrable", rest @ ..]
+            | ["deferrable" | ",", rest @ ..] => rest,
+            [word, ..] => return Err(report_unexpected_word(word)),
+        };
+    }
+}
+
+/// Parses a comma-separated list of words, strings and signed numbers.
+fn parse_value(tokens: &[Token]) -> Result<String, SqlError> {
+    for item in tokens.split(|token| *token == Token::Comma) {
+        match item {
+            [] => return Err(SqlState::Syntax.with_message("syntax error: SET lacks a value")),
+            [_] | [Token::Plus | Token::Minus, Token::Number(..)] => {}
+            [Token::Plus | Token::Minus, _, token, ..] | [_, token, ..] => {
+                return Err(report_unexpected_word(&get_token_text(token)));
+            }
+        }
+    }
+    Ok(tokens.iter().map(get_token_text).collect())
+}
