@@ -1,6 +1,6 @@
 //! Finds the header and the delimiter of a CSV input whose table does not exist yet.
 //!
-//! A wrong choice would lose a row, so each choice other than the first line needs evidence.
+//! A wrong choice would lose a row, so each choice needs evidence.
 
 use crate::{
     InputError, ReadOptions,
@@ -10,6 +10,7 @@ use crate::{
         MAX_HEADER_LINE, MAX_SAMPLE_BYTES, Position, Record, choose_delimiter, list_delimiters,
         skip_leading_lines,
     },
+    header_evidence::{ColumnSample, is_evident_header},
     inference::is_typed_value,
     text::is_null_spelling,
 };
@@ -29,6 +30,10 @@ enum FieldClass {
     /// A number, date, timestamp or boolean.
     Typed,
     Text,
+}
+
+fn parse_year(text: &str) -> Option<i32> {
+    (text.parse().ok()).filter(|year| (1900..2100).contains(year))
 }
 
 impl Sample {
@@ -111,9 +116,7 @@ impl Sample {
         let years = Option::<Vec<i32>>::from_iter(
             (fields.iter().zip(&self.classes[index]))
                 .filter(|(_, class)| **class == FieldClass::Typed)
-                .map(|(field, _)| {
-                    (field.text.parse().ok()).filter(|year| (1900..2100).contains(year))
-                }),
+                .map(|(field, _)| parse_year(&field.text)),
         );
         let shares_field = |row: usize| {
             (fields.iter().zip(&self.records[row].fields))
@@ -124,6 +127,30 @@ impl Sample {
             self.labels_typed_column(index)
                 || years.len() != 1 && is_series && !self.list_rows(index).any(shares_field)
         })
+    }
+
+    /// Returns whether record `index`, which has only names, differs from the rows below it.
+    fn differs_from_rows(&self, index: usize) -> bool {
+        let get_text = |row: usize, column: usize| {
+            let field = self.records[row].fields.get(column)?;
+            (self.classes[row][column] != FieldClass::Null).then(|| field.text.trim())
+        };
+        let columns = Vec::from_iter((0..self.classes[index].len()).filter_map(|column| {
+            Some(ColumnSample {
+                first_field: get_text(index, column)?,
+                values: Vec::from_iter(
+                    self.list_rows(index)
+                        .filter_map(|row| get_text(row, column)),
+                ),
+            })
+        }));
+        let is_named_by_year = |column: &ColumnSample<'_>| {
+            parse_year(column.first_field).is_some()
+                && (column.values.iter()).all(|value| parse_year(value).is_none())
+        };
+        self.labels_typed_column(index)
+            || columns.iter().any(is_named_by_year)
+            || is_evident_header(&columns)
     }
 
     /// Returns whether the records above record `header` are evidently not part of the table.
@@ -184,6 +211,10 @@ impl Sample {
         match alternative {
             None if self.may_be_units(header + 1) => Err(self.records[header + 1].build_error(&format!(
                 "may have the units of the columns; remove it, or use --header-line {} to load it as a row",
+                self.records[header].start.line
+            ))),
+            None if !self.differs_from_rows(header) => Err(self.records[header].build_error(&format!(
+                "may be the header or a row; use --header-line {} if it names the columns, or else --no-header",
                 self.records[header].start.line
             ))),
             None => Ok(&self.records[header]),

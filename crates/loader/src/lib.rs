@@ -7,6 +7,7 @@ mod datetime;
 mod delimited;
 mod error;
 mod header;
+mod header_evidence;
 mod header_inference;
 mod inference;
 mod json_lines;

@@ -454,6 +454,62 @@ fn ambiguous_inputs_of_new_tables_name_the_cause() {
 }
 
 #[test]
+fn a_first_row_of_distinct_texts_is_not_taken_for_the_header() {
+    let cases = [
+        "Ann,NL\nBob,DE\nCy,FR\n",
+        "ann,oslo\nbob,rome\n",
+        "Ann,Oslo\n",
+        "Ann,NA\nBob,5\n",
+        "Ann,Customer\nBob,Partner\n",
+        "Ann,Peru\nBob,USA\nCy,UK\n",
+        "Jakarta,ID\nOslo,NO\n",
+        "Kansas City\nDenver\n",
+        "Clean Code,Martin\nDune,Herbert\n",
+        "adidas\nNike\nPuma\nFila\nAsics\nVans\nReebok\nUmbro\nKappa\n",
+        "name1,city1\nname2,city2\n",
+        "A-1;ann@example.com\nA-2;bob@example.com\n",
+        "Ann,2019,2020\nBob,2011,2015\n",
+        "東京,日本\n北京,中国\n",
+    ];
+    for content in cases {
+        let count_rows = |is_headerless, header_line| {
+            let options = ReadOptions {
+                is_headerless,
+                header_line: NonZero::new(header_line),
+                ..ReadOptions::default()
+            };
+            infer_table(content.as_bytes(), &options).map(|(_, row_count)| row_count)
+        };
+        let error = count_rows(false, 0).expect_err(content).to_string();
+        assert!(
+            error.contains("--header-line 1") && error.contains("--no-header"),
+            "{error}"
+        );
+        let line_count = content.lines().count() as u64;
+        assert_eq!(count_rows(true, 0), Ok(line_count), "{content:?}");
+        assert_eq!(count_rows(false, 1), Ok(line_count - 1), "{content:?}");
+    }
+}
+
+#[test]
+fn an_ordinary_header_of_text_columns_needs_no_option() {
+    let cases = [
+        "Name,Hobby\nAnn,Chess\nBob,Golf\n",
+        "firstName,hobby\nAnn,chess\n",
+        "Country,Capital\nNorway,Oslo\nItaly,Rome\n",
+        "ORIGIN,DESTINATION\nOSL,FCO\n",
+        "port,skipper\nOslo,Ann\n",
+        "home_port,home_country\noslo,norway\n",
+        "email\nann@example.com\n",
+        "hafen,land\nOslo,NO\nKiel,DE\nGent,BE\nRiga,LV\n",
+    ];
+    for content in cases {
+        let (_, row_count) = infer_table(content.as_bytes(), &ReadOptions::default()).unwrap();
+        assert_eq!(row_count, content.lines().count() as u64 - 1, "{content:?}");
+    }
+}
+
+#[test]
 fn no_row_is_taken_for_a_title_and_no_header_for_a_row() {
     let error = read_shipments(format!("0,x,1,2024-01-04\n{CLEAN}")).unwrap_err();
     assert!(error.cause.contains("use --header-line 2"), "{error}");
