@@ -150,6 +150,19 @@ impl PeerAuditor {
         });
     }
 
+    /// Adds the open segment of the lane of `failed_segment`, if the peer is a candidate. Only reports
+    /// on that segment replace it, and a fast lane seals several within [`LOSS_TIMEOUT_MS`].
+    fn add_open_segment(&mut self, failed_segment: SegmentId) {
+        let state = self.node.get_state();
+        let Ok(lane) = state.get_lane(failed_segment.table, failed_segment.lane) else {
+            return;
+        };
+        let segment = lane.get_open_segment(state.genesis().geometry());
+        if segment != failed_segment && find_duty(&self.node, self.peer, segment).is_some() {
+            self.add_suspect(segment);
+        }
+    }
+
     /// All auditors add segments in the same order, so their reports coincide before they expire.
     fn add_unaudited_segments(&mut self, count: usize) {
         let segments = self.unaudited_segments.get_or_insert_with(|| {
@@ -231,11 +244,12 @@ impl PeerAuditor {
 
     /// `is_peer_lost` says that the peer has been silent for [`LOSS_TIMEOUT_MS`].
     fn record_failure(&mut self, segment: SegmentId, error: &RpcError, is_peer_lost: bool) {
-        let (node, peer, now_ms) = (&self.node, self.peer, self.node.get_progress_ms());
+        let (node, peer, now_ms) = (&self.node.clone(), self.peer, self.node.get_progress_ms());
         let Some(mut suspect) = self.suspects.remove(&segment) else {
             return;
         };
         self.schedule.remove(&(suspect.audit_at_ms, segment));
+        self.add_open_segment(segment);
         if find_duty(node, peer, segment).is_none() {
             return;
         }

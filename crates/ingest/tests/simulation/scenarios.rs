@@ -440,3 +440,28 @@ fn a_node_is_no_longer_accused_soon_after_a_restart() {
         }
     });
 }
+
+#[test]
+fn a_dead_candidate_is_replaced_although_each_segment_is_sealed_before_the_loss_timeout() {
+    for candidate_index in [0, 3] {
+        run_simulated(async {
+            let (mut fixture, writer) =
+                (Fixture::start(13, 1, 1, 0).await, Writer::new(0, STREAM, 0));
+            let dead_node = fixture.get_lane(STREAM).candidates[candidate_index];
+            fixture.network.crash_node(dead_node);
+            let (start, mut row_count) = (tokio::time::Instant::now(), 0);
+            // A segment of 1,024 rows is open for about 5 s.
+            while fixture.get_lane(STREAM).candidates.contains(&dead_node) {
+                assert!(
+                    start.elapsed() < Duration::from_secs(45),
+                    "node {dead_node} is still a candidate after {row_count} rows"
+                );
+                let ids = row_count..row_count + 300;
+                row_count = ids.end;
+                fixture.save_batch(&writer, ids).await;
+                fixture.wait_for_seconds(1).await;
+            }
+            assert_eq!(fixture.read_ids(), Vec::from_iter(0..row_count));
+        });
+    }
+}
