@@ -26,3 +26,14 @@ fn conformance_cases_match_postgresql() {
     let (mut database, mut oracle) = (ReferenceDatabase::default(), Postgres::start().unwrap());
     run_conformance_cases(&mut database, &mut oracle, &list_conformance_cases());
 }
+
+/// Each of these seeds nests comparisons of booleans too deeply for pairs of predicates.
+#[test]
+fn deeply_nested_logic_matches_postgresql() {
+    let (mut database, mut oracle) = (ReferenceDatabase::default(), Postgres::start().unwrap());
+    for seed in [178, 308] {
+        let report =
+            run_differential_test(&mut database, &mut oracle, seed..seed + 1, QUERIES_PER_SEED);
+        report.unwrap().assert_no_mismatch();
+    }
+}

@@ -33,12 +33,17 @@ impl SourcePlanner<'_> {
     pub fn plan_node(&mut self, source: Source, node: &Node) -> Result<(Request, Relation)> {
         let can_join_locally =
             !source.sides.is_empty() && source.scan.table.access == Access::Select;
-        match self.plan_with_options(source.clone(), node, true) {
-            Err(error) if can_join_locally && error.state == SqlState::LimitExceeded => {
-                self.plan_with_options(source, node, false)
-            }
-            result => result,
+        let is_too_large = |result: &Result<_>| {
+            (result.as_ref()).is_err_and(|error| error.state == SqlState::LimitExceeded)
+        };
+        let mut result = self.plan_with_options(source.clone(), node, true, false);
+        if can_join_locally && is_too_large(&result) {
+            result = self.plan_with_options(source.clone(), node, false, false);
         }
+        if is_too_large(&result) {
+            result = self.plan_with_options(source, node, true, true);
+        }
+        result
     }
 
     fn plan_with_options(
@@ -46,9 +51,11 @@ impl SourcePlanner<'_> {
         mut source: Source,
         node: &Node,
         attaches_sides: bool,
+        uses_truth_codes: bool,
     ) -> Result<(Request, Relation)> {
         let scan = source.scan.clone();
         let mut lowerer = Lowerer::new(&scan.table, &scan.columns, self.evaluator, !self.is_view);
+        lowerer.uses_truth_codes = uses_truth_codes;
         let join_failure = attaches_sides
             .then(|| source.attach_sides(&mut lowerer, self.allocator))
             .flatten();

@@ -24,6 +24,7 @@ mod source;
 mod sum_terms;
 mod text_key;
 mod totals;
+mod truth_codes;
 mod weights;
 
 use std::{
@@ -70,6 +71,8 @@ struct Lowerer<'a> {
     /// The domains over time columns, by column and resolution in microseconds.
     time_domains: RefCell<BTreeMap<(ColumnIndex, i64), domain::Domain>>,
     step_count: Cell<usize>,
+    /// Whether nested logic becomes [`truth_codes`].
+    uses_truth_codes: bool,
 }
 
 impl<'a> Lowerer<'a> {
@@ -89,6 +92,7 @@ impl<'a> Lowerer<'a> {
             joined_domains: Vec::new(),
             time_domains: RefCell::default(),
             step_count: Cell::new(0),
+            uses_truth_codes: false,
         }
     }
 

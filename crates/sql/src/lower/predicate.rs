@@ -50,6 +50,9 @@ impl Lowerer<'_> {
     }
 
     fn derive_validity(&self, scalar: &Scalar) -> Result<Expr> {
+        if let Some(validity) = self.test_truth_code(scalar, |truth| truth.is_some()) {
+            return validity;
+        }
         let lower_operands = || {
             scalar
                 .operands
@@ -151,6 +154,9 @@ impl Lowerer<'_> {
     }
 
     fn lower_logic(&self, scalar: &Scalar, expected: bool) -> Result<Expr> {
+        if let Some(predicate) = self.test_truth_code(scalar, |truth| truth == Some(expected)) {
+            return predicate;
+        }
         let match_expected = |is_true: Expr| if expected { is_true } else { !is_true };
         Ok(match (&scalar.operator, scalar.operands.as_slice()) {
             (Operator::Column(_), _) => match self.match_column(scalar) {

@@ -15,6 +15,28 @@ use crate::error::{Result, bail};
 #[derive(Debug, Clone, Default, PartialEq)]
 pub struct Options(BTreeMap<String, String>);
 
+pub trait OptionValue: FromStr {
+    fn describe_values() -> String;
+}
+
+impl OptionValue for bool {
+    fn describe_values() -> String {
+        "true or false".into()
+    }
+}
+
+macro_rules! implement_integer_options {
+    ($($integer:ty),*) => {$(
+        impl OptionValue for $integer {
+            fn describe_values() -> String {
+                format!("an integer from 0 to {}", Self::MAX)
+            }
+        }
+    )*};
+}
+
+implement_integer_options!(u8, u16, u32, u64);
+
 impl Options {
     /// Parses an optional `WITH` clause whose options are among `known_names`.
     pub fn parse(parser: &mut Parser, known_names: &[&str]) -> Result<Self> {
@@ -66,11 +88,7 @@ impl Options {
     }
 
     /// Replaces `value` if the option `name` is given.
-    pub fn update_value<T: FromStr<Err: std::fmt::Display>>(
-        &self,
-        name: &str,
-        value: &mut T,
-    ) -> Result<()> {
+    pub fn update_value<T: OptionValue>(&self, name: &str, value: &mut T) -> Result<()> {
         if let Some(given) = self.get_value(name)? {
             *value = given;
         }
@@ -78,15 +96,13 @@ impl Options {
     }
 
     /// Parses a boolean or an unsigned integer.
-    pub fn get_value<T: FromStr>(&self, name: &str) -> Result<Option<T>>
-    where
-        T::Err: std::fmt::Display,
-    {
+    pub fn get_value<T: OptionValue>(&self, name: &str) -> Result<Option<T>> {
         let parse = |text: &str| match text.to_ascii_lowercase().parse() {
             Ok(value) => Ok(value),
-            Err(error) => bail!(
+            Err(_) => bail!(
                 InvalidParameter,
-                "invalid value {text:?} for the option {name}: {error}"
+                "invalid value {text:?} for the option {name}: expected {}",
+                T::describe_values()
             ),
         };
         self.get_text(name).map(parse).transpose()
