@@ -2,9 +2,10 @@
 
 import json
 import os
+import signal
 import subprocess
 import time
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
@@ -36,6 +37,15 @@ def wait_until(condition: Callable[[], object]) -> None:
     while not condition():
         assert time.monotonic() < deadline, f"the condition is false after {TIMEOUT_SECONDS} s"
         time.sleep(0.1)
+
+
+def is_process_running(pid: int) -> bool:
+    """A killed process holds its file locks until its last thread has exited."""
+    try:
+        status = Path(f"/proc/{pid}/status").read_text()
+        return "State:\tZ" not in status or "Threads:\t1\n" not in status
+    except OSError:
+        return False
 
 
 @dataclass
@@ -88,6 +98,29 @@ class Network:
     def set_misbehavior(self, mode: str, clusters: Iterable[int] = range(4)) -> None:
         flags = [f"--misbehave={cluster}={mode}" for cluster in clusters]
         run_command("localnet", "up", "--dir", self.directory, *flags)
+
+    def kill_clusters(self, clusters: Collection[int]) -> None:
+        nodes = json.loads((self.directory / "nodes.json").read_text())
+        pids = [node["pid"] for node in nodes if node["cluster"] in clusters]
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not any(map(is_process_running, pids)))
+
+    def start_nodes(self) -> None:
+        run_command("localnet", "up", "--dir", self.directory, "--timeout", TIMEOUT_SECONDS)
+
+    def partition_cluster(self, cluster: int) -> None:
+        """Make the calls between `cluster` and the others time out. Users still reach it."""
+        nodes = json.loads((self.directory / "nodes.json").read_text())
+        others = sorted({node["cluster"] for node in nodes} - {cluster})
+        paths = [Path(node["data_dir"]).with_name("faults.toml") for node in nodes]
+        for node, path in zip(nodes, paths, strict=True):
+            unreachable = others if node["cluster"] == cluster else [cluster]
+            path.with_suffix(".new").write_text(f"unreachable_clusters = {unreachable}\n")
+            path.with_suffix(".new").rename(path)
+        wait_until(
+            lambda: all(x.read_text() in x.with_suffix(".applied").read_text() for x in paths)
+        )
 
 
 @contextmanager
