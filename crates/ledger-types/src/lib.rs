@@ -51,7 +51,7 @@ pub use tallyhouse_curve::CompressedPoint;
 
 /// The newest format that this release reads and executes. A network starts in the format of its
 /// genesis file, and each header names the format of its block.
-pub const FORMAT_VERSION: u16 = 2;
+pub const FORMAT_VERSION: u16 = 3;
 
 /// The structure of the state and of proofs, for `tallyhouse-ledger` only.
 #[doc(hidden)]
