@@ -289,9 +289,10 @@ fn a_snapshot_holds_exactly_the_units_of_its_tables() {
         let bytes = [&[version], &prefix[1..], &codec::encode(&tables)].concat();
         State::from_snapshot(genesis.clone(), codec::decode(&bytes).unwrap())
     };
-    assert!(load_changed(2, |_| ()).is_ok());
-    assert_refused(load_changed(3, |_| ()), "format version");
-    assert_refused(load_changed(2, Vec::clear), "content of 0 tables");
-    let surplus = load_changed(2, |x| x[0].1.extend_from_within(..1));
+    let version = FORMAT_VERSION as u8;
+    assert!(load_changed(version, |_| ()).is_ok());
+    assert_refused(load_changed(version + 1, |_| ()), "format version");
+    assert_refused(load_changed(version, Vec::clear), "content of 0 tables");
+    let surplus = load_changed(version, |x| x[0].1.extend_from_within(..1));
     assert_refused(surplus, "do not match");
 }
