@@ -153,7 +153,7 @@ impl Client {
             .await?;
         let batch = insert.to_batch(&writer.table().definition.schema, bindings)?;
         let row_count = batch.row_count();
-        writer.write_atomically(batch).await?;
+        writer.write_atomically_until(batch, Some(deadline)).await?;
         Ok(Response::Command {
             tag: "INSERT",
             notice: None,

@@ -4,14 +4,16 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use tallyhouse_client::{
-    ClientError, ErrorKind, Load, LoadOptions, LoadReport, Session, TableWriter, WriteError,
+    Client, ClientError, ErrorKind, Load, LoadOptions, LoadReport, Session, StatementOptions,
+    TableWriter, WriteError,
 };
+use tallyhouse_commit::ProverKey;
 use tallyhouse_ingest::testing::TestNetwork;
 use tallyhouse_ledger::{
-    Grant, Grantee, LaneId, Operation, Privilege, TableId, TableName,
+    GenesisConfig, Grant, Grantee, LaneId, Operation, Privilege, TableId, TableName,
     testing::{build_genesis_config, derive_user_key},
 };
-use tallyhouse_primitives::Digest;
+use tallyhouse_primitives::{Digest, codec};
 use tallyhouse_rpc::Misbehavior;
 use tallyhouse_schema::{Column, DataType, Role, RowBatch, TableSchema, Value};
 use tempfile::TempDir;
@@ -58,7 +60,11 @@ async fn load_rows(
 
 impl Fixture {
     async fn start() -> Self {
-        let mut network = TestNetwork::start(build_genesis_config(4, 1), 0);
+        Self::start_network(build_genesis_config(4, 1)).await
+    }
+
+    async fn start_network(config: GenesisConfig) -> Self {
+        let mut network = TestNetwork::start(config, 0);
         let columns = vec![
             Column::new("id", DataType::Integer, Role::Identifier),
             Column::new("day", DataType::Date, Role::Time),
@@ -272,10 +278,10 @@ async fn a_missing_or_revoked_grant_is_a_denial() {
         .run_until(writer.write_atomically(build_rows(5..9)))
         .await
         .unwrap_err();
-    assert_eq!(
-        (error.cause.kind, error.unconfirmed_rows.len()),
-        (ErrorKind::Denied, 0)
-    );
+    assert_eq!(error.cause.kind, ErrorKind::Denied);
+    // A node that has the signed batch can save it after the next grant, whatever it has replied.
+    let expected = "4 rows (1-4) may or may not be saved";
+    assert!(error.to_string().ends_with(expected), "{error}");
     assert_eq!(fixture.read_ids(), [1, 2, 3, 4]);
 }
 
@@ -451,4 +457,80 @@ async fn concurrent_loads_with_one_id_save_each_row_once() {
         assert_eq!(report.unwrap().row_count, 3_000);
     }
     assert_eq!(fixture.read_ids(), Vec::from_iter(1..3_001));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_write_waits_for_the_registrations_ahead_of_it_while_they_are_saved() {
+    let mut fixture = Fixture::start().await;
+    let session = fixture.open_session(0);
+    let open_writer = TableWriter::open(&session, &fixture.name, Duration::from_secs(3));
+    let writer = fixture.network.run_until(open_writer).await.unwrap();
+    // Each row has a new dimension value, and each registration takes at least one block.
+    let ids = Vec::from_iter((0..40).map(|index| 700 * index + 1));
+    let writes = (ids.iter()).map(|id| writer.write_rows(build_rows(*id..id + 1)));
+    for result in fixture.network.run_until(join_all(writes)).await {
+        result.unwrap();
+    }
+    assert_eq!(fixture.read_ids(), ids);
+}
+
+#[tokio::test(start_paused = true)]
+async fn resends_do_not_saturate_a_slow_uplink() {
+    // A packet of 16 KiB takes this long at 20, 10 and 2 Mbit/s.
+    for (packet_ms, is_load) in [(7, false), (13, false), (64, false), (64, true)] {
+        let mut fixture = Fixture::start().await;
+        let data_type = DataType::Varchar { max_length: None };
+        let columns = vec![
+            Column::new("id", DataType::Integer, Role::Identifier),
+            Column::new("note", data_type, Role::Identifier),
+        ];
+        let schema = TableSchema::new(columns).unwrap();
+        fixture.table = (fixture.network.ledger).create_table(&derive_user_key(0), "notes", schema);
+        fixture.name.name = "notes".into();
+        fixture.network.advance_block().await;
+        let packet_time = Duration::from_millis(packet_ms);
+        fixture.network.lock_faults().client_packet_time = packet_time;
+        let ids = 0..200;
+        let build_note = |id| Value::Text(format!("{id:16384}"));
+        let columns = vec![
+            ids.clone().map(Value::Integer).collect(),
+            ids.clone().map(build_note).collect(),
+        ];
+        let (rows, start) = (RowBatch { columns }, tokio::time::Instant::now());
+        if is_load {
+            fixture.load_rows(0, vec![rows]).await.unwrap();
+        } else {
+            let writer = fixture.open_writer(0).await.unwrap();
+            let write = writer.write_rows(rows);
+            fixture.network.run_until(write).await.unwrap();
+        }
+        let (elapsed, upload_time) = (start.elapsed(), 200 * packet_time);
+        assert!(elapsed < 2 * upload_time, "{elapsed:?} for {upload_time:?}");
+        assert_eq!(fixture.read_ids(), Vec::from_iter(ids));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_timeout_of_an_insert_covers_all_its_steps() {
+    let mut config = build_genesis_config(4, 1);
+    let prover_key = ProverKey::generate(config.geometry).unwrap();
+    config.verifier_key = codec::encode(prover_key.verifier_key());
+    let mut fixture = Fixture::start_network(config).await;
+    let client = Client::new(fixture.open_session(0), fixture.name.namespace).unwrap();
+    let network = &mut fixture.network;
+    (network.nodes.values()).for_each(|node| node.disk.set_full(true));
+    network.lock_faults().isolated_nodes = network.nodes.keys().copied().collect();
+    let (start, options) = (tokio::time::Instant::now(), StatementOptions::default());
+    let timeout = options.timeout;
+    let sql = "INSERT INTO rows VALUES (1, '2023-11-14', 'a new value')";
+    let insert = tokio::spawn(async move { client.query(sql, &options).await.map(drop) });
+    network.run_until(tokio::time::sleep(timeout / 2)).await;
+    network.lock_faults().isolated_nodes.clear();
+    let error = network.run_until(insert).await.unwrap().unwrap_err();
+    assert!(start.elapsed() < timeout + Duration::from_millis(500));
+    assert!(error.message.contains("the disk is full"), "{error}");
+    assert!(
+        error.message.ends_with("may or may not be saved"),
+        "{error}"
+    );
 }

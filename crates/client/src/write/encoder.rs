@@ -43,7 +43,8 @@ pub(super) struct TableEncoder {
     pub max_batch_rows: usize,
     pub timeout: Duration,
     snapshot: Mutex<Arc<TableSnapshot>>,
-    registration_lock: tokio::sync::Mutex<()>,
+    /// Holds the time at which the latest registration was saved.
+    registration_lock: tokio::sync::Mutex<Instant>,
 }
 
 /// Converts an error about a batch whose first row has the index `first_row` in the input.
@@ -80,7 +81,7 @@ impl TableEncoder {
             max_batch_rows: get_max_batch_rows(client.genesis().geometry(), &layout),
             timeout,
             snapshot: Mutex::new(Arc::new(snapshot)),
-            registration_lock: tokio::sync::Mutex::new(()),
+            registration_lock: tokio::sync::Mutex::new(Instant::now()),
         }))
     }
 
@@ -196,8 +197,9 @@ impl TableEncoder {
         if values.0.is_empty() {
             return Ok(());
         }
-        let mut deadline = Instant::now() + self.timeout;
-        let _guard = self.registration_lock.lock().await;
+        let start = Instant::now();
+        let mut progress_time = self.registration_lock.lock().await;
+        let mut deadline = start.max(*progress_time) + self.timeout;
         values.remove_registered(&self.get_snapshot().dictionaries);
         let transactions = self.build_registrations(&values);
         // One transaction is atomic by itself.
@@ -217,7 +219,8 @@ impl TableEncoder {
                 .height;
             let header = self.client.choose_recent_header(false, height);
             self.refresh_snapshot(header, deadline).await?;
-            deadline = Instant::now() + self.timeout;
+            *progress_time = Instant::now();
+            deadline = *progress_time + self.timeout;
         }
         Ok(())
     }

@@ -11,6 +11,7 @@ mod placement;
 pub(crate) mod receipt;
 mod sender;
 mod stream;
+mod uploads;
 mod window;
 mod writer_column;
 

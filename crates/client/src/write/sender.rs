@@ -7,7 +7,12 @@ use std::{
     time::Duration,
 };
 
-use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use futures::{
+    FutureExt, StreamExt,
+    future::{BoxFuture, abortable},
+    stream::FuturesUnordered,
+};
+use parking_lot::Mutex;
 use tallyhouse_ledger::{BatchInfo, LaneId, SessionId, TableId};
 use tallyhouse_primitives::{ClusterId, Digest, NodeId};
 use tallyhouse_rpc::{
@@ -20,13 +25,14 @@ use tallyhouse_rpc::{
 use tallyhouse_storage::MAX_BATCH_BYTES;
 use tokio::{
     sync::{OwnedSemaphorePermit, mpsc, oneshot},
-    time::Instant,
+    time::{Instant, timeout_at},
 };
 
 use super::{
     encoder::PackedBatch,
     outcome::{BatchFailure, BatchOutcome, BatchReceipt},
     receipt::{ProvenSession, SessionMark, fetch_receipt},
+    uploads::{Upload, Uploads},
     window::{CongestionWindow, WindowSlot},
 };
 use crate::ClientError;
@@ -100,17 +106,25 @@ struct Request {
 
 /// The handle of a session's task. The task ends when the session fails, or when the handle is
 /// dropped and all batches are saved.
-pub(super) struct BatchSender(mpsc::UnboundedSender<Request>);
+pub(super) struct BatchSender {
+    requests: mpsc::UnboundedSender<Request>,
+    last_errors: Arc<Mutex<LastErrors>>,
+}
 
 impl BatchSender {
     pub fn start(config: SenderConfig) -> Self {
-        let (sender, receiver) = mpsc::unbounded_channel();
-        tokio::spawn(SessionTask::new(config).run(receiver));
-        Self(sender)
+        let (requests, receiver) = mpsc::unbounded_channel();
+        let task = SessionTask::new(config);
+        let last_errors = task.last_errors.clone();
+        tokio::spawn(task.run(receiver));
+        Self {
+            requests,
+            last_errors,
+        }
     }
 
     pub fn has_failed(&self) -> bool {
-        self.0.is_closed()
+        self.requests.is_closed()
     }
 
     /// Queues `batch` as the session's next. `permit` bounds the queue: it is held until the
@@ -122,7 +136,7 @@ impl BatchSender {
     ) -> impl Future<Output = BatchOutcome> + use<> {
         let (reply, outcome) = oneshot::channel();
         let is_queued = self
-            .0
+            .requests
             .send(Request {
                 batch,
                 reply,
@@ -134,6 +148,25 @@ impl BatchSender {
                 Err(BatchFailure {
                     cause: ClientError::unavailable("the write session has ended"),
                     is_unconfirmed: is_queued,
+                })
+            })
+        })
+    }
+
+    /// As [`Self::send_batch`]. At `deadline` the batch is reported as unconfirmed, and stays queued.
+    pub fn send_batch_until(
+        &self,
+        batch: PackedBatch,
+        permit: OwnedSemaphorePermit,
+        deadline: Instant,
+    ) -> impl Future<Output = BatchOutcome> + use<> {
+        let last_errors = self.last_errors.clone();
+        let timeout = Duration::from_millis((deadline - Instant::now()).as_millis() as u64);
+        timeout_at(deadline, self.send_batch(batch, permit)).map(move |outcome| {
+            outcome.unwrap_or_else(|_| {
+                Err(BatchFailure {
+                    cause: last_errors.lock().report_timeout(timeout),
+                    is_unconfirmed: true,
                 })
             })
         })
@@ -159,6 +192,7 @@ enum Event {
     /// The result of sending `sequences` to a node. `epoch` is set if it was that epoch's sequencer
     /// in the normal path, and unset for a broadcast.
     Submission {
+        upload_id: u64,
         node: NodeId,
         epoch: Option<u64>,
         sequences: Range<u64>,
@@ -181,11 +215,12 @@ struct SessionTask {
     sequencer_failure_count: u32,
     /// The height that nodes must have reached to accept the batches.
     min_height: u64,
-    /// The sequences up to which batches were accepted by the sequencer, were sent to any node,
-    /// and were not refused by some node.
+    /// The sequences up to which batches were accepted by the sequencer, were sent to it in this
+    /// epoch, and were sent to any node.
     accepted_end: u64,
+    submitted_end: u64,
     sent_end: u64,
-    unconfirmed_end: u64,
+    uploads: Uploads,
     is_fetching: bool,
     is_submitting: bool,
     next_submission_time: Instant,
@@ -195,8 +230,7 @@ struct SessionTask {
     deadline: Instant,
     /// The refusals of the first unsaved batch.
     refusals: BTreeMap<ClusterId, RpcError>,
-    last_submission_error: Option<RpcError>,
-    last_receipt_error: Option<ClientError>,
+    last_errors: Arc<Mutex<LastErrors>>,
 }
 
 impl SessionTask {
@@ -213,7 +247,8 @@ impl SessionTask {
             min_height: 0,
             accepted_end: 0,
             sent_end: 0,
-            unconfirmed_end: 0,
+            submitted_end: 0,
+            uploads: Uploads::default(),
             is_fetching: false,
             is_submitting: false,
             next_submission_time: now,
@@ -222,8 +257,7 @@ impl SessionTask {
             last_broadcast_time: None,
             deadline: now,
             refusals: BTreeMap::new(),
-            last_submission_error: None,
-            last_receipt_error: None,
+            last_errors: Arc::default(),
             config,
         }
     }
@@ -246,17 +280,12 @@ impl SessionTask {
                 is_unconfirmed,
             }));
         };
-        // After a timeout, calls that are still in progress may have delivered their batches.
-        let unconfirmed_end = if cause.is_retryable() {
-            self.sent_end
-        } else {
-            self.unconfirmed_end
-        };
         self.unverified
             .into_iter()
             .for_each(|(_, reply)| fail(reply, true));
+        // No refusal invalidates a signed batch, so any node that it was sent to can still save it.
         for UnsavedBatch { batch, reply, .. } in self.unsaved {
-            fail(reply, batch.info.sequence < unconfirmed_end);
+            fail(reply, batch.info.sequence < self.sent_end);
         }
         if let Some(request) = self.waiting {
             fail(request.reply, false);
@@ -418,7 +447,8 @@ impl SessionTask {
             }));
         }
         self.refusals.clear();
-        (self.last_submission_error, self.last_receipt_error) = (None, None);
+        self.uploads.cancel_saved(self.mark.next_sequence);
+        *self.last_errors.lock() = LastErrors::default();
         self.restart_timers();
         Ok(())
     }
@@ -430,7 +460,7 @@ impl SessionTask {
             return Ok(now);
         }
         if now >= self.deadline {
-            return Err(self.report_timeout());
+            return Err(self.last_errors.lock().report_timeout(self.config.timeout));
         }
         if !self.is_fetching {
             self.start_fetch();
@@ -439,20 +469,25 @@ impl SessionTask {
             return Ok(self.deadline);
         };
         let saved_count = self.mark.next_sequence;
-        if now >= self.next_broadcast_time {
+        if now >= self.get_broadcast_time() {
             self.next_broadcast_time = now + self.get_pacing().resend_interval;
             self.last_broadcast_time = Some(now);
             // The sequencer may have restarted, and the other candidates must see any censorship.
-            self.accepted_end = saved_count;
-            for candidate in &lane.candidates {
-                self.start_submission(*candidate, None, saved_count, 1);
+            let mut nodes = lane.candidates.clone();
+            nodes.retain(|node| !self.uploads.is_pending(*node, saved_count));
+            if nodes.contains(&lane.get_sequencer()) {
+                self.accepted_end = saved_count;
+            }
+            for node in &nodes {
+                self.start_submission(*node, None, saved_count, 1, nodes.len() as u32);
             }
         }
         if now >= self.next_probe_time {
             self.next_probe_time = now + self.get_pacing().probe_interval;
             self.start_probe(lane.get_sequencer(), lane.epoch);
         }
-        let mut wake_time = (self.deadline.min(self.next_broadcast_time)).min(self.next_probe_time);
+        let mut wake_time =
+            (self.deadline.min(self.get_broadcast_time())).min(self.next_probe_time);
         let start = self.accepted_end.max(saved_count);
         if !self.is_submitting && start < saved_count + self.unsaved.len() as u64 {
             if now < self.next_submission_time {
@@ -464,10 +499,21 @@ impl SessionTask {
                     Some(lane.epoch),
                     start,
                     MAX_WINDOW_BATCHES,
+                    1 + self.uploads.count_pending(start),
                 );
             }
         }
         Ok(wake_time)
+    }
+
+    /// Copies for other candidates would slow the sequencer's copy down. A sequencer that stalls
+    /// its upload leaves them at least half of the timeout.
+    fn get_broadcast_time(&self) -> Instant {
+        let upload_end = self.uploads.find_first_upload_end(self.mark.next_sequence);
+        let upload_end = upload_end.map(|time| time.min(self.deadline - self.config.timeout / 2));
+        upload_end.map_or(self.next_broadcast_time, |time| {
+            time.max(self.next_broadcast_time)
+        })
     }
 
     fn start_probe(&mut self, sequencer: NodeId, epoch: u64) {
@@ -521,8 +567,16 @@ impl SessionTask {
         }));
     }
 
-    /// Sends up to `max_count` batches from the sequence `start` on.
-    fn start_submission(&mut self, node: NodeId, epoch: Option<u64>, start: u64, max_count: usize) {
+    /// Sends up to `max_count` batches from the sequence `start` on, as one of `copy_count` requests
+    /// that share the uplink.
+    fn start_submission(
+        &mut self,
+        node: NodeId,
+        epoch: Option<u64>,
+        start: u64,
+        max_count: usize,
+        copy_count: u32,
+    ) {
         let (mut row_count, mut byte_count) = (0, 0);
         let entries = self
             .unsaved
@@ -544,12 +598,29 @@ impl SessionTask {
         };
         let sequences = start..start + request.batches.len() as u64;
         self.sent_end = self.sent_end.max(sequences.end);
-        let timeout =
-            self.get_pacing().call_timeout + estimate_transfer_time(request.batches.iter());
+        let transfer_time = copy_count * estimate_transfer_time(request.batches.iter());
+        let timeout = self.get_pacing().call_timeout + transfer_time;
         let client = self.config.client.clone();
+        let (call, abort_handle) =
+            abortable(async move { client.pool().call(node, &request, timeout).await });
+        let is_first = epoch.is_some() && start >= self.submitted_end;
+        if is_first {
+            self.submitted_end = sequences.end;
+        }
+        let upload = Upload {
+            node,
+            sequences: sequences.clone(),
+            is_first,
+            start_time: Instant::now(),
+            duration: transfer_time,
+            abort_handle,
+        };
+        let upload_id = self.uploads.add_upload(upload);
         self.calls.push(Box::pin(async move {
-            let result = client.pool().call(node, &request, timeout).await;
+            // A call is aborted once its batches are saved.
+            let result = call.await.unwrap_or(Ok(()));
             Event::Submission {
+                upload_id,
                 node,
                 epoch,
                 sequences,
@@ -568,12 +639,13 @@ impl SessionTask {
             }
             Event::Probe { epoch, is_current } => {
                 if !is_current && Some(epoch) == current_epoch {
+                    self.uploads.release_broadcasts();
                     self.request_broadcast(Duration::ZERO);
                 }
             }
             Event::Receipt(Err(error)) if !error.is_retryable() => return Err(error),
             Event::Receipt(Err(error)) => {
-                (self.is_fetching, self.last_receipt_error) = (false, Some(error))
+                (self.is_fetching, self.last_errors.lock().receipt) = (false, Some(error))
             }
             Event::Receipt(Ok(proven)) => {
                 proven.get_head()?;
@@ -583,6 +655,8 @@ impl SessionTask {
                         self.is_submitting,
                         self.sequencer_failure_count,
                     ) = (0, false, 0);
+                    self.submitted_end = 0;
+                    self.uploads.release_broadcasts();
                     (self.next_submission_time, self.last_broadcast_time) = (Instant::now(), None);
                     self.restart_sequencer_timers();
                     let slots = self.unsaved.iter_mut().flat_map(|entry| &mut entry.slot);
@@ -592,11 +666,13 @@ impl SessionTask {
                 (self.is_fetching, self.proven) = (false, Some(proven));
             }
             Event::Submission {
+                upload_id,
                 node,
                 epoch,
                 sequences,
                 result,
             } => {
+                self.uploads.record_reply(upload_id, result.is_ok());
                 if epoch.is_some() && epoch == current_epoch {
                     self.handle_sequencer_reply(&sequences, &result);
                 }
@@ -605,9 +681,8 @@ impl SessionTask {
                         return self.count_refusal(node, sequences.start, error);
                     }
                     result => {
-                        self.unconfirmed_end = self.unconfirmed_end.max(sequences.end);
-                        self.last_submission_error =
-                            result.err().or(self.last_submission_error.take());
+                        let last_error = &mut self.last_errors.lock().submission;
+                        *last_error = result.err().or(last_error.take());
                     }
                 }
             }
@@ -657,9 +732,18 @@ impl SessionTask {
             false => Ok(()),
         }
     }
+}
 
-    fn report_timeout(&self) -> ClientError {
-        let last_error = match (&self.last_submission_error, &self.last_receipt_error) {
+/// The latest failures since a batch was saved.
+#[derive(Default)]
+struct LastErrors {
+    submission: Option<RpcError>,
+    receipt: Option<ClientError>,
+}
+
+impl LastErrors {
+    fn report_timeout(&self, timeout: Duration) -> ClientError {
+        let last_error = match (&self.submission, &self.receipt) {
             (_, Some(error)) if error.kind == crate::ErrorKind::Verification => {
                 return error.clone();
             }
@@ -667,7 +751,6 @@ impl SessionTask {
             (_, Some(error)) => error.to_string(),
             _ => "none".into(),
         };
-        let timeout = self.config.timeout;
         ClientError::unavailable(format!(
             "no batch was saved within {timeout:?}; the last error was: {last_error}"
         ))

@@ -15,7 +15,10 @@ use parking_lot::Mutex;
 use tallyhouse_ledger::{LaneId, SessionId, Table, TableId, TableName};
 use tallyhouse_rpc::messages::ingest::build_session_id;
 use tallyhouse_schema::{MICROSECONDS_PER_DAY, RowBatch, Value};
-use tokio::sync::Semaphore;
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, timeout_at},
+};
 
 use super::{
     encoder::{BatchCutter, TableEncoder, convert_batch_error},
@@ -93,6 +96,21 @@ impl WriterCache {
     }
 }
 
+/// Awaits `step`, before which no row has been sent, until `deadline`.
+async fn wait_before_sending<T>(
+    deadline: Option<Instant>,
+    step: impl Future<Output = T>,
+) -> Result<T, ClientError> {
+    match deadline {
+        Some(deadline) => (timeout_at(deadline, step).await).map_err(|_| {
+            ClientError::unavailable(
+                "timed out while waiting for new dimension values or for earlier writes",
+            )
+        }),
+        None => Ok(step.await),
+    }
+}
+
 /// Rows for one lane, with their indexes in the input.
 struct LaneRows {
     lane: LaneId,
@@ -151,7 +169,7 @@ impl TableWriter {
         for part in parts {
             batches.extend(self.cut_batches(part)?);
         }
-        self.submit_batches(batches).await
+        self.submit_batches(batches, None).await
     }
 
     /// Saves all of `rows` or none, as one batch. Fails if they exceed the limits of a batch, and
@@ -159,6 +177,15 @@ impl TableWriter {
     pub async fn write_atomically(
         &self,
         rows: RowBatch,
+    ) -> Result<Option<BatchReceipt>, WriteError> {
+        self.write_atomically_until(rows, None).await
+    }
+
+    /// As [`Self::write_atomically`]. `deadline` bounds all steps together.
+    pub(crate) async fn write_atomically_until(
+        &self,
+        rows: RowBatch,
+        deadline: Option<Instant>,
     ) -> Result<Option<BatchReceipt>, WriteError> {
         let has_late_rows = self.classify_rows(&rows)?.contains(&true);
         let lane = if has_late_rows {
@@ -180,7 +207,7 @@ impl TableWriter {
             return Err(ClientError::invalid(message).into());
         }
         Ok(self
-            .submit_batches(batches)
+            .submit_batches(batches, deadline)
             .await?
             .wait_for_receipts()
             .await?
@@ -242,9 +269,11 @@ impl TableWriter {
         })))
     }
 
+    /// With a `deadline` there is at most one batch, so that an error still means that none was sent.
     async fn submit_batches(
         &self,
         mut batches: Vec<LaneRows>,
+        deadline: Option<Instant>,
     ) -> Result<PendingWrite, ClientError> {
         if batches.len() > 1 {
             let values = self
@@ -259,7 +288,8 @@ impl TableWriter {
             rows,
         } in batches
         {
-            packed.push((lane, indexes, self.encoder.encode_batch(rows, 0).await?));
+            let batch = wait_before_sending(deadline, self.encoder.encode_batch(rows, 0)).await??;
+            packed.push((lane, indexes, batch));
         }
         let mut pending = PendingWrite {
             parts: Vec::new(),
@@ -268,11 +298,8 @@ impl TableWriter {
             lane_choice: self.lane_choice.clone(),
         };
         for (lane, indexes, batch) in packed {
-            let permit = self
-                .buffer
-                .clone()
-                .acquire_many_owned(batch.rows.len() as u32)
-                .await;
+            let permit = (self.buffer.clone()).acquire_many_owned(batch.rows.len() as u32);
+            let permit = wait_before_sending(deadline, permit).await?;
             let permit = permit.expect("the semaphore is never closed");
             let now_ms = self.encoder.client.clock().now_ms();
             let mut sessions = self.sessions.lock();
@@ -289,9 +316,13 @@ impl TableWriter {
                 rows: runs.map(|run| run[0]..run[0] + run.len() as u64).collect(),
             });
             session.next_sequence += 1;
-            pending
-                .outcomes
-                .push(session.sender.send_batch(batch, permit).boxed());
+            pending.outcomes.push(match deadline {
+                Some(deadline) => session
+                    .sender
+                    .send_batch_until(batch, permit, deadline)
+                    .boxed(),
+                None => session.sender.send_batch(batch, permit).boxed(),
+            });
         }
         Ok(pending)
     }

@@ -14,6 +14,8 @@ use tallyhouse_ledger::Record;
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{RecordSink, Router, RpcError, Transport};
 
+const PACKET_BYTES: usize = 16 << 10;
+
 /// The faults of the simulated network. The default has none.
 #[derive(Debug, Clone, Default)]
 pub struct LinkFaults {
@@ -24,6 +26,8 @@ pub struct LinkFaults {
     pub isolated_nodes: BTreeSet<NodeId>,
     /// Whether the validators lack a quorum.
     pub is_chain_stopped: bool,
+    /// The time that each [`PACKET_BYTES`] of a request take on the uplink that all clients share.
+    pub client_packet_time: Duration,
 }
 
 pub(super) struct Links {
@@ -33,6 +37,7 @@ pub(super) struct Links {
     pub routers: BTreeMap<NodeId, (u64, Router)>,
     /// The records that have reached the validators.
     pub records: Vec<Record>,
+    pub client_uplink: Arc<tokio::sync::Mutex<()>>,
 }
 
 /// The connections of one process: a node's run, or a client.
@@ -50,6 +55,18 @@ impl Links {
 }
 
 impl Endpoint {
+    /// Waits until a client has uploaded `byte_count` bytes, in turn with its other requests.
+    async fn upload_request(&self, byte_count: usize) {
+        let packet_time = self.links.lock().faults.client_packet_time;
+        if self.process.is_none() && !packet_time.is_zero() {
+            let uplink = self.links.lock().client_uplink.clone();
+            for _ in 0..byte_count / PACKET_BYTES {
+                let _uplink = uplink.lock().await;
+                tokio::time::sleep(packet_time).await;
+            }
+        }
+    }
+
     /// Waits for one message between this process and `peer`. A lost one never arrives.
     async fn transmit(&self, peer: Option<NodeId>) {
         let (is_lost, delay_ms) = {
@@ -84,6 +101,7 @@ impl Transport for Endpoint {
     ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
         Box::pin(async move {
             let refusal = || RpcError::unavailable(format!("node {node} is not running"));
+            self.upload_request(body.len()).await;
             self.transmit(Some(node)).await;
             let (run, router) = self
                 .links

@@ -89,6 +89,7 @@ impl TestNetwork {
                 state: Arc::new(ledger.state.clone()),
             }),
             links: Arc::new(Mutex::new(Links {
+                client_uplink: Arc::default(),
                 faults: LinkFaults::default(),
                 rng: StdRng::seed_from_u64(seed),
                 routers: BTreeMap::new(),
