@@ -12,6 +12,7 @@ use prometheus_client::{
 };
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{RpcError, messages::health::StorageHealth};
+use tallyhouse_storage::StorageError;
 
 #[derive(Default)]
 pub(crate) struct Metrics {
@@ -23,6 +24,9 @@ pub(crate) struct Metrics {
     pub stored_bytes: Gauge,
     pub incomplete_segments: Gauge,
     pub uncopied_segments: Gauge,
+    cannot_store: Gauge,
+    /// The cause of the latest failed write, until the disk accepts one again.
+    write_error: Mutex<Option<RpcError>>,
     /// Whether the gauges have been computed.
     pub has_scanned: AtomicBool,
     /// The peers that are failing audits of some segment.
@@ -30,7 +34,21 @@ pub(crate) struct Metrics {
 }
 
 impl Metrics {
+    pub fn set_write_error(&self, error: Option<&StorageError>) {
+        let mut write_error = self.write_error.lock();
+        *write_error = error.map(|x| RpcError::internal(format!("it cannot store rows: {x}")));
+        self.cannot_store.set(error.is_some().into());
+    }
+
+    pub fn has_write_error(&self) -> bool {
+        self.write_error.lock().is_some()
+    }
+
+    /// The error has the kind `Internal` if the node cannot store rows.
     pub fn get_health(&self) -> Result<StorageHealth, RpcError> {
+        if let Some(error) = self.write_error.lock().clone() {
+            return Err(error);
+        }
         if !self.has_scanned.load(Ordering::Acquire) {
             return Err(RpcError::unavailable(
                 "the node is still counting its segments",
@@ -83,13 +101,18 @@ impl Metrics {
             ),
             (
                 "incomplete_segments",
-                "Assigned segments with too few holders, or with a damaged local copy",
+                "Assigned segments with too few holders, or with a damaged or unverified local copy",
                 &metrics.incomplete_segments,
             ),
             (
                 "uncopied_segments",
                 "Newest segments that this coordinator has yet to copy for queries",
                 &metrics.uncopied_segments,
+            ),
+            (
+                "cannot_store",
+                "1 from a failed write of rows until the disk accepts one again",
+                &metrics.cannot_store,
             ),
         ] {
             registry.register(name, help, gauge.clone());

@@ -211,6 +211,7 @@ impl Node {
             .await;
         result.map_err(|error| {
             tracing::error!(%error, "cannot store rows");
+            self.metrics.set_write_error(Some(&error));
             let error = RpcError::unavailable(format!("node {}: {error}", self.context.node));
             *self.write_failure.lock() = Some((Instant::now(), error.clone()));
             error

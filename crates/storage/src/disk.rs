@@ -85,6 +85,14 @@ impl LocalDisk {
         }
         Ok(Self { directory })
     }
+
+    /// Creates a deleted directory again. A missing parent is an error, since its file system may
+    /// have been unmounted.
+    fn restore_directory(&self) -> io::Result<()> {
+        let parent = File::open(self.directory.parent().unwrap_or(&self.directory))?;
+        fs::create_dir_all(&self.directory)?;
+        parent.sync_all()
+    }
 }
 
 impl Disk for LocalDisk {
@@ -112,6 +120,9 @@ impl Disk for LocalDisk {
 
     /// Syncs concurrently, so that the files share one commit of the file system's journal.
     fn create_files(&self, files: &[(&str, &[u8])], durability: Durability) -> io::Result<()> {
+        if !self.directory.try_exists()? {
+            self.restore_directory()?;
+        }
         let write_file = |(name, content): &(&str, &[u8])| {
             let mut file = File::create_new(self.directory.join(name))?;
             file.write_all(content).map(|()| file)

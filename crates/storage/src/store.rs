@@ -24,6 +24,7 @@ use crate::{
 };
 
 const TEMPORARY_SUFFIX: &str = ".tmp";
+const PROBE_BYTES: usize = 64 << 10;
 const DEFAULT_MEMORY_BUDGET_BYTES: u64 = 1 << 30;
 
 /// One file per object, named by its digest. A file has its final name only once it is complete
@@ -189,11 +190,20 @@ impl Store {
         Ok(())
     }
 
+    fn build_temporary_name(&self) -> String {
+        let number = self.temporary_file_count.fetch_add(1, Ordering::Relaxed);
+        format!("{number}{TEMPORARY_SUFFIX}")
+    }
+
+    /// Writes, syncs and deletes a small file.
+    pub fn probe_disk(&self) -> Result<(), StorageError> {
+        let name = self.build_temporary_name();
+        let result = (self.disk).create_files(&[(&name, &[0; PROBE_BYTES])], Durability::Synced);
+        Ok(result.and(self.disk.remove_file(&name))?)
+    }
+
     fn write_files(&self, objects: &[Object], durability: Durability) -> io::Result<()> {
-        let names = Vec::from_iter(objects.iter().map(|_| {
-            let number = self.temporary_file_count.fetch_add(1, Ordering::Relaxed);
-            format!("{number}{TEMPORARY_SUFFIX}")
-        }));
+        let names = Vec::from_iter(objects.iter().map(|_| self.build_temporary_name()));
         let pairs = names.iter().zip(objects);
         let write_and_rename = || {
             let files = pairs

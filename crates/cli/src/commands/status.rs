@@ -139,7 +139,12 @@ impl Arguments {
             let (node, address) = (node.to_string(), &config.address);
             match status {
                 Ok(status) => {
-                    ready_count += usize::from(status.is_ready);
+                    let write_error = (storage.as_ref().err())
+                        .filter(|error| error.kind == tallyhouse_rpc::ErrorKind::Internal);
+                    notes.extend(
+                        write_error.map(|x| format!("node {node}: {}", x.message.escape_debug())),
+                    );
+                    ready_count += usize::from(status.is_ready && write_error.is_none());
                     let state = if status.is_ready { "ready" } else { "behind" };
                     let [stored, incomplete] = match storage {
                         Ok(storage) => {
@@ -181,7 +186,9 @@ impl Arguments {
                 .as_ref()
                 .map(|storage| storage.incomplete_segment_count)
             {
-                notes.push(format!("node {node}: {count} of its segments need repair"));
+                notes.push(format!(
+                    "node {node}: {count} of its segments need repair or are not verified yet"
+                ));
             }
         }
         let failing_peers = storages

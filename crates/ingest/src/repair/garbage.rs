@@ -121,6 +121,11 @@ pub(super) async fn scrub_objects(node: Arc<Node>) {
             cursor
         };
         cursor = node.executor.run_blocking(scrub_next_objects).await;
+        if node.metrics.has_write_error() {
+            let store = node.store.clone();
+            let result = node.executor.run_blocking(move || store.probe_disk()).await;
+            node.metrics.set_write_error(result.err().as_ref());
+        }
         tokio::time::sleep(SCRUB_INTERVAL).await;
     }
 }

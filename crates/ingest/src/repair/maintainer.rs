@@ -17,6 +17,7 @@ use super::{
     assignment::{Assignment, list_changed_segments, list_table_segments},
     garbage::Garbage,
     get_max_round_votes,
+    verification::list_unverified_segments,
 };
 use crate::node::Node;
 
@@ -113,6 +114,8 @@ impl Maintainer {
             return;
         };
         let (state, now_ms) = (&latest.state, node.get_progress_ms());
+        // Before the store's changes are read, so that a damaged segment is in one of the two.
+        let mut unverified_segments = list_unverified_segments(&node);
         self.remaining_vote_count = get_max_round_votes(state.genesis());
         while self.remaining_vote_count > 0
             && let Some((_, segment)) = self.deferred_attestations.pop_first()
@@ -127,7 +130,9 @@ impl Maintainer {
         node.metrics
             .stored_bytes
             .set(node.store.stored_bytes() as i64);
-        node.metrics.incomplete_segments.set(self.incomplete_count);
+        unverified_segments.retain(|x| self.work.get(x).is_none_or(|work| !work.is_incomplete));
+        (node.metrics.incomplete_segments)
+            .set(self.incomplete_count + unverified_segments.len() as i64);
         node.metrics.has_scanned.store(true, Ordering::Release);
     }
 

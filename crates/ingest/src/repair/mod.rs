@@ -9,6 +9,7 @@ mod garbage;
 mod maintainer;
 mod read_replica;
 mod transfer;
+mod verification;
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -18,7 +19,7 @@ use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::Failover;
 pub(crate) use transfer::{Purpose, download_units, handle_fetch, probe_peer};
 
-use self::{downloads::DownloadQueue, duties::Duties};
+use self::{downloads::DownloadQueue, duties::Duties, verification::Verification};
 use crate::node::Node;
 
 /// The interval between rounds of maintenance and of audits: about one block.
@@ -28,6 +29,7 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(200);
 pub(crate) struct Repair {
     downloads: DownloadQueue,
     duties: Mutex<Duties>,
+    verification: Mutex<Verification>,
     /// The audited peers that do not answer probes.
     silent_peers: Mutex<BTreeSet<NodeId>>,
     /// Orders the sources of downloads.
@@ -39,6 +41,7 @@ impl Repair {
         Self {
             downloads: DownloadQueue::default(),
             duties: Mutex::default(),
+            verification: Mutex::default(),
             silent_peers: Mutex::default(),
             sources: Failover::new(genesis.max_faulty_clusters()),
         }
@@ -49,6 +52,7 @@ pub(crate) fn start_tasks(node: &Arc<Node>) {
     node.spawn_task(maintainer::maintain_copies(node.clone()));
     node.spawn_task(downloads::download_segments(node.clone()));
     node.spawn_task(garbage::scrub_objects(node.clone()));
+    node.spawn_task(verification::verify_segments(node.clone()));
     node.spawn_task(audit::audit_peers(node.clone()));
     node.spawn_task(read_replica::copy_newest_rows(node.clone()));
 }

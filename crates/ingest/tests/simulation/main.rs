@@ -5,3 +5,4 @@ mod growth;
 mod random;
 mod read_replicas;
 mod scenarios;
+mod verification;

@@ -11,7 +11,7 @@ pub struct GetStorageHealth;
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StorageHealth {
     pub stored_bytes: u64,
-    /// The node's segments that have too few holders, or a damaged local copy.
+    /// The node's segments that have too few holders, or a damaged or unverified local copy.
     pub incomplete_segment_count: u64,
     /// The peers that failed their latest audit of some segment.
     pub failing_peers: Vec<NodeId>,

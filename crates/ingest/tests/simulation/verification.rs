@@ -1,0 +1,55 @@
+//! A node reports its segments as complete only once it has read its copies.
+
+use std::time::Duration;
+
+use tallyhouse_primitives::NodeId;
+
+use crate::fixture::{Fixture, run_simulated};
+
+/// Damages the end of each object of a holder, which leaves the headers intact.
+async fn start_with_damaged_node() -> (Fixture, NodeId) {
+    let mut fixture = Fixture::start(4, 1, 1, 0).await;
+    fixture.load_segments(100).await;
+    fixture.wait_for_seconds(90).await;
+    let (id, node) = fixture.network.nodes.first_key_value().unwrap();
+    for (digest, summary) in node.store.list_objects() {
+        (node.disk).corrupt_file(&digest.to_string(), summary.byte_count as usize - 1);
+    }
+    let id = *id;
+    (fixture, id)
+}
+
+async fn check_first_report_of_completion(fixture: &mut Fixture, id: NodeId) {
+    let is_complete = |x: &Fixture| x.network.read_metric(id, "incomplete_segments") == 0;
+    let timeout = Duration::from_secs(60);
+    fixture.wait_until(timeout, is_complete).await;
+    for (segment, unit) in fixture.list_units() {
+        let holders = fixture.get_state().get_holders(segment).unwrap();
+        if holders.nodes.contains(&id) {
+            let store = &fixture.network.nodes[&id].store;
+            store.audit_unit(unit.content).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_restarted_node_has_intact_copies_once_it_reports_no_incomplete_segment() {
+    run_simulated(async {
+        let (mut fixture, id) = start_with_damaged_node().await;
+        fixture.network.crash_node(id);
+        fixture.network.start_node(id);
+        assert!(fixture.get_health(id).await.incomplete_segment_count > 0);
+        check_first_report_of_completion(&mut fixture, id).await;
+    });
+}
+
+#[test]
+fn a_running_node_that_finds_damage_reads_all_its_copies() {
+    run_simulated(async {
+        let (mut fixture, id) = start_with_damaged_node().await;
+        let has_damage = |x: &Fixture| x.network.read_metric(id, "incomplete_segments") > 0;
+        let timeout = Duration::from_secs(10);
+        fixture.wait_until(timeout, has_damage).await;
+        check_first_report_of_completion(&mut fixture, id).await;
+    });
+}
