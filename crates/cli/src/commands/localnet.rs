@@ -1,8 +1,13 @@
 //! `tallyhouse localnet`.
 
-use std::{env, path::PathBuf, time::Duration};
+use std::{
+    env,
+    fs::{self, File},
+    path::{Path, PathBuf},
+    time::Duration,
+};
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use tallyhouse_deploy::LocalNetwork;
 
 use super::network_arguments::NetworkArguments;
@@ -35,7 +40,7 @@ pub struct UpArguments {
 
 #[cfg(feature = "byzantine")]
 fn parse_misbehavior(text: &str) -> anyhow::Result<(u16, tallyhouse_deploy::Faults)> {
-    let (cluster, mode) = anyhow::Context::context(text.split_once('='), "expected CLUSTER=MODE")?;
+    let (cluster, mode) = text.split_once('=').context("expected CLUSTER=MODE")?;
     let faults = tallyhouse_deploy::Faults {
         misbehavior: (mode != "none").then(|| mode.parse()).transpose()?,
         ..Default::default()
@@ -43,11 +48,25 @@ fn parse_misbehavior(text: &str) -> anyhow::Result<(u16, tallyhouse_deploy::Faul
     Ok((cluster.parse()?, faults))
 }
 
+/// Waits for other commands on `directory`, which would overwrite each other's process ids.
+fn lock_directory(directory: &Path) -> anyhow::Result<File> {
+    let lock = File::open(directory).and_then(|file| file.lock().map(|()| file));
+    lock.with_context(|| format!("cannot lock {}", directory.display()))
+}
+
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
         match self {
-            Self::Up(arguments) => arguments.start_network().await,
-            Self::Down { dir } => LocalNetwork::open(&dir, &env::current_exe()?)?.stop_nodes(),
+            Self::Up(arguments) => {
+                fs::create_dir_all(&arguments.dir)
+                    .with_context(|| format!("cannot create {}", arguments.dir.display()))?;
+                let _lock = lock_directory(&arguments.dir)?;
+                arguments.start_network().await
+            }
+            Self::Down { dir } => {
+                let _lock = lock_directory(&dir)?;
+                LocalNetwork::open(&dir, &env::current_exe()?)?.stop_nodes()
+            }
         }
     }
 }

@@ -69,6 +69,8 @@ impl Arguments {
         let logger = tracing_subscriber::fmt()
             .with_env_filter(EnvFilter::try_new(self.log)?)
             .with_writer(std::io::stderr)
+            // The subscriber reports a failed write with `eprintln!`, which panics on a full disk.
+            .log_internal_errors(false)
             .with_ansi(false);
         match self.log_json {
             true => logger.json().init(),
