@@ -35,6 +35,7 @@ fuzz_calls! {
     health_calls: GetStorageHealth, ListAvoidedWorkers;
     state_calls: ReadState, ReadDictionary, ReadManifest;
     sync_calls: GetBlocks, GetSnapshot, GetCandidate, GetRecoveryReport, ForwardRecord;
+    snapshot_calls: OpenSnapshot, ReadSnapshotChunk;
     view_calls: SignViews, GetViewCommitments, ListScanUsage;
 }
 

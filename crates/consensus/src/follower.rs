@@ -1,6 +1,7 @@
 //! Follows the chain by fetching finalized blocks and checking their certificates.
 
 use std::{
+    path::PathBuf,
     sync::{
         Arc,
         atomic::{AtomicU32, Ordering},
@@ -8,29 +9,36 @@ use std::{
     time::Duration,
 };
 
-use anyhow::ensure;
+use anyhow::{Context, ensure};
 use tallyhouse_ledger::CertificateError;
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
-    Pool,
+    Pool, RETENTION_MS,
     messages::{
         chain::GetStatus,
         sync::{BlockBatch, GetBlocks, GetSnapshot, MAX_BATCH_BLOCKS},
     },
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::Mutex,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::{
     Node,
     peers::{choose_source, choose_validator, get_validator},
     replica::Replica,
     run_blocking,
+    snapshot_download::{Download, download_snapshot, keep_lease_alive},
+    snapshot_export::LEASE_TIMEOUT,
 };
 
 const POLL_WAIT: Duration = Duration::from_millis(1_000);
 /// Added to the wait of a poll. It doubles with each consecutive failure, for slow links.
 const TRANSFER_TIMEOUT: Duration = Duration::from_millis(500);
 const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A download that takes longer gets a competitor, since its source may be slow on purpose.
+const HEDGE_DELAY: Duration = Duration::from_secs(12);
 const MAX_TIMEOUT_DOUBLINGS: u32 = 6;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 /// A source is replaced when the tip is older than this, even if it keeps sending old blocks.
@@ -40,30 +48,69 @@ const FAILBACK_INTERVAL: Duration = Duration::from_secs(3);
 /// A voting validator asks a peer for blocks when consensus has finalized none for this long.
 const VALIDATOR_IDLE_TIMEOUT: Duration = Duration::from_millis(700);
 
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum BatchOutcome {
+    Imported,
+    Empty,
+    /// The source has proved a greater height, and no longer has the next block.
+    Pruned,
+}
+
 /// Imports blocks and snapshots from peers.
 pub(crate) struct Fetcher {
     replica: Arc<Replica>,
     pool: Pool,
     /// Consecutive failed transfers from peers that were known to be reachable.
     failure_count: AtomicU32,
+    node: NodeId,
+    /// Holds the unnamed files of downloads.
+    directory: PathBuf,
+    /// Held from the request for a snapshot until the blocks after it are imported.
+    snapshot_lock: Mutex<()>,
 }
 
 impl Fetcher {
-    pub fn new(replica: Arc<Replica>, pool: Pool) -> Self {
+    pub fn new(replica: Arc<Replica>, pool: Pool, node: NodeId, directory: PathBuf) -> Self {
         let failure_count = AtomicU32::new(0);
         Self {
             replica,
             pool,
             failure_count,
+            node,
+            directory,
+            snapshot_lock: Mutex::default(),
         }
     }
 
     /// Imports what `source` has above the tip, and returns the number of heights gained.
     pub async fn fetch_blocks(&self, source: NodeId, wait: Duration) -> u64 {
         let height = self.replica.get_header().height;
-        let started = Instant::now();
+        if self.fetch_batch(source, wait).await == Some(BatchOutcome::Pruned) {
+            let _guard = self.snapshot_lock.lock().await;
+            if self.replica.get_header().height == height {
+                match self.fetch_snapshot(source, height).await {
+                    Ok(source) => self.fetch_leased_blocks(source).await,
+                    Err(error) => {
+                        tracing::warn!(%source, "cannot fetch a snapshot: {error:#}");
+                        sleep(POLL_WAIT).await;
+                    }
+                }
+            }
+        }
+        self.replica.get_header().height - height
+    }
+
+    /// Imports one batch of blocks. Returns `None` after a failure.
+    async fn fetch_batch(&self, source: NodeId, wait: Duration) -> Option<BatchOutcome> {
+        let (height, started) = (self.replica.get_header().height, Instant::now());
         match self.request_and_import(source, height, wait).await {
-            Ok(()) => self.failure_count.store(0, Ordering::Relaxed),
+            Ok(outcome) => {
+                // A slow link keeps its longer timeout, or every batch would first fail again.
+                if started.elapsed() < wait + TRANSFER_TIMEOUT && outcome != BatchOutcome::Pruned {
+                    self.failure_count.store(0, Ordering::Relaxed);
+                }
+                return Some(outcome);
+            }
             Err(error)
                 if matches!(
                     error.downcast_ref(),
@@ -75,12 +122,24 @@ impl Fetcher {
             }
             Err(error) => {
                 tracing::debug!(%source, "cannot fetch blocks: {error:#}");
-                if started.elapsed() >= wait + TRANSFER_TIMEOUT && self.is_reachable(source).await {
-                    self.failure_count.fetch_add(1, Ordering::Relaxed);
-                }
+                self.record_failure(source, started.elapsed() >= wait + TRANSFER_TIMEOUT)
+                    .await;
             }
         }
-        self.replica.get_header().height - height
+        None
+    }
+
+    async fn record_failure(&self, source: NodeId, is_timeout: bool) {
+        if is_timeout && self.is_reachable(source).await {
+            self.failure_count.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    fn get_timeout_scale(&self) -> u32 {
+        1 << self
+            .failure_count
+            .load(Ordering::Relaxed)
+            .min(MAX_TIMEOUT_DOUBLINGS)
     }
 
     async fn is_reachable(&self, source: NodeId) -> bool {
@@ -95,12 +154,8 @@ impl Fetcher {
         source: NodeId,
         after_height: u64,
         wait: Duration,
-    ) -> anyhow::Result<()> {
-        let scale = 1
-            << self
-                .failure_count
-                .load(Ordering::Relaxed)
-                .min(MAX_TIMEOUT_DOUBLINGS);
+    ) -> anyhow::Result<BatchOutcome> {
+        let scale = self.get_timeout_scale();
         let wait_ms = wait.as_millis() as u32;
         let request = GetBlocks {
             after_height,
@@ -112,14 +167,15 @@ impl Fetcher {
             .call(source, &request, wait + TRANSFER_TIMEOUT * scale)
             .await?
         {
-            BlockBatch::Empty => Ok(()),
+            BlockBatch::Empty => Ok(BatchOutcome::Empty),
             BlockBatch::Blocks(blocks, last) => {
                 let count = blocks.len();
                 ensure!(
                     count <= MAX_BATCH_BLOCKS,
                     "{count} blocks exceed {MAX_BATCH_BLOCKS}"
                 );
-                run_blocking(move || replica.import_blocks(blocks, &last)).await
+                run_blocking(move || replica.import_blocks(blocks, &last)).await?;
+                Ok(BatchOutcome::Imported)
             }
             BlockBatch::Pruned(latest) => {
                 let height = latest.verify(&replica.genesis)?.height;
@@ -127,12 +183,89 @@ impl Fetcher {
                     height > after_height + 1,
                     "height {height} needs no snapshot"
                 );
-                let bytes = self
-                    .pool
-                    .call(source, &GetSnapshot, SNAPSHOT_TIMEOUT * scale)
-                    .await?;
-                tracing::info!(%source, byte_count = bytes.len(), "importing a snapshot");
-                run_blocking(move || replica.import_snapshot(&bytes)).await
+                Ok(BatchOutcome::Pruned)
+            }
+        }
+    }
+
+    /// Imports a snapshot above `after_height`, and returns the node that supplied it.
+    async fn fetch_snapshot(&self, source: NodeId, after_height: u64) -> anyhow::Result<NodeId> {
+        let result = tokio::select! {
+            result = download_snapshot(&self.pool, source, after_height, &self.directory) => result,
+            download = self.hedge_download(source, after_height) => Ok(download),
+        };
+        let Download {
+            source,
+            height,
+            file,
+        } = match result {
+            Ok(download) => download,
+            Err(error) => {
+                let result = self.fetch_snapshot_message(source).await;
+                return result
+                    .map(|()| source)
+                    .with_context(|| format!("{error:#}; as one message"));
+            }
+        };
+        let replica = self.replica.clone();
+        tokio::select! {
+            result = run_blocking(move || replica.import_snapshot_from(file)) => result.map(|()| source),
+            never = keep_lease_alive(&self.pool, source, height) => match never {},
+        }
+    }
+
+    /// Tries other nodes than `slow_source` with doubling timeouts, for a fifth of the time.
+    async fn hedge_download(&self, slow_source: NodeId, after_height: u64) -> Download {
+        let mut delay = HEDGE_DELAY;
+        loop {
+            sleep(delay).await;
+            let source = std::iter::repeat_with(|| choose_source(&self.replica.genesis, self.node))
+                .find(|source| source.cluster != slow_source.cluster)
+                .expect("the iterator is infinite");
+            let download = download_snapshot(&self.pool, source, after_height, &self.directory);
+            match timeout(delay / 4, download).await {
+                Ok(Ok(download)) => return download,
+                Ok(Err(error)) => tracing::debug!(%source, "cannot fetch a snapshot: {error:#}"),
+                Err(_) => delay *= 2,
+            }
+        }
+    }
+
+    /// Imports a snapshot without files, for a full disk or a source that exports none.
+    async fn fetch_snapshot_message(&self, source: NodeId) -> anyhow::Result<()> {
+        let (replica, started) = (self.replica.clone(), Instant::now());
+        let result = self
+            .pool
+            .call(
+                source,
+                &GetSnapshot,
+                SNAPSHOT_TIMEOUT * self.get_timeout_scale(),
+            )
+            .await;
+        self.record_failure(
+            source,
+            result.is_err() && started.elapsed() >= SNAPSHOT_TIMEOUT,
+        )
+        .await;
+        let bytes = result?;
+        tracing::info!(%source, byte_count = bytes.len(), "importing a snapshot");
+        run_blocking(move || replica.import_snapshot(&bytes)).await
+    }
+
+    /// Imports the blocks that `source` has kept since its snapshot, until every node has the rest.
+    /// Gives up on a source that does not deliver them faster than the chain grows.
+    async fn fetch_leased_blocks(&self, source: NodeId) {
+        let (start_time, snapshot_ms) = (Instant::now(), self.replica.get_header().timestamp_ms);
+        let mut progress_time = start_time;
+        while self.replica.get_header_age_ms() > RETENTION_MS / 2 {
+            match self.fetch_batch(source, Duration::ZERO).await {
+                Some(BatchOutcome::Imported) => progress_time = Instant::now(),
+                None if progress_time.elapsed() < LEASE_TIMEOUT => sleep(RETRY_DELAY).await,
+                _ => return,
+            }
+            let gained_ms = self.replica.get_header().timestamp_ms - snapshot_ms;
+            if start_time.elapsed() > Duration::from_millis(RETENTION_MS + gained_ms / 10 * 9) {
+                return;
             }
         }
     }
@@ -197,6 +330,6 @@ async fn catch_up_when_idle(node: &Node) {
         .is_err()
     {
         let source = choose_validator(&node.config.genesis, node.config.node.cluster);
-        while node.fetcher.fetch_blocks(source, Duration::ZERO).await > 1 {}
+        while node.fetcher.fetch_blocks(source, Duration::ZERO).await > 0 {}
     }
 }

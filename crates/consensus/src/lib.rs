@@ -4,6 +4,8 @@ mod clock;
 mod follower;
 mod peers;
 mod replica;
+mod snapshot_download;
+mod snapshot_export;
 mod store;
 mod submitter;
 mod sync_server;
@@ -91,7 +93,12 @@ impl Consensus {
         let height = replica.get_header().height;
         tracing::info!(height, "loaded the stored chain");
         let node = Arc::new(Node {
-            fetcher: Fetcher::new(replica.clone(), pool.clone()),
+            fetcher: Fetcher::new(
+                replica.clone(),
+                pool.clone(),
+                config.node,
+                config.directory.clone(),
+            ),
             start_time: Instant::now(),
             has_started_services: AtomicBool::new(false),
             store: Arc::new(store),
@@ -99,7 +106,7 @@ impl Consensus {
             submitter,
             config,
         });
-        sync_server::register_sync_handlers(router, &node.replica);
+        sync_server::register_sync_handlers(router, &node.replica, node.config.directory.clone());
         let storing = store::store_blocks(node.store.clone(), node.replica.clone(), height);
         let following = follower::follow_chain(node.clone());
         let replica = node.replica.clone();

@@ -1,20 +1,19 @@
 //! A node's copy of the finalized chain.
 
 use std::{
+    io::{self, BufWriter, Cursor, Read, Seek, Write},
     sync::{Arc, OnceLock},
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
-use tallyhouse_ledger::{Block, CertifiedHeader, Genesis, Header, Record, Snapshot, State};
-use tallyhouse_primitives::codec;
+use tallyhouse_ledger::{Block, CertifiedHeader, Genesis, Header, Record, State};
+use tallyhouse_primitives::codec::{self, StreamDecoder};
 use tallyhouse_rpc::{Chain, ChainPublisher, Clock, Finalized, RecordSink};
 use tokio::sync::watch;
 
-/// A snapshot may decode to this multiple of its size, since a dictionary of small integers does.
-const SNAPSHOT_EXPANSION_FACTOR: usize = 16;
-const MIN_SNAPSHOT_HEAP_BYTES: usize = 1 << 30;
+const SNAPSHOT_BUFFER_BYTES: usize = 256 << 10;
 /// Longer than the delay that one faulty leader causes.
 const MIN_LOGGED_GAP: Duration = Duration::from_millis(2_500);
 
@@ -150,39 +149,60 @@ impl Replica {
 
     /// Verifies and publishes a result of [`encode_snapshot`].
     pub fn import_snapshot(&self, bytes: &[u8]) -> anyhow::Result<()> {
-        let (certified, records, snapshot) = decode_snapshot(bytes)?;
-        certified.verify(&self.genesis)?;
-        let state = State::from_snapshot(self.genesis.clone(), snapshot);
-        let state = Arc::new(state.context("invalid snapshot")?);
-        self.publish_block(Finalized {
-            certified,
-            records,
-            state,
-        });
+        self.import_snapshot_from(Cursor::new(bytes))
+    }
+
+    /// Verifies and publishes the output of [`write_snapshot_to`].
+    pub fn import_snapshot_from(&self, reader: impl Read + Seek) -> anyhow::Result<()> {
+        self.publish_block(load_snapshot(&self.get_tip(), reader)?);
         Ok(())
     }
 }
 
 pub(crate) fn encode_snapshot(block: &Finalized) -> Vec<u8> {
-    codec::encode(&(&block.certified, &block.records, block.state.to_snapshot()))
+    let mut bytes = Vec::new();
+    write_snapshot_to(block, &mut bytes).expect("a vector accepts every write");
+    bytes
 }
 
-/// Decodes a result of [`encode_snapshot`], and checks that its parts belong to one header. The
-/// certificate and the state root are not verified.
-pub(crate) fn decode_snapshot(
-    bytes: &[u8],
-) -> anyhow::Result<(CertifiedHeader, Vec<Record>, Snapshot)> {
-    let max_heap_bytes = SNAPSHOT_EXPANSION_FACTOR * bytes.len();
-    let ((certified, records, snapshot), _): ((CertifiedHeader, Vec<Record>, Snapshot), _) =
-        codec::decode_with_limit(bytes, max_heap_bytes.max(MIN_SNAPSHOT_HEAP_BYTES))?;
-    let header = &certified.header;
+pub(crate) fn write_snapshot_to(block: &Finalized, writer: impl Write) -> io::Result<()> {
+    let mut writer = BufWriter::with_capacity(SNAPSHOT_BUFFER_BYTES, writer);
+    writer.write_all(&codec::encode(&(&block.certified, &block.records)))?;
+    block.state.write_snapshot(&mut writer)?;
+    writer.flush()
+}
+
+/// Reads the output of [`write_snapshot_to`] from the start of `reader`, and verifies its
+/// certificate and its state. The result shares memory with `base` where they are equal.
+pub(crate) fn load_snapshot(
+    base: &State,
+    mut reader: impl Read + Seek,
+) -> anyhow::Result<Finalized> {
+    reader.rewind()?;
+    let mut decoder = StreamDecoder::new(reader);
+    let certified: CertifiedHeader = decoder.decode_value()?;
+    let header = certified.verify(base.genesis())?;
+    let records: Vec<Record> = decoder.decode_value()?;
     ensure!(
-        header == snapshot.header()
-            && header.records_digest == Block::compute_records_digest(&records),
-        "the snapshot does not belong to its certified header at height {}",
+        header.records_digest == Block::compute_records_digest(&records),
+        "the snapshot's records do not belong to its certified header at height {}",
         header.height
     );
-    Ok((certified, records, snapshot))
+    let state = base.read_snapshot(header, &mut decoder);
+    let state = Arc::new(state.context("invalid snapshot")?);
+    ensure!(decoder.is_at_end()?, "further bytes follow the snapshot");
+    Ok(Finalized {
+        certified,
+        records,
+        state,
+    })
+}
+
+/// Returns a snapshot's unverified certificate, if the state that follows has the same header.
+pub(crate) fn read_snapshot_certificate(reader: impl Read + Seek) -> Option<CertifiedHeader> {
+    let (certified, _, header): (CertifiedHeader, Vec<Record>, Header) =
+        StreamDecoder::new(reader).decode_value().ok()?;
+    (certified.header == header).then_some(certified)
 }
 
 pub(crate) fn copy_block(block: &Finalized) -> Block {

@@ -6,7 +6,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs::{self, File},
-    io::{self, Write},
+    io::{self, Read, Write},
     path::{Path, PathBuf},
     sync::Arc,
     time::Duration,
@@ -14,13 +14,14 @@ use std::{
 
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{Block, CertificateError, CertifiedHeader, Genesis, Record, State};
 use tallyhouse_primitives::{Digest, codec};
 use tallyhouse_rpc::{Clock, Finalized, RecordSink, RpcError, sync_parent_directory};
 
 use crate::{
-    replica::{Replica, copy_block, decode_snapshot, encode_snapshot},
+    replica::{Replica, copy_block, load_snapshot, read_snapshot_certificate, write_snapshot_to},
     run_blocking,
 };
 
@@ -31,6 +32,7 @@ const FRAME_NAMESPACE: &str = "tallyhouse/chain-log/v1";
 const SNAPSHOT_INTERVAL_BLOCKS: u64 = 2_048;
 /// Bounds the logs when blocks are large.
 const SNAPSHOT_INTERVAL_BYTES: usize = 128 << 20;
+const SNAPSHOT_RETRY_BLOCKS: u64 = 128;
 const WRITE_RETRY_DELAY: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
@@ -45,6 +47,8 @@ pub(crate) struct Store {
     logs: Mutex<Logs>,
     /// Linux reports a failed write to only one of several concurrent fsyncs of a descriptor.
     sync_lock: Mutex<()>,
+    /// Whether the directory had a snapshot that did not load. The chain is then past its genesis.
+    pub has_unreadable_snapshot: bool,
 }
 
 #[derive(Default)]
@@ -55,19 +59,25 @@ struct Logs {
     open_log: Option<(u64, Arc<File>)>,
     snapshot_height: u64,
     bytes_since_snapshot: usize,
+    /// After a failure, the height below which no snapshot is due.
+    snapshot_retry_height: u64,
 }
 
 impl Store {
     /// Loads every intact finalized block into `replica`, and returns the candidates above them.
-    /// Damaged data is skipped, since peers have copies.
+    /// Damaged or unreadable data is skipped, since peers have copies.
     pub fn open(directory: &Path, replica: &Replica) -> io::Result<(Self, Vec<Block>)> {
         fs::create_dir_all(directory)?;
         sync_parent_directory(directory)?;
         let snapshot_path = directory.join(SNAPSHOT_FILE);
-        if snapshot_path.exists()
-            && let Err(error) = replica.import_snapshot(&fs::read(&snapshot_path)?)
+        let mut has_unreadable_snapshot = false;
+        if let Some(file) = open_stored_file(&snapshot_path)?
+            && let Err(error) = file
+                .map_err(Into::into)
+                .and_then(|file| replica.import_snapshot_from(file))
         {
             tracing::warn!(path = %snapshot_path.display(), "ignoring the snapshot: {error:#}");
+            has_unreadable_snapshot = true;
         }
         let mut logs = Logs {
             snapshot_height: replica.get_header().height,
@@ -79,17 +89,24 @@ impl Store {
         }
         let mut candidates = Vec::new();
         for (number, max_height) in &mut logs.max_heights {
-            let bytes = fs::read(build_log_path(directory, *number))?;
+            let bytes = read_log(directory, *number)?;
             logs.bytes_since_snapshot += bytes.len();
             let mut remaining = bytes.as_slice();
             while let Some(entry) = read_frame(&mut remaining) {
                 *max_height = entry.height().max(*max_height);
                 match entry {
-                    Entry::Candidate(block) => candidates.push(block),
-                    Entry::Finalized(block, certified) => replay_block(replica, block, *certified)?,
+                    Entry::Candidate(block)
+                        if block.header.height > replica.get_header().height =>
+                    {
+                        candidates.push(block)
+                    }
+                    Entry::Candidate(_) => {}
+                    Entry::Finalized(block, certified) => {
+                        replay_block(replica, block, *certified)?;
+                        let height = replica.get_header().height;
+                        candidates.retain(|block| block.header.height > height);
+                    }
                 }
-                let height = replica.get_header().height;
-                candidates.retain(|block| block.header.height > height);
             }
         }
         let (directory, logs) = (directory.to_owned(), Mutex::new(logs));
@@ -98,6 +115,7 @@ impl Store {
                 directory,
                 logs,
                 sync_lock: Mutex::default(),
+                has_unreadable_snapshot,
             },
             candidates,
         ))
@@ -135,12 +153,14 @@ impl Store {
         Ok(file)
     }
 
-    /// Replaces the snapshot, and deletes the logs that it covers.
+    /// Replaces the snapshot by one that has been read back, and deletes the logs that it covers.
     pub fn write_snapshot(&self, block: &Finalized) -> io::Result<()> {
         let temporary_path = self.directory.join("snapshot.tmp");
-        let mut file = File::create(&temporary_path)?;
-        file.write_all(&encode_snapshot(block))?;
-        file.sync_all()?;
+        if let Err(error) = write_verified_snapshot(block, &temporary_path) {
+            // On a full disk, the partial file would take the space that logs and votes need.
+            _ = fs::remove_file(&temporary_path);
+            return Err(error);
+        }
         fs::rename(temporary_path, self.directory.join(SNAPSHOT_FILE))?;
         File::open(&self.directory)?.sync_all()?;
         let mut logs = self.logs.lock();
@@ -166,9 +186,17 @@ impl Store {
         let logs = self.logs.lock();
         let is_snapshot_due = last.height() >= logs.snapshot_height + SNAPSHOT_INTERVAL_BLOCKS
             || logs.bytes_since_snapshot >= SNAPSHOT_INTERVAL_BYTES;
+        let is_snapshot_due = is_snapshot_due && last.height() >= logs.snapshot_retry_height;
         drop(logs);
-        if first.height() > stored_height + 1 || is_snapshot_due {
+        if first.height() > stored_height + 1 {
             return self.write_snapshot(last);
+        }
+        if is_snapshot_due {
+            let Err(error) = self.write_snapshot(last) else {
+                return Ok(());
+            };
+            tracing::error!(%error, "cannot replace the snapshot; keeping the logs");
+            self.logs.lock().snapshot_retry_height = last.height() + SNAPSHOT_RETRY_BLOCKS;
         }
         blocks.iter().try_for_each(|block| {
             let entry = Entry::Finalized(copy_block(block), Box::new(block.certified.clone()));
@@ -192,7 +220,7 @@ pub fn check_stored_network(
 ) -> io::Result<Result<(), CertificateError>> {
     // Logs come first, because only their checksums distinguish a foreign signature from damage.
     for number in list_log_numbers(directory)? {
-        let bytes = fs::read(build_log_path(directory, number))?;
+        let bytes = read_log(directory, number)?;
         let mut remaining = bytes.as_slice();
         while let Some(entry) = read_frame(&mut remaining) {
             if let Entry::Finalized(_, certified) = entry {
@@ -200,9 +228,8 @@ pub fn check_stored_network(
             }
         }
     }
-    let snapshot_path = directory.join(SNAPSHOT_FILE);
-    if snapshot_path.try_exists()?
-        && let Ok((certified, ..)) = decode_snapshot(&fs::read(snapshot_path)?)
+    if let Some(Ok(file)) = open_stored_file(&directory.join(SNAPSHOT_FILE))?
+        && let Some(certified) = read_snapshot_certificate(file)
     {
         return Ok(certified.verify(genesis).map(drop));
     }
@@ -264,6 +291,53 @@ fn replay_block(replica: &Replica, block: Block, certified: CertifiedHeader) -> 
         Err(error) => tracing::warn!(height, "ignoring a stored block: {error}"),
     }
     Ok(())
+}
+
+fn write_verified_snapshot(block: &Finalized, path: &Path) -> io::Result<()> {
+    let file = File::create(path)?;
+    write_snapshot_to(block, &file)?;
+    load_snapshot(&block.state, File::open(path)?).map_err(|error| {
+        io::Error::other(format!("{} does not load: {error:#}", path.display()))
+    })?;
+    file.sync_all()
+}
+
+/// Returns `None` if `path` does not exist. The outer error is a lack of memory or descriptors,
+/// which says nothing about the file. The inner error makes the file count as damaged.
+fn open_stored_file(path: &Path) -> io::Result<Option<io::Result<File>>> {
+    match File::open(path) {
+        Ok(file) => Ok(Some(Ok(file))),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => check_resource_error(path, &error).map(|()| Some(Err(error))),
+    }
+}
+
+/// Fails if `error`, from reading `path`, is a lack of memory or descriptors.
+fn check_resource_error(path: &Path, error: &io::Error) -> io::Result<()> {
+    let is_resource_error = error.kind() == io::ErrorKind::OutOfMemory
+        || matches!(
+            Errno::from_io_error(error),
+            Some(Errno::MFILE | Errno::NFILE)
+        );
+    match is_resource_error {
+        true => Err(io::Error::new(
+            error.kind(),
+            format!("cannot read {}: {error}", path.display()),
+        )),
+        false => Ok(()),
+    }
+}
+
+/// Returns the bytes of a log up to its first unreadable one.
+fn read_log(directory: &Path, number: u64) -> io::Result<Vec<u8>> {
+    let (path, mut bytes) = (build_log_path(directory, number), Vec::new());
+    if let Some(file) = open_stored_file(&path)?
+        && let Err(error) = file.and_then(|mut file| file.read_to_end(&mut bytes))
+    {
+        check_resource_error(&path, &error)?;
+        tracing::warn!(path = %path.display(), offset = bytes.len(), %error, "ignoring the rest of a log");
+    }
+    Ok(bytes)
 }
 
 fn build_log_path(directory: &Path, number: u64) -> PathBuf {

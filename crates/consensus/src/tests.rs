@@ -1,5 +1,8 @@
 //! Storage and synchronization, without Simplex or sockets.
 
+mod snapshot_loading;
+mod snapshot_transfer;
+
 use std::{fs, path::Path, sync::Arc, time::Duration};
 
 use bytes::Bytes;
@@ -7,13 +10,15 @@ use futures::{FutureExt, future::BoxFuture};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyhouse_fuzz::fuzz_decoder;
 use tallyhouse_ledger::{
-    Block, CertifiedHeader, Operation, Record,
+    Block, CertifiedHeader, Operation, Record, TableId,
     testing::{TestChain, derive_user_key},
 };
 use tallyhouse_primitives::{ClusterId, NodeId, codec};
 use tallyhouse_rpc::{
-    Clock, Pool, RETENTION_MS, Router, RpcError, Transport, messages::sync::MAX_BATCH_BLOCKS,
+    Clock, Finalized, Pool, RETENTION_MS, Router, RpcError, Transport,
+    messages::sync::MAX_BATCH_BLOCKS,
 };
+use tallyhouse_schema::{Column, DataType, Role, TableSchema};
 
 use crate::{
     follower::Fetcher,
@@ -66,6 +71,32 @@ fn extend_chain(chain: &mut TestChain, count: usize) -> (Vec<Block>, CertifiedHe
 pub(crate) fn extend_replica(chain: &mut TestChain, replica: &Replica, count: usize) {
     let (blocks, last) = extend_chain(chain, count);
     replica.import_blocks(blocks, &last).unwrap();
+}
+
+/// Creates a table of user 0 with a text dimension and an integer measure.
+fn create_table(chain: &mut TestChain, name: &str) -> TableId {
+    let columns = vec![
+        Column::new(
+            "kind",
+            DataType::Varchar { max_length: None },
+            Role::Dimension,
+        ),
+        Column::new("size", DataType::Integer, Role::Measure),
+    ];
+    chain.create_table(
+        &derive_user_key(0),
+        name,
+        TableSchema::new(columns).unwrap(),
+    )
+}
+
+/// Returns the latest block of `chain`, and discards the earlier ones.
+fn take_head(chain: &mut TestChain) -> Finalized {
+    Finalized {
+        certified: chain.certify_head(),
+        records: std::mem::take(&mut chain.blocks).pop().unwrap().records,
+        state: Arc::new(chain.state.clone()),
+    }
 }
 
 fn assert_certificates_verify(replica: &Replica) {
@@ -143,10 +174,13 @@ async fn fetcher_uses_batches_and_then_a_snapshot() {
         create_replica(&chain),
         Router::default(),
     );
-    register_sync_handlers(&router, &source);
+    let directory = tempfile::tempdir().unwrap();
+    register_sync_handlers(&router, &source, directory.path().into());
     let fetcher = Fetcher::new(
         follower.clone(),
         Pool::from_transport(Arc::new(RouterTransport(router))),
+        PEER,
+        directory.path().into(),
     );
     let fetch_blocks = async || fetcher.fetch_blocks(PEER, Duration::from_secs(600)).await;
     extend_replica(&mut chain, &source, MAX_BATCH_BLOCKS + 5);

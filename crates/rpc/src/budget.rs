@@ -14,6 +14,7 @@ const UNCOUNTED_BYTES: usize = 4 << 10;
 pub(crate) struct MessageBudget {
     method: &'static str,
     method_kib: Arc<Semaphore>,
+    method_limit_kib: u32,
     memory: MemoryPool,
     consumer: Consumer,
 }
@@ -29,12 +30,13 @@ fn convert_to_kib(byte_count: u64) -> u32 {
 }
 
 impl MessageBudget {
-    /// One method may use three quarters of the limit of `consumer`.
+    /// One method may use three quarters of the limit of `consumer`, or more for a single message.
     pub fn new(method: &'static str, memory: &MemoryPool, consumer: Consumer) -> Self {
         let method_kib = convert_to_kib(memory.get_limit(consumer) / 4 * 3);
         Self {
             method,
             method_kib: Arc::new(Semaphore::new(method_kib as usize)),
+            method_limit_kib: method_kib,
             memory: memory.clone(),
             consumer,
         }
@@ -45,7 +47,7 @@ impl MessageBudget {
             return Ok(Reservation::default());
         }
         let reservation = self.memory.try_reserve(self.consumer, byte_count as u64)?;
-        let kib = convert_to_kib(byte_count as u64);
+        let kib = convert_to_kib(byte_count as u64).min(self.method_limit_kib);
         let permit = self.method_kib.clone().try_acquire_many_owned(kib);
         let permit = permit.map_err(|_| {
             RpcError::overloaded(format!(

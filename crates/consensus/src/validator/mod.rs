@@ -139,6 +139,13 @@ impl Validator {
     /// Runs the engine, and recovers again whenever it stops. commonware panics on a corrupt
     /// journal and on a failed write, and the node keeps following the chain meanwhile.
     async fn supervise_engine(self: Arc<Self>) -> anyhow::Result<()> {
+        if self.node.store.has_unreadable_snapshot && self.node.replica.get_chain().is_none() {
+            // A quorum in this state would otherwise start a second chain from the genesis.
+            tracing::error!(
+                "the stored snapshot is unreadable; cannot vote until a peer supplies the chain"
+            );
+            self.node.replica.wait_until(|_| true).await;
+        }
         loop {
             self.wait_until_writable().await;
             let (resumption, mut votes) = recovery::wait_until_safe_to_vote(&self.node).await;

@@ -155,14 +155,7 @@ impl<T: Item> Trie<T> {
             None => Node::new(Content::Leaf(item)),
             Some(root) => {
                 let nearest = root.descend(item.path()).get_first_item().path();
-                let differences = nearest
-                    .iter()
-                    .zip(item.path())
-                    .map(|(left, right)| left ^ right);
-                let split = (0u16..)
-                    .zip(differences)
-                    .find(|(_, difference)| *difference != 0)
-                    .map(|(index, difference)| 8 * index + difference.leading_zeros() as u16);
+                let split = find_split_bit(nearest, item.path());
                 root.insert(item, split)
             }
         });
@@ -173,6 +166,58 @@ impl<T: Item> Trie<T> {
         if self.find_subtree(prefix).is_some() {
             self.0 = self.root().and_then(|root| root.remove(prefix));
         }
+    }
+}
+
+/// Returns the index of the first bit in which two paths differ.
+fn find_split_bit(left: &[u8], right: &[u8]) -> Option<u16> {
+    let differences = left.iter().zip(right).map(|(left, right)| left ^ right);
+    (0u16..)
+        .zip(differences)
+        .find(|(_, difference)| *difference != 0)
+        .map(|(index, difference)| 8 * index + difference.leading_zeros() as u16)
+}
+
+/// Computes the summary of a [`Trie`]'s root from its items in path order, without keeping them.
+pub(crate) struct RootBuilder<T: Item> {
+    /// The bit and the left child of each branch above the last item, from the root down.
+    branches: Vec<(u16, T::Summary)>,
+    last_item: Option<T>,
+}
+
+impl<T: Item> RootBuilder<T> {
+    pub fn new() -> Self {
+        Self {
+            branches: Vec::new(),
+            last_item: None,
+        }
+    }
+
+    /// Returns false, and ignores `item`, unless its path is greater than all earlier ones.
+    pub fn push_item(&mut self, item: T) -> bool {
+        if let Some(last) = &self.last_item {
+            let split = find_split_bit(last.path(), item.path());
+            let Some(split) = split.filter(|_| last.path() < item.path()) else {
+                return false;
+            };
+            let left = self.close_branches(last.summarize_leaf(), split);
+            self.branches.push((split, left));
+        }
+        self.last_item = Some(item);
+        true
+    }
+
+    pub fn summarize_root(mut self) -> Option<T::Summary> {
+        let last = self.last_item.take()?;
+        Some(self.close_branches(last.summarize_leaf(), 0))
+    }
+
+    /// Completes the branches at `min_bit` or later with their last leaf, and returns the topmost.
+    fn close_branches(&mut self, mut right: T::Summary, min_bit: u16) -> T::Summary {
+        while let Some((bit, left)) = self.branches.pop_if(|(bit, _)| *bit >= min_bit) {
+            right = T::summarize_branch(bit, [&left, &right]);
+        }
+        right
     }
 }
 

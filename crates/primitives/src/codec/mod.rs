@@ -2,11 +2,15 @@
 
 mod extension;
 mod meter;
+mod stream;
 
 use serde::{Serialize, de::DeserializeOwned};
 
-pub use self::extension::{Extension, find_format_version};
 use self::meter::{Meter, Source};
+pub use self::{
+    extension::{Extension, find_format_version},
+    stream::StreamDecoder,
+};
 
 /// [`decode`] lets a value take this much heap memory, plus a multiple of its encoded size.
 const FIXED_HEAP_BYTES: usize = 256 << 20;

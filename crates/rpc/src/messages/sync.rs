@@ -10,8 +10,10 @@ use crate::Rpc;
 
 /// The limit on the blocks in one [`BlockBatch::Blocks`].
 pub const MAX_BATCH_BLOCKS: usize = 64;
-/// A batch ends with the block that takes it past this size.
+/// A batch ends at the latest with the block that takes it past this size.
 pub const TARGET_BATCH_BYTES: usize = 4 << 20;
+/// The limit on the response to [`ReadSnapshotChunk`].
+pub const MAX_SNAPSHOT_CHUNK_BYTES: u32 = 2 << 20;
 /// The limit on [`RecoveryReport::votes`].
 pub const MAX_REPORTED_VOTES: usize = 64;
 
@@ -39,7 +41,8 @@ impl Rpc for GetBlocks {
     type Response = BlockBatch;
 }
 
-/// Returns the encoding of a recent state with its certified header and its block's records.
+/// Returns the encoding of a recent state with its certified header and its block's records. It
+/// must fit in one message, so it is only the fallback for [`OpenSnapshot`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct GetSnapshot;
 
@@ -48,6 +51,43 @@ impl Rpc for GetSnapshot {
     const MAX_RESPONSE_BYTES: usize = 1 << 30;
     const MAX_CONCURRENT_REQUESTS: usize = 8;
     const REQUIRES_NODE_KEY: bool = true;
+    type Response = Bytes;
+}
+
+/// Leases a file with the encoding of [`GetSnapshot`] to the caller, or renews the caller's lease.
+/// During the lease, [`GetBlocks`] has every block after that snapshot. Returns `None` if the file
+/// is still being written.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct OpenSnapshot {
+    /// The caller's height. A lease of a snapshot that is not above it is replaced.
+    pub after_height: u64,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct SnapshotInfo {
+    pub height: u64,
+    pub byte_count: u64,
+}
+
+impl Rpc for OpenSnapshot {
+    const METHOD: &'static str = "/tallyhouse.v1.Sync/OpenSnapshot";
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = Option<SnapshotInfo>;
+}
+
+/// Returns up to `max_bytes` from `offset` of the leased snapshot of `height`, and renews the lease.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ReadSnapshotChunk {
+    pub height: u64,
+    pub offset: u64,
+    pub max_bytes: u32,
+}
+
+impl Rpc for ReadSnapshotChunk {
+    const METHOD: &'static str = "/tallyhouse.v1.Sync/ReadSnapshotChunk";
+    const MAX_RESPONSE_BYTES: usize = MAX_SNAPSHOT_CHUNK_BYTES as usize;
+    const REQUIRES_NODE_KEY: bool = true;
+    const MAX_CONCURRENT_REQUESTS: usize = 8;
     type Response = Bytes;
 }
 
