@@ -8,7 +8,12 @@ Each row was read against the source of the pinned version. "Holds" means that n
 |---|---|---|
 | A vote is on disk before it is sent | The voter syncs its journal before each broadcast | Holds |
 | A reported vote comes from its signer | The batcher compares sender and signer, but reports before it verifies the signature | Holds. A recovering validator verifies the votes that peers return |
-| Any own vote can be added to the journal | Replay accepts votes without their certificates, but panics on a nullify and a finalize of one view | `restore_votes` adds one of the two at most |
+| Any own vote can be added to the journal | Replay panics on a nullify and a finalize of one view. The engine also panics in a view that has a finalize vote and no certificate, which the first reading missed | `restore_votes` adds one of the two at most, and a finalize vote gets a certificate: see [bug-restored-finalize-vote.md](bug-restored-finalize-vote.md) |
+| Few blocks are notarized between two finalizations | Nothing bounds them, and a leader must extend the highest certified one | Was false: see [bug-unfinalized-blocks.md](bug-unfinalized-blocks.md) |
+| A view that is not finalized is nullified | A validator that has timed out still certifies the view, and casts no finalize vote | Was false: see [bug-mixed-timeouts.md](bug-mixed-timeouts.md) |
+| Timers are monotonic | Deadlines and rate limiters use `SystemTime` | Was false: see [bug-stepped-clock.md](bug-stepped-clock.md) |
+| A verification runs to its end | The voter drops it when it leaves the view | A block's execution is now a task of its own, so one that outlasts a view is not repeated |
+| A proposal arrives just after its timestamp | Peers learn of it from the leader's vote, which follows its execution and a journal sync | A timestamp is now compared with the voter's clock since the start of the view |
 | `dial_timeout` covers the TCP connection | It also covers name resolution and the handshake, so 1 s allowed a round trip of about 300 ms, whatever `handshake_timeout` said | Now 1.5 s |
 | A channel buffers 4,096 messages | The capacity is multiplied by `tracked_peer_sets`, which is 4 in `Config::local` | Now 1 |
 | The timeouts are consistent | The engine asserts leader < certification < skip, and retry < skip | Holds for every `f` and scale |

@@ -1,5 +1,6 @@
 """The chain after unreadable files, slow links and steps of the process's wall clock."""
 
+import re
 import shutil
 import time
 from pathlib import Path
@@ -28,3 +29,46 @@ def test_unreadable_snapshots_do_not_restart_the_chain(tmp_path: Path) -> None:
         network.start_nodes([0])
         network.wait_until_voting()
         assert network.owner.query_rows("SELECT count(*) FROM t") == [[1]]
+
+
+def test_chain_resumes_when_a_third_of_the_validators_have_shorter_timeouts(tmp_path: Path) -> None:
+    with create_validators(tmp_path, max_faulty_clusters=6) as network, network.run_latency_proxy():
+        # A view now takes longer than the initial timeout of 500 ms.
+        network.latency_seconds = 0.26
+        network.start_nodes(network.clusters)
+        network.wait_until_voting()
+        # A restart resets the timeouts, which have doubled by now.
+        network.latency_seconds = 0
+        network.kill_nodes(range(7))
+        network.start_nodes(range(7))
+        network.wait_until_voting()
+        network.wait_for_blocks(0, 10)
+        network.latency_seconds = 0.26
+        network.wait_for_blocks(0, 10)
+
+
+def test_validator_with_a_stepped_clock_is_reported_and_votes_again(tmp_path: Path) -> None:
+    with create_validators(tmp_path) as network:
+        network.set_clock_offset(0, 0)
+        network.start_nodes(network.clusters)
+        network.wait_until_voting()
+        network.set_clock_offset(0, 3)
+        wait_until(lambda: network.read_metric(0, "validator_voting") == 0)
+        assert network.read_endpoint(0, "/health") == "ready, but not voting\n"
+        status = network.owner.run_command("status").stdout
+        assert re.findall(r"node (\S+): its clock is about \d s ahead", status) == ["0.0"], status
+        assert "node 0.0: its validator does not vote" in status
+        network.set_clock_offset(0, 0)
+        network.wait_until_voting()
+
+
+def test_chain_can_depend_on_a_validator_after_its_clock_is_corrected(tmp_path: Path) -> None:
+    with create_validators(tmp_path) as network:
+        network.set_clock_offset(0, 0)
+        network.start_nodes(network.clusters)
+        network.wait_until_voting()
+        network.set_clock_offset(0, 3600)
+        network.wait_for_blocks(1, 10)
+        network.set_clock_offset(0, 0)
+        network.kill_nodes([3])
+        network.wait_for_blocks(1, 10)

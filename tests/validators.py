@@ -9,6 +9,7 @@ import subprocess
 import threading
 import tomllib
 import urllib.request
+from collections import deque
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager, suppress
 from functools import partial
@@ -153,13 +154,16 @@ class ValidatorNetwork:
     async def _forward_bytes(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
-        def write_chunk(chunk: bytes) -> None:
+        chunks: deque[bytes] = deque()
+
+        def write_oldest_chunk() -> None:
             if not writer.is_closing():
-                writer.write(chunk)
+                writer.write(chunks.popleft())
 
         with suppress(OSError):
             while chunk := await reader.read(1 << 16):
-                asyncio.get_running_loop().call_later(self.latency_seconds, write_chunk, chunk)
+                chunks.append(chunk)
+                asyncio.get_running_loop().call_later(self.latency_seconds, write_oldest_chunk)
         writer.close()
 
 

@@ -28,13 +28,13 @@ macro_rules! fuzz_calls {
 }
 
 fuzz_calls! {
-    chain_calls: SubmitRecord, GetHeader, GetStatus;
+    chain_calls: SubmitRecord, GetHeader, GetStatus, GetClock;
     ingest_calls: SubmitBatches, GetReceipt, ProposeChunk, FetchObject;
     query_calls: AnswerQuery, FetchAnswer, ProvePiece, ProveMerge, GetWorkerLoad, ReadTexts;
     payment_calls: LockAccount, PayVoucher;
     health_calls: GetStorageHealth, ListAvoidedWorkers;
     state_calls: ReadState, ReadDictionary, ReadManifest;
-    sync_calls: GetBlocks, GetSnapshot, GetCandidate, GetRecoveryReport, ForwardRecord;
+    sync_calls: GetBlocks, GetSnapshot, GetCandidate, GetRecoveryReport, GetViewEvidence, ForwardRecord;
     snapshot_calls: OpenSnapshot, ReadSnapshotChunk;
     view_calls: SignViews, GetViewCommitments, ListScanUsage;
 }

@@ -2,6 +2,7 @@
 
 mod clock;
 mod follower;
+mod participation;
 mod peers;
 mod replica;
 mod snapshot_download;
@@ -25,18 +26,22 @@ use std::{
 };
 
 use anyhow::Context;
+use parking_lot::Mutex;
 use tallyhouse_ledger::{Genesis, ValidatorKey};
 use tallyhouse_primitives::{NodeId, SigningKey};
 use tallyhouse_rpc::{
     Chain, Clock, MisbehaviorSwitch, Pool, Router,
     messages::{
-        chain::{GetStatus, NodeStatus},
+        chain::{GetClock, GetStatus, NodeStatus},
         version::GetVersion,
     },
 };
-use tokio::task::JoinSet;
+use tokio::task::{JoinHandle, JoinSet};
 
-use crate::{follower::Fetcher, replica::Replica, store::Store, submitter::Submitter};
+use crate::{
+    follower::Fetcher, participation::Participation, replica::Replica, store::Store,
+    submitter::Submitter,
+};
 pub use store::{check_stored_network, read_stored_state};
 pub use validator::elect_leader;
 
@@ -68,6 +73,7 @@ struct Node {
     store: Arc<Store>,
     fetcher: Fetcher,
     submitter: Arc<Submitter>,
+    participation: Mutex<Participation>,
     start_time: Instant,
     has_started_services: AtomicBool,
 }
@@ -99,6 +105,7 @@ impl Consensus {
                 config.node,
                 config.directory.clone(),
             ),
+            participation: Mutex::default(),
             start_time: Instant::now(),
             has_started_services: AtomicBool::new(false),
             store: Arc::new(store),
@@ -120,6 +127,9 @@ impl Consensus {
         tasks.spawn(version::report_version(node.clone()));
         router.register_method(&node, async |node: Arc<Node>, _, GetVersion| {
             Ok(node.get_version())
+        });
+        router.register_method(&node, async |node: Arc<Node>, _, GetClock| {
+            Ok(node.config.clock.now_ms())
         });
         let consensus = Self(node);
         router.register_method(&consensus, async |node: Self, _, GetStatus| {
@@ -149,6 +159,10 @@ impl Consensus {
         self.0.has_started_services.store(true, Ordering::Relaxed);
     }
 
+    pub fn is_validator(&self) -> bool {
+        self.0.config.validator.is_some()
+    }
+
     pub fn get_status(&self) -> NodeStatus {
         self.0.get_status()
     }
@@ -162,15 +176,19 @@ impl Node {
 
     fn get_status(&self) -> NodeStatus {
         let (header, header_age_ms) = (self.replica.get_header(), self.replica.get_header_age_ms());
-        let is_voting = self.submitter.is_voting();
+        let has_engine = self.submitter.is_voting();
         NodeStatus {
             height: header.height,
             header_digest: header.compute_digest(),
             header_age_ms,
             is_ready: self.has_started_services.load(Ordering::Relaxed)
                 && self.replica.get_chain().is_some_and(Chain::is_caught_up),
-            is_voting,
-            is_chain_stopped: !is_voting
+            is_voting: has_engine
+                && self
+                    .participation
+                    .lock()
+                    .is_voting(&self.config.genesis, header.view),
+            is_chain_stopped: !has_engine
                 || header.height == 0
                 || header_age_ms > STOPPED_CHAIN_AGE_MS,
         }
@@ -179,7 +197,12 @@ impl Node {
 
 /// Runs `work` on a blocking thread, and propagates its panic.
 async fn run_blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
+    join_task(tokio::task::spawn_blocking(work)).await
+}
+
+/// Returns the output of `task`, and propagates its panic.
+async fn join_task<T>(task: JoinHandle<T>) -> T {
+    match task.await {
         Ok(output) => output,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is shutting down, and drops this task next.

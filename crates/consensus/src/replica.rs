@@ -8,7 +8,9 @@ use std::{
 
 use anyhow::{Context, ensure};
 use parking_lot::Mutex;
-use tallyhouse_ledger::{Block, CertifiedHeader, Genesis, Header, Record, State};
+use tallyhouse_ledger::{
+    Block, CertifiedHeader, Genesis, Header, MAX_DESCENDANT_HEADERS, Record, State,
+};
 use tallyhouse_primitives::codec::{self, StreamDecoder};
 use tallyhouse_rpc::{Chain, ChainPublisher, Clock, Finalized, RecordSink};
 use tokio::sync::watch;
@@ -105,11 +107,13 @@ impl Replica {
     }
 
     /// Publishes consecutive executed blocks. `last` is the verified certificate of the last one,
-    /// and the others are linked to it through their descendants' headers.
+    /// and the others are linked to it through their descendants' headers. Those with too many
+    /// descendants for a certificate are skipped, as by a snapshot.
     pub fn publish_blocks(&self, blocks: Vec<(Vec<Record>, Arc<State>)>, last: &CertifiedHeader) {
         let mut headers = Vec::from_iter(blocks.iter().map(|(_, state)| *state.header()));
         headers.extend(&last.descendants);
-        for (index, (records, state)) in blocks.into_iter().enumerate() {
+        let skipped_count = headers.len().saturating_sub(MAX_DESCENDANT_HEADERS + 1);
+        for (index, (records, state)) in blocks.into_iter().enumerate().skip(skipped_count) {
             let certified = CertifiedHeader {
                 header: headers[index],
                 descendants: headers[index + 1..].to_vec(),

@@ -313,7 +313,7 @@ fn open_stored_file(path: &Path) -> io::Result<Option<io::Result<File>>> {
 }
 
 /// Fails if `error`, from reading `path`, is a lack of memory or descriptors.
-fn check_resource_error(path: &Path, error: &io::Error) -> io::Result<()> {
+pub(crate) fn check_resource_error(path: &Path, error: &io::Error) -> io::Result<()> {
     let is_resource_error = error.kind() == io::ErrorKind::OutOfMemory
         || matches!(
             Errno::from_io_error(error),

@@ -10,7 +10,7 @@ use futures::{FutureExt, future::BoxFuture};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tallyhouse_fuzz::fuzz_decoder;
 use tallyhouse_ledger::{
-    Block, CertifiedHeader, Operation, Record, TableId,
+    Block, CertifiedHeader, MAX_DESCENDANT_HEADERS, Operation, Record, TableId,
     testing::{TestChain, derive_user_key},
 };
 use tallyhouse_primitives::{ClusterId, NodeId, codec};
@@ -319,4 +319,20 @@ fn a_format_1_block_that_executes_differently_stops_the_start() {
     open_store().unwrap().0.append_entry(&entry).unwrap();
     let error = open_store().err().unwrap().to_string();
     assert!(error.contains("run release 0.1.0"), "{error}");
+}
+
+#[test]
+fn blocks_with_too_many_descendants_are_not_published() {
+    let mut chain = TestChain::new(4, 1);
+    let replica = create_replica(&chain);
+    let (blocks, last) = extend_chain(&mut chain, 3);
+    (0..MAX_DESCENDANT_HEADERS).for_each(|_| drop(chain.commit_records(&[])));
+    let certified = CertifiedHeader {
+        header: last.header,
+        descendants: chain.blocks.iter().map(|block| block.header).collect(),
+        finalization: chain.certify_head().finalization,
+    };
+    replica.import_blocks(blocks, &certified).unwrap();
+    assert_eq!(replica.get_header(), last.header);
+    assert_certificates_verify(&replica);
 }

@@ -76,9 +76,12 @@ pub(crate) async fn serve_metrics(
             Err(_) => Err(StatusCode::INTERNAL_SERVER_ERROR),
         }
     };
-    let get_health = async move || match consensus.get_status().is_ready {
-        true => (StatusCode::OK, "ready\n"),
-        false => (
+    let get_health = async move || match consensus.get_status() {
+        status if status.is_ready && consensus.is_validator() && !status.is_voting => {
+            (StatusCode::OK, "ready, but not voting\n")
+        }
+        status if status.is_ready => (StatusCode::OK, "ready\n"),
+        _ => (
             StatusCode::SERVICE_UNAVAILABLE,
             "no fresh finalized header\n",
         ),

@@ -4,28 +4,28 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt::Display,
     io::{self, Write},
+    ops::RangeInclusive,
     path::PathBuf,
     sync::Arc,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::ensure;
+use futures::future::join_all;
 use tallyhouse_client::Profile;
 use tallyhouse_deploy::query_statuses;
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
-    Pool, RpcError,
+    Clock, Pool, RpcError,
     credentials::read_genesis_file,
     messages::{
-        chain::{GetStatus, NodeStatus},
+        chain::{GetClock, GetStatus},
         health::{GetStorageHealth, ListAvoidedWorkers},
         version::{GetVersion, NodeVersion},
     },
 };
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
-/// The blocks by which a node that follows the chain may trail another.
-const MAX_HEIGHT_LAG: u64 = 25;
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -67,23 +67,37 @@ fn describe_formats(versions: &[Result<NodeVersion, RpcError>]) -> BTreeSet<Stri
     versions.iter().flatten().map(describe).collect()
 }
 
-/// Returns one line for each node that has a ready node's header, and yet finds it too old.
-fn describe_wrong_clocks(
-    nodes: &[NodeId],
-    statuses: &[Result<NodeStatus, RpcError>],
-    max_age_ms: u64,
-) -> Vec<String> {
-    let ready = statuses.iter().flatten().filter(|status| status.is_ready);
-    let fresh_height = ready
-        .map(|status| status.height.saturating_sub(MAX_HEIGHT_LAG))
-        .max();
-    let describe = |(node, status): (&NodeId, &Result<NodeStatus, RpcError>)| {
-        let status = status.as_ref().ok()?;
-        let seconds = status.header_age_ms / 1_000;
-        (status.height >= fresh_height? && status.header_age_ms > 2 * max_age_ms)
-            .then(|| format!("node {node}: its clock is about {seconds} s ahead"))
+/// Returns bounds on the clock of `node` minus the local one, in milliseconds.
+async fn measure_clock_offset(pool: &Pool, node: NodeId) -> Option<RangeInclusive<i128>> {
+    let (start_time, sent_ms) = (Instant::now(), Clock::default().now_ms());
+    let node_ms = pool.call(node, &GetClock, STATUS_TIMEOUT).await.ok()?;
+    let max_offset_ms = i128::from(node_ms) - i128::from(sent_ms);
+    Some(max_offset_ms - start_time.elapsed().as_millis() as i128..=max_offset_ms)
+}
+
+/// Returns one line for each of `nodes` whose clock is far from the median, at which the local
+/// clock also counts.
+async fn describe_wrong_clocks(pool: &Pool, nodes: &[NodeId], max_skew_ms: u64) -> Vec<String> {
+    let offsets = join_all(nodes.iter().map(|node| measure_clock_offset(pool, *node))).await;
+    let midpoints = offsets
+        .iter()
+        .flatten()
+        .map(|range| range.start().midpoint(*range.end()));
+    let mut midpoints = Vec::from_iter(midpoints.chain([0]));
+    midpoints.sort_unstable();
+    let median_ms = 0.clamp(
+        midpoints[(midpoints.len() - 1) / 2],
+        midpoints[midpoints.len() / 2],
+    );
+    let describe = |(node, range): (&NodeId, Option<RangeInclusive<i128>>)| {
+        let (min_ms, max_ms) = range?.into_inner();
+        let offset_ms = median_ms.clamp(min_ms, max_ms) - median_ms;
+        let direction = if offset_ms > 0 { "ahead" } else { "behind" };
+        let seconds = (offset_ms.abs() as f64 / 1e3).round().max(1.0);
+        (offset_ms.abs() > i128::from(max_skew_ms) * 3 / 4)
+            .then(|| format!("node {node}: its clock is about {seconds} s {direction}"))
     };
-    nodes.iter().zip(statuses).filter_map(describe).collect()
+    nodes.iter().zip(offsets).filter_map(describe).collect()
 }
 
 impl Arguments {
@@ -131,9 +145,21 @@ impl Arguments {
             &"release",
             &"format",
         ])?;
-        let max_age_ms = genesis.parameters().max_header_age_ms;
-        let (mut ready_count, mut notes) =
-            (0, describe_wrong_clocks(&nodes, &statuses, max_age_ms));
+        let reachable = nodes
+            .iter()
+            .zip(&statuses)
+            .filter(|(_, status)| status.is_ok());
+        let reachable = Vec::from_iter(reachable.map(|(node, _)| *node));
+        let max_skew_ms = genesis.parameters().max_clock_skew_ms;
+        let (mut ready_count, mut notes) = (
+            0,
+            describe_wrong_clocks(&pool, &reachable, max_skew_ms).await,
+        );
+        for (node, status) in nodes.iter().zip(&statuses) {
+            if node.index == 0 && status.as_ref().is_ok_and(|status| !status.is_voting) {
+                notes.push(format!("node {node}: its validator does not vote"));
+            }
+        }
         let reports = statuses.into_iter().zip(storages.iter().zip(&versions));
         for ((node, config), (status, (storage, version))) in genesis.list_nodes().zip(reports) {
             let (node, address) = (node.to_string(), &config.address);

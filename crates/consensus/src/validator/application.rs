@@ -2,10 +2,7 @@
 
 use std::{
     collections::HashSet,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, Ordering},
-    },
+    sync::Arc,
     time::{Duration, Instant},
 };
 
@@ -14,7 +11,7 @@ use commonware_consensus::{
     Automaton, CertifiableAutomaton, Relay, Reporter, Viewable,
     simplex::{
         Plan,
-        types::{Activity, Attributable, Context, Vote},
+        types::{Activity, Attributable, Certificate, Context, Vote},
     },
     types::Round,
 };
@@ -26,7 +23,7 @@ use tallyhouse_ledger::{BlockContext, CertifiedHeader, Record};
 use tallyhouse_primitives::{ClusterId, Digest};
 use tallyhouse_rpc::{Misbehavior, Pool};
 use tokio::{
-    sync::{oneshot, watch},
+    sync::{SetOnce, oneshot, watch},
     time::sleep,
 };
 
@@ -34,14 +31,14 @@ use super::{
     Validator,
     candidates::{BlockId, Candidate, get_parent_id},
     committee::{Payload, Scheme, SimplexFinalization, SimplexVote},
+    elect_leader,
     mesh::Mesh,
-    timeouts::TimeoutScale,
+    timeouts::{TimeoutScale, ViewMonitor, ViewOutcome},
 };
-use crate::run_blocking;
+use crate::{clock::log_clock_offset, run_blocking};
 
 /// The time from a block's timestamp to the next proposal.
 const BLOCK_INTERVAL_MS: u64 = 200;
-const WRITE_RETRY_DELAY: Duration = Duration::from_millis(600);
 /// The limits on the time for which an engine that joins a running chain declines to propose.
 const MIN_CONNECTING_TIME: Duration = Duration::from_secs(2);
 const MAX_CONNECTING_TIME: Duration = Duration::from_secs(30);
@@ -56,7 +53,9 @@ pub(super) struct Application {
     pub pool: Pool,
     /// The highest finalization that the engine has reported.
     pub finalizations: watch::Sender<Option<SimplexFinalization>>,
-    pub nullification_count: Arc<AtomicU64>,
+    pub view_monitor: Arc<Mutex<ViewMonitor>>,
+    /// Set when the engine should restart with other timeouts.
+    pub next_timeouts: Arc<SetOnce<TimeoutScale>>,
     /// When the engine started, if the chain was running then.
     pub join_time: Option<Instant>,
     /// This validator, and those whose votes this engine has received.
@@ -167,14 +166,26 @@ impl Application {
             node, candidates, ..
         } = &*self.validator;
         let id = build_id(payload, context.view().get());
-        let proposed_at_ms = node.config.clock.now_ms();
+        // The leader chose the timestamp before it executed the block, synced its vote and sent it.
+        let leader_timeout = self.timeouts.get_leader_timeout(&node.config.genesis);
+        let view_age = self
+            .view_monitor
+            .lock()
+            .get_view_start_time()
+            .elapsed()
+            .min(leader_timeout);
+        let view_start_ms = node
+            .config
+            .clock
+            .now_ms()
+            .saturating_sub(view_age.as_millis() as u64);
         let candidate = candidates.wait_for_block(&id, &self.pool).await;
         let header = candidate.block.header;
         let (parent, now_ms) = (get_parent_id(&header), node.config.clock.now_ms());
         let skew_ms = node.config.genesis.parameters().max_clock_skew_ms;
         let is_in_context = header.view == id.view
             && (parent.view, parent.digest.0) == (context.parent.0.get(), context.parent.1.0);
-        let timestamps_ms = proposed_at_ms.saturating_sub(skew_ms)..=now_ms + skew_ms;
+        let timestamps_ms = view_start_ms.saturating_sub(skew_ms)..=now_ms + skew_ms;
         if !is_in_context || !timestamps_ms.contains(&header.timestamp_ms) {
             tracing::warn!(
                 ?header,
@@ -182,6 +193,16 @@ impl Application {
                 now_ms,
                 "refusing a proposal's context or time"
             );
+            let genesis = &node.config.genesis;
+            let leader = elect_leader(genesis, id.view);
+            if is_in_context
+                && node
+                    .participation
+                    .lock()
+                    .record_refused_timestamp(genesis, leader)
+            {
+                log_clock_offset((now_ms as i64).saturating_sub_unsigned(header.timestamp_ms));
+            }
             return Some(false);
         }
         let (validator, checked) = (self.validator.clone(), candidate.clone());
@@ -207,33 +228,38 @@ impl Application {
         Some(is_valid)
     }
 
-    /// A notarized block is valid, so certification only has to make it durable. A quorum certifies
-    /// every block that can become final, which therefore survives a restart of the whole network.
     async fn certify_block(self, id: BlockId) -> Option<bool> {
-        let candidate = self
-            .validator
-            .candidates
-            .wait_for_block(&id, &self.pool)
-            .await;
-        while !self.clone().persist_block(candidate.clone()).await {
-            sleep(WRITE_RETRY_DELAY).await;
-        }
+        self.validator.certify_block(&id, &self.pool).await;
         Some(true)
     }
 
     async fn persist_block(self, candidate: Arc<Candidate>) -> bool {
-        let (store, written) = (self.validator.node.store.clone(), candidate.clone());
-        let write_block = || run_blocking(move || store.persist_candidate(&written.block));
-        let result = candidate.durability.get_or_try_init(write_block).await;
-        result
-            .inspect_err(|error| tracing::error!(%error, "cannot store a block"))
-            .is_ok()
+        candidate
+            .persist_block(self.validator.node.store.clone())
+            .await
+    }
+
+    fn record_outcome(&self, view: u64, outcome: ViewOutcome) {
+        if let Some(scale) = self
+            .view_monitor
+            .lock()
+            .record_outcome(view, outcome, Instant::now())
+        {
+            _ = self.next_timeouts.set(scale);
+        }
     }
 
     /// The engine reports a peer's vote only if the authenticated sender is `signer`.
     fn record_vote(&self, signer: Participant, vote: SimplexVote) {
         let cluster = self.validator.committee.members[usize::from(signer)].1;
         self.connected_clusters.lock().insert(cluster);
+        let (node, view) = (&self.validator.node, vote.view().get());
+        if cluster == node.config.node.cluster
+            && matches!(vote, Vote::Notarize(_))
+            && elect_leader(&node.config.genesis, view) != cluster
+        {
+            node.participation.lock().record_vote(view);
+        }
         self.validator.peer_votes.insert_vote(cluster, &vote);
     }
 
@@ -346,8 +372,10 @@ impl Reporter for Application {
     type Activity = Activity<Scheme, Payload>;
 
     fn report(&mut self, activity: Self::Activity) -> Feedback {
+        let (view, peer_votes) = (activity.view().get(), &self.validator.peer_votes);
         match activity {
             Activity::Finalization(finalization) => {
+                self.record_outcome(view, ViewOutcome::Finalized);
                 self.finalizations.send_if_modified(|latest| {
                     let is_higher = latest
                         .as_ref()
@@ -361,16 +389,18 @@ impl Reporter for Application {
             Activity::Notarize(vote) => self.record_vote(vote.signer(), Vote::Notarize(vote)),
             Activity::Nullify(vote) => self.record_vote(vote.signer(), Vote::Nullify(vote)),
             Activity::Finalize(vote) => self.record_vote(vote.signer(), Vote::Finalize(vote)),
-            Activity::Nullification(_) => {
-                _ = self.nullification_count.fetch_add(1, Ordering::Relaxed)
+            Activity::Certification(notarization) => {
+                self.record_outcome(view, ViewOutcome::Certified);
+                peer_votes.insert_certificate(Certificate::Notarization(notarization));
+            }
+            Activity::Nullification(nullification) => {
+                self.record_outcome(view, ViewOutcome::Nullified);
+                peer_votes.insert_certificate(Certificate::Nullification(nullification));
             }
             Activity::ConflictingNotarize(_)
             | Activity::ConflictingFinalize(_)
             | Activity::NullifyFinalize(_) => {
-                tracing::warn!(
-                    view = activity.view().get(),
-                    "a validator sent conflicting votes"
-                );
+                tracing::warn!(view, "a validator sent conflicting votes");
             }
             _ => {}
         }

@@ -7,26 +7,34 @@ use std::{
 };
 
 use parking_lot::Mutex;
-use tallyhouse_ledger::{Block, Header, MAX_DESCENDANT_HEADERS, State};
-use tallyhouse_primitives::{ClusterId, Digest};
-use tallyhouse_rpc::{Pool, messages::sync::GetCandidate};
+use tallyhouse_ledger::{Block, Header, State};
+use tallyhouse_primitives::{ClusterId, Digest, NodeId};
+use tallyhouse_rpc::{
+    Pool,
+    messages::{chain::GetStatus, sync::GetCandidate},
+};
 use tokio::{
     sync::{Notify, OnceCell},
-    time::sleep,
+    time::{Instant, sleep},
 };
 
 use super::elect_leader;
 use crate::{
+    join_task,
     peers::{choose_validator, get_validator},
     replica::{Replica, copy_block},
     run_blocking,
+    store::Store,
 };
 
 /// The limit on one leader's blocks that the engine has not asked for.
 const MAX_OFFERS_PER_LEADER: usize = 3;
 /// The wait for a leader's broadcast before the block is fetched, and between attempts.
 const FETCH_DELAY: Duration = Duration::from_millis(80);
+/// Doubles when it expires on a reachable peer, so that a full block crosses a slow link.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
+const MAX_FETCH_TIMEOUT: Duration = Duration::from_secs(48);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_FETCHES: usize = 3;
 /// The engine can ask for a block shortly after a peer has delivered its finalization.
 const RETAINED_FINAL_VIEWS: u64 = 16;
@@ -42,12 +50,26 @@ pub(super) struct Candidate {
     pub durability: OnceCell<()>,
 }
 
+impl Candidate {
+    /// Returns whether the block is on stable storage.
+    pub async fn persist_block(self: Arc<Self>, store: Arc<Store>) -> bool {
+        let written = self.clone();
+        let write_block = || run_blocking(move || store.persist_candidate(&written.block));
+        let result = self.durability.get_or_try_init(write_block).await;
+        result
+            .inspect_err(|error| tracing::error!(%error, "cannot store a block"))
+            .is_ok()
+    }
+}
+
 pub(super) struct Candidates {
     replica: Arc<Replica>,
     /// The blocks that the engine has named, by digest.
     named: Mutex<HashMap<Digest, Arc<Candidate>>>,
     offers: Mutex<HashMap<ClusterId, VecDeque<(Digest, Block)>>>,
     arrival: Notify,
+    /// The peer that answered the latest successful fetch.
+    last_source: Mutex<Option<NodeId>>,
 }
 
 pub(super) fn get_parent_id(header: &Header) -> BlockId {
@@ -64,6 +86,7 @@ impl Candidates {
             named: Mutex::default(),
             offers: Mutex::default(),
             arrival: Notify::new(),
+            last_source: Mutex::default(),
         };
         for block in stored {
             candidates.insert_block(block);
@@ -137,6 +160,9 @@ impl Candidates {
 
     /// Waits, without a timeout, for the block from its leader's broadcast or from a peer.
     pub async fn wait_for_block(&self, id: &BlockId, pool: &Pool) -> Arc<Candidate> {
+        if let Some(candidate) = self.get_named(&id.digest) {
+            return candidate;
+        }
         let leader = elect_leader(&self.replica.genesis, id.view);
         let broadcast = async {
             loop {
@@ -167,17 +193,35 @@ impl Candidates {
         index: usize,
         pool: &Pool,
     ) -> Block {
+        let (delay, mut fetch_timeout) = (FETCH_DELAY * (index as u32 + 1), FETCH_TIMEOUT);
+        // A block that has a child is not being broadcast, and the child's source also has it.
+        let has_child = || {
+            self.named
+                .lock()
+                .values()
+                .any(|x| x.block.header.parent == id.digest)
+        };
+        let mut known_source = (*self.last_source.lock()).filter(|_| index == 0 && has_child());
         loop {
-            sleep(FETCH_DELAY * (index as u32 + 1)).await;
-            let peer = match index {
+            if known_source.is_none() {
+                sleep(delay).await;
+            }
+            let start_time = Instant::now();
+            let peer = known_source.take().unwrap_or_else(|| match index {
                 0 => get_validator(leader),
                 _ => choose_validator(&self.replica.genesis, leader),
-            };
-            if let Ok(Some(block)) = pool.call(peer, id, FETCH_TIMEOUT).await
+            });
+            if let Ok(Some(block)) = pool.call(peer, id, fetch_timeout).await
                 && block.header.compute_digest() == id.digest
                 && block.has_matching_records()
             {
+                *self.last_source.lock() = Some(peer);
                 return block;
+            }
+            if start_time.elapsed() >= fetch_timeout
+                && pool.call(peer, &GetStatus, PROBE_TIMEOUT).await.is_ok()
+            {
+                fetch_timeout = MAX_FETCH_TIMEOUT.min(2 * fetch_timeout);
             }
         }
     }
@@ -193,10 +237,11 @@ impl Candidates {
         let (mut path, mut id) = (Vec::new(), target.clone());
         let mut tip = tips.borrow_and_update().clone();
         while id.view > tip.header().view {
-            // A validator that is far behind reaches `target` sooner by synchronization.
+            // Simplex does not bound the unfinalized blocks, so neither may this loop. A validator
+            // that is merely behind waits for a block that peers have pruned, until its tip moves.
             tokio::select! {
                 biased;
-                candidate = self.wait_for_block(&id, pool), if path.len() < MAX_DESCENDANT_HEADERS => {
+                candidate = self.wait_for_block(&id, pool) => {
                     id = get_parent_id(&candidate.block.header);
                     path.push(candidate);
                 }
@@ -227,11 +272,21 @@ impl Candidates {
                     .ok()
                     .map(Arc::new)
             };
-            state = candidate
-                .state
-                .get_or_init(|| run_blocking(execute_block))
-                .await
-                .clone()?;
+            state = match candidate.state.get() {
+                Some(state) => state.clone()?,
+                None => {
+                    // The end of a view cancels this future, and must not discard the execution.
+                    let candidate = candidate.clone();
+                    let task = tokio::spawn(async move {
+                        candidate
+                            .state
+                            .get_or_init(|| run_blocking(execute_block))
+                            .await
+                            .clone()
+                    });
+                    join_task(task).await?
+                }
+            };
         }
         Some((path, state))
     }

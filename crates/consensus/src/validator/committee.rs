@@ -33,6 +33,8 @@ pub(super) type Scheme = bls12381_multisig::Scheme<PublicKey, MinSig>;
 /// Only a container: a payload is the BLAKE3 digest of a header.
 pub(super) type Payload = commonware_cryptography::sha256::Digest;
 pub(super) type SimplexVote = types::Vote<Scheme, Payload>;
+pub(super) type SimplexCertificate = types::Certificate<Scheme, Payload>;
+pub(super) type SimplexArtifact = types::Artifact<Scheme, Payload>;
 pub(super) type SimplexFinalization = types::Finalization<Scheme, Payload>;
 
 /// The validator set is fixed.

@@ -30,13 +30,15 @@ use super::{
     elector::ShuffledRotations,
     journal,
     mesh::{Connections, connect_validators},
-    timeouts::TimeoutScale,
+    timeouts::{TimeoutScale, ViewMonitor},
+    view_exit::fetch_exit_artifacts,
 };
+use crate::{clock::wait_for_backward_step, participation::Participation};
 
 /// A connection that delivers no ping for this long is replaced.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
 
-/// Blocks the thread until the engine needs other timeouts, and returns them. Returns `None` if
+/// Blocks the thread until the engine must restart, and returns its next timeouts. Returns `None` if
 /// `stop` resolves or the engine fails. `reported_votes` come from the peers' recovery reports.
 pub(super) fn run_engine(
     validator: &Arc<Validator>,
@@ -51,15 +53,26 @@ pub(super) fn run_engine(
         .with_storage_directory(validator.get_journal_directory());
     runtime::Runner::new(config).start(async |context| {
         let node = &validator.node;
-        restore_lost_votes(context.child("restore"), validator, reported_votes).await?;
+        let pool = Pool::new(node.config.genesis.clone(), Some(&node.config.key));
+        let pool = pool.with_faults(node.config.misbehavior.clone());
+        let repair = repair_journal(context.child("restore"), validator, &pool, reported_votes);
+        let result = tokio::select! {
+            result = repair => result,
+            _ = &mut *stop => return None,
+        };
+        result.inspect_err(|error| tracing::error!(%error, "cannot use the vote journal")).ok()?;
+        // commonware's deadlines and rate limiters use the wall clock, and would wait out a step.
+        let clock_step = wait_for_backward_step();
         let Connections { mesh, engine_channels, blocker, network_task } =
             connect_validators(context.child("mesh"), validator);
+        let view_monitor = ViewMonitor::new(timeouts, &node.config.genesis, Instant::now());
         let application = Application {
             validator: validator.clone(),
             mesh: mesh.clone(),
-            pool: Pool::new(node.config.genesis.clone(), Some(&node.config.key)).with_faults(node.config.misbehavior.clone()),
+            pool,
             finalizations: watch::Sender::new(None),
-            nullification_count: Arc::default(),
+            view_monitor: Arc::new(Mutex::new(view_monitor)),
+            next_timeouts: Arc::default(),
             join_time: is_chain_running.then(Instant::now),
             connected_clusters: Arc::new(Mutex::new([node.config.node.cluster].into())),
             timeouts,
@@ -69,10 +82,16 @@ pub(super) fn run_engine(
             feature = "byzantine" => super::twins::run_engines(&context, &application, blocker, engine_channels),
             _ => start_simplex(context.child("simplex"), application.clone(), blocker, engine_channels),
         };
+        *node.participation.lock() = Participation::new((!is_chain_running).then(|| node.replica.get_header().view));
         node.submitter.set_local_sink(Some(mesh));
         tokio::select! {
-            scale = timeouts.wait_for_change(&node.replica, &application.nullification_count) => {
-                Some(scale)
+            next = application.next_timeouts.wait() => {
+                tracing::warn!(?next, "restarting the consensus engine with other timeouts");
+                Some(*next)
+            }
+            step_ms = clock_step => {
+                tracing::warn!(step_ms, "restarting the consensus engine after a backward clock step");
+                Some(timeouts)
             }
             _ = stop => None,
             _ = network_task => None,
@@ -83,21 +102,37 @@ pub(super) fn run_engine(
     })
 }
 
-/// Returns `None` if the journal cannot be read or written.
-async fn restore_lost_votes(
+/// Makes the journal hold every known vote of this validator, in a form that the engine can replay.
+async fn repair_journal(
     context: Context,
     validator: &Validator,
+    pool: &Pool,
     votes: BTreeSet<Bytes>,
-) -> Option<()> {
-    let (node, scheme) = (&validator.node, &validator.committee.scheme);
-    let view = node.replica.get_header().view;
-    let result = journal::restore_votes(context, &node.config.genesis, scheme, votes, view).await;
-    let result = result.inspect_err(|error| tracing::error!(%error, "cannot use the vote journal"));
-    let vote_count = result.ok()?;
+) -> anyhow::Result<()> {
+    let (replica, scheme) = (&validator.node.replica, &validator.committee.scheme);
+    let (genesis, directory) = (&replica.genesis, validator.get_journal_directory());
+    journal::remove_damaged_views(context.child("check"), &directory, genesis, scheme).await?;
+    let tip_view = replica.get_header().view;
+    let vote_count =
+        journal::restore_votes(context.child("votes"), genesis, scheme, votes, tip_view).await?;
     if vote_count > 0 {
         tracing::warn!(vote_count, "restored lost votes from other validators");
     }
-    Some(())
+    let view = journal::find_unfinished_view(context.child("scan"), genesis, scheme).await?;
+    let Some(view) = view.filter(|view| *view > tip_view) else {
+        return Ok(());
+    };
+    tracing::warn!(
+        view,
+        "waiting for the certificate of a restored finalize vote"
+    );
+    tokio::select! {
+        _ = replica.wait_until(|header| header.view >= view) => {}
+        artifacts = fetch_exit_artifacts(validator, pool, view) => {
+            journal::append_artifacts(context.child("exit"), genesis, scheme, &artifacts).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Starts an engine at the tip, or at its journal's last finalization if that is higher.

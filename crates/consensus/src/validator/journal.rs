@@ -1,20 +1,23 @@
-//! Adds a validator's lost votes to its Simplex journal, so that the engine does not contradict them.
+//! Repairs a validator's Simplex journal and adds its lost votes, so that the engine does not
+//! contradict them. The engine must not be running.
 
 use std::{
     collections::{BTreeSet, HashSet},
+    fs,
     num::NonZeroUsize,
+    path::Path,
 };
 
 use bytes::Bytes;
 use commonware_codec::DecodeExt;
 use commonware_consensus::{
-    Epochable,
+    Epochable, Viewable,
     simplex::types::{Artifact, Attributable, Vote},
 };
 use commonware_cryptography::certificate::{Scheme as _, Verifier as _};
 use commonware_parallel::Sequential;
 use commonware_runtime::{
-    ReadOptions,
+    Error as RuntimeError, ReadOptions, Supervisor,
     buffer::paged::{CacheRef, page_size},
     tokio::Context,
 };
@@ -26,9 +29,10 @@ use commonware_utils::NZUsize;
 use tallyhouse_ledger::Genesis;
 
 use super::{
-    committee::{EPOCH, Payload, Scheme, SimplexVote},
+    committee::{EPOCH, Payload, Scheme, SimplexArtifact, SimplexVote},
     peer_votes::get_vote_key,
 };
+use crate::store::check_resource_error;
 
 pub(super) const REPLAY_BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
 pub(super) const WRITE_BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
@@ -57,8 +61,32 @@ fn decode_own_vote(scheme: &Scheme, bytes: Bytes) -> Option<SimplexVote> {
     (is_valid && signer == scheme.me()?.index() && vote.epoch() == EPOCH).then_some(vote)
 }
 
+type VoteJournal = Journal<Context, SimplexArtifact>;
+
+/// Returns the journal in `partition`, and its entries in ascending order of view.
+async fn open_journal(
+    context: Context,
+    partition: String,
+    scheme: &Scheme,
+) -> Result<(VoteJournal, Vec<SimplexArtifact>), Error> {
+    let config = Config {
+        partition,
+        compression: None,
+        codec_config: scheme.certificate_codec_config(),
+        page_cache: create_page_cache(),
+        write_buffer: WRITE_BUFFER_BYTES,
+    };
+    let journal = VoteJournal::init(context, config).await?;
+    let replay = journal.replay(0, 0, REPLAY_BUFFER_BYTES, ReadOptions::DONT_CACHE);
+    let (mut replay, mut artifacts) = (replay.await?, Vec::new());
+    while let Some(entry) = replay.next().await {
+        artifacts.push(entry?.3);
+    }
+    Ok((replay.finish()?, artifacts))
+}
+
 /// Appends those of `reported_votes` that this validator signed after `finalized_view` and that the
-/// journal lacks, and returns their number. The engine must not be running.
+/// journal lacks, and returns their number.
 pub(super) async fn restore_votes(
     context: Context,
     genesis: &Genesis,
@@ -66,18 +94,11 @@ pub(super) async fn restore_votes(
     reported_votes: BTreeSet<Bytes>,
     finalized_view: u64,
 ) -> Result<usize, Error> {
-    let config = Config {
-        partition: get_partition_name(genesis, false),
-        compression: None,
-        codec_config: scheme.certificate_codec_config(),
-        page_cache: create_page_cache(),
-        write_buffer: WRITE_BUFFER_BYTES,
-    };
-    let journal = Journal::<_, Artifact<Scheme, Payload>>::init(context, config).await?;
-    let replay = journal.replay(0, 0, REPLAY_BUFFER_BYTES, ReadOptions::DONT_CACHE);
-    let (mut replay, mut keys) = (replay.await?, HashSet::new());
-    while let Some(entry) = replay.next().await {
-        let vote = match entry?.3 {
+    let (mut journal, artifacts) =
+        open_journal(context, get_partition_name(genesis, false), scheme).await?;
+    let (mut keys, mut restored_count) = (HashSet::new(), 0);
+    for artifact in artifacts {
+        let vote = match artifact {
             Artifact::Notarize(vote) => Vote::Notarize(vote),
             Artifact::Nullify(vote) => Vote::Nullify(vote),
             Artifact::Finalize(vote) => Vote::Finalize(vote),
@@ -85,7 +106,6 @@ pub(super) async fn restore_votes(
         };
         keys.insert(get_vote_key(&vote));
     }
-    let (mut journal, mut restored_count) = (replay.finish()?, 0);
     let votes = reported_votes.into_iter();
     for vote in votes.filter_map(|bytes| decode_own_vote(scheme, bytes)) {
         let key @ (view, _) = get_vote_key(&vote);
@@ -97,6 +117,111 @@ pub(super) async fn restore_votes(
     }
     journal.sync_all().await?;
     Ok(restored_count)
+}
+
+/// Returns the highest view with a finalize vote, unless a replay would take the engine past it.
+pub(super) async fn find_unfinished_view(
+    context: Context,
+    genesis: &Genesis,
+    scheme: &Scheme,
+) -> Result<Option<u64>, Error> {
+    let (_, artifacts) = open_journal(context, get_partition_name(genesis, false), scheme).await?;
+    let (mut voted_view, mut finished_view) = (0, 0);
+    for artifact in artifacts {
+        match artifact {
+            Artifact::Finalize(_) => voted_view = artifact.view().get(),
+            Artifact::Certification(_, true)
+            | Artifact::Nullification(_)
+            | Artifact::Finalization(_) => {
+                finished_view = artifact.view().get();
+            }
+            _ => {}
+        }
+    }
+    Ok((voted_view > finished_view).then_some(voted_view))
+}
+
+pub(super) async fn append_artifacts(
+    context: Context,
+    genesis: &Genesis,
+    scheme: &Scheme,
+    artifacts: &[SimplexArtifact],
+) -> Result<(), Error> {
+    let (mut journal, _) =
+        open_journal(context, get_partition_name(genesis, false), scheme).await?;
+    for artifact in artifacts {
+        (journal, ..) = journal.append(artifact.view().get(), artifact).await?;
+    }
+    journal.sync_all().await.map(drop)
+}
+
+/// Deletes the files that keep the journal in `directory` from opening. Each holds one view, whose
+/// votes are then lost as with a disk. commonware's errors name no file, so each is tried alone.
+pub(super) async fn remove_damaged_views(
+    context: Context,
+    directory: &Path,
+    genesis: &Genesis,
+    scheme: &Scheme,
+) -> anyhow::Result<()> {
+    let partition = get_partition_name(genesis, false);
+    if open_journal(context.child("journal"), partition.clone(), scheme)
+        .await
+        .is_ok()
+    {
+        return Ok(());
+    }
+    for entry in fs::read_dir(directory.join(partition))? {
+        let path = entry?.path();
+        if let Some(error) = find_damage(context.child("probe"), directory, &path, scheme).await? {
+            tracing::warn!(path = %path.display(), %error, "deleting a damaged file of the vote journal");
+            fs::remove_file(path)?;
+        }
+    }
+    Ok(())
+}
+
+/// Opens a copy of the file at `path` as a journal. Fails if that says nothing about the file.
+async fn find_damage(
+    context: Context,
+    directory: &Path,
+    path: &Path,
+    scheme: &Scheme,
+) -> anyhow::Result<Option<anyhow::Error>> {
+    let bytes = match fs::read(path) {
+        Ok(bytes) => bytes,
+        Err(error) => {
+            check_resource_error(path, &error)?;
+            return Ok(Some(error.into()));
+        }
+    };
+    let probe_directory = tempfile::TempDir::with_prefix_in("probe-", directory)?;
+    let partition = probe_directory
+        .path()
+        .strip_prefix(directory)?
+        .display()
+        .to_string();
+    fs::write(
+        probe_directory
+            .path()
+            .join(path.file_name().unwrap_or_default()),
+        bytes,
+    )?;
+    match open_journal(context, partition, scheme).await {
+        Err(Error::Runtime(error))
+            if !matches!(
+                error,
+                RuntimeError::BlobCorrupt(..)
+                    | RuntimeError::BlobInsufficientLength
+                    | RuntimeError::BlobLayoutMismatch { .. }
+                    | RuntimeError::BlobVersionMismatch { .. }
+                    | RuntimeError::InvalidChecksum
+                    | RuntimeError::PartitionCorrupt(_)
+            ) =>
+        {
+            Err(error.into())
+        }
+        result => Ok(result.err().map(Into::into)),
+    }
 }
 
 #[cfg(test)]

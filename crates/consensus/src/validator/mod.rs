@@ -11,9 +11,12 @@ mod mempool;
 mod mesh;
 mod peer_votes;
 mod recovery;
+#[cfg(test)]
+mod tests;
 mod timeouts;
 #[cfg(feature = "byzantine")]
 mod twins;
+mod view_exit;
 
 use std::{mem::take, path::PathBuf, sync::Arc, time::Duration};
 
@@ -23,19 +26,26 @@ use parking_lot::Mutex;
 use tallyhouse_ledger::Block;
 use tallyhouse_primitives::ClusterId;
 use tallyhouse_rpc::{
-    Router,
-    messages::sync::{ForwardRecord, GetCandidate, GetRecoveryReport, RecoveryReport},
+    Pool, Router,
+    messages::sync::{
+        ForwardRecord, GetCandidate, GetRecoveryReport, GetViewEvidence, RecoveryReport,
+    },
 };
 use tokio::sync::oneshot;
 
 use self::{
-    candidates::Candidates, committee::Committee, mempool::Mempool, peer_votes::PeerVotes,
-    recovery::Resumption, timeouts::TimeoutScale,
+    candidates::{BlockId, Candidates},
+    committee::Committee,
+    mempool::Mempool,
+    peer_votes::PeerVotes,
+    recovery::Resumption,
+    timeouts::TimeoutScale,
 };
 use crate::{Node, ValidatorConfig};
 pub use elector::elect_leader;
 
 const WRITE_PROBE_BYTES: usize = 256 << 10;
+const WRITE_RETRY_DELAY: Duration = Duration::from_millis(600);
 const RESTART_DELAY: Duration = Duration::from_secs(1);
 
 /// The state of a validator that outlives a run of the engine.
@@ -86,6 +96,12 @@ impl Validator {
                 })
             },
         );
+        router.register_method(
+            &validator,
+            async |this: Arc<Self>, _, GetViewEvidence { view }| {
+                Ok(this.peer_votes.get_view_evidence(view))
+            },
+        );
         Ok(validator)
     }
 
@@ -101,6 +117,19 @@ impl Validator {
     fn identify_peer(&self, peer: &PublicKey) -> Option<ClusterId> {
         let cluster = self.committee.find_cluster(peer);
         cluster.filter(|cluster| !self.node.config.misbehavior.is_unreachable(*cluster))
+    }
+
+    /// A notarized block is valid, so certification only has to make it durable. A quorum certifies
+    /// every block that can become final, which therefore survives a restart of the whole network.
+    async fn certify_block(&self, id: &BlockId, pool: &Pool) {
+        let candidate = self.candidates.wait_for_block(id, pool).await;
+        while !candidate
+            .clone()
+            .persist_block(self.node.store.clone())
+            .await
+        {
+            tokio::time::sleep(WRITE_RETRY_DELAY).await;
+        }
     }
 
     fn get_journal_directory(&self) -> PathBuf {
@@ -176,13 +205,9 @@ impl Validator {
                         take(&mut votes),
                         &mut stop,
                     ) {
-                        tracing::warn!(
-                            ?next,
-                            "restarting the consensus engine with other timeouts"
-                        );
+                        is_chain_running = !validator.node.get_status().is_chain_stopped;
                         validator.node.submitter.set_local_sink(None);
-                        // Timeouts shrink only while the chain runs, and grow only while it stalls.
-                        (timeouts, is_chain_running) = (next, next < timeouts);
+                        timeouts = next;
                     }
                 })?;
             _ = exit.await;

@@ -7,10 +7,10 @@ use commonware_codec::Encode;
 use commonware_consensus::{Viewable, simplex::types::Vote};
 use parking_lot::Mutex;
 use tallyhouse_primitives::{ClusterId, codec};
-use tallyhouse_rpc::messages::sync::MAX_REPORTED_VOTES;
+use tallyhouse_rpc::messages::sync::{MAX_REPORTED_VOTES, ViewEvidence};
 use tokio::sync::Notify;
 
-use super::committee::SimplexVote;
+use super::committee::{SimplexCertificate, SimplexVote};
 
 const WRITE_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -24,10 +24,12 @@ pub(super) fn get_vote_key(vote: &SimplexVote) -> VoteKey {
     (vote.view().get(), matches!(vote, Vote::Notarize(_)))
 }
 
-/// The votes are not verified: only their signer uses them, and it checks its own signature.
+/// The votes are not verified: the validator that asks for them checks their signatures.
 pub(super) struct PeerVotes {
     path: PathBuf,
     votes: Mutex<VotesBySigner>,
+    /// The highest certificate that has ended a view. The engine reports it again after a restart.
+    certificate: Mutex<Option<SimplexCertificate>>,
     change: Notify,
 }
 
@@ -41,6 +43,7 @@ impl PeerVotes {
         };
         Self {
             votes: Mutex::new(read_votes().unwrap_or_default()),
+            certificate: Mutex::default(),
             change: Notify::new(),
             path,
         }
@@ -61,6 +64,27 @@ impl PeerVotes {
         let votes = self.votes.lock();
         let signer_votes = votes.get(&signer).into_iter().flat_map(BTreeMap::values);
         signer_votes.cloned().collect()
+    }
+
+    pub fn insert_certificate(&self, certificate: SimplexCertificate) {
+        let mut highest = self.certificate.lock();
+        if highest
+            .as_ref()
+            .is_none_or(|old| old.view() < certificate.view())
+        {
+            *highest = Some(certificate);
+        }
+    }
+
+    pub fn get_view_evidence(&self, view: u64) -> ViewEvidence {
+        let votes = self.votes.lock();
+        let notarize_votes = votes
+            .values()
+            .filter_map(|signer_votes| signer_votes.get(&(view, true)));
+        ViewEvidence {
+            certificate: self.certificate.lock().as_ref().map(Encode::encode),
+            notarize_votes: notarize_votes.cloned().collect(),
+        }
     }
 
     pub fn prune_votes(&self, finalized_view: u64) {
@@ -100,6 +124,12 @@ mod tests {
 
     use super::{super::committee::tests::sign_nullify, *};
 
+    impl PeerVotes {
+        pub fn write_file(&self) {
+            overwrite_file(self.path.clone(), &codec::encode(&*self.votes.lock())).unwrap();
+        }
+    }
+
     #[test]
     fn newest_votes_above_the_finalized_view_survive_a_restart() {
         let directory = tempfile::tempdir().unwrap();
@@ -107,7 +137,7 @@ mod tests {
         let votes = PeerVotes::load(path.clone());
         let last_view = MAX_REPORTED_VOTES as u64 + 3;
         let reload_votes = || {
-            overwrite_file(path.clone(), &codec::encode(&*votes.votes.lock())).unwrap();
+            votes.write_file();
             PeerVotes::load(path.clone()).list_votes(signer)
         };
         (1..=last_view).for_each(|view| votes.insert_vote(signer, &sign_nullify(signer, view)));

@@ -51,7 +51,8 @@ pub struct NodeStatus {
     pub header_age_ms: u64,
     /// Whether the node has started its services and its latest header is fresh.
     pub is_ready: bool,
-    /// Whether the node is a validator that has finished recovery.
+    /// Whether the node is a validator that votes for other validators' blocks, or is ready to
+    /// while the chain is stopped.
     pub is_voting: bool,
     /// Whether the node sees no progress of the chain.
     pub is_chain_stopped: bool,
@@ -61,6 +62,15 @@ impl Rpc for GetStatus {
     const METHOD: &'static str = "/tallyhouse.v1.Chain/GetStatus";
     const IS_IMMEDIATE: bool = true;
     type Response = NodeStatus;
+}
+
+/// Returns the node's wall clock, in milliseconds since the Unix epoch.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GetClock;
+
+impl Rpc for GetClock {
+    const METHOD: &'static str = "/tallyhouse.v1.Chain/GetClock";
+    type Response = u64;
 }
 
 /// Answers [`SubmitRecord`] and [`GetHeader`] from `chain`.

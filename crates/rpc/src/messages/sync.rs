@@ -123,6 +123,27 @@ impl Rpc for GetRecoveryReport {
     type Response = RecoveryReport;
 }
 
+/// A starting validator's request for a proof that `view` has ended.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GetViewEvidence {
+    pub view: u64,
+}
+
+/// Unverified, and in commonware's encoding.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ViewEvidence {
+    /// The node's highest nullification or certified notarization.
+    pub certificate: Option<Bytes>,
+    /// Every validator's notarize vote in the view that the node has kept.
+    pub notarize_votes: Vec<Bytes>,
+}
+
+impl Rpc for GetViewEvidence {
+    const METHOD: &'static str = "/tallyhouse.v1.Sync/GetViewEvidence";
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = ViewEvidence;
+}
+
 /// Adds a record to a voting validator's mempool, from which it is sent to all validators.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct ForwardRecord(pub Record);
