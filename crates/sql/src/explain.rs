@@ -89,6 +89,7 @@ fn describe_relation(relation: &Relation, depth: usize, lines: &mut Vec<String>)
         Node::DistinctOn(_) => "Local DISTINCT ON".into(),
         Node::Limit { .. } => "Local limit".into(),
         Node::SetOperation { operator, .. } => format!("Local {operator}"),
+        Node::Shared(_) => "WITH query".into(),
         Node::Repeat(_) => "Local expansion of groups to rows".into(),
     };
     lines.push(format!("{}{line}", "  ".repeat(depth)));

@@ -14,8 +14,8 @@ use crate::{
     explain,
     local::{Context, Evaluator, Rows},
     logical::{
-        ColumnId, ColumnSet, Node, Relation, empty::remove_empty_relations, fold,
-        limit::narrow_limits, prune::prune_columns,
+        ColumnId, Node, Relation, empty::remove_empty_relations, fold, limit::narrow_limits,
+        prune::prune_columns,
     },
     lower::{Planner, Request, rewrite_totals},
 };
@@ -242,8 +242,7 @@ impl Execution {
             remove_empty_relations(&mut self.relation);
         }
         narrow_limits(&mut self.relation, &mut self.allocator);
-        let columns = ColumnSet::from_iter(self.relation.list_columns());
-        prune_columns(&mut self.relation, &columns);
+        prune_columns(&mut self.relation);
         Ok(())
     }
 

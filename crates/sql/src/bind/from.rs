@@ -229,6 +229,15 @@ impl<'a> Binder<'a> {
         self.scopes.extend(inner_scopes);
         let mut table = self.materialize(table?)?;
         apply_alias(&mut table, &definition.alias)?;
+        if table.relation.depends_on_row_order() {
+            let queries = &mut self.shared_queries;
+            let index = (queries
+                .iter()
+                .position(|other| std::ptr::eq(*other, definition)))
+            .unwrap_or(queries.len());
+            queries.push(definition);
+            table.relation = table.relation.apply(Node::Shared(index));
+        }
         Ok(table)
     }
 }

@@ -51,6 +51,8 @@ pub struct Binder<'a> {
     scopes: Vec<Scope<'a>>,
     /// The visible common table expressions, each with the number of scopes that enclose it.
     common_tables: Vec<(&'a ast::Cte, usize)>,
+    /// The definition of each `Node::Shared`.
+    shared_queries: Vec<&'a ast::Cte>,
     depth: usize,
     table_reference_count: usize,
 }
@@ -110,6 +112,7 @@ impl<'a> Binder<'a> {
                 .collect(),
             scopes: vec![Scope::default()],
             common_tables: Vec::new(),
+            shared_queries: Vec::new(),
             depth: 0,
             table_reference_count: 0,
         }

@@ -113,6 +113,7 @@ impl Evaluator<'_> {
                 input.into_owned().rows,
                 inputs.flat_map(|other| other.rows).collect(),
             ),
+            Node::Shared(_) => input.into_owned().rows,
             Node::Repeat(count) => self.repeat_rows(count, input.into_owned())?,
         };
         let columns = relation.list_columns();

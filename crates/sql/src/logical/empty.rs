@@ -5,6 +5,10 @@ use crate::{Datum, local::Evaluator};
 
 /// Replaces each part of `relation` that has no rows, whatever the tables hold, by a constant.
 pub fn remove_empty_relations(relation: &mut Relation) {
+    relation.rewrite_nodes(&mut remove_empty_relation);
+}
+
+fn remove_empty_relation(relation: &mut Relation) {
     if is_always_empty(relation) && !reads_format_1(relation) {
         let columns = relation.list_columns();
         *relation = Relation::new(
@@ -15,7 +19,6 @@ pub fn remove_empty_relations(relation: &mut Relation) {
             [],
         );
     }
-    relation.inputs.iter_mut().for_each(remove_empty_relations);
 }
 
 fn is_always_empty(relation: &Relation) -> bool {
@@ -39,6 +42,7 @@ fn is_always_empty(relation: &Relation) -> bool {
         Node::Join(JoinKind::Inner, _)
         | Node::Filter(_)
         | Node::Project(_)
+        | Node::Shared(_)
         | Node::Window(_)
         | Node::Sort(_) => relation.inputs.iter().any(is_always_empty),
         _ => false,

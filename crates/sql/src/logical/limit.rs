@@ -17,10 +17,9 @@ const MIN_NARROWED_ROWS: u64 = 1 << 14;
 
 /// Adds a filter on the time column below each `LIMIT` that has no order, or is ordered by time.
 pub fn narrow_limits(relation: &mut Relation, allocator: &mut ColumnId) {
-    narrow_limit(relation, allocator);
-    for input in &mut relation.inputs {
-        narrow_limits(input, allocator);
-    }
+    relation.rewrite_nodes(&mut |node| {
+        narrow_limit(node, allocator);
+    });
 }
 
 /// Returns `None`, and changes nothing, if the rewrite does not apply.

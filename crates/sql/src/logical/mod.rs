@@ -7,6 +7,7 @@ pub mod predicate;
 pub mod prune;
 mod relation;
 mod scalar;
+mod shared;
 
 pub use relation::*;
 pub use scalar::*;

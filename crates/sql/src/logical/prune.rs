@@ -1,23 +1,58 @@
 //! Removal of unused columns, so that they are not proved.
 
-use super::{ColumnSet, Node, Operator, Relation, Scalar, Scan};
+use std::collections::BTreeSet;
+
+use super::{ColumnSet, Node, Relation, Scalar, Scan};
+
+/// The index of a [`Node::Shared`], and that of an output column that any of its copies needs.
+type SharedColumns = BTreeSet<(usize, usize)>;
+
+/// Removes the columns that do not affect the result, and the [`Node::Shared`] nodes.
+pub fn prune_columns(relation: &mut Relation) {
+    let mut shared = SharedColumns::new();
+    loop {
+        let (mut pruned, previous_count) = (relation.clone(), shared.len());
+        prune_query(&mut pruned, &mut shared);
+        if shared.len() == previous_count {
+            *relation = pruned;
+            return;
+        }
+    }
+}
+
+fn prune_query(relation: &mut Relation, shared: &mut SharedColumns) {
+    let columns = ColumnSet::from_iter(relation.list_columns());
+    prune_relation(relation, &columns, shared);
+}
 
 /// Removes the outputs that are not in `used`, and puts a projection above each scan and its
 /// filter, unless an aggregation or a projection is there already.
-pub fn prune_columns(relation: &mut Relation, used: &ColumnSet) {
+fn prune_relation(relation: &mut Relation, used: &ColumnSet, shared: &mut SharedColumns) {
     let mut input_columns = ColumnSet::new();
     match &mut relation.node {
         Node::Project(outputs) => outputs.retain(|(column, _)| used.contains(column)),
         Node::Aggregate(grouping) => grouping.calls.retain(|(column, _)| used.contains(column)),
         Node::SetOperation { .. } => input_columns.extend(relation.inputs[0].list_columns()),
+        &mut Node::Shared(query_index) => {
+            *relation = relation.inputs.remove(0);
+            for (index, column) in relation.list_columns().into_iter().enumerate() {
+                if used.contains(&column) || shared.contains(&(query_index, index)) {
+                    shared.insert((query_index, index));
+                    input_columns.insert(column);
+                }
+            }
+            return prune_relation(relation, &input_columns, shared);
+        }
         _ => input_columns.clone_from(used),
     }
-    for scalar in relation.node.list_scalars_mut() {
-        prune_subqueries(scalar);
+    for subquery in relation.node.list_subqueries_mut() {
+        prune_query(subquery, shared);
+    }
+    for scalar in relation.node.list_scalars() {
         scalar.collect_columns(&mut input_columns);
     }
     for input in &mut relation.inputs {
-        prune_columns(input, &input_columns);
+        prune_relation(input, &input_columns, shared);
         let needs_projection = !matches!(
             relation.node,
             Node::Filter(_) | Node::Project(_) | Node::Aggregate(_)
@@ -42,12 +77,4 @@ pub(super) fn find_filtered_scan(relation: &Relation) -> Option<&Scan> {
         Node::Filter(_) => find_filtered_scan(&relation.inputs[0]),
         _ => None,
     }
-}
-
-fn prune_subqueries(scalar: &mut Scalar) {
-    if let Operator::Subquery(_, relation) = &mut scalar.operator {
-        let columns = ColumnSet::from_iter(relation.list_columns());
-        prune_columns(relation, &columns);
-    }
-    scalar.operands.iter_mut().for_each(prune_subqueries);
 }

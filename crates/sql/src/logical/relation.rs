@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use sqlparser::ast::{SetOperator, WindowFrameUnits};
 
-use super::{ColumnId, ColumnSet, Function, Scalar};
+use super::{ColumnId, ColumnSet, Function, Operator, Scalar};
 use crate::{Datum, SqlType, TableInfo, TableName, error::Result};
 
 #[derive(Debug, Clone, PartialEq)]
@@ -53,6 +53,9 @@ pub enum Node {
     },
     /// Repeats each row as often as the expression says.
     Repeat(Scalar),
+    /// A copy of the `WITH` query with this index, which must return the same rows as the other
+    /// copies. Pruning replaces this node by its input.
+    Shared(usize),
 }
 
 #[derive(Debug, Clone, PartialEq)]
@@ -223,7 +226,7 @@ macro_rules! define_list_scalars {
         pub fn $name(&$($mutable)? self) -> Vec<&$($mutable)? Scalar> {
             let (mut scalars, mut aggregates) = (Vec::new(), Vec::<&$($mutable)? AggregateCall>::new());
             match self {
-                Self::Scan(_) | Self::Proved { .. } | Self::SetOperation { .. } => {}
+                Self::Scan(_) | Self::Proved { .. } | Self::SetOperation { .. } | Self::Shared(_) => {}
                 Self::Values { rows, .. } => scalars.extend(rows.into_iter().flatten()),
                 Self::Filter(list) | Self::Join(_, list) | Self::DistinctOn(list) => scalars.extend(list),
                 Self::Project(outputs) => scalars.extend(outputs.into_iter().map(|(_, scalar)| scalar)),
@@ -263,6 +266,17 @@ macro_rules! define_list_scalars {
 impl Node {
     define_list_scalars!(list_scalars);
     define_list_scalars!(list_scalars_mut, mut);
+
+    pub fn list_subqueries_mut(&mut self) -> Vec<&mut Relation> {
+        let (mut subqueries, mut scalars) = (Vec::new(), self.list_scalars_mut());
+        while let Some(scalar) = scalars.pop() {
+            if let Operator::Subquery(_, subquery) = &mut scalar.operator {
+                subqueries.push(&mut **subquery);
+            }
+            scalars.extend(&mut scalar.operands);
+        }
+        subqueries
+    }
 }
 
 impl Relation {

@@ -1,0 +1,43 @@
+//! `WITH` queries whose rows depend on how ties are broken.
+//!
+//! Each reference to a `WITH` query is a copy of it. A plan returns rows in the order of the columns
+//! that it reads, so copies select the same rows only if they are rewritten and pruned identically.
+
+use super::{Node, Relation};
+use crate::Access;
+
+impl Relation {
+    /// Returns whether the result depends on the order in which a plan returns a table's rows. Under
+    /// an aggregate grant, that order is the same for any selection of columns.
+    pub fn depends_on_row_order(&self) -> bool {
+        match self.node {
+            Node::Limit { .. } | Node::DistinctOn(_) | Node::Window(_) => self.reads_rows(),
+            _ => self.inputs.iter().any(Self::depends_on_row_order),
+        }
+    }
+
+    /// A saved answer of an earlier format has a plan for the columns of each copy.
+    fn reads_rows(&self) -> bool {
+        matches!(&self.node, Node::Scan(scan) if scan.table.access == Access::Select && scan.table.has_format_3_plans())
+            || self.inputs.iter().any(Self::reads_rows)
+    }
+
+    /// Calls `rewrite` on each node, parents first. In subqueries it does so only below a
+    /// [`Node::Shared`], whose other copies can be outside of subqueries.
+    pub fn rewrite_nodes(&mut self, rewrite: &mut dyn FnMut(&mut Self)) {
+        self.rewrite_subtree(true, rewrite);
+    }
+
+    fn rewrite_subtree(&mut self, mut is_enabled: bool, rewrite: &mut dyn FnMut(&mut Self)) {
+        is_enabled |= matches!(self.node, Node::Shared(_));
+        if is_enabled {
+            rewrite(self);
+        }
+        for subquery in self.node.list_subqueries_mut() {
+            subquery.rewrite_subtree(false, rewrite);
+        }
+        for input in &mut self.inputs {
+            input.rewrite_subtree(is_enabled, rewrite);
+        }
+    }
+}
