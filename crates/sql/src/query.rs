@@ -159,12 +159,28 @@ impl Query {
     ) -> Result<Execution, C::Error> {
         let (mut tables, mut views) = (Tables::new(), Views::new());
         loop {
-            let mut binder = Binder::new(&tables, declared_types);
-            binder.views = Some(&views);
+            let create_binder = |types| {
+                let mut binder = Binder::new(&tables, types);
+                binder.views = Some(&views);
+                binder
+            };
+            let mut inference = create_binder(declared_types);
+            let types = match self.sql.contains('$') && inference.has_format_3_plans() {
+                true => inference.infer_parameter_types(&self.syntax),
+                false => Ok(declared_types.to_vec()),
+            };
+            let mut binder = create_binder(types.as_deref().unwrap_or(declared_types));
             let bound = binder.bind_statement(&self.syntax);
             let (parameter_types, allocator) = (binder.list_parameter_types(), binder.allocator);
-            let Some(name) = binder.missing_table else {
+            let is_inferred = !parameter_types.is_empty();
+            let Some(name) = binder
+                .missing_table
+                .or(inference.missing_table.filter(|_| is_inferred))
+            else {
                 let (relation, columns) = bound?;
+                if is_inferred {
+                    types?;
+                }
                 let description = Description {
                     parameter_types,
                     columns,

@@ -96,7 +96,12 @@ impl<'a> Binder<'a> {
             );
         }
         (scope.allows_aggregates, scope.allows_windows) = (window.is_some(), false);
-        let result = self.bind_formula(formula, call, window);
+        let result = match call.syntax.filter.as_deref() {
+            Some(filter) if self.inference.is_some() => self
+                .bind_formula(formula, call, None, window)
+                .and_then(|value| self.bind_predicate(filter).and(Ok(value))),
+            filter => self.bind_formula(formula, call, filter, window),
+        };
         let scope = self.get_scope();
         (scope.allows_aggregates, scope.allows_windows) = allowed;
         result.map(Some)
@@ -106,16 +111,13 @@ impl<'a> Binder<'a> {
         &mut self,
         formula: Formula,
         call: &Call<'a>,
+        filter: Option<&'a ast::Expr>,
         window: Option<Window>,
     ) -> Result<Scalar> {
         use SqlType::{BigInt, Boolean, Double, Interval, Numeric};
-        let filter = call
-            .syntax
-            .filter
-            .as_deref()
-            .map_or(Ok(Scalar::from_boolean(true)), |filter| {
-                self.bind_predicate(filter)
-            })?;
+        let filter = filter.map_or(Ok(Scalar::from_boolean(true)), |filter| {
+            self.bind_predicate(filter)
+        })?;
         let clauses = Clauses {
             filter,
             is_distinct: call.is_distinct,

@@ -449,26 +449,33 @@ impl<'a> Binder<'a> {
         operand
             .iter()
             .try_for_each(|operand| operand.check_copies(branches.len()))?;
-        let mut results =
-            self.bind_expressions(branches.iter().map(|branch| &branch.result).chain(default))?;
-        results.resize(
-            branches.len() + 1,
-            Scalar::from_datum(Datum::Null, SqlType::Unknown),
-        );
-        let (results, sql_type) = self.unify(results)?;
-        let mut operands = Vec::new();
-        for (index, result) in results.into_iter().enumerate() {
-            match (branches.get(index), &operand) {
-                (Some(branch), Some(operand)) => operands.push(self.bind_comparison(
-                    operand.clone(),
-                    Comparison::EQUAL,
-                    &branch.condition,
-                )?),
-                (Some(branch), None) => operands.push(self.bind_predicate(&branch.condition)?),
-                (None, _) => {}
+        let bind_condition = |binder: &mut Self, branch: &'a ast::CaseWhen| match &operand {
+            Some(operand) => {
+                binder.bind_comparison(operand.clone(), Comparison::EQUAL, &branch.condition)
             }
-            operands.push(result);
+            None => binder.bind_predicate(&branch.condition),
+        };
+        let (mut conditions, mut results) = (Vec::new(), Vec::new());
+        for branch in branches {
+            if self.inference.is_some() {
+                conditions.push(bind_condition(self, branch)?);
+            }
+            results.push(self.bind_expression(&branch.result)?);
         }
+        results.push(match default {
+            Some(default) => self.bind_expression(default)?,
+            None => Scalar::from_datum(Datum::Null, SqlType::Unknown),
+        });
+        let (results, sql_type) = self.unify(results)?;
+        for branch in &branches[conditions.len()..] {
+            conditions.push(bind_condition(self, branch)?);
+        }
+        let mut conditions = conditions.into_iter();
+        let operands = Vec::from_iter(
+            results
+                .into_iter()
+                .flat_map(|result| conditions.next().into_iter().chain([result])),
+        );
         Ok(Scalar::new(Operator::Case, operands, sql_type))
     }
 

@@ -163,7 +163,13 @@ impl<'a> Binder<'a> {
             syntax.0.len() == 1 && normalize_identifier(&table.alias.name) == name.name
         };
         if let Some(index) = self.common_tables.iter().rposition(has_name) {
-            return self.bind_common_table(index);
+            return match &self.inference {
+                Some(inference) => Ok(Table {
+                    relation: Relation::from_empty_row(),
+                    columns: inference.common_columns[index].clone(),
+                }),
+                None => self.bind_common_table(index),
+            };
         }
         name.namespace = name
             .namespace
@@ -207,7 +213,9 @@ impl<'a> Binder<'a> {
             );
         }
         let (common_tables, scopes) = (self.common_tables.split_off(0), self.scopes.split_off(1));
+        let inference = self.inference.take();
         let table = self.bind_query(definition);
+        self.inference = inference;
         self.scopes.extend(scopes);
         (self.common_tables, self.current_view) = (common_tables, None);
         let mut table = self.materialize(table?)?;
@@ -218,7 +226,7 @@ impl<'a> Binder<'a> {
     }
 
     /// Binds a common table expression again for each use, so that each has its own columns.
-    fn bind_common_table(&mut self, index: usize) -> Result<Table> {
+    pub(super) fn bind_common_table(&mut self, index: usize) -> Result<Table> {
         let (definition, scope_count) = self.common_tables[index];
         let (later_tables, inner_scopes) = (
             self.common_tables.split_off(index),

@@ -6,6 +6,7 @@ mod from;
 mod function;
 mod grouping;
 mod literal;
+mod parameters;
 mod query;
 mod select;
 mod type_name;
@@ -53,6 +54,8 @@ pub struct Binder<'a> {
     common_tables: Vec<(&'a ast::Cte, usize)>,
     /// The definition of each `Node::Shared`.
     shared_queries: Vec<&'a ast::Cte>,
+    /// Set while only the types of parameters are inferred.
+    inference: Option<parameters::Inference>,
     depth: usize,
     table_reference_count: usize,
 }
@@ -70,6 +73,8 @@ struct Scope<'a> {
     /// each. A set makes such an item NULL, but not an equal constant elsewhere.
     constant_keys: Option<BTreeMap<ColumnId, Scalar>>,
     named_windows: &'a [ast::NamedWindowDefinition],
+    /// The windows that the inference of parameter types binds after all other clauses.
+    deferred_windows: Vec<&'a ast::WindowType>,
 }
 
 #[derive(Clone)]
@@ -113,6 +118,7 @@ impl<'a> Binder<'a> {
             scopes: vec![Scope::default()],
             common_tables: Vec::new(),
             shared_queries: Vec::new(),
+            inference: None,
             depth: 0,
             table_reference_count: 0,
         }
@@ -167,6 +173,11 @@ impl<'a> Binder<'a> {
             .copied()
             .map(resolve_unknown)
             .collect()
+    }
+
+    /// Returns whether all of `tables` are planned by the rules of format 3.
+    pub fn has_format_3_plans(&self) -> bool {
+        self.tables.values().all(|table| table.has_format_3_plans())
     }
 
     fn define_columns(&mut self, schema: &TableSchema) -> (Vec<ColumnId>, Vec<ScopeColumn>) {

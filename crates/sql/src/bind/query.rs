@@ -32,11 +32,9 @@ impl<'a> Binder<'a> {
         let visible_count = self.common_tables.len();
         if let Some(with) = &query.with {
             check_common_tables(with)?;
-            self.common_tables.extend(
-                with.cte_tables
-                    .iter()
-                    .map(|table| (table, self.scopes.len())),
-            );
+            for definition in &with.cte_tables {
+                self.declare_common_table(definition)?;
+            }
         }
         let order = match query.order_by.as_ref().map(|order| &order.kind) {
             None => &[][..],

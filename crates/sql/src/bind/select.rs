@@ -34,8 +34,9 @@ impl<'a> Binder<'a> {
             );
         }
         let Table { relation, columns } = self.bind_from(&select.from)?;
-        self.enter_scope(columns, |binder| {
-            binder.bind_clauses(relation, select, order)
+        self.enter_scope(columns, |binder| match binder.inference {
+            Some(_) => binder.infer_clauses(select, order),
+            None => binder.bind_clauses(relation, select, order),
         })
     }
 
@@ -146,7 +147,7 @@ impl<'a> Binder<'a> {
         Ok(())
     }
 
-    fn bind_select_list(&mut self, items: &'a [SelectItem]) -> Result<Vec<ScopeColumn>> {
+    pub(super) fn bind_select_list(&mut self, items: &'a [SelectItem]) -> Result<Vec<ScopeColumn>> {
         let mut outputs = Vec::new();
         for item in items {
             let qualifier = match item {

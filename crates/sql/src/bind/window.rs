@@ -99,6 +99,10 @@ impl<'a> Binder<'a> {
         }
         let named = self.get_scope().named_windows;
         let window = match syntax {
+            _ if self.inference.is_some() => {
+                self.get_scope().deferred_windows.push(syntax);
+                Ok(create_default_frame(Vec::new(), Vec::new()))
+            }
             WindowType::WindowSpec(specification) => self.bind_specification(specification, named),
             WindowType::NamedWindow(name) => self.bind_named_window(name, named),
         };
@@ -115,7 +119,7 @@ impl<'a> Binder<'a> {
         self.descend(|binder| binder.bind_specification(specification, earlier))
     }
 
-    fn bind_specification(
+    pub(super) fn bind_specification(
         &mut self,
         syntax: &'a WindowSpec,
         named: &'a [NamedWindowDefinition],
@@ -148,12 +152,7 @@ impl<'a> Binder<'a> {
             order.push(to_sort_key(key, self.bind_expression(&key.expr)?)?);
         }
         let Some(frame) = &syntax.window_frame else {
-            return Ok(Window {
-                partition,
-                order,
-                units: WindowFrameUnits::Range,
-                bounds: [FrameBound::Unbounded, FrameBound::Current],
-            });
+            return Ok(create_default_frame(partition, order));
         };
         let get_direction = |bound: &WindowFrameBound| match bound {
             WindowFrameBound::Preceding(_) => -1,
@@ -243,6 +242,15 @@ impl<'a> Binder<'a> {
                 direction,
             )),
         }
+    }
+}
+
+fn create_default_frame(partition: Vec<Scalar>, order: Vec<SortKey>) -> Window {
+    Window {
+        partition,
+        order,
+        units: WindowFrameUnits::Range,
+        bounds: [FrameBound::Unbounded, FrameBound::Current],
     }
 }
 

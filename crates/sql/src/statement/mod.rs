@@ -82,7 +82,15 @@ pub enum Statement {
 }
 
 /// A parsed `SELECT`, `VALUES` or set operation. It can be executed any number of times.
-#[derive(Debug, Clone, PartialEq)]
+#[derive(Debug, Clone)]
 pub struct Query {
     pub(crate) syntax: Box<ast::Query>,
+    /// The text that `syntax` was parsed from. Printing `syntax` can change its meaning.
+    pub(crate) sql: String,
+}
+
+impl PartialEq for Query {
+    fn eq(&self, other: &Self) -> bool {
+        self.syntax == other.syntax
+    }
 }

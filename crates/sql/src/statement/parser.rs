@@ -5,7 +5,7 @@ use sqlparser::{
     dialect::PostgreSqlDialect,
     keywords::Keyword,
     parser::Parser,
-    tokenizer::{Token, TokenWithSpan, Tokenizer},
+    tokenizer::{Location, Token, TokenWithSpan, Tokenizer},
 };
 use tallyhouse_plan::ViewKind;
 use tallyhouse_schema::validate_name;
@@ -30,7 +30,7 @@ const MAX_CHAIN_TOKENS: usize = 4096;
 /// Parses one statement, with an optional trailing semicolon.
 pub fn parse_statement(sql: &str) -> Result<Statement> {
     parse_fully(sql, |parser| {
-        let statement = parse_any_statement(parser)?;
+        let statement = parse_any_statement(parser, sql)?;
         while parser.consume_token(&Token::SemiColon) {}
         Ok(statement)
     })
@@ -46,27 +46,14 @@ pub fn parse_query_syntax(sql: &str) -> Result<Box<ast::Query>> {
 
 /// Splits a script at its semicolons, and omits statements that have only whitespace and comments.
 pub fn split_statements(script: &str) -> Result<Vec<&str>> {
-    let mut characters = script.char_indices().peekable();
-    let (mut line, mut column) = (1, 1);
+    let mut cursor = TextCursor::new(script);
     let (mut statements, mut start, mut has_content) = (Vec::new(), 0, false);
     for TokenWithSpan { token, span } in tokenize(script)? {
         if token != Token::SemiColon {
             has_content |= !matches!(token, Token::Whitespace(_));
             continue;
         }
-        while (line, column) < (span.start.line, span.start.column) {
-            let Some((_, character)) = characters.next() else {
-                break;
-            };
-            (line, column) = if character == '\n' {
-                (line + 1, 1)
-            } else {
-                (line, column + 1)
-            };
-        }
-        let end = characters
-            .peek()
-            .map_or(script.len(), |(offset, _)| *offset);
+        let end = cursor.advance_to(span.start);
         statements.extend(
             script
                 .get(start..end)
@@ -77,6 +64,35 @@ pub fn split_statements(script: &str) -> Result<Vec<&str>> {
     }
     statements.extend(script.get(start..).filter(|_| has_content).map(str::trim));
     Ok(statements)
+}
+
+/// Converts increasing locations in a text to byte offsets.
+struct TextCursor<'a> {
+    characters: std::str::CharIndices<'a>,
+    location: Location,
+}
+
+impl<'a> TextCursor<'a> {
+    fn new(text: &'a str) -> Self {
+        Self {
+            characters: text.char_indices(),
+            location: Location::new(1, 1),
+        }
+    }
+
+    /// Returns the offset of `target`.
+    fn advance_to(&mut self, target: Location) -> usize {
+        while self.location < target
+            && let Some((_, character)) = self.characters.next()
+        {
+            let Location { line, column } = self.location;
+            self.location = match character {
+                '\n' => Location::new(line + 1, 1),
+                _ => Location::new(line, column + 1),
+            };
+        }
+        self.characters.offset()
+    }
 }
 
 /// Runs `parse` on `sql` within the size limits, and checks that it consumes every token.
@@ -161,9 +177,18 @@ impl NestingLevel {
     }
 }
 
-fn parse_any_statement(parser: &mut Parser) -> Result<Statement> {
+fn parse_any_statement(parser: &mut Parser, sql: &str) -> Result<Statement> {
     use Keyword::*;
-    let parse_query = |parser: &mut Parser| parser.parse_query().map(|syntax| Query { syntax });
+    let parse_query = |parser: &mut Parser| -> Result<Query> {
+        let mut cursor = TextCursor::new(sql);
+        let start = cursor.advance_to(parser.peek_token_ref().span.start);
+        let syntax = parser.parse_query()?;
+        let end = cursor.advance_to(parser.get_current_token().span.end);
+        Ok(Query {
+            syntax,
+            sql: sql[start..end].into(),
+        })
+    };
     Ok(if parser.parse_keyword(EXPLAIN) {
         Statement::Explain(parse_query(parser)?)
     } else if parser.parse_keywords(&[CREATE, TABLE]) {
@@ -232,7 +257,10 @@ fn parse_any_statement(parser: &mut Parser) -> Result<Statement> {
         Statement::Describe(parse_name(parser)?)
     } else {
         match parser.parse_statement()? {
-            ast::Statement::Query(syntax) => Statement::Query(Query { syntax }),
+            ast::Statement::Query(syntax) => Statement::Query(Query {
+                syntax,
+                sql: sql.into(),
+            }),
             ast::Statement::Update(_) | ast::Statement::Delete(_) | ast::Statement::Truncate(_) => {
                 bail!(
                     Unsupported,
