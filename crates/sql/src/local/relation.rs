@@ -91,7 +91,8 @@ impl Evaluator<'_> {
             Node::Limit { offset, limit } => {
                 let range = self.evaluate_range(offset, limit, outer)?;
                 let is_full = input.rows.len() >= range.end;
-                if !range.is_empty() && (range.start > 0 || is_full) {
+                let may_be_full = is_full || missing.is_some() && range.end < usize::MAX;
+                if !range.is_empty() && (range.start > 0 || may_be_full && !input.rows.is_empty()) {
                     self.check_truncation(&relation.inputs[0], &input);
                 }
                 missing = missing.filter(|_| !is_full);
@@ -154,6 +155,12 @@ impl Evaluator<'_> {
                     .any(|conjunct| self.rejects_missing_rows(conjunct, missing))
             }),
             Node::Sort(_) | Node::Window(_) | Node::Limit { .. } => missing,
+            Node::SetOperation {
+                operator: SetOperator::Union,
+                ..
+            } => {
+                (inputs.iter().filter_map(|input| input.missing.clone())).reduce(MissingRows::merge)
+            }
             _ => missing.map(|_| MissingRows::default()),
         })
     }

@@ -6,8 +6,8 @@ use indexmap::IndexMap;
 use sqlparser::ast::WindowFrameUnits;
 
 use super::{
-    Context, Evaluator, PartialOperation, Row, Rows, aggregate::Accumulator, check_result_size,
-    relation::compare_keys,
+    Context, Evaluator, PartialOperation, Row, Rows, aggregate::Accumulator, check_not_withheld,
+    check_result_size, relation::compare_keys,
 };
 use crate::{
     Datum, WindowScope,
@@ -209,6 +209,7 @@ impl Partition<'_> {
             FrameBound::Unbounded => return Ok(if is_end { row_count } else { 0 }),
             FrameBound::Key(boundary) => {
                 let value = [self.evaluator.evaluate(boundary, context)?];
+                check_not_withheld(&value, "a frame offset")?;
                 if value[0] == Datum::Null && !self.sort_keys[index][0].is_null() {
                     bail!(InvalidParameter, "a frame offset must not be NULL");
                 }

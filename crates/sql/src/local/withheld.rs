@@ -10,7 +10,7 @@ use super::{Context, Evaluator, Rows};
 use crate::{
     Datum,
     error::{Result, bail},
-    logical::{ColumnId, Node, Relation, Scalar},
+    logical::{ColumnId, Node, Operator, Relation, Scalar, SortKey},
 };
 
 /// The largest `min_group_size` for which a condition is evaluated on every smaller count.
@@ -49,6 +49,27 @@ impl MissingRows {
         let counts = outputs.iter().filter(|(_, value)| self.is_count(value));
         self.count_columns = counts.map(|(column, _)| *column).collect();
         self
+    }
+
+    /// Describes the union of the rows that `self` and `other` describe.
+    pub(super) fn merge(mut self, other: Self) -> Self {
+        self.count_columns
+            .retain(|column| other.count_columns.contains(column));
+        self.min_group_size = self.min_group_size.max(other.min_group_size);
+        self
+    }
+
+    /// Returns whether `key` sorts every missing row after all of `rows`.
+    fn is_sorted_after(&self, rows: &Rows, key: &SortKey) -> bool {
+        let minimum = Datum::Integer(self.min_group_size.into());
+        let index = (rows.columns.iter()).position(|column| key.value.as_column() == Some(*column));
+        key.is_descending
+            && self.is_count(&key.value)
+            && index.is_some_and(|index| {
+                rows.rows
+                    .iter()
+                    .all(|row| !row[index].is_null() && row[index] >= minimum)
+            })
     }
 
     fn is_count(&self, scalar: &Scalar) -> bool {
@@ -96,6 +117,12 @@ impl Evaluator<'_> {
 
     /// Returns whether `conjunct` rejects every missing row, as `count(*) >= min_group_size` does.
     pub(super) fn rejects_missing_rows(&self, conjunct: &Scalar, missing: &MissingRows) -> bool {
+        let is_rejecting = |operand| self.rejects_missing_rows(operand, missing);
+        match conjunct.operator {
+            Operator::And if conjunct.operands.iter().any(is_rejecting) => return true,
+            Operator::Or => return conjunct.operands.iter().all(is_rejecting),
+            _ => {}
+        }
         let columns = &missing.count_columns;
         let rejects_count = |count: u32| {
             let row = vec![Datum::Integer(count.into()); columns.len()];
@@ -113,7 +140,7 @@ impl Evaluator<'_> {
             .missing
             .as_ref()
             .is_none_or(|missing| match &input.node {
-                Node::Sort(keys) => keys[0].is_descending && missing.is_count(&keys[0].value),
+                Node::Sort(keys) => missing.is_sorted_after(rows, &keys[0]),
                 _ => !has_sort(input),
             });
         if !is_exact || rows.has_unknown_order {

@@ -19,8 +19,10 @@ pub struct Request {
     pub table: TableName,
     pub plan: QueryPlan,
     pub(super) columns: Vec<ProvedColumn>,
-    /// Set for an aggregate without `GROUP BY`, which has a row even if no input row passes.
+    /// Set for the empty grouping set, which has a row even if no input row passes.
     pub(super) has_default_row: bool,
+    /// Set for an aggregate without `GROUP BY`, which has a row even if its group is suppressed.
+    pub(super) has_withheld_row: bool,
 }
 
 pub(super) struct ProvedColumn {
@@ -171,7 +173,8 @@ impl Request {
             .iter()
             .map(decode_row)
             .collect::<Result<Vec<_>>>()?;
-        if rows.is_empty() && self.has_default_row {
+        let lacks_rows = output.result.has_suppressed_groups && !self.has_withheld_row;
+        if rows.is_empty() && self.has_default_row && !lacks_rows {
             let get_default = |column: &ProvedColumn| match column.origin {
                 _ if output.result.has_suppressed_groups => Datum::Withheld,
                 Origin::Count(_) => Datum::Integer(0),
@@ -179,7 +182,6 @@ impl Request {
             };
             rows.push(self.columns.iter().map(get_default).collect());
         }
-        let lacks_rows = output.result.has_suppressed_groups && !self.has_default_row;
         Ok(Rows {
             missing: lacks_rows.then(|| self.describe_suppressed_groups()),
             ..Rows::new(self.columns.iter().map(|column| column.id).collect(), rows)

@@ -166,7 +166,8 @@ impl SourcePlanner<'_> {
 
 /// Makes the plan's groups those of `grouping`, and returns the projection of its outputs.
 fn plan_exact_groups(builder: &mut RequestBuilder, grouping: &Grouping) -> Result<Node> {
-    builder.request.has_default_row = grouping.keys.is_empty();
+    builder.request.has_default_row = !grouping.sets[0].contains(&true);
+    builder.request.has_withheld_row = grouping.keys.is_empty();
     let mut outputs = vec![(grouping.set_column, Scalar::from_integer(0))];
     for (column, key) in &grouping.keys {
         outputs.push((*column, builder.add_key(key)?));

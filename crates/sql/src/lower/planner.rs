@@ -316,12 +316,15 @@ fn expand_grouping_sets(grouping: &Grouping, input: &Relation, constant_key: Col
                 .iter()
                 .map(|(column, call)| (*column, Scalar::from_column(*column, call.get_type()))),
         );
+        let mut members = vec![true; keys.len()];
         if keys.is_empty() && find_min_group_size(input) > Some(1) {
-            // A grand total over too few rows is left out, like any other group.
+            // With a key, a grand total over too few rows is left out like any other group. The
+            // key is not in the set, so a total over no rows remains.
+            members.push(false);
             keys.push((constant_key, Scalar::from_boolean(true)));
         }
         let single = Grouping {
-            sets: vec![vec![true; keys.len()]],
+            sets: vec![members],
             keys,
             set_column: grouping.set_column,
             calls: grouping.calls.clone(),

@@ -48,6 +48,7 @@ impl<'a> RequestBuilder<'a> {
                 plan,
                 columns: Vec::new(),
                 has_default_row: false,
+                has_withheld_row: false,
             },
         }
     }
