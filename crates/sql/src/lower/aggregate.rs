@@ -5,8 +5,8 @@ use tallyhouse_plan::{Aggregate, AggregateFunction, Expr, Fraction};
 use tallyhouse_schema::Role;
 
 use super::{
-    Lowerer, algebra::Affine, decode::Coding, number::Number, predicate::is_nonzero_literal,
-    request::RequestBuilder, sum_terms::list_equivalent_terms,
+    Lowerer, algebra::Affine, decode::Coding, key::EqualValues, number::Number,
+    predicate::is_nonzero_literal, request::RequestBuilder, sum_terms::list_equivalent_terms,
 };
 use crate::{
     Datum, SqlType,
@@ -395,7 +395,7 @@ impl RequestBuilder<'_> {
                 (Some(fraction), false) => AggregateFunction::PercentileDiscrete(fraction),
             },
             _ => {
-                let mut key = self.lowerer.lower_key(&argument)?;
+                let mut key = self.lowerer.lower_key(&argument, EqualValues::Merge)?;
                 if call.null_handling == NullHandling::CountAsValue {
                     let validity = std::mem::replace(&mut key.validity, Expr::TRUE);
                     if validity != Expr::TRUE && matches!(key.coding, Coding::Number { .. }) {
@@ -412,8 +412,11 @@ impl RequestBuilder<'_> {
             }
         };
         self.check_interval_fields(&argument)?;
+        self.lowerer.check_joined_intervals(&argument)?;
         let (value, is_valid, coding, sql_type) = if argument.sql_type == SqlType::Text {
-            let key = self.lowerer.lower_ordered_key(&argument)?;
+            let key = self
+                .lowerer
+                .lower_ordered_key(&argument, EqualValues::Merge)?;
             (key.value, key.validity, key.coding, SqlType::Text)
         } else {
             let Number {

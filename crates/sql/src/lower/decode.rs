@@ -74,6 +74,17 @@ impl Coding {
         offset: 0,
     };
 
+    /// Returns whether both decode each integer to identical values.
+    pub fn is_identical(&self, other: &Self) -> bool {
+        self == other
+            && match (self, other) {
+                (Self::Labels(left), Self::Labels(right)) => {
+                    std::iter::zip(left, right).all(|(left, right)| left.is_identical(right))
+                }
+                _ => true,
+            }
+    }
+
     fn decode(
         &self,
         integer: I256,

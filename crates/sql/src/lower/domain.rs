@@ -3,7 +3,7 @@
 //! The key is a dictionary code, a time bucket, or the key of a join. A join with at most one match
 //! for each key only adds columns to the key's domain.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{cmp::Ordering, sync::Arc};
 
 use chrono::{Datelike, NaiveDate};
 use tallyhouse_plan::{Expr, StepFunction};
@@ -131,14 +131,15 @@ impl LookupTable {
         })
     }
 
-    /// Returns the distinct non-NULL values in order, and the one-based index among them.
-    pub fn to_labels(&self) -> (Expr, Vec<Datum>) {
-        let labels = Vec::from_iter(BTreeSet::from_iter(
-            self.values.iter().filter(|datum| !datum.is_null()),
-        ));
+    /// Returns the non-NULL values that are distinct by `compare` in order, and the one-based index
+    /// among them. The last of equal values represents them.
+    pub fn to_labels(&self, compare: fn(&Datum, &Datum) -> Ordering) -> (Expr, Vec<Datum>) {
+        let mut labels = Vec::from_iter(self.values.iter().rev().filter(|datum| !datum.is_null()));
+        labels.sort_by(|left, right| compare(left, right));
+        labels.dedup_by(|left, right| compare(left, right).is_eq());
         let index = self.to_expression(|datum| {
             labels
-                .binary_search(&datum)
+                .binary_search_by(|label| compare(label, datum))
                 .map_or(0, |index| index as i128 + 1)
         });
         (index, labels.into_iter().cloned().collect())

@@ -8,9 +8,18 @@ use tallyhouse_primitives::I256;
 use super::{Lowerer, algebra::Affine, decode::Coding, domain::LookupTable, number::Number};
 use crate::{
     Datum, SqlType,
-    error::Result,
+    error::{Result, bail},
     logical::{Operator, Scalar},
 };
+
+/// How a key treats values that are equal but not identical, such as `1 month` and `30 days`.
+#[derive(Clone, Copy, PartialEq)]
+pub enum EqualValues {
+    Merge,
+    Separate,
+    /// They must be one group, but that must show a value from one of its own rows.
+    Refuse,
+}
 
 /// Two rows have the same SQL value exactly if they agree on `value` and `validity`.
 pub struct Key {
@@ -28,8 +37,19 @@ impl Key {
         }
     }
 
-    fn from_table(table: LookupTable) -> Result<Self> {
-        let (value, labels) = table.to_labels();
+    fn from_table(table: LookupTable, equal_values: EqualValues) -> Result<Self> {
+        let (value, labels) = table.to_labels(match equal_values {
+            EqualValues::Merge => Datum::cmp,
+            _ => Datum::compare_representations,
+        });
+        if equal_values == EqualValues::Refuse
+            && let Some([first, second]) = labels.windows(2).find(|pair| pair[0] == pair[1])
+        {
+            bail!(
+                Unsupported,
+                "a key with the equal values '{first}' and '{second}' cannot be proved"
+            );
+        }
         Ok(Self {
             validity: table.to_predicate(|datum| !datum.is_null()),
             value,
@@ -56,7 +76,7 @@ impl Key {
 }
 
 impl Lowerer<'_> {
-    pub(super) fn lower_key(&self, scalar: &Scalar) -> Result<Key> {
+    pub(super) fn lower_key(&self, scalar: &Scalar, equal_values: EqualValues) -> Result<Key> {
         let coding = match self.match_column(scalar) {
             Some((index, column)) if column.has_dictionary() => Some((
                 index,
@@ -78,12 +98,16 @@ impl Lowerer<'_> {
                 validity: self.get_validity(index),
                 coding,
             }),
-            None => self.lower_ordered_key(scalar),
+            None => self.lower_ordered_key(scalar, equal_values),
         }
     }
 
     /// Returns a key whose non-NULL values are ordered like the SQL values.
-    pub(super) fn lower_ordered_key(&self, scalar: &Scalar) -> Result<Key> {
+    pub(super) fn lower_ordered_key(
+        &self,
+        scalar: &Scalar,
+        equal_values: EqualValues,
+    ) -> Result<Key> {
         let lower = |lowerer: &Self, scalar: &Scalar| match lowerer.lower_constant_results(scalar) {
             Some(key) => key,
             None if scalar.sql_type == SqlType::Text && lowerer.get_policy().is_some() => lowerer
@@ -92,9 +116,29 @@ impl Lowerer<'_> {
             None if scalar.sql_type == SqlType::Boolean => {
                 lowerer.lower_number(scalar).map(Key::from_number)
             }
-            None => lowerer.lower_arithmetic(scalar).map(Key::from_number),
+            None => {
+                lowerer.check_joined_intervals(scalar)?;
+                lowerer.lower_arithmetic(scalar).map(Key::from_number)
+            }
         };
-        self.lower_or_tabulate(scalar, lower, Key::from_table)
+        self.lower_or_tabulate(scalar, lower, |table| Key::from_table(table, equal_values))
+    }
+
+    /// Fails if `scalar` can select a joined interval whose fields do not follow from its length.
+    pub(super) fn check_joined_intervals(&self, scalar: &Scalar) -> Result<()> {
+        if scalar.sql_type != SqlType::Interval || !self.table.has_format_3_plans() {
+            return Ok(());
+        }
+        match self
+            .tabulate(scalar)
+            .or_else(|| self.tabulate_time(scalar))
+            .transpose()?
+        {
+            Some(table) if table.values.iter().all(Datum::has_normalized_fields) => Ok(()),
+            Some(_) => Err(self.refuse(scalar)),
+            None => (scalar.operands.iter())
+                .try_for_each(|operand| self.check_joined_intervals(operand)),
+        }
     }
 
     /// Lowers a constant, or a `CASE` whose results are constants, to the index of the result.

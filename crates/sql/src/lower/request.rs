@@ -6,9 +6,10 @@ use super::{
     Lowerer, Request,
     algebra::{assume_true, simplify},
     decode::{Coding, Origin, ProvedColumn, Slot},
+    key::EqualValues,
 };
 use crate::{
-    Datum, SqlType, TableName, TimeInterval,
+    SqlType, TableName,
     error::Result,
     logical::{ColumnId, Operator, Scalar},
 };
@@ -76,10 +77,26 @@ impl<'a> RequestBuilder<'a> {
 
     /// Groups by `scalar`, and returns the column that has its value. A column keeps its identifier.
     pub fn add_key(&mut self, scalar: &Scalar) -> Result<Scalar> {
+        // An aggregate grant allows no finer groups, and equal numbers differ only in trailing zeros.
+        let is_merged = self.lowerer.get_policy().is_some() && scalar.sql_type != SqlType::Interval;
+        self.add_key_with(
+            scalar,
+            if is_merged {
+                EqualValues::Merge
+            } else {
+                EqualValues::Refuse
+            },
+        )
+    }
+
+    fn add_key_with(&mut self, scalar: &Scalar, mut equal_values: EqualValues) -> Result<Scalar> {
+        if !self.lowerer.table.has_format_3_plans() {
+            equal_values = EqualValues::Merge;
+        }
         self.check_interval_fields(scalar)?;
         // Columns are the last resort, so they are exempt from the limit on lowering steps.
         let step_count = scalar.as_column().map(|_| self.lowerer.step_count.take());
-        let key = match self.lowerer.lower_key(scalar) {
+        let key = match self.lowerer.lower_key(scalar, equal_values) {
             Err(error) if self.lowerer.get_policy().is_some() => {
                 return self.add_concatenated_key(scalar).ok_or(error);
             }
@@ -218,7 +235,9 @@ impl<'a> RequestBuilder<'a> {
         let is_same = |column: &&ProvedColumn| match id {
             Some(id) => column.id == id,
             None => {
-                column.origin == origin && column.sql_type == sql_type && column.coding == coding
+                column.origin == origin
+                    && column.sql_type == sql_type
+                    && column.coding.is_identical(&coding)
             }
         };
         let existing = self
@@ -258,9 +277,9 @@ impl<'a> RequestBuilder<'a> {
             return Ok(());
         }
         if scalar.as_column().is_some() {
-            return self.add_key(scalar).map(drop);
+            return self.add_key_with(scalar, EqualValues::Separate).map(drop);
         }
-        if !keeps_expressions && let Ok(key) = self.add_key(scalar) {
+        if !keeps_expressions && let Ok(key) = self.add_key_with(scalar, EqualValues::Separate) {
             *scalar = key;
             return Ok(());
         }
@@ -292,11 +311,7 @@ fn find_or_push<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
 fn has_normalized_fields(scalar: &Scalar) -> bool {
     match &scalar.operator {
         _ if scalar.sql_type != SqlType::Interval => true,
-        Operator::Literal(datum @ Datum::Interval(interval)) => {
-            datum.is_identical(&Datum::Interval(TimeInterval::from_difference(
-                interval.to_microseconds() as i64,
-            )))
-        }
+        Operator::Literal(datum) => datum.has_normalized_fields(),
         Operator::Call(_) => scalar.operands[0].sql_type.is_timestamp(),
         _ => scalar.operands.iter().all(has_normalized_fields),
     }

@@ -164,14 +164,28 @@ impl Datum {
     /// Returns whether no function can tell the two apart, unlike the equal values `1.0` and
     /// `1.00`, or `1 month` and `30 days`.
     pub(crate) fn is_identical(&self, other: &Self) -> bool {
-        self == other
-            && match (self, other) {
-                (Self::Interval(left), Self::Interval(right)) => {
-                    (left.months, left.days) == (right.months, right.days)
-                }
-                (Self::Double(left), Self::Double(right)) => left.to_bits() == right.to_bits(),
-                _ => self.get_scale() == other.get_scale(),
+        self.compare_representations(other).is_eq()
+    }
+
+    /// Refines the order of values so that only identical ones are equal.
+    pub(crate) fn compare_representations(&self, other: &Self) -> Ordering {
+        self.cmp(other).then_with(|| match (self, other) {
+            (Self::Interval(left), Self::Interval(right)) => {
+                (left.months, left.days).cmp(&(right.months, right.days))
             }
+            (Self::Double(left), Self::Double(right)) => left.total_cmp(right),
+            _ => self.get_scale().cmp(&other.get_scale()),
+        })
+    }
+
+    /// Returns whether this is no interval, or has the fields of a difference of two timestamps.
+    pub(crate) fn has_normalized_fields(&self) -> bool {
+        let Self::Interval(interval) = self else {
+            return true;
+        };
+        self.is_identical(&Self::Interval(TimeInterval::from_difference(
+            interval.to_microseconds() as i64,
+        )))
     }
 
     fn get_variant_rank(&self) -> u8 {
