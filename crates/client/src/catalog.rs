@@ -10,9 +10,9 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyhouse_commit::VerifierKey;
 use tallyhouse_ledger::{Genesis, Header, StateProof, TableName};
-use tallyhouse_plan::QueryPlan;
+use tallyhouse_plan::{QueryPlan, ViewDefinition};
 use tallyhouse_primitives::{Digest, Identity};
-use tallyhouse_sql::{Access, Catalog, NamedRelation, PlanOutput, Query, TableInfo};
+use tallyhouse_sql::{Access, Catalog, NamedRelation, PlanOutput, TableInfo};
 use tallyhouse_verifier::{CompiledQuery, PieceCache, verify_answer};
 
 use crate::{
@@ -42,7 +42,7 @@ pub(crate) trait AnswerSource: Sync {
     fn read_view(
         &self,
         name: &TableName,
-    ) -> impl Future<Output = Result<Option<(Query, StateProof)>, ClientError>> + Send;
+    ) -> impl Future<Output = Result<Option<(ViewDefinition, StateProof)>, ClientError>> + Send;
 
     /// Returns whether [`Self::answer_plan`] can answer the plan with this [`compute_plan_id`].
     fn can_answer_plan(&self, _plan_id: &Digest) -> bool {
@@ -210,9 +210,9 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
             result => return result.map(NamedRelation::Table),
         };
         let name = resolve_name(name, self.default_namespace);
-        let (query, proof) = self.source.read_view(&name).await?.ok_or(error)?;
+        let (definition, proof) = self.source.read_view(&name).await?.ok_or(error)?;
         self.record.lock().views.insert(name, proof);
-        Ok(NamedRelation::View(query))
+        Ok(NamedRelation::View(definition))
     }
 
     async fn run_blocking<T: Send + 'static>(

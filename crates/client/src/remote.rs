@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use tallyhouse_ledger::{Operation, StateProof, StateQuery, TableId, TableName};
-use tallyhouse_plan::QueryPlan;
+use tallyhouse_plan::{QueryPlan, ViewDefinition};
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
     AttemptError, ErrorClass, ErrorKind as RpcErrorKind,
@@ -19,7 +19,6 @@ use tallyhouse_rpc::{
         state::HeaderChoice,
     },
 };
-use tallyhouse_sql::Query;
 use tallyhouse_verifier::check_freshness;
 use tokio::{
     sync::{Mutex, RwLock},
@@ -388,7 +387,7 @@ impl AnswerSource for RemoteSource<'_> {
     async fn read_view(
         &self,
         name: &TableName,
-    ) -> Result<Option<(Query, StateProof)>, ClientError> {
+    ) -> Result<Option<(ViewDefinition, StateProof)>, ClientError> {
         let read_at = |header| {
             let queries = vec![StateQuery::View(name.clone())];
             self.session
@@ -401,7 +400,9 @@ impl AnswerSource for RemoteSource<'_> {
         };
         let height = self.read_table(&table).await?.header().height;
         let read = read_at(HeaderChoice::AtHeight(height)).await?;
-        Ok(read.value.map(|(_, query)| (query, read.evidence.proof)))
+        Ok(read
+            .value
+            .map(|(_, definition)| (definition, read.evidence.proof)))
     }
 
     async fn answer_plan(

@@ -6,11 +6,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyhouse_commit::VerifierKey;
 use tallyhouse_ledger::{CertifiedHeader, Genesis, StateProof, TableName};
-use tallyhouse_plan::QueryPlan;
+use tallyhouse_plan::{QueryPlan, ViewDefinition};
 use tallyhouse_primitives::{Digest, Identity, codec};
 use tallyhouse_rpc::{credentials::decode_verifier_key, messages::state::StateEvidence};
 use tallyhouse_schema::{Dictionaries, Dictionary};
-use tallyhouse_sql::{Bindings, Datum, Query, SqlType, Statement, parse_statement};
+use tallyhouse_sql::{Bindings, Datum, SqlType, Statement, parse_statement};
 use tallyhouse_verifier::{Answer, NoCache};
 
 use crate::{
@@ -238,12 +238,12 @@ impl AnswerSource for SavedSource<'_> {
     async fn read_view(
         &self,
         name: &TableName,
-    ) -> Result<Option<(Query, StateProof)>, ClientError> {
+    ) -> Result<Option<(ViewDefinition, StateProof)>, ClientError> {
         let Some(proof) = self.saved.views.get(name) else {
             return Ok(None);
         };
         let view = proof.verify(&self.certified.header, |state| find_view(state, name))?;
-        Ok(view.map(|(_, query)| (query, proof.clone())))
+        Ok(view.map(|(_, definition)| (definition, proof.clone())))
     }
 
     fn can_answer_plan(&self, plan_id: &Digest) -> bool {

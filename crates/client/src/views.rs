@@ -8,9 +8,9 @@ use std::sync::Arc;
 use tallyhouse_ledger::{
     ManifestQuery, ManifestUnit, ProvenState, StateQuery, StateReader, TableId, TableName, View,
 };
+use tallyhouse_plan::{ViewDefinition, ViewKind};
 use tallyhouse_rpc::messages::state::{HeaderChoice, ReadManifest};
 use tallyhouse_schema::{MICROSECONDS_PER_DAY, TableSchema};
-use tallyhouse_sql::{Query, Statement, parse_statement};
 use tallyhouse_verifier::CompiledQuery;
 use tallyhouse_views::{SortKey, ViewLayout, is_attestable};
 use tokio::time::Instant;
@@ -32,15 +32,16 @@ pub struct ViewProgress {
     pub attested_unit_count: usize,
 }
 
-/// The read that [`StateQuery::View`] proves: the table and the query of a materialized view.
-pub(crate) fn find_view(state: &ProvenState<'_>, name: &TableName) -> Option<(TableName, Query)> {
+/// The read that [`StateQuery::View`] proves: the table and the definition of a materialized view.
+pub(crate) fn find_view(
+    state: &ProvenState<'_>,
+    name: &TableName,
+) -> Option<(TableName, ViewDefinition)> {
     let table = state.get_table(state.find_view_table(name)?)?;
     let views = state.list_views(table.id);
     let view = views.iter().find(|view| view.name == name.name)?;
-    match parse_statement(&view.definition.sql) {
-        Ok(Statement::Query(query)) => Some((table.definition.name.clone(), query)),
-        _ => None,
-    }
+    (view.definition.kind == ViewKind::Materialized)
+        .then(|| (table.definition.name.clone(), view.definition.clone()))
 }
 
 /// Returns the page count of `view` for each of `units` that has an attestation of it.

@@ -4,11 +4,11 @@ use std::{collections::BTreeMap, fmt, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use tallyhouse_plan::{AggregatePolicy, QueryPlan, QueryResult, TableBounds};
+use tallyhouse_plan::{AggregatePolicy, QueryPlan, QueryResult, TableBounds, ViewDefinition};
 use tallyhouse_primitives::Identity;
 use tallyhouse_schema::{ColumnIndex, DayRange, Dictionaries, Dictionary, TableSchema};
 
-use crate::{Datum, Query, SqlError, SqlType};
+use crate::{Datum, SqlError, SqlType};
 
 /// The tables of one signed header.
 ///
@@ -59,8 +59,8 @@ pub trait Catalog: Sync {
 #[derive(Debug, Clone, PartialEq)]
 pub enum NamedRelation {
     Table(Arc<TableInfo>),
-    /// The defining query of a materialized view, whose table is in the view's namespace.
-    View(Query),
+    /// The definition of a materialized view, whose table is in the view's namespace.
+    View(ViewDefinition),
 }
 
 /// `name`, or `"<identity>".name`.

@@ -1,20 +1,21 @@
 //! The entry points for queries.
 
+mod view;
+
 use std::{ops::ControlFlow, sync::Arc};
 
 use futures::future::try_join_all;
 use indexmap::IndexSet;
-use tallyhouse_plan::{Aggregate, Cell, Expr, QueryPlan, ViewDefinition, ViewKind};
+use tallyhouse_plan::Cell;
 
 use crate::{
     Access, Bindings, Catalog, Datum, Description, Explanation, NamedRelation, PlanOutput, Query,
     QueryOutput, SqlError, SqlState, SqlType, TableName, WindowScope,
     bind::{Binder, Tables, Views},
-    error::bail,
     explain,
     local::{Context, Evaluator, Rows},
     logical::{
-        ColumnId, Node, Relation, empty::remove_empty_relations, fold, limit::narrow_limits,
+        ColumnId, Relation, empty::remove_empty_relations, fold, limit::narrow_limits,
         prune::prune_columns,
     },
     lower::{Planner, Request, rewrite_totals},
@@ -26,6 +27,7 @@ struct Execution {
     relation: Relation,
     description: Description,
     tables: Tables,
+    reads_views: bool,
     allocator: ColumnId,
     window_scope: WindowScope,
     /// The decoded result of each request so far.
@@ -34,6 +36,12 @@ struct Execution {
     answers: Vec<(Arc<Request>, Arc<PlanOutput>)>,
     /// The flags so far.
     output: QueryOutput,
+}
+
+enum Binding {
+    Complete(Box<Execution>),
+    /// The query reads this table or view, which is not fetched yet.
+    Missing(TableName),
 }
 
 impl Query {
@@ -111,46 +119,6 @@ impl Query {
         }
     }
 
-    /// Returns the table and the definition of the materialized view that this query defines. Its
-    /// plan always counts rows.
-    pub async fn define_view<C: Catalog>(
-        &self,
-        catalog: &C,
-    ) -> Result<(TableName, ViewDefinition), C::Error> {
-        let mut execution = self.bind(catalog, &[]).await?;
-        execution.prepare(None)?;
-        check_view_shape(&execution.relation)?;
-        let requests = execution.plan_round(true)?;
-        let Ok(
-            [
-                Request {
-                    table, mut plan, ..
-                },
-            ],
-        ) = <[Request; 1]>::try_from(requests)
-        else {
-            bail!(Unsupported, "a materialized view cannot have subqueries");
-        };
-        if plan.suppression.is_some() || explain::has_scans(&execution.relation) {
-            bail!(
-                Denied,
-                "a materialized view needs SELECT access to {table}, and no other table"
-            );
-        }
-        check_view_plan(&plan)?;
-        if !plan.aggregates.contains(&Aggregate::COUNT_ROWS) {
-            plan.aggregates.push(Aggregate::COUNT_ROWS);
-        }
-        Ok((
-            table,
-            ViewDefinition {
-                kind: ViewKind::Materialized,
-                sql: self.syntax.to_string(),
-                plan,
-            },
-        ))
-    }
-
     /// Binds the query, and starts again after fetching each table that it turns out to need.
     async fn bind<C: Catalog>(
         &self,
@@ -159,48 +127,65 @@ impl Query {
     ) -> Result<Execution, C::Error> {
         let (mut tables, mut views) = (Tables::new(), Views::new());
         loop {
-            let create_binder = |types| {
-                let mut binder = Binder::new(&tables, types);
-                binder.views = Some(&views);
-                binder
-            };
-            let mut inference = create_binder(declared_types);
-            let types = match self.sql.contains('$') && inference.has_format_3_plans() {
-                true => inference.infer_parameter_types(&self.syntax),
-                false => Ok(declared_types.to_vec()),
-            };
-            let mut binder = create_binder(types.as_deref().unwrap_or(declared_types));
-            let bound = binder.bind_statement(&self.syntax);
-            let (parameter_types, allocator) = (binder.list_parameter_types(), binder.allocator);
-            let is_inferred = !parameter_types.is_empty();
-            let Some(name) = binder
-                .missing_table
-                .or(inference.missing_table.filter(|_| is_inferred))
-            else {
-                let (relation, columns) = bound?;
-                if is_inferred {
-                    types?;
-                }
-                let description = Description {
-                    parameter_types,
-                    columns,
-                };
-                return Ok(Execution {
-                    relation,
-                    description,
-                    tables,
-                    allocator,
-                    window_scope: WindowScope::default(),
-                    results: Vec::new(),
-                    answers: Vec::new(),
-                    output: QueryOutput::default(),
-                });
+            let name = match self.try_bind(&tables, &views, declared_types)? {
+                Binding::Complete(execution) => return Ok(*execution),
+                Binding::Missing(name) => name,
             };
             match catalog.get_relation(&name).await? {
                 NamedRelation::Table(table) => drop(tables.insert(name, table)),
-                NamedRelation::View(query) => drop(views.insert(name, query.syntax)),
+                NamedRelation::View(definition) => {
+                    let query = view::parse_view(catalog, &name, &definition).await?;
+                    views.insert(name, query.syntax);
+                }
             }
         }
+    }
+
+    fn try_bind(
+        &self,
+        tables: &Tables,
+        views: &Views,
+        declared_types: &[Option<SqlType>],
+    ) -> Result<Binding, SqlError> {
+        let create_binder = |types| {
+            let mut binder = Binder::new(tables, types);
+            binder.views = Some(views);
+            binder
+        };
+        let mut inference = create_binder(declared_types);
+        let types = match self.sql.contains('$') && inference.has_format_3_plans() {
+            true => inference.infer_parameter_types(&self.syntax),
+            false => Ok(declared_types.to_vec()),
+        };
+        let mut binder = create_binder(types.as_deref().unwrap_or(declared_types));
+        let bound = binder.bind_statement(&self.syntax);
+        let (parameter_types, allocator) = (binder.list_parameter_types(), binder.allocator);
+        let is_inferred = !parameter_types.is_empty();
+        let Some(name) = binder
+            .missing_table
+            .or(inference.missing_table.filter(|_| is_inferred))
+        else {
+            let (relation, columns) = bound?;
+            if is_inferred {
+                types?;
+            }
+            let description = Description {
+                parameter_types,
+                columns,
+            };
+            return Ok(Binding::Complete(Box::new(Execution {
+                relation,
+                description,
+                tables: tables.clone(),
+                reads_views: !views.is_empty(),
+                allocator,
+                window_scope: WindowScope::default(),
+                results: Vec::new(),
+                answers: Vec::new(),
+                output: QueryOutput::default(),
+            })));
+        };
+        Ok(Binding::Missing(name))
     }
 }
 
@@ -314,38 +299,4 @@ impl Execution {
         }
         Ok(())
     }
-}
-
-fn check_view_shape(mut relation: &Relation) -> Result<(), SqlError> {
-    let mut aggregation_count = 0;
-    loop {
-        match relation.node {
-            Node::Scan(_) if aggregation_count == 1 => return Ok(()),
-            Node::Project(_) => {}
-            Node::Filter(_) if aggregation_count == 1 => {}
-            Node::Aggregate(_) => aggregation_count += 1,
-            _ => bail!(
-                Unsupported,
-                "a materialized view must be one GROUP BY over one table, without joins, HAVING, windows, ORDER BY or LIMIT"
-            ),
-        }
-        relation = &relation.inputs[0];
-    }
-}
-
-fn check_view_plan(plan: &QueryPlan) -> Result<(), SqlError> {
-    let is_plain = |key: &Expr| {
-        matches!(key, Expr::IsValid(_))
-            || key
-                .list_columns()
-                .iter()
-                .any(|column| key.match_divided_column(*column).is_some())
-    };
-    if !plan.group_keys.iter().all(is_plain) {
-        bail!(
-            Unsupported,
-            "the keys of a materialized view must be columns, or date_trunc of a timestamp to a day or less"
-        );
-    }
-    Ok(())
 }

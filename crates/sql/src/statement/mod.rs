@@ -16,11 +16,11 @@ use tallyhouse_schema::TableSchema;
 pub use grant::{GrantStatement, describe_options};
 pub use index::IndexKey;
 pub use insert::Insert;
-pub(crate) use parser::parse_table_name;
 pub use parser::{
     MAX_STATEMENT_BYTES, normalize_identifier, parse_query_syntax, parse_statement,
     split_statements,
 };
+pub(crate) use parser::{TextCursor, parse_table_name, tokenize};
 
 use crate::TableName;
 

@@ -67,13 +67,13 @@ pub fn split_statements(script: &str) -> Result<Vec<&str>> {
 }
 
 /// Converts increasing locations in a text to byte offsets.
-struct TextCursor<'a> {
+pub(crate) struct TextCursor<'a> {
     characters: std::str::CharIndices<'a>,
     location: Location,
 }
 
 impl<'a> TextCursor<'a> {
-    fn new(text: &'a str) -> Self {
+    pub fn new(text: &'a str) -> Self {
         Self {
             characters: text.char_indices(),
             location: Location::new(1, 1),
@@ -81,7 +81,7 @@ impl<'a> TextCursor<'a> {
     }
 
     /// Returns the offset of `target`.
-    fn advance_to(&mut self, target: Location) -> usize {
+    pub fn advance_to(&mut self, target: Location) -> usize {
         while self.location < target
             && let Some((_, character)) = self.characters.next()
         {
@@ -109,7 +109,7 @@ pub(super) fn parse_fully<T>(sql: &str, parse: impl FnOnce(&mut Parser) -> Resul
     Ok(parsed)
 }
 
-fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
+pub(crate) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     if sql.len() > MAX_STATEMENT_BYTES {
         bail!(
             LimitExceeded,
