@@ -96,9 +96,10 @@ impl<'a> Binder<'a> {
                 matches!(syntax, IsNotUnknown(_)),
             ),
             IsNull(operand) | IsNotNull(operand) => {
-                let value = self
-                    .bind_expression(operand)
-                    .and_then(|value| self.resolve_type(value))?;
+                let mut value = self.bind_expression(operand)?;
+                if self.inference.is_none() {
+                    value = self.resolve_type(value)?;
+                }
                 (value.test(Operator::IsNull), matches!(syntax, IsNotNull(_)))
             }
             IsTrue(operand) | IsNotTrue(operand) => (

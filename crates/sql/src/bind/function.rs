@@ -72,7 +72,7 @@ impl<'a> Binder<'a> {
                 ));
             }
             ("nullif", 2) => {
-                let first = self.resolve_type(operands[0].clone())?;
+                let first = operands[0].clone();
                 let (mut values, common) = self.unify(operands)?;
                 let is_equal = Scalar::call(
                     Function::Compare(Comparison::EQUAL),
