@@ -7,8 +7,8 @@ use crate::{
     SqlType,
     error::{Result, bail},
     logical::{
-        AggregateCall, AggregateKind, ColumnSet, Comparison, Function, NullHandling, Operator,
-        Scalar, Window, WindowFunction,
+        AggregateCall, AggregateKind, ColumnId, ColumnSet, Comparison, Function, NullHandling,
+        Operator, Precision, Scalar, Window, WindowFunction,
     },
 };
 
@@ -40,6 +40,7 @@ struct Clauses {
     filter: Scalar,
     is_distinct: bool,
     null_handling: NullHandling,
+    precision: Precision,
     window: Option<Window>,
 }
 
@@ -122,6 +123,12 @@ impl<'a> Binder<'a> {
             filter,
             is_distinct: call.is_distinct,
             null_handling: NullHandling::Skip,
+            precision: match formula {
+                Formula::Variance { .. } | Formula::Covariance { .. } | Formula::Correlation => {
+                    Precision::Moment
+                }
+                _ => Precision::Value,
+            },
             window,
         };
         match (
@@ -149,6 +156,13 @@ impl<'a> Binder<'a> {
             .collect::<Result<Vec<_>>>()?;
         let is_additive = |value: &Scalar| value.sql_type.is_number() || value.sql_type == Interval;
         let widen = |value: &Scalar| value.clone().cast(value.sql_type.max(Numeric));
+        let keeps_digits = self.has_format_3_plans();
+        let convert_to_numeric = |value: &Scalar| match strip_double_cast(value).clone() {
+            value if value.sql_type == Double && keeps_digits => {
+                Scalar::call(Function::ExpandDouble, [value], Numeric)
+            }
+            value => value.cast(Numeric),
+        };
         let mut add =
             |kind, argument: &Scalar| self.add_primitive(kind, argument.clone(), &clauses);
         match (formula, arguments.as_slice()) {
@@ -176,7 +190,7 @@ impl<'a> Binder<'a> {
                     AggregateKind::Sum,
                     AggregateKind::SumSquares,
                 ];
-                let exact = strip_double_cast(&value);
+                let exact = convert_to_numeric(&value);
                 let moments = moments
                     .into_iter()
                     .map(|kind| Ok(add(kind, &exact)?.cast(Numeric)))
@@ -206,8 +220,8 @@ impl<'a> Binder<'a> {
             {
                 self.build_covariance(
                     formula,
-                    strip_double_cast(first),
-                    strip_double_cast(second),
+                    convert_to_numeric(first),
+                    convert_to_numeric(second),
                     clauses,
                 )
             }
@@ -246,12 +260,13 @@ impl<'a> Binder<'a> {
             let mut add_sum =
                 |value: Scalar| self.add_primitive(AggregateKind::Sum, value, &clauses);
             let products = add_sum(left.clone().combine(Multiply, right.clone()))?;
-            let sums = add_sum(left.clone())?.combine(Multiply, add_sum(right.clone())?);
-            Ok(count
-                .clone()
-                .combine(Multiply, products)
-                .combine(Subtract, sums)
-                .cast(SqlType::Double))
+            let operands = [
+                count.clone(),
+                products,
+                add_sum(left.clone())?,
+                add_sum(right.clone())?,
+            ];
+            Ok(Scalar::call(Function::Comoment, operands, SqlType::Numeric).cast(SqlType::Double))
         };
         let numerator = compute_comoment(&first, &second)?;
         let denominator = if let Formula::Covariance { is_sample } = formula {
@@ -330,6 +345,7 @@ impl<'a> Binder<'a> {
             filter: clauses.filter.clone(),
             is_distinct: clauses.is_distinct,
             null_handling: clauses.null_handling,
+            precision: clauses.precision,
             ..AggregateCall::new(kind, argument)
         };
         let sql_type = call.get_type();
@@ -357,7 +373,7 @@ impl<'a> Binder<'a> {
             );
         }
         Ok(Scalar::from_column(
-            intern(&mut scope.aggregates, call, &mut self.allocator)?,
+            intern_aggregate(&mut scope.aggregates, call, &mut self.allocator)?,
             sql_type,
         ))
     }
@@ -368,8 +384,8 @@ fn is_positive(value: Scalar) -> Scalar {
     value.compare(Comparison::GREATER, zero)
 }
 
-/// Casts a number to `numeric`, without going through a preceding cast to `double precision`.
-fn strip_double_cast(value: &Scalar) -> Scalar {
+/// Returns the operand of a cast from a number to `double precision`, or else `value`.
+fn strip_double_cast(value: &Scalar) -> &Scalar {
     match value.as_call() {
         Some((Function::Cast, [exact]))
             if value.sql_type == SqlType::Double && exact.sql_type.is_number() =>
@@ -378,6 +394,25 @@ fn strip_double_cast(value: &Scalar) -> Scalar {
         }
         _ => value,
     }
-    .clone()
-    .cast(SqlType::Numeric)
+}
+
+/// Returns the column of `call`. Calls that one aggregate of a plan answers are adjacent, so the
+/// order of the plan's aggregates does not depend on which of them are pruned.
+fn intern_aggregate(
+    calls: &mut Vec<(ColumnId, AggregateCall)>,
+    call: AggregateCall,
+    allocator: &mut ColumnId,
+) -> Result<ColumnId> {
+    let plain = AggregateCall {
+        precision: Precision::Value,
+        ..call.clone()
+    };
+    let plain_column = intern(calls, plain, allocator)?;
+    let (previous_count, column) = (calls.len(), intern(calls, call, allocator)?);
+    if calls.len() > previous_count
+        && let Some(index) = calls.iter().position(|(id, _)| *id == plain_column)
+    {
+        calls[index + 1..].rotate_right(1);
+    }
+    Ok(column)
 }

@@ -18,7 +18,7 @@ pub fn apply_operator(
     use {Datum::*, Function::*};
     let is_zero = matches!(right, Integer(0) | Double(0.0))
         || matches!(right, Numeric(number) if number.is_zero());
-    if is_zero && matches!(function, Divide | Modulo) {
+    if is_zero && matches!(function, Divide | DivideMoment | Modulo) {
         bail!(DivisionByZero, "division by zero");
     }
     let sign = if function == Subtract { -1 } else { 1 };
@@ -38,6 +38,7 @@ pub fn apply_operator(
             Subtract => numeric::subtract(left, right),
             Multiply => numeric::multiply(left, right),
             Divide => numeric::divide(left, right),
+            DivideMoment => numeric::divide_moment(left, right),
             _ => numeric::combine_aligned(left, right, |left, right| left % right),
         })?)),
         (Double(left), Double(right)) => match function {
@@ -112,6 +113,7 @@ pub fn call_math_function(
             let rounded = number.to_scientific_notation().parse().unwrap_or(f32::NAN);
             return convert_double(rounded.into(), !number.is_zero(), function);
         }
+        (ExpandDouble, [number]) => return number.cast(SqlType::Text)?.into_cast(sql_type),
         (_, [Double(number)]) => {
             return convert_double(
                 call_double_function(function, *number),
@@ -147,15 +149,21 @@ pub fn call_math_function(
         (SquareRoot, [Numeric(number)]) => {
             numeric::compute_square_root(number, numeric::select_square_root_scale(number))
         }
+        (
+            Comoment,
+            [
+                Numeric(count),
+                Numeric(products),
+                Numeric(left),
+                Numeric(right),
+            ],
+        ) => numeric::compute_comoment(count, products, [left, right]),
         (Variance { is_sample, is_root }, [Numeric(count), Numeric(sum), Numeric(squares)]) => {
             let denominator = numeric::multiply(
                 count,
                 &numeric::subtract(count, &i32::from(is_sample).into()),
             );
-            let numerator = numeric::subtract(
-                &numeric::multiply(count, squares),
-                &numeric::multiply(sum, sum),
-            );
+            let numerator = numeric::compute_comoment(count, squares, [sum, sum]);
             if denominator.is_zero() {
                 return Ok(Null);
             }

@@ -201,7 +201,7 @@ impl Evaluator<'_> {
                 Ok(Boolean(comparison.accepts(left.cmp(right))))
             }
             (Cast, [value]) => value.cast(sql_type),
-            (Add | Subtract | Multiply | Divide | Modulo, [left, right]) => {
+            (Add | Subtract | Multiply | Divide | DivideMoment | Modulo, [left, right]) => {
                 arithmetic::apply_operator(function, left, right, sql_type)
             }
             _ if function.is_calendar_function() => {

@@ -92,6 +92,7 @@ pub struct AggregateCall {
     pub filter: Scalar,
     pub is_distinct: bool,
     pub null_handling: NullHandling,
+    pub precision: Precision,
     /// The number of rows that an input row represents.
     pub weight: Scalar,
 }
@@ -103,6 +104,14 @@ pub enum NullHandling {
     SkipPairs,
     /// NULL is one more distinct value, as in `GROUP BY`. Only plans evaluate such a call.
     CountAsValue,
+}
+
+/// What the reader of an aggregate depends on.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Precision {
+    Value,
+    /// A variance or covariance subtracts nearly equal sums, so a quotient needs more digits.
+    Moment,
 }
 
 /// The primitive aggregates. The others are expressions over these.
@@ -194,6 +203,7 @@ impl AggregateCall {
             filter: Scalar::from_boolean(true),
             is_distinct: false,
             null_handling: NullHandling::Skip,
+            precision: Precision::Value,
             weight: Scalar::from_integer(1),
         }
     }
@@ -209,6 +219,14 @@ impl AggregateCall {
         } else {
             factor
         };
+    }
+
+    /// Returns the function that applies a factor of the argument to the sum.
+    pub fn select_factor_function(&self, function: Function) -> Function {
+        match (function, self.precision) {
+            (Function::Divide, Precision::Moment) => Function::DivideMoment,
+            _ => function,
+        }
     }
 
     pub fn get_type(&self) -> SqlType {

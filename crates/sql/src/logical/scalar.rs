@@ -95,6 +95,12 @@ pub enum Function {
     Exponential,
     NaturalLogarithm,
     DecimalLogarithm,
+    /// Divides a sum that `Comoment` or `Variance` reads.
+    DivideMoment,
+    /// `n * sum(x * y) - sum(x) * sum(y)`, of these four operands.
+    Comoment,
+    /// Converts a `double precision` to the shortest `numeric` that identifies it.
+    ExpandDouble,
     /// Takes the count, the sum and the sum of squares.
     Variance {
         is_sample: bool,
@@ -189,15 +195,16 @@ impl Function {
         use Function::*;
         match self {
             Not | Compare(_) => "a comparison",
-            Cast => "a cast",
+            Cast | ExpandDouble => "a cast",
             Add | Subtract | Multiply | Abs | Sign | StrictExtreme(_) => "arithmetic",
-            Divide | Modulo => "a division",
+            Divide | DivideMoment | Modulo => "a division",
             Round(_) | FitNumeric { .. } | RoundToReal => "rounding",
             SquareRoot
             | Power
             | Exponential
             | NaturalLogarithm
             | DecimalLogarithm
+            | Comoment
             | Variance { .. } => "a mathematical function",
             AtTimeZone | TruncateInZone => "a time zone conversion",
             _ if self.is_calendar_function() => "a calendar function",

@@ -11,7 +11,10 @@ use super::{
 use crate::{
     Datum, SqlType,
     error::{Result, bail},
-    logical::{AggregateCall, AggregateKind, Comparison, Function, NullHandling, Operator, Scalar},
+    logical::{
+        AggregateCall, AggregateKind, Comparison, Function, NullHandling, Operator, Precision,
+        Scalar,
+    },
 };
 
 /// A non-NULL result of a `CASE`, and the predicate under which it is chosen.
@@ -63,6 +66,27 @@ impl Lowerer<'_> {
             _ => (value, 1),
         };
         Ok((value, validity, (scale, factor)))
+    }
+
+    /// Returns whether `call` sums quotients that another moment of its variance or covariance rounds
+    /// in each row. All moments must sum the same values, so it cannot divide after summing.
+    fn needs_row_quotients(&self, call: &AggregateCall, branches: &[Branch]) -> bool {
+        let mut results = branches.iter().map(|(_, result)| result);
+        let is_quotient = |scalar| {
+            (split_factors(scalar).1.iter()).any(|(function, _)| *function == Function::Divide)
+        };
+        let can_square = |scalar| {
+            self.lower_argument(split_factors(scalar).0)
+                .is_ok_and(|(value, ..)| {
+                    self.bounds
+                        .bound_expression(&(value.clone() * value))
+                        .is_ok()
+                })
+        };
+        call.precision == Precision::Moment
+            && self.table.has_format_3_plans()
+            && results.clone().chain([&call.argument]).any(is_quotient)
+            && (call.null_handling == NullHandling::SkipPairs || !results.all(can_square))
     }
 
     /// Returns the branches of a `CASE`, or of a boolean that is cast to an integer. Any other
@@ -225,12 +249,15 @@ impl RequestBuilder<'_> {
                 .flat_map(|factor| std::iter::repeat_n(factor, 1 + usize::from(is_squared)));
             repeated.fold(sum, |sum, (function, constant)| {
                 sum.combine(
-                    *function,
+                    call.select_factor_function(*function),
                     constant.clone().cast(sql_type.min(SqlType::Double)),
                 )
             })
         };
         let branches = self.lowerer.list_branches(core)?;
+        if self.lowerer.needs_row_quotients(call, &branches) {
+            return self.add_sum(&call.argument, filter, is_squared, sql_type);
+        }
         let is_zero = |result: &Scalar| {
             result.sql_type.is_number()
                 && result.as_literal().is_some()

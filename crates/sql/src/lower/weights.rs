@@ -68,6 +68,7 @@ pub fn group_by_weights(
             allocator,
         );
         for (function, weight) in weights {
+            let function = call.select_factor_function(function);
             let weight = fine.add_key(weight, allocator).cast(SqlType::Numeric);
             term = match call.kind {
                 AggregateKind::Count => {

@@ -10,6 +10,11 @@ use crate::error::{Result, bail};
 pub const MAX_DIGITS: i64 = 1000;
 pub const MIN_SIGNIFICANT_DIGITS: i64 = 16;
 
+/// The scale of a quotient that [`compute_comoment`] reads.
+const MOMENT_SCALE: i64 = 700;
+/// The rounding errors of such quotients do not reach this many fractional digits of a comoment.
+const COMOMENT_SCALE: i64 = 500;
+
 pub fn get_scale(data_type: DataType) -> u32 {
     match data_type {
         DataType::Decimal { scale, .. } => scale.into(),
@@ -88,11 +93,38 @@ pub fn divide(dividend: &BigDecimal, divisor: &BigDecimal) -> BigDecimal {
     let (dividend_weight, dividend_digit) = find_leading_digit(dividend);
     let (divisor_weight, divisor_digit) = find_leading_digit(divisor);
     let weight = dividend_weight - divisor_weight - i64::from(dividend_digit <= divisor_digit);
-    let (divisor_digits, divisor_scale) = divisor.as_bigint_and_scale();
     let scale = (MIN_SIGNIFICANT_DIGITS - 4 * weight)
         .max(dividend.fractional_digit_count())
-        .max(divisor_scale)
+        .max(divisor.fractional_digit_count())
         .min(MAX_DIGITS);
+    divide_at_scale(dividend, divisor, scale)
+}
+
+pub fn divide_moment(dividend: &BigDecimal, divisor: &BigDecimal) -> BigDecimal {
+    divide_at_scale(dividend, divisor, MOMENT_SCALE)
+}
+
+/// Returns `count * products - sums[0] * sums[1]`. If [`divide_moment`] computed any of them, the
+/// result is zero if the exact one is, and otherwise has the digits of a product of two quotients.
+pub fn compute_comoment(
+    count: &BigDecimal,
+    products: &BigDecimal,
+    sums: [&BigDecimal; 2],
+) -> BigDecimal {
+    let comoment = subtract(&multiply(count, products), &multiply(sums[0], sums[1]));
+    if comoment.fractional_digit_count() < MOMENT_SCALE {
+        return comoment;
+    }
+    let comoment = round(&comoment, COMOMENT_SCALE);
+    let leading_zeros = -4 * find_leading_digit(&comoment).0;
+    round(
+        &comoment,
+        MIN_SIGNIFICANT_DIGITS + leading_zeros.max(MIN_SIGNIFICANT_DIGITS),
+    )
+}
+
+fn divide_at_scale(dividend: &BigDecimal, divisor: &BigDecimal, scale: i64) -> BigDecimal {
+    let (divisor_digits, divisor_scale) = divisor.as_bigint_and_scale();
     let doubled = to_digits(dividend, scale + divisor_scale) * 2 / &*divisor_digits;
     BigDecimal::new(halve_rounded(doubled), scale)
 }
