@@ -15,8 +15,8 @@ use crate::{
     explain,
     local::{Context, Evaluator, Rows},
     logical::{
-        ColumnId, Relation, empty::remove_empty_relations, fold, limit::narrow_limits,
-        prune::prune_columns,
+        ColumnId, Relation, empty::remove_empty_relations, fold,
+        interval_fields::mark_interval_fields, limit::narrow_limits, prune::prune_columns,
     },
     lower::{Planner, Request, rewrite_totals},
 };
@@ -244,6 +244,7 @@ impl Execution {
         }
         narrow_limits(&mut self.relation, &mut self.allocator);
         prune_columns(&mut self.relation);
+        mark_interval_fields(&mut self.relation);
         Ok(())
     }
 

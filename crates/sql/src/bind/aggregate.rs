@@ -7,8 +7,8 @@ use crate::{
     SqlType,
     error::{Result, bail},
     logical::{
-        AggregateCall, AggregateKind, ColumnId, ColumnSet, Comparison, Function, NullHandling,
-        Operator, Precision, Scalar, Window, WindowFunction,
+        AggregateCall, AggregateKind, ColumnId, ColumnSet, Comparison, Function, IntervalField,
+        NullHandling, Operator, Precision, Scalar, Window, WindowFunction,
     },
 };
 
@@ -178,9 +178,21 @@ impl<'a> Binder<'a> {
                     widen(value)
                 },
             ),
-            (Formula::Average, [value]) if is_additive(value) => {
+            (Formula::Average, [value]) if value.sql_type == Interval => {
+                let fields = [
+                    IntervalField::Months,
+                    IntervalField::Days,
+                    IntervalField::Microseconds,
+                ];
+                let operands = (fields.map(AggregateKind::SumField).into_iter())
+                    .chain([AggregateKind::Count])
+                    .map(|kind| Ok(add(kind, value)?.cast(Double)))
+                    .collect::<Result<Vec<_>>>()?;
+                Ok(Scalar::call(Function::AverageInterval, operands, Interval))
+            }
+            (Formula::Average, [value]) if value.sql_type.is_number() => {
                 let sum = add(AggregateKind::Sum, &widen(value))?;
-                let count = add(AggregateKind::Count, value)?.cast(sum.sql_type.min(Double));
+                let count = add(AggregateKind::Count, value)?.cast(sum.sql_type);
                 Ok(sum.combine(Function::Divide, count))
             }
             (Formula::Variance { is_sample, is_root }, [value]) if value.sql_type.is_number() => {
@@ -404,6 +416,10 @@ fn intern_aggregate(
     allocator: &mut ColumnId,
 ) -> Result<ColumnId> {
     let plain = AggregateCall {
+        kind: match &call.kind {
+            AggregateKind::SumField(_) => AggregateKind::Sum,
+            kind => kind.clone(),
+        },
         precision: Precision::Value,
         ..call.clone()
     };

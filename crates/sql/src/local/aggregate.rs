@@ -11,9 +11,9 @@ use super::{
     check_not_withheld, check_result_size,
 };
 use crate::{
-    Datum, SqlType,
+    Datum, SqlType, TimeInterval,
     error::{Result, bail},
-    logical::{AggregateCall, AggregateKind, Function, Grouping, Scalar},
+    logical::{AggregateCall, AggregateKind, Function, Grouping, IntervalField, Scalar},
 };
 
 /// The state of one aggregate over one group or frame.
@@ -68,6 +68,12 @@ impl<'a> Accumulator<'a> {
             |left: &Datum, right: &Datum| apply_operator(Function::Multiply, left, right, sql_type);
         let apply_weight = |value: Datum| match weight {
             1 => Ok(value),
+            // A product of doubles would round the microseconds.
+            _ if let (Datum::Interval(interval), Ok(weight)) = (&value, weight.try_into()) => {
+                TimeInterval::default()
+                    .add_signed(*interval, weight)
+                    .map(Datum::Interval)
+            }
             _ => multiply(
                 &value,
                 &Datum::Integer(weight).into_cast(sql_type.min(SqlType::Double))?,
@@ -76,6 +82,17 @@ impl<'a> Accumulator<'a> {
         self.result = match self.call.kind {
             AggregateKind::Count => add_non_null(result, Datum::Integer(weight), sql_type)?,
             AggregateKind::Sum => add_non_null(result, apply_weight(value)?, sql_type)?,
+            AggregateKind::SumField(field) => {
+                let Datum::Interval(interval) = value else {
+                    bail!(Internal, "{value} is not an interval");
+                };
+                let amount = Datum::Numeric(match field {
+                    IntervalField::Months => interval.months.into(),
+                    IntervalField::Days => interval.days.into(),
+                    IntervalField::Microseconds => interval.microseconds.into(),
+                });
+                add_non_null(result, apply_weight(amount)?, sql_type)?
+            }
             AggregateKind::SumSquares => {
                 add_non_null(result, apply_weight(multiply(&value, &value)?)?, sql_type)?
             }

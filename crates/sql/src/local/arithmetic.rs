@@ -113,6 +113,18 @@ pub fn call_math_function(
             let rounded = number.to_scientific_notation().parse().unwrap_or(f32::NAN);
             return convert_double(rounded.into(), !number.is_zero(), function);
         }
+        (
+            AverageInterval,
+            [
+                Double(months),
+                Double(days),
+                Double(microseconds),
+                Double(count),
+            ],
+        ) => {
+            let fields = [months, days, microseconds].map(|sum| sum / count);
+            return TimeInterval::from_fractional_fields(fields).map(Interval);
+        }
         (ExpandDouble, [number]) => return number.cast(SqlType::Text)?.into_cast(sql_type),
         (_, [Double(number)]) => {
             return convert_double(

@@ -2,6 +2,7 @@
 
 pub mod empty;
 pub mod fold;
+pub mod interval_fields;
 pub mod limit;
 pub mod predicate;
 pub mod prune;

@@ -87,7 +87,7 @@ pub struct Grouping {
 #[derive(Debug, Clone, PartialEq)]
 pub struct AggregateCall {
     pub kind: AggregateKind,
-    /// NULLs do not contribute. For all kinds but `Count`, this has the type of the result.
+    /// NULLs do not contribute. For all kinds but `Count` and `SumField`, this has the result's type.
     pub argument: Scalar,
     pub filter: Scalar,
     pub is_distinct: bool,
@@ -112,6 +112,15 @@ pub enum Precision {
     Value,
     /// A variance or covariance subtracts nearly equal sums, so a quotient needs more digits.
     Moment,
+    /// `extract` reads the days and hours of an interval, so hours must not carry into days.
+    IntervalFields,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum IntervalField {
+    Months,
+    Days,
+    Microseconds,
 }
 
 /// The primitive aggregates. The others are expressions over these.
@@ -120,6 +129,8 @@ pub enum AggregateKind {
     Count,
     Sum,
     SumSquares,
+    /// The sum of one field of an interval, as a `numeric`.
+    SumField(IntervalField),
     Min,
     Max,
     Percentile {
@@ -230,10 +241,10 @@ impl AggregateCall {
     }
 
     pub fn get_type(&self) -> SqlType {
-        if self.kind == AggregateKind::Count {
-            SqlType::BigInt
-        } else {
-            self.argument.sql_type
+        match self.kind {
+            AggregateKind::Count => SqlType::BigInt,
+            AggregateKind::SumField(_) => SqlType::Numeric,
+            _ => self.argument.sql_type,
         }
     }
 }

@@ -101,6 +101,8 @@ pub enum Function {
     Comoment,
     /// Converts a `double precision` to the shortest `numeric` that identifies it.
     ExpandDouble,
+    /// Takes the sums of the months, days and microseconds of intervals, and their count.
+    AverageInterval,
     /// Takes the count, the sum and the sum of squares.
     Variance {
         is_sample: bool,
@@ -197,7 +199,7 @@ impl Function {
             Not | Compare(_) => "a comparison",
             Cast | ExpandDouble => "a cast",
             Add | Subtract | Multiply | Abs | Sign | StrictExtreme(_) => "arithmetic",
-            Divide | DivideMoment | Modulo => "a division",
+            Divide | DivideMoment | AverageInterval | Modulo => "a division",
             Round(_) | FitNumeric { .. } | RoundToReal => "rounding",
             SquareRoot
             | Power

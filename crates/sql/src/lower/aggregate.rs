@@ -164,10 +164,22 @@ impl RequestBuilder<'_> {
             AggregateKind::Count if !call.is_distinct => {
                 self.add_counts(split_factors(&call.argument).0, filter)
             }
+            AggregateKind::Sum | AggregateKind::SumField(_)
+                if !call.is_distinct && call.argument.sql_type == SqlType::Interval =>
+            {
+                self.add_interval_sum(call, filter)
+            }
+            AggregateKind::Percentile {
+                is_continuous: true,
+                ..
+            } if self.needs_interval_fields(call) => bail!(
+                Unsupported,
+                "extract of a field other than epoch from percentile_cont of intervals cannot be proved"
+            ),
             AggregateKind::Sum | AggregateKind::SumSquares if !call.is_distinct => {
                 self.add_allowed_sums(call, filter)
             }
-            AggregateKind::Sum | AggregateKind::SumSquares => bail!(
+            AggregateKind::Sum | AggregateKind::SumSquares | AggregateKind::SumField(_) => bail!(
                 Unsupported,
                 "DISTINCT in SUM, AVG or a variance cannot be proved"
             ),
@@ -196,7 +208,11 @@ impl RequestBuilder<'_> {
     }
 
     /// Adds the first form of the sum that the grant allows, or else one that an option would allow.
-    fn add_allowed_sums(&mut self, call: &AggregateCall, filter: Expr) -> Result<Scalar> {
+    pub(super) fn add_allowed_sums(
+        &mut self,
+        call: &AggregateCall,
+        filter: Expr,
+    ) -> Result<Scalar> {
         let (lowerer, checkpoint) = (self.lowerer, self.create_checkpoint());
         let add_terms = |builder: &mut Self, terms: &[Scalar]| -> Result<Scalar> {
             builder.restore_checkpoint(checkpoint);

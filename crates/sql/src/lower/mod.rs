@@ -11,6 +11,7 @@ mod calendar;
 mod decode;
 mod domain;
 mod grouping;
+mod interval_sum;
 mod join;
 mod key;
 mod number;

@@ -22,9 +22,9 @@ pub fn list_equivalent_terms(
     alternatives.extend(convert_to_case(core).map(|case| vec![case]));
     for term in alternatives.iter_mut().flatten() {
         *term = factors.iter().fold(
-            term.clone().cast(call.get_type()),
+            term.clone().cast(call.argument.sql_type),
             |term, (function, constant)| {
-                term.combine(*function, constant.clone().cast(call.get_type()))
+                term.combine(*function, constant.clone().cast(call.argument.sql_type))
             },
         );
     }

@@ -122,6 +122,10 @@ impl<'a> Groups<'a> {
         for (column, call) in &mut merged.calls {
             let inner = match call.kind {
                 AggregateKind::Count => self.count_groups(call, outer)?,
+                AggregateKind::SumField(_) => AggregateCall {
+                    kind: call.kind.clone(),
+                    ..self.find_merged_call(call)?.clone()
+                },
                 _ => self.find_merged_call(call)?.clone(),
             };
             let inner_column = allocator.allocate();
@@ -178,7 +182,7 @@ impl<'a> Groups<'a> {
 
     /// Returns the call of the groups whose value over their union is `outer`.
     fn find_merged_call(&self, outer: &AggregateCall) -> Option<&'a AggregateCall> {
-        use AggregateKind::{Count, Max, Min, Sum};
+        use AggregateKind::{Count, Max, Min, Sum, SumField};
         let argument = self.inline_projections(&outer.argument)?;
         let column = match argument.as_call() {
             Some((Function::Cast, [integer]))
@@ -191,7 +195,7 @@ impl<'a> Groups<'a> {
         let (_, inner) = self.grouping.calls.iter().find(|(id, _)| *id == column)?;
         let is_mergeable = matches!(
             (&outer.kind, &inner.kind),
-            (Sum, Sum | Count) | (Min, Min) | (Max, Max)
+            (Sum, Sum | Count) | (SumField(_), Sum) | (Min, Min) | (Max, Max)
         );
         let is_plain = *outer == AggregateCall::new(outer.kind.clone(), outer.argument.clone());
         (is_mergeable && is_plain && !inner.is_distinct).then_some(inner)

@@ -112,7 +112,9 @@ impl Datum {
             (SqlType::Timestamp | SqlType::TimestampTz, Ok(time)) => {
                 calendar::create_timestamp(time.into(), sql_type)?
             }
-            (SqlType::Interval, Ok(time)) => Self::Interval(TimeInterval::from_difference(time)),
+            (SqlType::Interval, _) if let Some(interval) = TimeInterval::from_total(integer) => {
+                Self::Interval(interval)
+            }
             (_, Ok(integer)) => Self::Integer(integer),
             (_, Err(_)) => bail!(OutOfRange, "{sql_type} out of range"),
         };

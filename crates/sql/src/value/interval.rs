@@ -3,6 +3,7 @@
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::I256;
 use tallyhouse_schema::MICROSECONDS_PER_DAY;
 
 use crate::error::{Result, bail};
@@ -28,6 +29,16 @@ impl TimeInterval {
         }
     }
 
+    /// Like [`Self::from_difference`], for a sum of differences.
+    pub(crate) fn from_total(microseconds: I256) -> Option<Self> {
+        let day = I256::from(MICROSECONDS_PER_DAY);
+        Some(Self {
+            months: 0,
+            days: (microseconds / day).try_into().ok()?,
+            microseconds: (microseconds % day).as_i64(),
+        })
+    }
+
     pub(crate) fn to_microseconds(self) -> i128 {
         let days = i64::from(self.months) * DAYS_PER_MONTH + i64::from(self.days);
         i128::from(days) * i128::from(MICROSECONDS_PER_DAY) + i128::from(self.microseconds)
@@ -50,16 +61,25 @@ impl TimeInterval {
         }
     }
 
-    /// Applies `scale` to each field, and carries fractions of months and days downward.
+    /// Applies `scale` to each field.
     pub(crate) fn scale_fields(self, scale: impl Fn(f64) -> f64) -> Result<Self> {
-        let months = scale(self.months.into());
-        let days = scale(self.days.into());
+        Self::from_fractional_fields(
+            [
+                self.months.into(),
+                self.days.into(),
+                self.microseconds as f64,
+            ]
+            .map(scale),
+        )
+    }
+
+    /// Carries fractions of months and days downward.
+    pub(crate) fn from_fractional_fields([months, days, microseconds]: [f64; 3]) -> Result<Self> {
         let month_days = (months.fract() * DAYS_PER_MONTH as f64 * 1e6).round() / 1e6;
         let carry = ((days.fract() + month_days.fract()) * MICROSECONDS_PER_DAY as f64).round();
         let carry = Self::from_difference(carry as i64);
         let days = days.trunc() + month_days.trunc() + f64::from(carry.days);
-        let microseconds =
-            (scale(self.microseconds as f64) + carry.microseconds as f64).round_ties_even();
+        let microseconds = (microseconds + carry.microseconds as f64).round_ties_even();
         if !(months.abs().max(days.abs()) <= i32::MAX.into()
             && microseconds.abs() < i64::MAX as f64)
         {

@@ -1,0 +1,74 @@
+//! Finds the aggregates of intervals whose fields `extract` reads.
+
+use super::{ColumnSet, Function, Node, Operator, Precision, Relation, Scalar};
+use crate::{Datum, SqlType, value::calendar::Field};
+
+/// Sets [`Precision::IntervalFields`] on each aggregate whose result can reach such an `extract`.
+pub fn mark_interval_fields(relation: &mut Relation) {
+    mark_relation(relation, &mut ColumnSet::new());
+}
+
+/// `observed` has the interval columns whose fields are read above `relation`.
+fn mark_relation(relation: &mut Relation, observed: &mut ColumnSet) {
+    let is_any_observed = (relation.list_columns().iter()).any(|column| observed.contains(column));
+    let mut definitions = Vec::new();
+    match &mut relation.node {
+        Node::Project(outputs) => {
+            definitions.extend(outputs.iter_mut().map(|(column, value)| (*column, value)))
+        }
+        Node::Aggregate(grouping) => {
+            definitions.extend(grouping.keys.iter_mut().map(|(column, key)| (*column, key)));
+            for (column, call) in &mut grouping.calls {
+                if observed.contains(column) && call.argument.sql_type == SqlType::Interval {
+                    call.precision = Precision::IntervalFields;
+                    definitions.push((*column, &mut call.argument));
+                }
+            }
+        }
+        _ => {}
+    }
+    for (column, value) in definitions {
+        if observed.contains(&column) {
+            collect_sources(value, observed);
+        }
+    }
+    let defines_columns = matches!(relation.node, Node::Window(_) | Node::Values { .. });
+    for scalar in relation.node.list_scalars() {
+        if defines_columns && is_any_observed {
+            collect_sources(scalar, observed);
+        }
+        collect_extracted(scalar, observed);
+    }
+    for child in relation
+        .node
+        .list_subqueries_mut()
+        .into_iter()
+        .chain(&mut relation.inputs)
+    {
+        mark_relation(child, observed);
+    }
+}
+
+/// Adds the sources of each interval from which `scalar` extracts a field.
+fn collect_extracted(scalar: &Scalar, observed: &mut ColumnSet) {
+    if let Some((Function::ExtractByName, [name, source])) = scalar.as_call()
+        && !matches!(name.as_literal(), Some(Datum::Text(name)) if Field::parse(name) == Ok(Field::Epoch))
+    {
+        collect_sources(source, observed);
+    }
+    for operand in &scalar.operands {
+        collect_extracted(operand, observed);
+    }
+}
+
+/// Adds the columns from which `scalar` takes its fields, if it is an interval.
+fn collect_sources(scalar: &Scalar, observed: &mut ColumnSet) {
+    match &scalar.operator {
+        _ if scalar.sql_type != SqlType::Interval => {}
+        Operator::Column(_) | Operator::Call(Function::AverageInterval) => {
+            scalar.collect_columns(observed)
+        }
+        Operator::Subquery(_, relation) => observed.extend(relation.list_columns()),
+        _ => (scalar.operands.iter()).for_each(|operand| collect_sources(operand, observed)),
+    }
+}
