@@ -4,7 +4,7 @@ use sqlparser::ast;
 
 use super::{Binder, function::Call, intern, query::to_sort_key};
 use crate::{
-    SqlType,
+    Datum, SqlType,
     error::{Result, bail},
     logical::{
         AggregateCall, AggregateKind, ColumnId, ColumnSet, Comparison, Function, IntervalField,
@@ -311,40 +311,59 @@ impl<'a> Binder<'a> {
         } else {
             self.resolve_type(key.value)?
         };
-        let mut bind_percentile = |fraction| {
-            let fraction = self
-                .bind_expression(fraction)
-                .and_then(|fraction| self.coerce(fraction, SqlType::Double))?;
-            if !fraction.list_columns().is_empty() {
-                bail!(
-                    Unsupported,
-                    "the fraction of a percentile must be a constant"
-                );
-            }
-            self.add_primitive(
-                AggregateKind::Percentile {
-                    fraction,
-                    is_continuous,
-                    is_descending: key.is_descending,
-                },
-                value.clone(),
-                clauses,
-            )
+        let add_percentile = |binder: &mut Self, fraction| {
+            let kind = AggregateKind::Percentile {
+                fraction,
+                is_continuous,
+                is_descending: key.is_descending,
+            };
+            binder.add_primitive(kind, value.clone(), clauses)
         };
-        match fractions {
+        let elements = match fractions {
             ast::Expr::Array(array) if value.sql_type.is_number() && !array.elem.is_empty() => {
-                let mut parts = Vec::new();
-                for fraction in &array.elem {
-                    parts.extend([
-                        Scalar::from_text(if parts.is_empty() { "{" } else { "," }),
-                        bind_percentile(fraction)?.cast(SqlType::Text),
-                    ]);
-                }
-                parts.push(Scalar::from_text("}"));
-                Ok(Scalar::call(Function::Concatenate, parts, SqlType::Text))
+                &array.elem
             }
-            fraction => bind_percentile(fraction),
+            fraction => {
+                return self
+                    .bind_fraction(fraction)
+                    .and_then(|fraction| add_percentile(self, fraction));
+            }
+        };
+        let (mut parts, mut null_tests) = (Vec::new(), Vec::new());
+        for element in elements {
+            let fraction = self.bind_fraction(element)?;
+            let is_null = fraction.clone().test(Operator::IsNull);
+            let text = add_percentile(self, fraction)?.cast(SqlType::Text);
+            parts.extend([
+                Scalar::from_text(if parts.is_empty() { "{" } else { "," }),
+                Scalar::new(
+                    Operator::Case,
+                    [is_null.clone(), Scalar::from_text("NULL"), text],
+                    SqlType::Text,
+                ),
+            ]);
+            null_tests.push(is_null);
         }
+        parts.push(Scalar::from_text("}"));
+        // The array is NULL if there are no values. If all fractions are NULL, the median shows that.
+        let are_null = Scalar::all(null_tests);
+        let half = Scalar::from_datum(Datum::Double(0.5), SqlType::Double);
+let needs_median = Scalar::all([are_null.clone(), Scalar::from_boolean(self.has_format_3_plans())]);
+        let median = add_percentile(self, half.only_if(needs_median))?;
+        let has_no_values = Scalar::all([are_null, median.test(Operator::IsNull)]);
+        Ok(Scalar::call(Function::Concatenate, parts, SqlType::Text)
+            .only_if(has_no_values.negate()))
+    }
+
+    fn bind_fraction(&mut self, syntax: &'a ast::Expr) -> Result<Scalar> {
+        let fraction = self.bind_expression(syntax)?;
+        if !fraction.list_columns().is_empty() {
+            bail!(
+                Unsupported,
+                "the fraction of a percentile must be a constant"
+            );
+        }
+        self.coerce(fraction, SqlType::Double)
     }
 
     fn add_primitive(

@@ -20,7 +20,7 @@ impl<'a> Binder<'a> {
     pub(super) fn bind_expression(&mut self, syntax: &'a Expr) -> Result<Scalar> {
         let scalar = self.descend(|binder| binder.bind_operator(syntax))?;
         scalar.check_size()?;
-        Ok(scalar)
+        Ok(scalar.into_explicit())
     }
 
     pub(super) fn bind_expressions(
@@ -133,25 +133,26 @@ impl<'a> Binder<'a> {
             } => {
                 let value = self.bind_expression(expr)?;
                 let is_above = self.bind_comparison(value.clone(), Comparison::AT_LEAST, low)?;
-                (
-                    Scalar::all([
-                        is_above,
-                        self.bind_comparison(value, Comparison::AT_MOST, high)?,
-                    ]),
-                    *negated,
-                )
+                let is_below = self.bind_comparison(value, Comparison::AT_MOST, high)?;
+                let bounds = [is_above, is_below].map(|test| Scalar {
+                    is_explicit: !negated,
+                    ..test
+                });
+                (Scalar::all(bounds), *negated)
             }
             InList {
                 expr,
                 list,
                 negated,
-            } => (self.bind_in_list(expr, list)?, *negated),
+            } => (self.bind_in_list(expr, list, *negated)?, *negated),
             AnyOp {
                 left,
                 compare_op: BinaryOperator::Eq,
                 right,
                 ..
-            } if let Array(array) = &**right => (self.bind_in_list(left, &array.elem)?, false),
+            } if let Array(array) = &**right => {
+                (self.bind_in_list(left, &array.elem, false)?, false)
+            }
             InSubquery {
                 expr,
                 subquery,
@@ -425,13 +426,22 @@ impl<'a> Binder<'a> {
         ))
     }
 
-    fn bind_in_list(&mut self, operand: &'a Expr, list: &'a [Expr]) -> Result<Scalar> {
+    fn bind_in_list(
+        &mut self,
+        operand: &'a Expr,
+        list: &'a [Expr],
+        is_negated: bool,
+    ) -> Result<Scalar> {
         let values = self.bind_expressions([operand].into_iter().chain(list))?;
         let (mut values, _) = self.unify(values)?;
         let operand = values.remove(0);
         operand.check_copies(values.len())?;
-        Ok(Scalar::any(values.into_iter().map(|value| {
-            operand.clone().compare(Comparison::EQUAL, value)
+        // PostgreSQL compares with several constants as with one array.
+        let is_constant = |value: &Scalar| value.list_columns().is_empty();
+        let has_array = values.iter().filter(|value| is_constant(value)).count() > 1;
+        Ok(Scalar::any(values.into_iter().map(|value| Scalar {
+            is_explicit: !(is_negated || has_array && is_constant(&value)),
+            ..operand.clone().compare(Comparison::EQUAL, value)
         })))
     }
 

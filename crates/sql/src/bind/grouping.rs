@@ -11,7 +11,9 @@ use super::{
 use crate::{
     SqlType,
     error::{Result, bail},
-    logical::{ColumnId, ColumnSet, Comparison, Grouping, Node, Operator, Relation, Scalar},
+    logical::{
+        ColumnId, ColumnSet, Comparison, Function, Grouping, Node, Operator, Relation, Scalar,
+    },
     statement::normalize_identifier,
 };
 
@@ -136,8 +138,13 @@ impl<'a> Binder<'a> {
         let index = index.or_else(|| outputs.iter().position(|output| output.value == value));
         let value = self.resolve_type(value)?;
         let scope = self.scopes.last_mut().expect("a scope exists");
+        let is_repeated = index.is_some_and(|index| {
+            scope.key_outputs.insert(index)
+                && (scope.key_outputs.iter())
+                    .any(|other| *other != index && outputs[*other].value == value)
+        });
         match (index, &mut scope.constant_keys) {
-            (Some(index), Some(constants)) if is_constant(&value) => {
+            (Some(index), Some(constants)) if is_constant(&value) || is_repeated => {
                 let column = self.allocator.allocate();
                 outputs[index].value = Scalar::from_column(column, value.sql_type);
                 constants.insert(column, value);
@@ -190,7 +197,14 @@ impl<'a> Binder<'a> {
             .map(define_call)
             .collect::<Result<_>>()?;
         for scalar in later_nodes.iter_mut().flat_map(Node::list_scalars_mut) {
-            replace_keys(scalar, &keys);
+            // A grouping set makes a key NULL, but not an equivalent expression over other keys.
+            let mut replaced = scalar.clone();
+            replace_keys(&mut replaced, &keys, has_same_syntax);
+            if sets.len() > 1 && replaced.list_columns().is_disjoint(&ungrouped) {
+                *scalar = replaced;
+            } else {
+                replace_keys(scalar, &keys, Scalar::eq);
+            }
             scalar.substitute(&grouping_calls)?;
             if let Some(id) = scalar.list_columns().intersection(&ungrouped).next() {
                 let name = scope
@@ -235,24 +249,39 @@ fn is_constant(value: &Scalar) -> bool {
 
 /// Returns the column that stands for `value` if it is one of `constants`, or else `value`.
 fn refer_to_constant(value: &Scalar, constants: &BTreeMap<ColumnId, Scalar>) -> Scalar {
-    let entry = constants.iter().find(|(_, constant)| *constant == value);
+    let entry = constants
+        .iter()
+        .find(|(_, constant)| *constant == value && is_constant(value));
     entry.map_or_else(
         || value.clone(),
         |(column, _)| Scalar::from_column(*column, value.sql_type),
     )
 }
 
-fn replace_keys(scalar: &mut Scalar, keys: &[(ColumnId, Scalar)]) {
+fn replace_keys(
+    scalar: &mut Scalar,
+    keys: &[(ColumnId, Scalar)],
+    is_match: fn(&Scalar, &Scalar) -> bool,
+) {
     match keys
         .iter()
-        .find(|(_, key)| key == scalar && !is_constant(key))
+        .find(|(_, key)| is_match(key, scalar) && !is_constant(key))
     {
         Some((column, key)) => *scalar = Scalar::from_column(*column, key.sql_type),
         None => scalar
             .operands
             .iter_mut()
-            .for_each(|operand| replace_keys(operand, keys)),
+            .for_each(|operand| replace_keys(operand, keys, is_match)),
     }
+}
+
+/// Returns whether PostgreSQL takes the two for the same expression.
+fn has_same_syntax(left: &Scalar, right: &Scalar) -> bool {
+    let is_exempt = left.operands.is_empty() || left.operator == Operator::Call(Function::Cast);
+    (is_exempt || left.is_explicit == right.is_explicit)
+        && left == right
+        && std::iter::zip(&left.operands, &right.operands)
+            .all(|(left, right)| has_same_syntax(left, right))
 }
 
 /// Returns `GROUPING(arguments)` as a function of the index of the grouping set.

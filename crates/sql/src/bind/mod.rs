@@ -13,7 +13,7 @@ mod type_name;
 mod window;
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     sync::Arc,
 };
 
@@ -70,8 +70,11 @@ struct Scope<'a> {
     /// The arguments of each `GROUPING(...)`, and the column that stands for its result.
     grouping_calls: Vec<(ColumnId, Vec<Scalar>)>,
     /// With grouping sets, the constant select items that are keys, by the column that stands for
-    /// each. A set makes such an item NULL, but not an equal constant elsewhere.
+    /// each. A set makes such an item NULL, but not an equal constant elsewhere. An item that repeats
+    /// another key's expression is a key of its own in the same way.
     constant_keys: Option<BTreeMap<ColumnId, Scalar>>,
+    /// The indexes of the select items that are keys.
+    key_outputs: BTreeSet<usize>,
     named_windows: &'a [ast::NamedWindowDefinition],
     /// The windows that the inference of parameter types binds after all other clauses.
     deferred_windows: Vec<&'a ast::WindowType>,

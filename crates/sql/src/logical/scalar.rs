@@ -30,6 +30,8 @@ pub struct Scalar {
     pub operator: Operator,
     pub operands: Vec<Scalar>,
     pub sql_type: SqlType,
+    /// Set if PostgreSQL has a node for this expression, unlike the equalities of a simple `CASE`.
+    pub is_explicit: bool,
 }
 
 #[derive(Debug, Clone, PartialEq)]
@@ -241,6 +243,14 @@ impl Scalar {
             operator,
             operands: operands.into(),
             sql_type,
+            is_explicit: false,
+        }
+    }
+
+    pub fn into_explicit(self) -> Self {
+        Self {
+            is_explicit: true,
+            ..self
         }
     }
 

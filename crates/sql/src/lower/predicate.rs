@@ -75,6 +75,9 @@ impl Lowerer<'_> {
             Operator::Call(Function::FitNumeric { .. }) if self.table.format_version > 1 => {
                 Ok(self.lower_number(scalar)?.validity)
             }
+            Operator::Call(_) if self.table.has_format_3_plans() && !self.is_total_call(scalar) => {
+                Err(self.refuse(scalar))
+            }
             Operator::Call(_) => Ok(Expr::all(lower_operands()?)),
             Operator::Coalesce | Operator::Extreme(_) => Ok(build_disjunction(lower_operands()?)),
             Operator::Case => {
@@ -96,6 +99,30 @@ impl Lowerer<'_> {
             ])),
             _ => Err(self.refuse(scalar)),
         }
+    }
+
+    /// Returns whether `call` has a value for all operands that are not NULL, overflow aside.
+    fn is_total_call(&self, call: &Scalar) -> bool {
+        use Function::*;
+        // The other operands are lengths, patterns, units or zones, which can be invalid.
+        let value_index = match call.operator {
+            Operator::Call(
+                SquareRoot | Power | Exponential | NaturalLogarithm | DecimalLogarithm,
+            ) => return false,
+            Operator::Call(Substring) if call.operands.len() == 3 => 0,
+            Operator::Call(
+                SplitPart | Like { .. } | MatchRegex { .. } | FormatTime | Extract(_) | Truncate(_),
+            ) => 0,
+            Operator::Call(
+                AtTimeZone | TruncateInZone | DateBin | ExtractByName | TruncateByName,
+            ) => 1,
+            _ => return true,
+        };
+        let (mut sample, sql_type) = (call.clone(), call.operands[value_index].sql_type);
+        Datum::from_scaled(I256::ZERO, 0, sql_type).is_ok_and(|value| {
+            sample.operands[value_index] = Scalar::from_datum(value, sql_type);
+            sample.list_columns().is_empty() && self.evaluator.evaluate_constant(&sample).is_ok()
+        })
     }
 
     /// Lowers a `CASE` whose results become predicates.

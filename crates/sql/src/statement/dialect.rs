@@ -83,6 +83,8 @@ impl Dialect for StrictDialect {
         let operator = match first {
             Token::Minus => UnaryOperator::Minus,
             Token::Plus => UnaryOperator::Plus,
+            // `sqlparser` reads these two words as one operator.
+            _ if is_word(first, "not") && is_word(second, "exists") => UnaryOperator::Not,
             Token::LBracket | Token::LBrace => {
                 return Some(parser.expected("an expression", parser.peek_token()));
             }
@@ -99,8 +101,11 @@ impl Dialect for StrictDialect {
             _ => return None,
         };
         parser.advance_token();
-        // Only casts bind tighter than a sign.
-        let operand = parser.parse_subexpr(self.prec_value(Precedence::DoubleColon) - 1);
+        let operand = parser.parse_subexpr(match operator {
+            UnaryOperator::Not => self.prec_value(Precedence::UnaryNot),
+            // Only casts bind tighter than a sign.
+            _ => self.prec_value(Precedence::DoubleColon) - 1,
+        });
         Some(operand.map(|operand| Expr::UnaryOp {
             op: operator,
             expr: operand.into(),
