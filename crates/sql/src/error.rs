@@ -80,6 +80,13 @@ impl SqlState {
     }
 }
 
+impl SqlError {
+    /// Returns whether a value caused the error, so that other rows or branches may not raise it.
+    pub(crate) fn is_data_error(&self) -> bool {
+        matches!(&self.state.to_code()[..2], "21" | "22")
+    }
+}
+
 /// Returns early with an error of the given [`SqlState`] and a formatted message.
 macro_rules! bail {
     ($state:ident, $($message:tt)+) => {

@@ -125,6 +125,9 @@ pub fn call_math_function(
             let fields = [months, days, microseconds].map(|sum| sum / count);
             return TimeInterval::from_fractional_fields(fields).map(Interval);
         }
+        (FromTicks, [ticks]) => {
+            return Datum::from_scaled(ticks.to_scaled(0).unwrap_or(i128::MAX).into(), 0, sql_type);
+        }
         (ExpandDouble, [number]) => return number.cast(SqlType::Text)?.into_cast(sql_type),
         (_, [Double(number)]) => {
             return convert_double(

@@ -56,6 +56,7 @@ impl Evaluator<'_> {
         let evaluate = |operand| self.evaluate(operand, context);
         match &scalar.operator {
             Operator::Literal(datum) => Ok(datum.clone()),
+            Operator::Failure(error) => Err(error.clone()),
             Operator::Column(column) => context.get_column(*column).cloned(),
             Operator::Parameter(_) | Operator::Now => {
                 bail!(Internal, "a parameter was not substituted")

@@ -50,17 +50,24 @@ pub fn fold_scalar(scalar: &mut Scalar, evaluator: &Evaluator) -> Result<()> {
 /// since it may be in a branch that no row takes.
 pub fn fold_root(scalar: &mut Scalar, evaluator: &Evaluator) -> Result<()> {
     let is_null = |operand: &Scalar| matches!(operand.as_literal(), Some(Datum::Null));
+    let is_failure = |operand: &Scalar| matches!(operand.operator, Operator::Failure(_));
     if scalar.as_call().is_some() && scalar.operands.iter().any(is_null) {
         *scalar = Scalar::from_datum(Datum::Null, scalar.sql_type);
     } else if scalar.operands.is_empty() || matches!(scalar.operator, Operator::Subquery(..)) {
     } else if scalar
         .operands
         .iter()
-        .any(|operand| operand.as_literal().is_none())
+        .any(|operand| operand.as_literal().is_none() && !is_failure(operand))
     {
         normalize_root(scalar)?;
-    } else if let Ok(datum) = evaluator.evaluate_constant(scalar) {
-        *scalar = Scalar::from_datum(datum, scalar.sql_type);
+    } else {
+        match evaluator.evaluate_constant(scalar) {
+            Ok(datum) => *scalar = Scalar::from_datum(datum, scalar.sql_type),
+            Err(error) if scalar.operands.iter().any(is_failure) => {
+                *scalar = Scalar::new(Operator::Failure(error), [], scalar.sql_type)
+            }
+            Err(_) => {}
+        }
     }
     Ok(())
 }

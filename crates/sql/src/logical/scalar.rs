@@ -10,7 +10,7 @@ use bigdecimal::RoundingMode;
 
 use super::Relation;
 use crate::{
-    Datum, SqlType,
+    Datum, SqlError, SqlType,
     error::{Result, bail},
     value::calendar::Field,
 };
@@ -40,6 +40,8 @@ pub enum Operator {
     /// A zero-based index. Folding replaces it, and `Now`, by a literal.
     Parameter(usize),
     Now,
+    /// A constant whose evaluation fails with this error.
+    Failure(SqlError),
     Column(ColumnId),
     /// Only `In` has an operand.
     Subquery(SubqueryKind, Box<Relation>),
@@ -72,6 +74,8 @@ pub enum Function {
     Not,
     Compare(Comparison),
     Cast,
+    /// Converts a `numeric` number of days or microseconds to a date, timestamp or interval.
+    FromTicks,
     Add,
     Subtract,
     Multiply,
@@ -199,7 +203,7 @@ impl Function {
         use Function::*;
         match self {
             Not | Compare(_) => "a comparison",
-            Cast | ExpandDouble => "a cast",
+            Cast | ExpandDouble | FromTicks => "a cast",
             Add | Subtract | Multiply | Abs | Sign | StrictExtreme(_) => "arithmetic",
             Divide | DivideMoment | AverageInterval | Modulo => "a division",
             Round(_) | FitNumeric { .. } | RoundToReal => "rounding",

@@ -1,5 +1,7 @@
 //! The choice of a plan's groups, and the local operators that complete it.
 
+use std::borrow::Cow;
+
 use tallyhouse_plan::Expr;
 
 use super::{Lowerer, Request, request::RequestBuilder, source::Source};
@@ -13,6 +15,17 @@ use crate::{
 /// The most rows of a table that is read in full.
 pub const MAX_FULL_READ_ROWS: u64 = 1 << 20;
 const MAX_FULL_READ_VALUES: u64 = 1 << 25;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Strategy {
+    /// Small tables become look-up tables.
+    LookUp,
+    /// The same, and functions are not evaluated for keys that the query leaves out.
+    GuardedLookUp,
+    JoinLocally,
+    /// Like `LookUp`, and nested logic is lowered to truth codes.
+    TruthCodes,
+}
 
 /// Plans one source, and the aggregation or projection above it.
 pub struct SourcePlanner<'a> {
@@ -36,12 +49,17 @@ impl SourcePlanner<'_> {
         let is_too_large = |result: &Result<_>| {
             (result.as_ref()).is_err_and(|error| error.state == SqlState::LimitExceeded)
         };
-        let mut result = self.plan_with_options(source.clone(), node, true, false);
+        let mut result = self.plan_with_options(source.clone(), node, Strategy::LookUp);
+        if source.scan.table.access != Access::Select
+            && result.as_ref().is_err_and(SqlError::is_data_error)
+        {
+            result = self.plan_with_options(source.clone(), node, Strategy::GuardedLookUp);
+        }
         if can_join_locally && is_too_large(&result) {
-            result = self.plan_with_options(source.clone(), node, false, false);
+            result = self.plan_with_options(source.clone(), node, Strategy::JoinLocally);
         }
         if is_too_large(&result) {
-            result = self.plan_with_options(source, node, true, true);
+            result = self.plan_with_options(source, node, Strategy::TruthCodes);
         }
         result
     }
@@ -50,15 +68,19 @@ impl SourcePlanner<'_> {
         &mut self,
         mut source: Source,
         node: &Node,
-        attaches_sides: bool,
-        uses_truth_codes: bool,
+        strategy: Strategy,
     ) -> Result<(Request, Relation)> {
         let scan = source.scan.clone();
         let mut lowerer = Lowerer::new(&scan.table, &scan.columns, self.evaluator, !self.is_view);
-        lowerer.uses_truth_codes = uses_truth_codes;
-        let join_failure = attaches_sides
+        lowerer.uses_truth_codes = strategy == Strategy::TruthCodes;
+        let join_failure = (strategy != Strategy::JoinLocally)
             .then(|| source.attach_sides(&mut lowerer, self.allocator))
             .flatten();
+        let mut node = Cow::Borrowed(node);
+        if strategy == Strategy::GuardedLookUp {
+            lowerer.guard_expressions(&mut source.conjuncts, node.to_mut());
+        }
+        let node = &*node;
         let (filter, filter_failure) = source.take_filter(&lowerer);
         let filter = self.sample_size.map_or(filter, Expr::RowSample);
         let mut failure = join_failure.or(filter_failure);

@@ -11,6 +11,7 @@ mod calendar;
 mod decode;
 mod domain;
 mod grouping;
+mod guard;
 mod interval_sum;
 mod join;
 mod key;
@@ -158,6 +159,7 @@ impl<'a> Lowerer<'a> {
             .filter_map(|id| self.find_column(id));
         let names = Vec::from_iter(columns.map(|(_, column)| column.name.as_str())).join(", ");
         let operator = match &scalar.operator {
+            Operator::Failure(error) => return error.clone(),
             Operator::Call(function) => function.describe(),
             Operator::Subquery(..) => "a correlated subquery",
             Operator::Column(_) if names.is_empty() => "a reference to a column of an outer query",

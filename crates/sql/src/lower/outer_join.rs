@@ -37,6 +37,7 @@ pub fn aggregate_nullable_side(relation: &mut Relation, allocator: &mut ColumnId
     let Node::Project(outputs) = &large.node else {
         return;
     };
+    let defers_errors = has_format_3_plans(large);
     let columns = ColumnSet::from_iter(large.list_columns());
     let mut calls = vec![(
         allocator.allocate(),
@@ -46,9 +47,22 @@ pub fn aggregate_nullable_side(relation: &mut Relation, allocator: &mut ColumnId
     for (_, call) in &mut grouping.calls {
         let column = allocator.allocate();
         let is_pushed = is_null_without_match(&call.argument, &columns)
-            && call.filter.list_columns().is_subset(&columns);
-        match merge_call(call, Scalar::from_column(column, call.get_type())).filter(|_| is_pushed) {
-            Some(merged) => calls.push((column, std::mem::replace(call, merged))),
+            && call.filter.list_columns().is_subset(&columns)
+            && !(defers_errors && (can_fail(&call.argument) || can_fail(&call.filter)));
+        let mut pushed = call.clone();
+        if defers_errors
+            && matches!(call.kind, AggregateKind::Min | AggregateKind::Max)
+            && call.get_type().is_integer()
+        {
+            // The range is checked above the join.
+            pushed.argument = pushed.argument.cast(SqlType::Numeric);
+        }
+        let partial = Scalar::from_column(column, pushed.get_type()).cast(call.get_type());
+        match merge_call(call, partial).filter(|_| is_pushed) {
+            Some(merged) => {
+                *call = merged;
+                calls.push((column, pushed));
+            }
             None => call.multiply_weight(Scalar::new(
                 Operator::Coalesce,
                 [row_count.clone(), Scalar::from_integer(1)],
@@ -87,4 +101,38 @@ fn is_null_without_match(scalar: &Scalar, columns: &ColumnSet) -> bool {
         }
         _ => false,
     }
+}
+
+fn has_format_3_plans(relation: &Relation) -> bool {
+    match &relation.node {
+        Node::Scan(scan) => scan.table.has_format_3_plans(),
+        _ => relation.inputs.iter().all(has_format_3_plans),
+    }
+}
+
+/// Returns whether `scalar` can raise an error for some row. A plan computes numbers exactly.
+fn can_fail(scalar: &Scalar) -> bool {
+    use Function::*;
+    let has_constant_arguments = || {
+        scalar.operands[1..]
+            .iter()
+            .all(|operand| operand.list_columns().is_empty())
+    };
+    let is_safe = match scalar.as_call() {
+        _ if scalar.list_columns().is_empty() => return false,
+        None if let Operator::Subquery(_, query) = &scalar.operator => {
+            query.list_outer_columns().is_empty()
+        }
+        None => true,
+        Some((Cast, [operand])) => !matches!(operand.sql_type, SqlType::Text | SqlType::Double),
+        Some((Add | Subtract | Multiply, _)) => !scalar.sql_type.is_datetime(),
+        Some((
+            Not | Compare(_) | Abs | Sign | Round(_) | Lower | Upper | Length | StartsWith,
+            _,
+        )) => true,
+        Some((Divide | Modulo | Like { .. } | MatchRegex { .. }, _)) => has_constant_arguments(),
+        Some((ExtractByName | TruncateByName, [name, _])) => name.list_columns().is_empty(),
+        Some(_) => false,
+    };
+    !is_safe || scalar.operands.iter().any(can_fail)
 }

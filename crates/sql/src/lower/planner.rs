@@ -158,15 +158,29 @@ impl<'a> Planner<'a> {
                 return Ok(false);
             }
             if relation.list_outer_columns().is_empty() {
-                scalar.operator = match kind {
+                let folded = match kind {
                     SubqueryKind::In => {
-                        let result = self.evaluator.run(relation, &Context::default())?;
-                        let mut set = BTreeSet::from_iter(result.rows.into_iter().flatten());
-                        set.extend(result.missing.map(|_| Datum::Withheld));
-                        Operator::InSet(Arc::new(set))
+                        self.evaluator
+                            .run(relation, &Context::default())
+                            .map(|result| {
+                                let mut set =
+                                    BTreeSet::from_iter(result.rows.into_iter().flatten());
+                                set.extend(result.missing.map(|_| Datum::Withheld));
+                                Operator::InSet(Arc::new(set))
+                            })
                     }
-                    _ => Operator::Literal(self.evaluator.evaluate_constant(scalar)?),
+                    _ => self
+                        .evaluator
+                        .evaluate_constant(scalar)
+                        .map(Operator::Literal),
                 };
+                match folded {
+                    // The subquery may be in a branch that no row takes.
+                    Err(error) if error.is_data_error() => {
+                        *scalar = Scalar::new(Operator::Failure(error), [], scalar.sql_type)
+                    }
+                    folded => scalar.operator = folded?,
+                }
             }
         }
         fold_root(scalar, &self.evaluator)?;

@@ -11,7 +11,7 @@ use super::{
 use crate::{
     SqlType, TableName,
     error::Result,
-    logical::{ColumnId, Operator, Scalar},
+    logical::{ColumnId, Function, Operator, Scalar},
 };
 
 pub struct RequestBuilder<'a> {
@@ -192,8 +192,7 @@ impl<'a> RequestBuilder<'a> {
             );
         }
         let is_counting = is_count || aggregate.function == AggregateFunction::CountDistinct;
-        let is_computed = aggregate.function != AggregateFunction::Sum
-            && !matches!(aggregate.argument, Expr::Value(_));
+        let is_computed = !matches!(aggregate.argument, Expr::Value(_));
         let index = find_or_push(&mut self.request.plan.aggregates, aggregate);
         if is_counting {
             self.add_column(None, sql_type, Origin::Count(index), coding)
@@ -216,13 +215,20 @@ impl<'a> RequestBuilder<'a> {
         )
     }
 
-    /// Checks the range of an integer where it is used, not where it is decoded. A plan also computes
+    /// Checks the range of a value where it is used, not where it is decoded. A plan also computes
     /// it for rows that a local `WHERE` or `CASE` leaves out.
     fn add_computed_column(&mut self, sql_type: SqlType, origin: Origin, coding: Coding) -> Scalar {
-        match sql_type.is_integer() && matches!(coding, Coding::Number { .. }) {
-            true => (self.add_column(None, SqlType::Numeric, origin, coding)).cast(sql_type),
-            false => self.add_column(None, sql_type, origin, coding),
-        }
+        let conversion = match coding {
+            Coding::Number { .. } if sql_type.is_integer() => Function::Cast,
+            Coding::Number { scale: 0, .. }
+                if sql_type.is_datetime() || sql_type == SqlType::Interval =>
+            {
+                Function::FromTicks
+            }
+            _ => return self.add_column(None, sql_type, origin, coding),
+        };
+        let value = self.add_column(None, SqlType::Numeric, origin, coding);
+        Scalar::call(conversion, [value], sql_type)
     }
 
     fn add_column(
