@@ -147,9 +147,16 @@ impl<'a> Binder<'a> {
                 "a window cannot override the ORDER BY of the window that it copies"
             );
         }
-        partition.extend(self.bind_expressions(&syntax.partition_by)?);
+        // PostgreSQL analyzes the order first.
+        let is_order_first = self.inference.is_some();
+        if !is_order_first {
+            partition.extend(self.bind_expressions(&syntax.partition_by)?);
+        }
         for key in &syntax.order_by {
             order.push(to_sort_key(key, self.bind_expression(&key.expr)?)?);
+        }
+        if is_order_first {
+            partition.extend(self.bind_expressions(&syntax.partition_by)?);
         }
         let Some(frame) = &syntax.window_frame else {
             return Ok(create_default_frame(partition, order));
