@@ -103,6 +103,10 @@ impl Evaluator<'_> {
                 value if scalar.operator == Operator::IsNull => Datum::Boolean(value.is_null()),
                 value => Datum::Boolean(value.is_true()),
             }),
+            Operator::IsFailure => match evaluate(&operands[0]) {
+                Err(error) if !error.is_data_error() => Err(error),
+                result => Ok(Datum::Boolean(result.is_err())),
+            },
             Operator::Case => self.evaluate_case(operands, context),
             Operator::Coalesce => {
                 let mut values = operands.iter().map(evaluate);

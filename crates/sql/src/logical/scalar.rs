@@ -51,6 +51,8 @@ pub enum Operator {
     Or,
     IsNull,
     IsTrue,
+    /// Whether a value makes the operand fail.
+    IsFailure,
     /// The operands are pairs of a condition and a result, and then the default result.
     Case,
     Coalesce,

@@ -76,9 +76,12 @@ impl SourcePlanner<'_> {
         let join_failure = (strategy != Strategy::JoinLocally)
             .then(|| source.attach_sides(&mut lowerer, self.allocator))
             .flatten();
-        let mut node = Cow::Borrowed(node);
-        if strategy == Strategy::GuardedLookUp {
-            lowerer.guard_expressions(&mut source.conjuncts, node.to_mut());
+        let (mut node, mut check) = (Cow::Borrowed(node), None);
+        if strategy == Strategy::GuardedLookUp
+            && let Node::Aggregate(grouping) = node.to_mut()
+        {
+            check =
+                Some(lowerer.guard_expressions(&mut source.conjuncts, grouping, self.allocator));
         }
         let node = &*node;
         let (filter, filter_failure) = source.take_filter(&lowerer);
@@ -91,7 +94,12 @@ impl SourcePlanner<'_> {
         {
             let mut builder = RequestBuilder::new(&lowerer, &scan.name, &filter, self.allocator);
             match plan_exact_groups(&mut builder, grouping) {
-                Ok(projection) => planned = Some((builder.request, vec![projection])),
+                Ok(projection) => {
+                    planned = Some((
+                        builder.request,
+                        [projection].into_iter().chain(check).collect(),
+                    ))
+                }
                 Err(error) => failure = Some(error),
             }
         }
