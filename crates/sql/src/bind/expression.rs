@@ -18,7 +18,7 @@ use crate::{
 
 impl<'a> Binder<'a> {
     pub(super) fn bind_expression(&mut self, syntax: &'a Expr) -> Result<Scalar> {
-        let scalar = self.descend(|binder| binder.bind_operator(syntax))?;
+        let scalar = self.descend(|binder| binder.bind_operator(strip_parentheses(syntax)))?;
         scalar.check_size()?;
         Ok(scalar.into_explicit())
     }
@@ -46,7 +46,6 @@ impl<'a> Binder<'a> {
                 }
                 self.bind_column(Some(table), name)
             }
-            Expr::Nested(inner) => self.bind_expression(inner),
             Expr::Collate { expr, collation } if collation.to_string() == "\"C\"" => {
                 let value = self.bind_expression(expr)?;
                 self.coerce(value, SqlType::Text)

@@ -18,6 +18,7 @@ use crate::{
 };
 
 const MAX_GROUPING_SETS: usize = 64;
+const MAX_GROUP_BY_ENTRIES: usize = 4096;
 
 pub(super) type GroupingSets = Vec<Vec<Scalar>>;
 
@@ -41,6 +42,10 @@ impl<'a> Binder<'a> {
         for item in items {
             let factor = self.bind_grouping_item(item, outputs)?;
             check_set_count(sets.len() * factor.len())?;
+            if let [keys] = factor.as_slice() {
+                sets.iter_mut().for_each(|set| set.extend_from_slice(keys));
+                continue;
+            }
             sets = sets
                 .iter()
                 .flat_map(|set| {
@@ -129,6 +134,14 @@ impl<'a> Binder<'a> {
 
     /// Unlike in `ORDER BY`, an input column takes precedence over an output column.
     fn bind_group_key(&mut self, key: &'a Expr, outputs: &mut [ScopeColumn]) -> Result<Scalar> {
+        let count = &mut self.get_scope().group_key_count;
+        *count += 1;
+        if *count > MAX_GROUP_BY_ENTRIES {
+            bail!(
+                LimitExceeded,
+                "GROUP BY has more than {MAX_GROUP_BY_ENTRIES} expressions"
+            );
+        }
         let is_input = matches!(strip_parentheses(key), Expr::Identifier(name) if self.get_scope().columns.iter().any(|column| column.name == normalize_identifier(name)));
         let index = find_output_index(key, if is_input { &[] } else { outputs })?;
         let value = match index {

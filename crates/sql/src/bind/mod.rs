@@ -75,6 +75,7 @@ struct Scope<'a> {
     constant_keys: Option<BTreeMap<ColumnId, Scalar>>,
     /// The indexes of the select items that are keys.
     key_outputs: BTreeSet<usize>,
+    group_key_count: usize,
     named_windows: &'a [ast::NamedWindowDefinition],
     /// The windows that the inference of parameter types binds after all other clauses.
     deferred_windows: Vec<&'a ast::WindowType>,
@@ -220,7 +221,8 @@ impl<'a> Binder<'a> {
 
     /// Runs `bind` one level deeper, within the nesting limit.
     fn descend<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        if self.depth >= MAX_SCALAR_DEPTH {
+        // The outermost query and the innermost operand are no operators.
+        if self.depth >= MAX_SCALAR_DEPTH + 2 {
             bail!(
                 LimitExceeded,
                 "the statement has more than {MAX_SCALAR_DEPTH} levels of operators and subqueries"

@@ -204,6 +204,13 @@ impl<'a> Binder<'a> {
 
 /// `DISTINCT ON` keeps the first row of each key, so the rows must be sorted by the keys first.
 fn check_distinct_order(distinct_keys: &[Scalar], sort_keys: &[SortKey]) -> Result<()> {
+    if distinct_keys.len() > super::MAX_SELECT_ENTRIES {
+        bail!(
+            LimitExceeded,
+            "DISTINCT ON has more than {} expressions",
+            super::MAX_SELECT_ENTRIES
+        );
+    }
     let leading = Vec::from_iter(
         sort_keys
             .iter()

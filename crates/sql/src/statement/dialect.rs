@@ -1,7 +1,10 @@
 //! Corrections to `sqlparser`'s PostgreSQL dialect, where it reads a statement differently from
 //! PostgreSQL.
 
-use std::{any::TypeId, cell::LazyCell};
+use std::{
+    any::TypeId,
+    cell::{Cell, LazyCell},
+};
 
 use sqlparser::{
     ast::{BinaryOperator, Expr, UnaryOperator},
@@ -15,10 +18,29 @@ use crate::error::{Result, bail};
 
 const BASE: PostgreSqlDialect = PostgreSqlDialect {};
 
+const MIN_OPERAND_BUDGET: usize = 1 << 16;
+const OPERANDS_PER_TOKEN: usize = 4;
+
 type Parsed<T> = Option<std::result::Result<T, ParserError>>;
 
 #[derive(Debug)]
-pub struct StrictDialect;
+pub struct StrictDialect {
+    /// The number of operands that may still be parsed. `sqlparser` backtracks, which nesting can
+    /// make exponential.
+    remaining_operands: Cell<usize>,
+}
+
+impl StrictDialect {
+    pub fn new(token_count: usize) -> Self {
+        Self {
+            remaining_operands: Cell::new(MIN_OPERAND_BUDGET + OPERANDS_PER_TOKEN * token_count),
+        }
+    }
+
+    pub fn is_budget_exhausted(&self) -> bool {
+        self.remaining_operands.get() == 0
+    }
+}
 
 macro_rules! enable_features {
     ($($name:ident),* $(,)?) => {
@@ -79,6 +101,10 @@ impl Dialect for StrictDialect {
     }
 
     fn parse_prefix(&self, parser: &mut Parser) -> Parsed<Expr> {
+        if self.is_budget_exhausted() {
+            return Some(Err(ParserError::RecursionLimitExceeded));
+        }
+        self.remaining_operands.update(|count| count - 1);
         let [first, second] = parser.peek_tokens_ref().map(|token| &token.token);
         let operator = match first {
             Token::Minus => UnaryOperator::Minus,
@@ -97,6 +123,9 @@ impl Dialect for StrictDialect {
             }
             _ if is_word(first, "trim") && *second == Token::LParen => {
                 return Some(parse_trim(parser));
+            }
+            _ if is_word(first, "position") && *second == Token::LParen => {
+                return Some(parse_position(parser));
             }
             _ => return None,
         };
@@ -147,6 +176,20 @@ fn parse_trim(parser: &mut Parser) -> std::result::Result<Expr, ParserError> {
         trim_where,
         trim_what,
         trim_characters: None,
+    })
+}
+
+/// Parses `position(pattern IN text)`.
+fn parse_position(parser: &mut Parser) -> std::result::Result<Expr, ParserError> {
+    parser.expect_keyword(Keyword::POSITION)?;
+    parser.expect_token(&Token::LParen)?;
+    let pattern = parser.parse_subexpr(BASE.prec_value(Precedence::Between))?;
+    parser.expect_keyword(Keyword::IN)?;
+    let text = parser.parse_expr()?;
+    parser.expect_token(&Token::RParen)?;
+    Ok(Expr::Position {
+        expr: pattern.into(),
+        r#in: text.into(),
     })
 }
 

@@ -4,7 +4,7 @@ use sqlparser::{
     ast::{self, Ident, ObjectName},
     dialect::PostgreSqlDialect,
     keywords::Keyword,
-    parser::Parser,
+    parser::{Parser, ParserError},
     tokenizer::{Location, Token, TokenWithSpan, Tokenizer},
 };
 use tallyhouse_plan::ViewKind;
@@ -19,10 +19,13 @@ use super::{
 use crate::{
     SqlState, TableName,
     error::{Result, bail},
+    logical::MAX_SCALAR_DEPTH,
 };
 
 pub const MAX_STATEMENT_BYTES: usize = 4 << 20;
 const MAX_PARSER_DEPTH: usize = 48;
+/// `sqlparser` counts each operator, and up to three levels for a pair of parentheses.
+const MAX_PARSER_RECURSION: usize = 3 * MAX_PARSER_DEPTH + 2 * MAX_SCALAR_DEPTH;
 /// Operator chains and joins nest without recursion in the parser, so their length has its own
 /// limit. Comma-separated items are counted separately.
 const MAX_CHAIN_TOKENS: usize = 4096;
@@ -99,10 +102,15 @@ impl<'a> TextCursor<'a> {
 pub(super) fn parse_fully<T>(sql: &str, parse: impl FnOnce(&mut Parser) -> Result<T>) -> Result<T> {
     let tokens = correct_tokens(sql, tokenize(sql)?)?;
     check_chain_length(&tokens)?;
-    let mut parser = Parser::new(&StrictDialect)
-        .with_recursion_limit(MAX_PARSER_DEPTH)
+    let dialect = StrictDialect::new(tokens.len());
+    let mut parser = Parser::new(&dialect)
+        .with_recursion_limit(MAX_PARSER_RECURSION)
         .with_tokens_with_locations(tokens);
-    let parsed = parse(&mut parser)?;
+    let parsed = parse(&mut parser);
+    if dialect.is_budget_exhausted() {
+        return Err(ParserError::RecursionLimitExceeded.into());
+    }
+    let parsed = parsed?;
     if parser.peek_token().token != Token::EOF {
         parser.expected::<()>("the end of the statement", parser.peek_token())?;
     }
