@@ -225,6 +225,13 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
         }
     }
 
+    fn normalize_name(&self, name: &tallyhouse_sql::TableName) -> tallyhouse_sql::TableName {
+        tallyhouse_sql::TableName {
+            namespace: name.namespace.or(Some(self.default_namespace)),
+            ..name.clone()
+        }
+    }
+
     fn can_execute_plan(&self, name: &tallyhouse_sql::TableName, plan: &QueryPlan) -> bool {
         let record = self.record.lock();
         let table = record

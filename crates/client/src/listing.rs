@@ -12,7 +12,7 @@ use tokio::time::Instant;
 
 use crate::{
     Advance, Client, ClientError, QueryResponse,
-    catalog::compile_query,
+    catalog::{compile_query, compute_plan_id},
     query::{Attempt, RemoteCatalog},
     retry_until,
 };
@@ -277,9 +277,16 @@ impl Client {
     ) -> Result<QueryResponse, ClientError> {
         let explain = |catalog: Arc<RemoteCatalog<'a>>| async move {
             let explanation = query.explain(catalog.as_ref(), bindings).await?;
-            let mut lines = explanation.lines;
+            let (mut lines, mut numbers) = (explanation.lines, std::collections::HashMap::new());
             for (number, (name, plan)) in (1..).zip(&explanation.plans) {
                 let (table, _) = catalog.open_table(name).await?;
+                let first = *numbers
+                    .entry(compute_plan_id(&table, plan))
+                    .or_insert(number);
+                if first != number {
+                    lines.push(format!("Proved #{number}: the same answer as #{first}"));
+                    continue;
+                }
                 let compiled = compile_query(self.session().genesis(), &table, plan)?;
                 let terms = table.get_aggregate_terms();
                 lines.push(format!(

@@ -33,6 +33,11 @@ pub trait Catalog: Sync {
         async { Ok(NamedRelation::Table(self.get_table(name).await?)) }
     }
 
+    /// Returns the same name for all spellings of one table's name.
+    fn normalize_name(&self, name: &TableName) -> TableName {
+        name.clone()
+    }
+
     /// Returns whether [`Self::execute_plan`] can answer `plan`, which the query can do without.
     fn can_execute_plan(&self, _name: &TableName, _plan: &QueryPlan) -> bool {
         true

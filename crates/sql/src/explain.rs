@@ -35,9 +35,11 @@ fn list_children(relation: &Relation) -> Vec<&Relation> {
     children
 }
 
+/// The `plans` after the first `required_count` prove totals over withheld data.
 pub fn describe_query(
     relation: &Relation,
     plans: &[(TableName, QueryPlan)],
+    required_count: usize,
     tables: &Tables,
 ) -> Vec<String> {
     let mut lines = Vec::new();
@@ -45,7 +47,11 @@ pub fn describe_query(
     for (number, (name, plan)) in (1..).zip(plans) {
         let schema = &tables[name].schema;
         let describe = |expression| describe_expression(expression, schema);
-        lines.push(format!("Proof #{number} on {name}"));
+        let condition = match number > required_count {
+            true => ", only if the grant withholds part of a total",
+            false => "",
+        };
+        lines.push(format!("Proof #{number} on {name}{condition}"));
         lines.extend(
             (plan.filter != Expr::TRUE).then(|| format!("  filter: {}", describe(&plan.filter))),
         );

@@ -45,6 +45,7 @@ pub struct QueryOutput {
 pub struct Explanation {
     /// The operators, indented. A `Proved #n` line refers to `plans[n - 1]`; the others run locally.
     pub lines: Vec<String>,
+    /// The last ones may be totals, which are proved only if a grant withholds groups or values.
     pub plans: Vec<(TableName, QueryPlan)>,
 }
 

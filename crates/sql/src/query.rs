@@ -6,7 +6,7 @@ use std::{ops::ControlFlow, sync::Arc};
 
 use futures::future::try_join_all;
 use indexmap::IndexSet;
-use tallyhouse_plan::Cell;
+use tallyhouse_plan::{Cell, QueryPlan};
 
 use crate::{
     Access, Bindings, Catalog, Datum, Description, Explanation, NamedRelation, PlanOutput, Query,
@@ -93,30 +93,27 @@ impl Query {
     ) -> Result<Explanation, C::Error> {
         let mut execution = self.bind(catalog, &bindings.parameter_types).await?;
         execution.prepare(Some(bindings))?;
-        let (tables, mut plans) = (execution.tables.clone(), Vec::new());
-        loop {
-            let requests;
-            (requests, execution) = catalog
-                .run_blocking(move || (execution.plan_round(false), execution))
-                .await?;
-            let requests = requests?;
+        let (tables, mut with_totals) = (execution.tables.clone(), execution.clone());
+        let (relation, mut plans) = execution.list_plans(catalog).await??;
+        let required_count = plans.len();
+        if bindings.window_scope == WindowScope::AllRows
+            && rewrite_totals(&mut with_totals.relation, &mut with_totals.allocator)
+            && let Ok((_, totals)) = with_totals.list_plans(catalog).await?
+        {
+            let identify = |(name, plan): &(TableName, QueryPlan)| {
+                (catalog.normalize_name(name), plan.clone())
+            };
+            let mut listed: IndexSet<_> = plans.iter().map(identify).collect();
             plans.extend(
-                requests
-                    .iter()
-                    .map(|request| (request.table.clone(), request.plan.clone())),
+                totals
+                    .into_iter()
+                    .filter(|total| listed.insert(identify(total))),
             );
-            if !explain::has_scans(&execution.relation) {
-                return Ok(Explanation {
-                    lines: explain::describe_query(&execution.relation, &plans, &tables),
-                    plans,
-                });
-            }
-            execution
-                .execute_requests(catalog, requests, |name| {
-                    tables[name].access == Access::Select
-                })
-                .await?;
         }
+        Ok(Explanation {
+            lines: explain::describe_query(&relation, &plans, required_count, &tables),
+            plans,
+        })
     }
 
     /// Binds the query, and starts again after fetching each table that it turns out to need.
@@ -211,6 +208,37 @@ impl Execution {
         }
     }
 
+    /// Plans all rounds for [`Query::explain`], and returns the remainder and the plans. The outer
+    /// error is the catalog's.
+    async fn list_plans<C: Catalog>(
+        mut self,
+        catalog: &C,
+    ) -> Result<Result<(Relation, Vec<(TableName, QueryPlan)>), SqlError>, C::Error> {
+        let (tables, mut plans) = (self.tables.clone(), Vec::new());
+        loop {
+            let requests;
+            (requests, self) = catalog
+                .run_blocking(move || (self.plan_round(false), self))
+                .await?;
+            let requests = match requests {
+                Ok(requests) => requests,
+                Err(error) => return Ok(Err(error)),
+            };
+            plans.extend(
+                requests
+                    .iter()
+                    .map(|request| (request.table.clone(), request.plan.clone())),
+            );
+            if !explain::has_scans(&self.relation) {
+                return Ok(Ok((self.relation, plans)));
+            }
+            self.execute_requests(catalog, requests, |name| {
+                tables[name].access == Access::Select
+            })
+            .await?;
+        }
+    }
+
     /// Returns the next requests, or the result if there are none.
     fn run_round(mut self) -> ControlFlow<Result<QueryOutput, SqlError>, (Self, Vec<Request>)> {
         match self.plan_round(false) {
@@ -275,7 +303,7 @@ impl Execution {
         let plans: IndexSet<_> = requests
             .iter()
             .filter(|request| is_executed(&request.table))
-            .map(|request| (&request.table, &request.plan))
+            .map(|request| (catalog.normalize_name(&request.table), &request.plan))
             .collect();
         let futures = Vec::from_iter(
             plans
@@ -288,7 +316,7 @@ impl Execution {
         );
         for request in &requests {
             let output = plans
-                .get_index_of(&(&request.table, &request.plan))
+                .get_index_of(&(catalog.normalize_name(&request.table), &request.plan))
                 .map_or(&empty, |index| &outputs[index]);
             self.output.has_suppressed_groups |= output.result.has_suppressed_groups;
             self.output.has_withheld_values |= output
