@@ -83,7 +83,7 @@ pub enum ViewKind {
 #[derive(Debug, Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ViewDefinition {
     pub kind: ViewKind,
-    /// The defining statement, for display only.
+    /// The defining statement. Clients run that of a materialized view that is read by name.
     pub sql: String,
     pub plan: QueryPlan,
 }

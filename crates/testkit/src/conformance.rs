@@ -7,10 +7,11 @@
 use crate::{Failure, Postgres, SqlSystem, User};
 
 const SETUP: &str = include_str!("../cases/setup.txt");
-const FILES: [&str; 6] = [
+const FILES: [&str; 7] = [
     include_str!("../cases/clauses.txt"),
     include_str!("../cases/numbers.txt"),
     include_str!("../cases/plans.txt"),
+    include_str!("../cases/rewrites.txt"),
     include_str!("../cases/syntax.txt"),
     include_str!("../cases/text.txt"),
     include_str!("../cases/time.txt"),

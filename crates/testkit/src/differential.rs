@@ -53,7 +53,8 @@ pub fn read_seeds(default: Range<u64>) -> Range<u64> {
 }
 
 /// Runs `query_count` random queries on one random database for each seed, as the owner and as a
-/// buyer whose grant has every option and a minimum group size of 1.
+/// buyer whose grant has every option and a minimum group size of 1. A quarter as many follow from
+/// [`Workload::generate_rewritten_query`].
 pub fn run_differential_test(
     system: &mut dyn SqlSystem,
     oracle: &mut Postgres,
@@ -73,8 +74,11 @@ pub fn run_differential_test(
                 })
             };
         run_on_both(workload.generate_setup(), system, oracle)?;
-        for _ in 0..query_count {
-            let query = workload.generate_query();
+        for index in 0..query_count + query_count / 4 {
+            let query = match index < query_count {
+                true => workload.generate_query(),
+                false => workload.generate_rewritten_query(),
+            };
             if let Err(difference) = check_query(system, oracle, &query, &mut report) {
                 report
                     .mismatches

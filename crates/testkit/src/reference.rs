@@ -9,11 +9,11 @@ use std::{
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tallyhouse_ledger::{AggregateTerms, Grant};
-use tallyhouse_plan::{AggregatePolicy, QueryPlan, reference};
+use tallyhouse_plan::{AggregatePolicy, QueryPlan, ViewDefinition, reference};
 use tallyhouse_schema::{DayRange, EncodedRows, Layout, Role, RowBatch, Value};
 use tallyhouse_sql::{
-    Access, Bindings, Catalog, PlanOutput, QueryOutput, SqlError, SqlState, Statement, TableInfo,
-    TableName, parse_statement,
+    Access, Bindings, Catalog, NamedRelation, PlanOutput, QueryOutput, SqlError, SqlState,
+    Statement, TableInfo, TableName, parse_statement,
 };
 
 use crate::{Failure, SqlSystem, User};
@@ -21,7 +21,10 @@ use crate::{Failure, SqlSystem, User};
 #[derive(Default)]
 pub struct ReferenceDatabase {
     tables: HashMap<String, Table>,
+    pub views: HashMap<String, ViewDefinition>,
     pub bindings: Bindings,
+    /// The format of the tables that are created, if it is not the current one.
+    pub format_version: Option<u16>,
     /// The plans that were executed, in order.
     pub executed_plans: Mutex<Vec<QueryPlan>>,
     /// The time spent on executing them.
@@ -104,7 +107,8 @@ impl ReferenceDatabase {
                 return poll_once(query.execute(&self.get_catalog(user), &self.bindings));
             }
             Statement::CreateTable { table, schema, .. } => {
-                let info = TableInfo::new(schema);
+                let mut info = TableInfo::new(schema);
+                info.format_version = self.format_version.unwrap_or(info.format_version);
                 self.tables.insert(
                     table.name,
                     Table {
@@ -145,8 +149,9 @@ impl ReferenceDatabase {
                     .ok_or_else(|| report_missing_table(&table.name))?;
                 (table.buyer_access, table.terms) = (Access::None, None);
             }
-            Statement::CreateView { query, .. } => {
-                drop(poll_once(query.define_view(&self.get_catalog(user)))?)
+            Statement::CreateView { view, query, .. } => {
+                let (_, definition) = poll_once(query.define_view(&self.get_catalog(user)))?;
+                self.views.insert(view.name, definition);
             }
             _ => {
                 return Err(SqlState::Unsupported
@@ -176,6 +181,21 @@ impl Catalog for UserCatalog<'_> {
             }
             .into(),
         })
+    }
+
+    async fn get_relation(&self, name: &TableName) -> Result<NamedRelation, SqlError> {
+        match self.database.views.get(&name.name) {
+            Some(definition) => Ok(NamedRelation::View(definition.clone())),
+            None => self.get_table(name).await.map(NamedRelation::Table),
+        }
+    }
+
+    /// There is one namespace.
+    fn normalize_name(&self, name: &TableName) -> TableName {
+        TableName {
+            namespace: None,
+            ..name.clone()
+        }
     }
 
     async fn execute_plan(

@@ -348,7 +348,10 @@ impl<'a> Binder<'a> {
         // The array is NULL if there are no values. If all fractions are NULL, the median shows that.
         let are_null = Scalar::all(null_tests);
         let half = Scalar::from_datum(Datum::Double(0.5), SqlType::Double);
-let needs_median = Scalar::all([are_null.clone(), Scalar::from_boolean(self.has_format_3_plans())]);
+        let needs_median = Scalar::all([
+            are_null.clone(),
+            Scalar::from_boolean(self.has_format_3_plans()),
+        ]);
         let median = add_percentile(self, half.only_if(needs_median))?;
         let has_no_values = Scalar::all([are_null, median.test(Operator::IsNull)]);
         Ok(Scalar::call(Function::Concatenate, parts, SqlType::Text)

@@ -396,7 +396,8 @@ impl Scalar {
     /// Checks the size of `copy_count` copies before they are made.
     pub fn check_copies(&self, copy_count: usize) -> Result<()> {
         let (node_count, depth) = self.measure_size();
-        if node_count.saturating_mul(copy_count) > MAX_SCALAR_NODES || depth - 1 > MAX_SCALAR_DEPTH {
+        if node_count.saturating_mul(copy_count) > MAX_SCALAR_NODES || depth - 1 > MAX_SCALAR_DEPTH
+        {
             bail!(
                 LimitExceeded,
                 "an expression expands to more than {MAX_SCALAR_NODES} nodes or {MAX_SCALAR_DEPTH} levels"

@@ -269,7 +269,9 @@ pub(super) fn merge_call(call: &AggregateCall, partial: Scalar) -> Option<Aggreg
             weight: partial,
             ..AggregateCall::new(AggregateKind::Count, Scalar::from_boolean(true))
         },
-        AggregateKind::SumSquares | AggregateKind::SumField(_) => AggregateCall::new(AggregateKind::Sum, partial),
+        AggregateKind::SumSquares | AggregateKind::SumField(_) => {
+            AggregateCall::new(AggregateKind::Sum, partial)
+        }
         kind => AggregateCall::new(kind.clone(), partial),
     })
 }

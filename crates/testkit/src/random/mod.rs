@@ -6,6 +6,7 @@
 mod expression;
 mod query;
 mod table;
+mod withheld;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

@@ -15,6 +15,24 @@ const WINDOW_CALLS: &[&str] = &[
     "<sum|count>(v) OVER (ORDER BY v <|DESC> <RANGE|GROUPS> BETWEEN <1 PRECEDING|CURRENT ROW> AND <2 FOLLOWING|UNBOUNDED FOLLOWING>)",
 ];
 
+/// Queries over `SOURCE`, a `FROM` and a `WHERE` clause, whose result an inexact rewrite changes.
+#[rustfmt::skip]
+const REWRITTEN_QUERIES: &[&str] = &[
+    "WITH r AS (SELECT <T> AS k, <bool> AS g, <int> AS v SOURCE <|ORDER BY 2> LIMIT <2|5>) \
+     SELECT count(k) * 0 AS zero, coalesce(sum(v), 0) - (SELECT coalesce(sum(v), 0) FROM r) AS difference FROM r",
+    "WITH r AS (SELECT DISTINCT ON (2) <T> AS k, <bool> AS g, <int> AS v SOURCE) \
+     SELECT count(k) FROM r WHERE v IS NOT NULL AND v NOT IN (SELECT v FROM r WHERE v IS NOT NULL)",
+    "SELECT t + terms, count(*) FROM (SELECT <bool> AS g, <time> AS t SOURCE) r \
+     JOIN (VALUES (true, INTERVAL '<1 month|720 hours>'), (false, INTERVAL '30 days')) p (g, terms) USING (g) GROUP BY 1 ORDER BY 1",
+    "SELECT <bool>, extract(<day|hour|minute> FROM <sum|min>(<time> - <time>)) SOURCE GROUP BY 1 ORDER BY 1",
+    "SELECT round(extract(epoch FROM avg(<time> - <time>)) / 997) SOURCE GROUP BY <|ROLLUP> (<bool>) ORDER BY 1",
+    "SELECT v, <stddev|var_pop>(v / <60.0|0.7>) = 0 FROM (SELECT <num> AS v SOURCE) r GROUP BY 1 ORDER BY 1",
+    "SELECT * FROM (SELECT <CASE k WHEN 1 THEN true ELSE false END|k IN (1, 2)|k IS NOT NULL>, count(*) \
+     FROM (SELECT <int> AS k SOURCE OFFSET 0) r GROUP BY ROLLUP (<k = 1|k IS NULL>, k) OFFSET 0) sets ORDER BY 1, 2",
+    "SELECT 40 / k, count(*) FROM (SELECT <int> AS k SOURCE) r WHERE k != 0 GROUP BY 1 ORDER BY 1",
+    "WITH r AS (SELECT count(*) AS n SOURCE) SELECT CASE WHEN (SELECT n FROM r) = 0 THEN 0 ELSE (SELECT 900 / n FROM r) END AS v",
+];
+
 pub struct RandomQuery {
     pub sql: String,
     /// Whether nothing is filtered, sorted or computed by the value of an aggregate.
@@ -34,6 +52,18 @@ impl Workload {
         RandomQuery {
             sql,
             is_aggregation_last: shape == 0,
+        }
+    }
+
+    /// Returns a query with ties, equal values that are not identical, or guarded errors.
+    pub fn generate_rewritten_query(&mut self) -> RandomQuery {
+        self.is_simple = self.draw(0.7);
+        let (source, kind) = (self.generate_source(), self.pick(&Kind::ALL));
+        RandomQuery {
+            sql: self
+                .pick_and_expand(REWRITTEN_QUERIES, kind, 0)
+                .replace("SOURCE", &source),
+            is_aggregation_last: false,
         }
     }
 

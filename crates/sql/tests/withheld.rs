@@ -1,0 +1,81 @@
+//! A buyer's results against the owner's. `DIFFERENTIAL_SEEDS=0..1000` runs 200,000 queries.
+
+use tallyhouse_sql::{Datum, QueryOutput};
+use tallyhouse_testkit::{ReferenceDatabase, SqlSystem, User, random::Workload, read_seeds};
+
+const QUERIES_PER_SEED: usize = 200;
+
+/// A bipartite matching of the buyer's rows with those of the owner that have the same shown cells.
+struct RowMatching<'a> {
+    buyer_rows: &'a [Vec<Datum>],
+    owner_rows: &'a [Vec<Datum>],
+    /// For each of `owner_rows`, the index of its match in `buyer_rows`.
+    matches: Vec<Option<usize>>,
+}
+
+impl RowMatching<'_> {
+    /// Matches one more row by an augmenting path, and returns whether there is one.
+    fn match_row(&mut self, buyer_index: usize, is_visited: &mut [bool]) -> bool {
+        (0..self.owner_rows.len()).any(|index| {
+            let mut cells = self.buyer_rows[buyer_index]
+                .iter()
+                .zip(&self.owner_rows[index]);
+            let is_matched = cells
+                .all(|(actual, expected)| actual.is_withheld() || actual == expected)
+                && !std::mem::replace(&mut is_visited[index], true)
+                && self.matches[index].is_none_or(|other| self.match_row(other, is_visited));
+            if is_matched {
+                self.matches[index] = Some(buyer_index);
+            }
+            is_matched
+        })
+    }
+}
+
+/// Returns whether each cell of `actual` is exact or withheld, and it reports any missing rows.
+fn is_consistent(actual: &QueryOutput, expected: &QueryOutput) -> bool {
+    let row_count = expected.rows.len();
+    let mut matching = RowMatching {
+        buyer_rows: &actual.rows,
+        owner_rows: &expected.rows,
+        matches: vec![None; row_count],
+    };
+    (actual.has_suppressed_groups || actual.rows.len() == row_count)
+        && (0..actual.rows.len())
+            .all(|index| matching.match_row(index, &mut vec![false; row_count]))
+}
+
+#[test]
+fn results_that_are_not_partial_match_those_of_the_owner() {
+    let (mut query_count, mut compared_count, mut mismatches) = (0, 0, Vec::new());
+    for seed in read_seeds(0..40) {
+        let (mut workload, mut database) = (Workload::new(seed), ReferenceDatabase::default());
+        for sql in workload.generate_suppressed_table() {
+            database.run_statement(User::Owner, &sql).expect(&sql);
+        }
+        for _ in 0..QUERIES_PER_SEED {
+            query_count += 1;
+            let sql = workload.generate_query_over_groups();
+            let expected = database.run_statement(User::Owner, &sql).expect(&sql);
+            match database.run_statement(User::Buyer, &sql) {
+                Err(failure) => assert_eq!(failure.sqlstate, "42501", "{sql}: {failure}"),
+                Ok(actual) if actual.partial_operation.is_some() => {}
+                Ok(actual) if is_consistent(&actual, &expected) => compared_count += 1,
+                Ok(actual) => mismatches.push(format!(
+                    "seed {seed}: {sql}\n  got {:?}\n  expected {:?}",
+                    actual.rows, expected.rows
+                )),
+            }
+        }
+    }
+    assert!(
+        mismatches.is_empty(),
+        "{} mismatches:\n{}",
+        mismatches.len(),
+        mismatches.join("\n")
+    );
+    assert!(
+        compared_count > query_count / 2,
+        "{compared_count} of {query_count} results were compared"
+    );
+}
