@@ -25,12 +25,13 @@ class Terminal:
     def type_text(self, text: str) -> None:
         os.write(self.descriptor, text.encode())
 
-    def wait_for_text(self, text: str) -> None:
-        """Consume the output up to and including `text`."""
+    def wait_for_text(self, text: str) -> bytes:
+        """Consume the output up to and including `text`, and return what preceded it."""
         while text.encode() not in self.unread:
             assert select.select([self.descriptor], [], [], TIMEOUT_SECONDS)[0], self.unread
             self.unread += os.read(self.descriptor, 4096)
-        self.unread = self.unread.split(text.encode(), 1)[1]
+        skipped, self.unread = self.unread.split(text.encode(), 1)
+        return skipped
 
 
 @contextmanager
@@ -87,3 +88,14 @@ def test_shell_edits_lines_and_recalls_history(owner: User, buyer: User) -> None
             for text in ("34034", "1 row verified against shipments", PROMPT):
                 terminal.wait_for_text(text)
             terminal.type_text(CONTROL_D)
+
+
+def test_shell_runs_every_line_that_arrives_together(owner: User) -> None:
+    with run_on_terminal(owner, "sql", "--format", "json") as terminal:
+        terminal.wait_for_text(PROMPT)
+        terminal.type_text("SELECT 1\r+ 20\r+ 300\r")
+        terminal.wait_for_text("tallyhouse-> ")
+        terminal.type_text(";\r")
+        assert terminal.wait_for_text("]]").endswith(b"[[321")
+        terminal.wait_for_text(PROMPT)
+        terminal.type_text(CONTROL_D)

@@ -38,8 +38,8 @@ pub use tables::{TableSnapshot, UNKNOWN_TABLE_SQLSTATE};
 pub use tallyhouse_rpc::{credentials::read_genesis_file, messages::state::HeaderChoice};
 pub use tallyhouse_sql as sql;
 pub use write::{
-    BatchReceipt, DimensionValues, Load, LoadOptions, LoadReport, PendingWrite, TableWriter,
-    WriteError, WritePart, find_invalid_writer,
+    BatchReceipt, DimensionValues, Load, LoadOptions, LoadOrigin, LoadReport, PendingWrite,
+    TableWriter, WriteError, WritePart, find_earlier_load, find_invalid_writer, insert_range,
 };
 
 mod price_limit;

@@ -1,6 +1,6 @@
 //! The 48-byte encoding of G1 points.
 
-use std::fmt;
+use std::{fmt, process, sync::LazyLock};
 
 use blstrs::{G1Affine, G1Projective};
 use rayon::prelude::*;
@@ -40,7 +40,9 @@ impl CompressedPoint {
 /// Applies [`CompressedPoint::decompress`] to every point, with the same duty for the caller.
 /// Uses all cores if there are many points.
 pub fn decompress_points(points: &[CompressedPoint]) -> Result<Vec<G1Affine>, InvalidPoint> {
-    if points.len() > POINTS_PER_TASK {
+    // Clients call this, and a forked one has the global pool without its threads.
+    static POOL_PROCESS_ID: LazyLock<u32> = LazyLock::new(process::id);
+    if points.len() > POINTS_PER_TASK && *POOL_PROCESS_ID == process::id() {
         let chunks = points.par_chunks(POINTS_PER_TASK).map(decompress_points);
         return Ok(chunks.collect::<Result<Vec<_>, _>>()?.concat());
     }

@@ -1,6 +1,10 @@
 //! Cuts text into blocks of whole records, which can be parsed independently.
 
-use std::io::{ErrorKind, Read};
+use std::{
+    io::{ErrorKind, Read},
+    thread,
+    time::Duration,
+};
 
 use memchr::{memchr, memchr_iter, memchr2_iter, memrchr};
 
@@ -11,6 +15,10 @@ use crate::{
 
 const BLOCK_BYTES: usize = 512 << 10;
 const MAX_RECORD_BYTES: usize = 20 << 20;
+/// Ctrl-C also ends a pipe's producer, usually within a line. The end of a stream counts only after
+/// this delay, in which the interrupt reaches the load.
+const STREAM_END_DELAY: Duration = Duration::from_millis(100);
+const UNTERMINATED_END_DELAY: Duration = Duration::from_secs(1);
 pub(crate) const ENCODING_ERROR: &str =
     "the text is not UTF-8; name its encoding, as in --encoding windows-1252";
 
@@ -134,6 +142,14 @@ impl BlockReader {
         };
         match result {
             Ok(0) => {
+                if self.is_stream {
+                    let is_terminated = bytes.last().is_none_or(|byte| b"\r\n".contains(byte));
+                    thread::sleep(if is_terminated {
+                        STREAM_END_DELAY
+                    } else {
+                        UNTERMINATED_END_DELAY
+                    });
+                }
                 self.is_at_end = true;
                 bytes.push(b'\n');
             }

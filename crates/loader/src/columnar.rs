@@ -1,8 +1,8 @@
 //! Arrow arrays, from Parquet files, as values of a table's columns.
 
 use arrow::{
-    array::{Array, ArrayRef, AsArray},
-    compute::{CastOptions, cast_with_options},
+    array::{Array, ArrayRef, AsArray, BooleanArray},
+    compute::{CastOptions, cast, cast_with_options, nullif},
     datatypes::{
         DataType as ArrowType, Decimal128Type, Float32Type, Float64Type, Int64Type, TimeUnit,
     },
@@ -10,7 +10,7 @@ use arrow::{
 use tallyhouse_schema::{DataType, MICROSECONDS_PER_DAY, Value};
 
 use crate::{
-    InputError, ReadOptions,
+    InputError, ReadOptions, ReaderVersion,
     datetime::{convert_microseconds, round_to_microseconds},
     number::{Decimal, NumberError, convert_float},
     text::ValueParser,
@@ -21,6 +21,15 @@ pub(crate) struct ColumnConverter<'a> {
     pub options: &'a ReadOptions,
     /// The index of the array's first row in its input.
     pub first_row: u64,
+}
+
+/// Returns which values of `array` are NaN, if any is.
+pub(crate) fn mark_nans(array: &ArrayRef) -> Option<BooleanArray> {
+    let doubles = (array.data_type().is_floating())
+        .then(|| cast(array, &ArrowType::Float64))?
+        .ok()?;
+    let is_nan = BooleanArray::from_unary(doubles.as_primitive::<Float64Type>(), f64::is_nan);
+    (is_nan.true_count() > 0).then_some(is_nan)
 }
 
 impl ColumnConverter<'_> {
@@ -52,6 +61,12 @@ impl ColumnConverter<'_> {
                 self.parser
                     .parse_text(str::from_utf8(bytes).map_err(report)?, self.options)
             }),
+            _ if self.parser.is_text()
+                && self.options.version == ReaderVersion::Current
+                && let Some(is_nan) = mark_nans(array) =>
+            {
+                self.convert_array(&nullif(array, &is_nan).map_err(InputError::new)?)
+            }
             _ if self.parser.is_text()
                 && (source.is_primitive() || *source == ArrowType::Boolean) =>
             {

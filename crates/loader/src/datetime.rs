@@ -133,6 +133,10 @@ fn split_date(text: &str, order: Option<DateOrder>) -> Result<(NaiveDate, &str),
         (1 | 2, 2, _) => return Err("has no four-digit year; expected yyyy-mm-dd"),
         _ => return Err(SYNTAX_ERROR),
     };
+    // `2024-01-001` and `2024-001-01` are serial numbers.
+    if day.len() > 2 || month.len() > 2 && !is_month_name(month) {
+        return Err(SYNTAX_ERROR);
+    }
     let month = month
         .parse()
         .ok()

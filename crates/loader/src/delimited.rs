@@ -3,15 +3,17 @@
 use tallyhouse_schema::{TableSchema, Value};
 
 use crate::{
-    InputError, QuotedEmpty, ReadOptions,
+    InputError, QuotedEmpty, ReadOptions, ReaderVersion,
     blocks::{Block, BlockReader},
     columns::map_columns,
-    header::{Record, find_row_delimiter, read_header},
+    header::{MAX_SAMPLE_BYTES, Position, Record, count_matches, find_row_delimiter, read_header},
     pipeline::ParsedRows,
     records::{Dialect, Field, RecordError},
     source::Pass,
     text::ValueParser,
 };
+
+const QUOTED_EMPTY_ERROR: &str = "\"\" may be NULL or an empty text, because every field is quoted; use --quoted-empty null or --quoted-empty text";
 
 pub(crate) struct CsvParser {
     pub dialect: Dialect,
@@ -20,6 +22,11 @@ pub(crate) struct CsvParser {
     targets: Vec<Option<usize>>,
     /// The fields of a record, without unnamed ones at the end.
     min_field_count: usize,
+    /// The first row's blank fields beyond `targets`. Every row must have as many, because an
+    /// unquoted delimiter in a value also pushes a blank last field there.
+    extra_field_count: Option<usize>,
+    /// Whether spaces around a field are removed although `dialect` has no padding.
+    trims_fields: bool,
     parsers: Vec<ValueParser>,
     options: ReadOptions,
     pass: Pass,
@@ -42,12 +49,17 @@ impl CsvParser {
             header: None,
             targets: (0..column_count).map(Some).collect(),
             min_field_count: column_count,
+            extra_field_count: None,
+            trims_fields: false,
             parsers: ValueParser::build_for_schema(schema),
             options: options.clone(),
             pass,
         };
         if options.is_headerless {
-            return Ok(find_row_delimiter(reader, column_count, options)?.map(build_headerless));
+            let parser = find_row_delimiter(reader, column_count, options)?.map(build_headerless);
+            return parser
+                .map(|parser| parser.measure_first_row(reader))
+                .transpose();
         }
         let Some((header, titles)) = read_header(reader, schema, options)? else {
             return Ok(None);
@@ -56,6 +68,9 @@ impl CsvParser {
         let names = &header.fields[..header.measure_width()];
         parser.dialect.is_padded =
             names.len() > 1 && names[1..].iter().all(|name| name.has_leading_space);
+        if options.version == ReaderVersion::Release0_1 {
+            parser.trims_fields = std::mem::take(&mut parser.dialect.is_padded);
+        }
         parser.min_field_count = names.len();
         parser.targets = map_columns(
             header.fields.iter().map(|name| &*name.text),
@@ -64,33 +79,79 @@ impl CsvParser {
         )
         .map_err(|error| error.at_line(header.start.line))?;
         if pass == Pass::Load {
-            parser.check_titles(&titles, &header)?;
+            parser.check_titles(&titles, &header, schema)?;
         }
         parser.header = Some(header);
-        Ok(Some(parser))
+        parser.measure_first_row(reader).map(Some)
+    }
+
+    fn measure_first_row(mut self, reader: &mut BlockReader) -> Result<Self, InputError> {
+        let mut position = Position { offset: 0, line: 1 };
+        self.extra_field_count = Some(0);
+        while position.offset <= MAX_SAMPLE_BYTES
+            && let Some(row) = Record::peek(reader, position, self.dialect.delimiter)?
+        {
+            let is_header =
+                (self.header.as_ref()).is_some_and(|header| header.is_repeated_by(&row.fields));
+            if !is_header && !self.is_blank_record(&row.fields, self.options.version) {
+                self.extra_field_count = Some(row.fields.len().saturating_sub(self.targets.len()));
+                break;
+            }
+            position = row.end;
+        }
+        Ok(self)
     }
 
     /// Fails if one of `titles`, the records above `header`, may be a row.
-    fn check_titles(&self, titles: &[Record], header: &Record) -> Result<(), InputError> {
+    fn check_titles(
+        &self,
+        titles: &[Record],
+        header: &Record,
+        schema: &TableSchema,
+    ) -> Result<(), InputError> {
+        let mut earlier_header = None::<&Record>;
         for (index, title) in titles.iter().enumerate() {
-            let (mut fields, mut rows) = (Vec::new(), ParsedRows::new(self.parsers.len()));
-            if self.dialect.split_record(&title.text, &mut fields).is_err()
-                || self.parse_row(&fields, &mut rows).is_err()
-            {
-                continue;
-            }
-            let filled = || (0..fields.len()).filter(|index| !fields[*index].is_blank());
-            let is_full = 2 * filled().count() > header.count_filled_fields();
-            let has_typed_value = filled().any(|index| self.is_typed_field(index));
             let is_separated = (titles[index..].iter()).any(|line| line.count_filled_fields() == 0);
-            if is_full && has_typed_value || !is_separated && (is_full || has_typed_value) {
+            let fits_earlier_header = title.count_filled_fields() > 0
+                && earlier_header
+                    .is_some_and(|earlier| title.fields.len() >= earlier.measure_width());
+            if fits_earlier_header || self.may_be_row(title, header, is_separated) {
                 let line = header.start.line;
                 return Err(title.build_error(&format!(
-                    "may be a row, but is above the header on line {line}; use --header-line {line} to skip it"
-                )));
+                "may be a row, but is above the header on line {line}; load the parts separately, or use --header-line {line} to skip it"
+            )));
+            }
+            if 2 * count_matches(title, schema)
+                > title.count_filled_fields().min(self.parsers.len())
+            {
+                earlier_header = Some(title);
             }
         }
         Ok(())
+    }
+
+    /// `is_separated` says whether a blank line is between `title` and `header`.
+    fn may_be_row(&self, title: &Record, header: &Record, is_separated: bool) -> bool {
+        let mut fields = Vec::new();
+        if self.dialect.split_record(&title.text, &mut fields).is_err() {
+            return false;
+        }
+        let filled = || (0..fields.len()).filter(|index| !fields[*index].is_blank());
+        let is_full = 2 * filled().count() > header.count_filled_fields();
+        let has_typed_value = filled()
+            .filter(|index| self.is_typed_field(*index))
+            .any(|index| {
+                self.targets[index].is_some_and(|target| {
+                    self.parsers[target]
+                        .parse_text(&fields[index].text, &self.options)
+                        .is_ok()
+                })
+            });
+        match self.parse_row(&fields, &mut ParsedRows::new(self.parsers.len())) {
+            Ok(()) => is_full && has_typed_value || !is_separated && (is_full || has_typed_value),
+            // It may have other columns, or an invalid value.
+            Err(_) => is_full && has_typed_value && !is_separated,
+        }
     }
 
     /// Returns whether field `index` belongs to a column that is not a `VARCHAR`.
@@ -119,10 +180,10 @@ impl CsvParser {
 
     /// Adds a row to `rows`, unless the record is blank or a repeated header.
     fn parse_record(&self, fields: &[Field<'_>], rows: &mut ParsedRows) -> Result<(), InputError> {
-        let is_quoted_row = self.targets.len() == 1 && fields[0].is_quoted;
-        if fields.iter().all(Field::is_blank) && !is_quoted_row && !self.has_empty_text(fields) {
+        if self.is_blank_record(fields, self.options.version) {
             return Ok(());
         }
+        rows.notes.depends_on_version |= self.is_blank_record(fields, ReaderVersion::Release0_2);
         let repeated_header = (self.header.as_ref())
             .filter(|header| self.options.header_line.is_none() && header.is_repeated_by(fields));
         match repeated_header {
@@ -140,24 +201,52 @@ impl CsvParser {
         }
     }
 
-    /// Returns whether a record of blank fields quotes a text, and not every field.
-    fn has_empty_text(&self, fields: &[Field<'_>]) -> bool {
+    /// Returns whether `fields` are a spacer, and not a row of NULLs and blank texts.
+    fn is_blank_record(&self, fields: &[Field<'_>], version: ReaderVersion) -> bool {
+        if !fields.iter().all(Field::is_blank) || self.targets.len() == 1 && fields[0].is_quoted {
+            return false;
+        }
         let fields = &fields[..fields.len().min(self.min_field_count)];
-        fields.iter().any(|field| field.is_quoted) && !fields.iter().all(|field| field.is_quoted)
+        if version == ReaderVersion::Release0_1 || !fields.iter().any(|field| field.is_quoted) {
+            return true;
+        }
+        let quotes_text = match self.options.quoted_empty {
+            Some(meaning) => meaning == QuotedEmpty::Text,
+            None => self.options.keeps_empty_text || self.has_unquoted_header(),
+        };
+        let has_text = quotes_text || fields.iter().any(|field| !field.text.is_empty());
+        fields.iter().all(|field| field.is_quoted)
+            && !(has_text && version == ReaderVersion::Current)
+    }
+
+    fn has_unquoted_header(&self) -> bool {
+        (self.header.as_ref())
+            .is_some_and(|header| !header.fields.iter().any(|name| name.is_quoted))
     }
 
     fn parse_row(&self, fields: &[Field<'_>], rows: &mut ParsedRows) -> Result<(), InputError> {
-        let mut extra_fields = fields.iter().skip(self.targets.len());
-        if fields.len() < self.min_field_count || !extra_fields.all(Field::is_blank) {
+        let extra_fields = fields.get(self.targets.len()..).unwrap_or_default();
+        if fields.len() < self.min_field_count || !extra_fields.iter().all(Field::is_blank) {
             return Err(InputError::new(format!(
                 "the row has {} fields, expected {}",
                 fields.len(),
                 self.min_field_count
             )));
         }
+        if let Some(count) = self
+            .extra_field_count
+            .filter(|count| *count != extra_fields.len())
+        {
+            return Err(InputError::new(format!(
+                "the row has {} fields, expected {} like the first row; a value that has the delimiter needs quotes",
+                fields.len(),
+                self.targets.len() + count
+            )));
+        }
         for (index, (field, target)) in fields.iter().zip(&self.targets).enumerate() {
             let Some(target) = *target else {
                 if self.options.ignores_extra_columns || field.is_blank() {
+                    rows.record_skipped_text(&field.text);
                     continue;
                 }
                 let cause = format!(
@@ -167,7 +256,12 @@ impl CsvParser {
                 return Err(InputError::new(cause));
             };
             let parser = &self.parsers[target];
-            let is_null = field.text.is_empty()
+            let text = if self.trims_fields {
+                field.text.trim()
+            } else {
+                &field.text
+            };
+            let is_null = text.is_empty()
                 && !self.options.keeps_empty_text
                 && !(field.is_quoted
                     && self.resolve_quoted_empty(fields, parser)? == QuotedEmpty::Text);
@@ -175,7 +269,7 @@ impl CsvParser {
                 target,
                 match is_null {
                     true => parser.validate_value(Value::Null)?,
-                    false => parser.parse_text(&field.text, &self.options)?,
+                    false => parser.parse_text(text, &self.options)?,
                 },
             );
         }
@@ -192,21 +286,25 @@ impl CsvParser {
         let width = self.min_field_count;
         let is_all_quoted =
             |fields: &[Field<'_>]| fields[..width].iter().all(|field| field.is_quoted);
-        if let Some(meaning) = self.options.quoted_empty {
+        if self.options.version == ReaderVersion::Release0_1 {
+            Ok(QuotedEmpty::Null)
+        } else if let Some(meaning) = self.options.quoted_empty {
             Ok(meaning)
         } else if !is_all_quoted(fields) || !parser.column.is_nullable {
             Ok(QuotedEmpty::Text)
         } else if self.pass == Pass::Inference || (0..width).any(|index| self.is_typed_field(index))
         {
-            Ok(QuotedEmpty::Null)
+            // PostgreSQL's `FORCE_QUOTE *` quotes every value, but neither NULL nor the header.
+            match self.pass == Pass::Load && parser.is_text() && self.has_unquoted_header() {
+                true => Err(parser.build_error(QUOTED_EMPTY_ERROR)),
+                false => Ok(QuotedEmpty::Null),
+            }
         } else if width > 1
             && (self.header.as_ref()).is_some_and(|header| !is_all_quoted(&header.fields))
         {
             Ok(QuotedEmpty::Text)
         } else {
-            Err(parser.build_error(
-                "\"\" may be NULL or an empty text, because every field is quoted; use --quoted-empty null or --quoted-empty text",
-            ))
+            Err(parser.build_error(QUOTED_EMPTY_ERROR))
         }
     }
 }

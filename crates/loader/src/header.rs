@@ -179,7 +179,7 @@ pub(crate) fn skip_leading_lines(
 }
 
 /// Returns the number of the table's columns that `record` names.
-fn count_matches(record: &Record, schema: &TableSchema) -> usize {
+pub(crate) fn count_matches(record: &Record, schema: &TableSchema) -> usize {
     let names = || record.fields.iter().map(|field| &*field.text);
     if !names().any(|name| find_column(schema, name).is_some()) {
         return 0;

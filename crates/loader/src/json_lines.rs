@@ -13,7 +13,7 @@ use crate::{
     InputError, ReadOptions,
     blocks::Block,
     columns::{find_column, report_extra_column},
-    number::convert_float,
+    number::convert_json_number,
     pipeline::ParsedRows,
     records::MAX_FIELDS,
     text::ValueParser,
@@ -117,7 +117,11 @@ impl JsonParser {
                 Some(target) => {
                     rows.push_value(target, self.parse_value(json.get(), &self.parsers[target])?)
                 }
-                None if self.options.ignores_extra_columns => {}
+                None if self.options.ignores_extra_columns => {
+                    if json.get().starts_with('"') {
+                        rows.record_skipped_text(json.get().trim_matches('"'));
+                    }
+                }
                 None => return Err(report_extra_column(&self.schema, &key)),
             }
         }
@@ -136,7 +140,7 @@ impl JsonParser {
                 Err(parser.build_error("the value is an object or an array"))
             }
             [b'-' | b'0'..=b'9', ..] if parser.column.data_type.is_numeric() => {
-                let integer = convert_float(json, parser.scale, self.options.rounds_numbers);
+                let integer = convert_json_number(json, parser.scale, self.options.rounds_numbers);
                 let report = |error| parser.build_error(format!("{json:.60} {error}"));
                 parser.validate_value(Value::Integer(integer.map_err(report)?))
             }

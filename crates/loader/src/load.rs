@@ -6,14 +6,15 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyhouse_client::{
-    ClientError, DimensionValues, Load, LoadOptions, LoadReport, Session, WriteError,
+    ClientError, DimensionValues, Load, LoadOptions, LoadOrigin, LoadReport, Session, WriteError,
+    find_earlier_load,
 };
 use tallyhouse_ledger::{MAX_DICTIONARY_VALUES, TableName};
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::{RowBatch, TableSchema, Value};
 use tokio_util::sync::CancellationToken;
 
-use crate::{InputError, ReadOptions, Source, totals::ColumnTotals};
+use crate::{InputError, ReadOptions, ReaderVersion, Source, totals::ColumnTotals};
 
 /// Loads inputs into one table.
 pub struct Loader {
@@ -35,6 +36,8 @@ pub struct CheckedFile {
     /// Covers the values in order, and not their spelling or format.
     rows_digest: Digest,
     batch_hashes: Vec<blake3::Hash>,
+    /// Whether release 0.2 read other rows.
+    depends_on_version: bool,
     pub row_count: u64,
     pub dimension_values: DimensionValues,
 }
@@ -86,20 +89,21 @@ impl CheckedFile {
         });
         let mut hasher = blake3::Hasher::new_derive_key("tallyhouse/loaded-rows/v1");
         let (mut batch_hashes, mut row_count) = (Vec::new(), 0);
-        let mut totals = ColumnTotals::default();
+        let (mut totals, mut depends_on_version) = (ColumnTotals::default(), false);
         let mut dimension_values = DimensionValues::default();
         while let Some(batch) = batches.read_batch().await? {
             let (hash, bytes, batch_totals, values) = batch.content;
             dimension_values.merge_values(values);
             check_value_counts(&dimension_values, schema)?;
-            totals.append_totals(batch_totals);
+            totals.append_totals(batch_totals, &batch.notes);
+            depends_on_version |= batch.notes.depends_on_version;
             hasher.update(&bytes);
             batch_hashes.push(hash);
             row_count += batch.row_count as u64;
             report_progress(batch.progress);
         }
-        if options.rejects_total_row {
-            totals.check_last_row(schema, row_count)?;
+        if let Some((_, error)) = totals.find_total_row(schema, options) {
+            return Err(error);
         }
         let rows_digest = Digest(hasher.finalize().into());
         Ok(Self {
@@ -108,6 +112,7 @@ impl CheckedFile {
             options: options.clone(),
             rows_digest,
             batch_hashes,
+            depends_on_version,
             row_count,
             dimension_values,
         })
@@ -131,12 +136,73 @@ pub(crate) fn report_interrupt() -> ClientError {
 }
 
 impl Loader {
+    /// Returns `file` as the reader `version` reads it, if those are other rows and an earlier load
+    /// had them.
+    async fn find_earlier_reading(
+        &self,
+        file: &CheckedFile,
+        version: ReaderVersion,
+    ) -> Result<Option<(CheckedFile, LoadOrigin)>, ClientError> {
+        let options = ReadOptions {
+            version,
+            ..file.options.clone()
+        };
+        let earlier = CheckedFile::check(file.source.clone(), &file.schema, &options, |_| {}).await;
+        let Some(earlier) = earlier
+            .ok()
+            .filter(|earlier| earlier.rows_digest != file.rows_digest)
+        else {
+            return Ok(None);
+        };
+        let find_load = |id| find_earlier_load(&self.session, &self.table, id, self.timeout);
+        if find_load(file.rows_digest).await?.is_some() {
+            return Ok(None);
+        }
+        Ok(find_load(earlier.rows_digest)
+            .await?
+            .map(|origin| (earlier, origin)))
+    }
+
+    /// Returns the rows of `file` that release 0.1 started to load, if they differ from today's.
+    /// Fails if release 0.2 may have loaded the file, since its loads look like those of another file.
+    async fn resolve_earlier_load(
+        &self,
+        file: &CheckedFile,
+    ) -> Result<Option<CheckedFile>, ClientError> {
+        if self.allows_duplicates {
+            return Ok(None);
+        }
+        if self.session.genesis().config().version == 1
+            && let Some((earlier, LoadOrigin::Format1)) = self
+                .find_earlier_reading(file, ReaderVersion::Release0_1)
+                .await?
+        {
+            return Ok(Some(earlier));
+        }
+        if file.depends_on_version
+            && self
+                .find_earlier_reading(file, ReaderVersion::Release0_2)
+                .await?
+                .is_some()
+        {
+            return Err(ClientError::invalid(
+                "an earlier load had these rows as release 0.2 read them, without rows of only blank texts and with NaN as a text; use --allow-duplicates to add all rows again",
+            ));
+        }
+        Ok(None)
+    }
+
     /// Saves the rows of `file`, and reports the number of saved rows to `report_progress`.
     pub async fn load_file(
         &self,
         file: &CheckedFile,
         report_progress: impl Fn(u64),
     ) -> Result<LoadReport, WriteError> {
+        let earlier = self
+            .interrupt
+            .run_until_cancelled(self.resolve_earlier_load(file));
+        let earlier = earlier.await.ok_or_else(report_interrupt)??;
+        let file = earlier.as_ref().unwrap_or(file);
         let id = (!self.allows_duplicates).then_some(file.rows_digest);
         let options = LoadOptions {
             id,

@@ -158,3 +158,31 @@ pub(crate) fn convert_float(text: &str, scale: u8, rounds: bool) -> Result<i128,
         if is_close { Ok(rounded) } else { Err(error) }
     })
 }
+
+/// Converts a number of JSON, whose writer may have computed it as a double. Excess digits count
+/// as rounding noise, as in `0.30000000000000004`, only if they can hardly be anything else.
+pub(crate) fn convert_json_number(
+    text: &str,
+    scale: u8,
+    rounds: bool,
+) -> Result<i128, NumberError> {
+    let number = Decimal::parse(text)?;
+    number.rescale(scale, rounds).or_else(|error| {
+        let rounded = convert_float(text, scale, rounds)?;
+        let factor = 10i128
+            .checked_pow(number.scale.abs_diff(scale.into()))
+            .ok_or(error)?;
+        let noise = rounded
+            .checked_mul(factor)
+            .ok_or(error)?
+            .abs_diff(number.digits) as f64;
+        let digits = number.digits.unsigned_abs() as f64;
+        let is_last_bit = digits < 1e17 && noise <= digits * 2.0 * f64::EPSILON;
+        let max_units = if is_last_bit { 1e-3 } else { 1e-5 };
+        if noise < factor as f64 * max_units {
+            Ok(rounded)
+        } else {
+            Err(error)
+        }
+    })
+}

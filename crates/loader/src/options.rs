@@ -25,6 +25,18 @@ pub enum QuotedEmpty {
     Text,
 }
 
+/// The release whose values an input gets. A load's id depends on them, so recognizing a file that
+/// an earlier release loaded takes that release's values.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub enum ReaderVersion {
+    /// Like `Release0_2`, but `""` is NULL, and a quote after a space is part of the text.
+    Release0_1,
+    /// A row of only quoted blank fields is skipped, and NaN in a `VARCHAR` column is a text.
+    Release0_2,
+    #[default]
+    Current,
+}
+
 /// The default reads every unambiguous input, and rejects the rest.
 #[derive(Debug, Clone, Default)]
 pub struct ReadOptions {
@@ -54,4 +66,5 @@ pub struct ReadOptions {
     pub ignores_extra_columns: bool,
     /// Fills nullable columns that the input lacks with NULL.
     pub allows_missing_columns: bool,
+    pub version: ReaderVersion,
 }

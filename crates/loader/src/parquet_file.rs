@@ -19,8 +19,9 @@ use tallyhouse_schema::{MAX_TEXT_BYTES, RowBatch, TableSchema, Value};
 
 use crate::{
     InputError, ReadOptions,
-    columnar::ColumnConverter,
+    columnar::{ColumnConverter, mark_nans},
     columns::{map_columns, report_extra_column},
+    parquet_footer::check_schema_depth,
     parquet_pages::measure_row_bytes,
     parquet_types::ParquetColumn,
     pipeline::{ParsedRows, Task, TaskReader, get_max_task_rows},
@@ -39,6 +40,7 @@ pub(crate) struct ParquetFile {
 
 impl ParquetFile {
     pub fn open(file: File) -> Result<Self, InputError> {
+        check_schema_depth(&file)?;
         let options =
             ArrowReaderOptions::new().with_column_stats_policy(ParquetStatisticsPolicy::SkipAll);
         let hinted = ArrowReaderMetadata::load(&file, options.clone())?;
@@ -145,7 +147,10 @@ impl ParquetFile {
             row_count += batch.num_rows() as u64;
             Ok(Some(Task {
                 parse: Box::new(move || {
-                    ParsedRows::from_result(converter.convert_batch(&batch, first_row))
+                    let mut rows =
+                        ParsedRows::from_result(converter.convert_batch(&batch, first_row));
+                    rows.notes.depends_on_version = converter.has_nan_text(&batch);
+                    rows
                 }),
                 progress: row_count as f64 / total_row_count as f64,
             }))
@@ -193,6 +198,12 @@ struct BatchConverter {
 }
 
 impl BatchConverter {
+    fn has_nan_text(&self, batch: &RecordBatch) -> bool {
+        (self.columns.iter().zip(batch.columns())).any(|((_, target), array)| {
+            self.parsers[*target].is_text() && mark_nans(array).is_some()
+        })
+    }
+
     /// `first_row` is the index of the batch's first row in its input.
     fn convert_batch(&self, batch: &RecordBatch, first_row: u64) -> Result<RowBatch, InputError> {
         let mut columns = vec![Vec::new(); self.parsers.len()];

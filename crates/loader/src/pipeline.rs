@@ -10,7 +10,7 @@ use futures::{channel::oneshot, executor::block_on};
 use tallyhouse_schema::{RowBatch, TableSchema, Value};
 use tokio::sync::mpsc;
 
-use crate::{InputError, text::ValueParser};
+use crate::{InputError, text::ValueParser, totals::is_total_label};
 
 const MAX_QUEUED_TASKS: usize = 24;
 /// Missing columns become NULLs, so the size of a task's input does not bound its output.
@@ -25,6 +25,16 @@ pub(crate) struct ParsedRows {
     rows: RowBatch,
     row_count: usize,
     error: Option<InputError>,
+    pub notes: RowNotes,
+}
+
+/// What the values of some rows do not show.
+#[derive(Debug, Default)]
+pub(crate) struct RowNotes {
+    /// The labels such as `Total` in skipped columns, each with the index of its row.
+    pub total_labels: Vec<(usize, String)>,
+    /// Whether release 0.2 read other rows.
+    pub depends_on_version: bool,
 }
 
 impl ParsedRows {
@@ -35,6 +45,7 @@ impl ParsedRows {
             },
             row_count: 0,
             error: None,
+            notes: RowNotes::default(),
         }
     }
 
@@ -44,6 +55,7 @@ impl ParsedRows {
                 row_count: rows.row_count(),
                 rows,
                 error: None,
+                notes: RowNotes::default(),
             },
             Err(error) => Self::new(0).finish(Some(error)),
         }
@@ -57,6 +69,15 @@ impl ParsedRows {
     #[inline]
     pub fn push_value(&mut self, column: usize, value: Value) {
         self.rows.columns[column].push(value);
+    }
+
+    /// Records `text`, which the current row has in a skipped column.
+    pub fn record_skipped_text(&mut self, text: &str) {
+        if is_total_label(text) {
+            self.notes
+                .total_labels
+                .push((self.row_count, text.to_owned()));
+        }
     }
 
     /// Completes the current row with NULLs.
@@ -96,6 +117,7 @@ pub struct Batch<T = RowBatch> {
     pub row_count: usize,
     /// The fraction of a file that has been read, and 0 for a stream.
     pub progress: f64,
+    pub(crate) notes: RowNotes,
 }
 
 type TaskOutput<T> = (Option<Batch<T>>, Option<InputError>);
@@ -125,22 +147,27 @@ impl<T: Send + 'static> Batches<T> {
         open: impl FnOnce() -> Result<TaskReader, InputError> + Send + 'static,
         map: impl Fn(RowBatch) -> T + Send + Sync + 'static,
     ) -> Self {
-        let (sender, outputs) =
-            mpsc::channel(MAX_QUEUED_TASKS.min(2 * rayon::current_num_threads()));
+        // The threads of the global pool do not exist in a forked process.
+        let pool = rayon::ThreadPoolBuilder::new()
+            .build()
+            .expect("the process can start threads");
+        let (sender, outputs) = mpsc::channel(MAX_QUEUED_TASKS.min(2 * pool.current_num_threads()));
         let map = Arc::new(map);
         let submit_task = move |Task { parse, progress }| {
             let ((output_sender, output), map) = (oneshot::channel(), map.clone());
-            rayon::spawn(move || {
+            pool.spawn(move || {
                 let parsed = catch_panic(|| Ok(parse()));
                 let ParsedRows {
                     rows,
                     row_count,
                     error,
+                    notes,
                 } = parsed.unwrap_or_else(|error| ParsedRows::from_result(Err(error)));
                 let batch = (row_count > 0).then(|| Batch {
                     content: map(rows),
                     row_count,
                     progress,
+                    notes,
                 });
                 let _ = output_sender.send((batch, error));
             });

@@ -12,13 +12,13 @@ use std::{
 };
 
 use encoding_rs::Encoding;
-use encoding_rs_io::DecodeReaderBytesBuilder;
 use flate2::read::MultiGzDecoder;
 use tallyhouse_schema::{RowBatch, TableSchema};
 
 use crate::{
     Batches, Format, InputError, ReadOptions,
     blocks::{Block, BlockReader},
+    decoder::decode_input,
     delimited::CsvParser,
     json_lines::JsonParser,
     parquet_file::ParquetFile,
@@ -168,6 +168,14 @@ impl Source {
         self.byte_count.is_none()
     }
 
+    /// Returns whether a file has another length than when it was opened.
+    pub fn has_changed_length(&self) -> bool {
+        (self.path.as_ref().zip(self.byte_count)).is_some_and(|(path, count)| {
+            path.metadata()
+                .is_ok_and(|metadata| metadata.len() != count)
+        })
+    }
+
     /// Copies the rest of the input to `file`.
     pub fn copy_to(&self, file: &mut File) -> io::Result<u64> {
         io::copy(&mut self.open_bytes()?, file)
@@ -218,17 +226,14 @@ impl Source {
             };
             return ParquetFile::open(file).map(Content::Parquet);
         }
-        // Without a decoder for UTF-8, invalid bytes are reported instead of replaced.
         // A byte order mark overrides the option.
-        let encoding = options.encoding.filter(|encoding| {
-            *encoding != encoding_rs::UTF_8 && Encoding::for_bom(&signature).is_none()
-        });
-        let text = DecodeReaderBytesBuilder::new()
-            .encoding(encoding)
-            .utf8_passthru(true)
-            .strip_bom(true)
-            .build(input);
-        let mut reader = BlockReader::new(Box::new(text), self.is_stream());
+        let default = (options.encoding.unwrap_or(encoding_rs::UTF_8), 0);
+        let (encoding, mark_length) = Encoding::for_bom(&signature).unwrap_or(default);
+        input.read_exact(&mut vec![0; mark_length])?;
+        if encoding != encoding_rs::UTF_8 {
+            input = Box::new(decode_input(input, encoding));
+        }
+        let mut reader = BlockReader::new(input, self.is_stream());
         let format =
             (options.format).map_or_else(|| detect_text_format(&mut reader, options), Ok)?;
         Ok(match format {

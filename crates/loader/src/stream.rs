@@ -3,121 +3,230 @@
 use std::{ops::Range, time::Duration};
 
 use futures::{StreamExt, stream::FuturesOrdered};
-use tallyhouse_client::{ClientError, LoadReport, TableWriter, WriteError};
-use tallyhouse_schema::{MAX_BATCH_ROWS, RowBatch};
+use tallyhouse_client::{
+    BatchReceipt, ClientError, LoadReport, TableWriter, WriteError, find_invalid_writer,
+    insert_range,
+};
+use tallyhouse_primitives::Identity;
+use tallyhouse_schema::{MAX_BATCH_ROWS, RowBatch, TableSchema};
 use tokio::time::{Instant, sleep_until};
 
-use crate::{Batches, Loader, ReadOptions, Source, load::report_interrupt};
+use crate::{
+    Batches, InputError, Loader, ReadOptions, Source, load::report_interrupt, totals::ColumnTotals,
+};
 
 /// The longest that a row waits for others before it is sent.
 const FLUSH_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_PENDING_WRITES: usize = 32;
 
-/// Collects rows until the flush interval ends. Returns them, and how the input ended if it did.
-async fn collect_rows(
-    batches: &mut Batches,
-    rows: &mut RowBatch,
-    flush_time: &mut Option<Instant>,
-) -> Option<Result<(), ClientError>> {
-    while rows.row_count() < MAX_BATCH_ROWS && flush_time.is_none_or(|time| Instant::now() < time) {
-        let batch = tokio::select! {
-            batch = batches.read_batch() => batch,
-            () = sleep_until(flush_time.unwrap_or_else(Instant::now)), if flush_time.is_some() => break,
-        };
-        let columns = match batch {
-            Ok(Some(batch)) => batch.content.columns,
-            Ok(None) => return Some(Ok(())),
-            Err(error) => return Some(Err(error.into())),
-        };
-        rows.columns.resize(columns.len(), Vec::new());
-        rows.columns
-            .iter_mut()
-            .zip(columns)
-            .for_each(|(values, new_values)| values.extend(new_values));
-        flush_time.get_or_insert_with(|| Instant::now() + FLUSH_INTERVAL);
-    }
-    None
+/// How the input ended, if it did.
+type InputEnd = Option<Result<(), InputError>>;
+
+/// The rows that are read and not sent yet.
+struct RowCollector<'a> {
+    batches: Batches,
+    schema: &'a TableSchema,
+    options: &'a ReadOptions,
+    writer: Identity,
+    rows: RowBatch,
+    /// The index of the first of `rows` in the input.
+    first_row: u64,
+    flush_time: Option<Instant>,
+    totals: ColumnTotals,
 }
 
-/// Appends `ranges`, shifted by `offset`, and merges adjacent ones.
-fn append_ranges(
+impl RowCollector<'_> {
+    /// Collects rows until the flush interval ends. Cancelling the call loses nothing.
+    async fn collect_rows(&mut self) -> InputEnd {
+        while (self.flush_time)
+            .is_none_or(|time| Instant::now() < time && self.rows.row_count() < MAX_BATCH_ROWS)
+        {
+            let batch = tokio::select! {
+                batch = self.batches.read_batch() => batch,
+                () = sleep_until(self.flush_time.unwrap_or_else(Instant::now)), if self.flush_time.is_some() => break,
+            };
+            let batch = match batch {
+                Ok(Some(batch)) => batch,
+                end => return Some(end.map(drop)),
+            };
+            self.totals
+                .append_totals(ColumnTotals::from_rows(&batch.content), &batch.notes);
+            for (values, new_values) in self.rows.columns.iter_mut().zip(batch.content.columns) {
+                values.extend(new_values);
+            }
+            self.flush_time
+                .get_or_insert_with(|| Instant::now() + FLUSH_INTERVAL);
+        }
+        None
+    }
+
+    /// Returns the rows to send, and sets `end` if the next one is invalid. What may be the last
+    /// row of totals stays until more of the input decides.
+    fn take_rows(&mut self, end: &mut InputEnd) -> RowBatch {
+        let mut row_count = self.rows.row_count();
+        if let Some((tail_count, error)) = self.totals.find_total_row(self.schema, self.options) {
+            row_count = row_count.saturating_sub(tail_count);
+            *end = end.is_some().then_some(Err(error));
+        }
+        if let Some((row, cause)) = find_invalid_writer(self.schema, &self.rows, self.writer)
+            && row < row_count
+        {
+            row_count = row;
+            *end = Some(Err(
+                InputError::new(cause).at_row(self.first_row + row as u64 + 1)
+            ));
+        }
+        self.first_row += row_count as u64;
+        self.flush_time = None;
+        let columns = self
+            .rows
+            .columns
+            .iter_mut()
+            .map(|values| values.split_off(row_count))
+            .collect();
+        std::mem::replace(&mut self.rows, RowBatch { columns })
+    }
+}
+
+/// Removes `skipped_rows` from `rows`, which start at `first_row`, and returns the others' indexes.
+fn remove_skipped_rows(
+    rows: &mut RowBatch,
+    first_row: u64,
+    skipped_rows: &[Range<u64>],
+) -> Vec<u64> {
+    let is_kept = |row: &u64| {
+        let index = skipped_rows.partition_point(|range| range.end <= *row);
+        skipped_rows
+            .get(index)
+            .is_none_or(|range| *row < range.start)
+    };
+    let indexes = Vec::from_iter((first_row..).take(rows.row_count()).filter(is_kept));
+    if indexes.len() < rows.row_count() {
+        for values in &mut rows.columns {
+            let mut all_indexes = first_row..;
+            values.retain(|_| all_indexes.next().as_ref().is_some_and(is_kept));
+        }
+    }
+    indexes
+}
+
+/// Adds to `target` the rows of the input that are at the `ranges` of `indexes`.
+fn record_rows(
     target: &mut Vec<Range<u64>>,
+    indexes: &[u64],
     ranges: impl IntoIterator<Item = Range<u64>>,
-    offset: u64,
 ) {
     for range in ranges {
-        match target.last_mut() {
-            Some(last) if last.end == offset + range.start => last.end = offset + range.end,
-            _ => target.push(offset + range.start..offset + range.end),
+        let indexes = &indexes[range.start as usize..range.end as usize];
+        for run in indexes.chunk_by(|left, right| left + 1 == *right) {
+            insert_range(target, run[0]..run[0] + run.len() as u64);
         }
     }
 }
 
 impl Loader {
-    /// Saves the rows of `source` after its first `skipped_row_count`, until it ends. After an error
-    /// in the input, all rows before that line are saved. Skipped rows count as saved.
+    /// Saves the rows of `source` whose indexes are not in `skipped_rows`, until it ends. After an
+    /// error in the input, all rows before that line are saved. All of `skipped_rows` count as
+    /// saved, also those that the load did not reach.
     pub async fn load_stream(
         &self,
         source: &Source,
         options: &ReadOptions,
-        skipped_row_count: u64,
+        skipped_rows: &[Range<u64>],
         report_progress: impl Fn(u64),
     ) -> Result<LoadReport, WriteError> {
+        let (mut saved_rows, mut unconfirmed_rows) = (Vec::new(), Vec::new());
+        for range in skipped_rows.iter().filter(|range| !range.is_empty()) {
+            insert_range(&mut saved_rows, range.clone());
+        }
+        let skipped_rows = saved_rows.clone();
         let open = self.interrupt.run_until_cancelled(TableWriter::open(
             &self.session,
             &self.table,
             self.timeout,
         ));
-        let writer = open.await.ok_or_else(report_interrupt)??;
-        let mut batches =
-            source.read_batches(&writer.table().definition.schema, options, |rows| rows);
-        let (mut rows, mut flush_time, mut read_row_count) = (RowBatch::default(), None, 0);
-        let (mut writes, mut end) = (FuturesOrdered::new(), None);
-        let (mut report, mut saved_rows, mut unconfirmed_rows) =
-            (LoadReport::default(), Vec::new(), Vec::new());
+        let writer = match open.await.unwrap_or_else(|| Err(report_interrupt())) {
+            Ok(writer) => writer,
+            Err(cause) => {
+                return Err(WriteError {
+                    cause,
+                    saved_rows,
+                    unconfirmed_rows,
+                });
+            }
+        };
+        let schema = &writer.table().definition.schema;
+        let mut collector = RowCollector {
+            batches: source.read_batches(schema, options, |rows| rows),
+            schema,
+            options,
+            writer: self.session.identity(),
+            rows: RowBatch {
+                columns: vec![Vec::new(); schema.columns().len()],
+            },
+            first_row: 0,
+            flush_time: None,
+            totals: ColumnTotals::default(),
+        };
+        let (mut writes, mut end, mut report) =
+            (FuturesOrdered::new(), None, LoadReport::default());
         while end.is_none() || !writes.is_empty() {
             tokio::select! {
+                // An interrupt may be what ended the input.
+                biased;
                 () = self.interrupt.cancelled(), if end.is_none() => end = Some(Err(report_interrupt())),
-                input_end = collect_rows(&mut batches, &mut rows, &mut flush_time), if end.is_none() && writes.len() < MAX_PENDING_WRITES => {
-                    (end, flush_time) = (input_end, None);
-                    let mut rows = std::mem::take(&mut rows);
-                    let skip_count = skipped_row_count.saturating_sub(read_row_count).min(rows.row_count() as u64);
-                    let written = read_row_count + skip_count..read_row_count + rows.row_count() as u64;
-                    append_ranges(&mut saved_rows, (skip_count > 0).then_some(0..skip_count), read_row_count);
-                    report.skipped_row_count += skip_count;
-                    read_row_count = written.end;
-                    rows.columns.iter_mut().for_each(|values| drop(values.drain(..skip_count as usize)));
-                    if !written.is_empty() {
+                Some((indexes, outcome)) = writes.next() => {
+                    let (indexes, outcome): (Vec<u64>, Result<Vec<BatchReceipt>, WriteError>) = (indexes, outcome);
+                    match outcome {
+                        Ok(receipts) => {
+                            report.row_count += indexes.len() as u64;
+                            let states = receipts.into_iter().map(|receipt| (receipt.height, receipt.head));
+                            report.state = states.chain(report.state.take()).max_by_key(|(height, _)| *height);
+                            record_rows(&mut saved_rows, &indexes, Some(0..indexes.len() as u64));
+                            report_progress(report.row_count);
+                        }
+                        Err(error) => {
+                            record_rows(&mut saved_rows, &indexes, error.saved_rows);
+                            record_rows(&mut unconfirmed_rows, &indexes, error.unconfirmed_rows);
+                            end = Some(end.and_then(Result::err).map_or(Err(error.cause), Err));
+                        }
+                    }
+                }
+                mut input_end = collector.collect_rows(), if end.is_none() && writes.len() < MAX_PENDING_WRITES => {
+                    let (first_row, mut rows) = (collector.first_row, collector.take_rows(&mut input_end));
+                    end = input_end.map(|result| result.map_err(ClientError::from));
+                    let indexes = remove_skipped_rows(&mut rows, first_row, &skipped_rows);
+                    if !indexes.is_empty() {
                         match writer.submit_rows(rows).await {
-                            Ok(write) => writes.push_back(async { (written, write.wait_for_receipts().await) }),
+                            Ok(write) => writes.push_back(async { (indexes, write.wait_for_receipts().await) }),
                             Err(cause) => end = Some(Err(cause)),
                         }
                     }
                 }
-                Some((written, outcome)) = writes.next() => match outcome {
-                    Ok(receipts) => {
-                        report.row_count += written.end - written.start;
-                        let states = receipts.into_iter().map(|receipt| (receipt.height, receipt.head));
-                        report.state = states.chain(report.state.take()).max_by_key(|(height, _)| *height);
-                        append_ranges(&mut saved_rows, Some(written), 0);
-                        report_progress(report.row_count);
-                    }
-                    Err(error) => {
-                        append_ranges(&mut saved_rows, error.saved_rows, written.start);
-                        append_ranges(&mut unconfirmed_rows, error.unconfirmed_rows, written.start);
-                        end = Some(end.and_then(Result::err).map_or(Err(error.cause), Err));
-                    }
-                },
             }
         }
-        report.row_count += report.skipped_row_count;
-        match end {
-            Some(Err(cause)) => Err(WriteError {
-                cause,
-                saved_rows,
-                unconfirmed_rows,
-            }),
-            _ => Ok(report),
-        }
+        let (row_count, skipped_end) = (
+            collector.first_row,
+            skipped_rows.last().map_or(0, |range| range.end),
+        );
+        let cause = match end {
+            Some(Err(cause)) => cause,
+            _ if self.interrupt.is_cancelled() => report_interrupt(),
+            _ if row_count < skipped_end => ClientError::invalid(format!(
+                "the input has {row_count} rows, expected at least {skipped_end} to skip"
+            )),
+            _ => {
+                return Ok(LoadReport {
+                    row_count,
+                    skipped_row_count: row_count - report.row_count,
+                    ..report
+                });
+            }
+        };
+        Err(WriteError {
+            cause,
+            saved_rows,
+            unconfirmed_rows,
+        })
     }
 }

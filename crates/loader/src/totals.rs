@@ -1,8 +1,8 @@
 //! Detects a spreadsheet's last row of totals, which would double every sum.
 
-use tallyhouse_schema::{RowBatch, TableSchema, Value};
+use tallyhouse_schema::{DataType, RowBatch, TableSchema, Value};
 
-use crate::{InputError, error::quote_text};
+use crate::{InputError, ReadOptions, error::quote_text, pipeline::RowNotes};
 
 const LABEL_WORDS: [&str; 9] = [
     "total",
@@ -16,53 +16,105 @@ const LABEL_WORDS: [&str; 9] = [
     "gesamtergebnis",
 ];
 
-/// The wrapping sum and the last value of each column.
+/// The rows below a row of totals, such as its source, that have no number in the summed column.
+const MAX_FOOTNOTE_ROWS: u64 = 20;
+
+/// A summary of consecutive rows.
 #[derive(Default)]
-pub(crate) struct ColumnTotals(Vec<(i128, Value)>);
+pub(crate) struct ColumnTotals {
+    row_count: u64,
+    columns: Vec<ColumnTotal>,
+}
+
+#[derive(Default)]
+struct ColumnTotal {
+    wrapping_sum: i128,
+    /// The last number, the index of its row, and that row's label if it has one.
+    last_number: Option<(i128, u64, Option<String>)>,
+}
 
 impl ColumnTotals {
     pub fn from_rows(rows: &RowBatch) -> Self {
-        let add_value = |sum: i128, value: &Value| match value {
-            Value::Integer(integer) => sum.wrapping_add(*integer),
-            _ => sum,
+        let find_label = |row: usize| {
+            rows.columns.iter().find_map(|values| match &values[row] {
+                Value::Text(text) if is_total_label(text) => Some(text.clone()),
+                _ => None,
+            })
         };
-        Self(Vec::from_iter(rows.columns.iter().map(|values| {
-            let last_value = values.last().cloned().unwrap_or(Value::Null);
-            (values.iter().fold(0, add_value), last_value)
-        })))
+        let summarize_column = |values: &Vec<Value>| {
+            let mut numbers = values
+                .iter()
+                .enumerate()
+                .filter_map(|(row, value)| match value {
+                    Value::Integer(number) => Some((*number, row)),
+                    _ => None,
+                });
+            ColumnTotal {
+                wrapping_sum: numbers
+                    .clone()
+                    .fold(0, |sum, (number, _)| number.wrapping_add(sum)),
+                last_number: numbers
+                    .next_back()
+                    .map(|(number, row)| (number, row as u64, find_label(row))),
+            }
+        };
+        Self {
+            row_count: rows.row_count() as u64,
+            columns: rows.columns.iter().map(summarize_column).collect(),
+        }
     }
 
-    pub fn append_totals(&mut self, mut later: Self) {
-        for ((sum, _), (earlier_sum, _)) in later.0.iter_mut().zip(&self.0) {
-            *sum = sum.wrapping_add(*earlier_sum);
+    /// `notes` belong to the rows of `later`.
+    pub fn append_totals(&mut self, later: Self, notes: &RowNotes) {
+        self.columns
+            .resize_with(later.columns.len(), ColumnTotal::default);
+        for (total, later_total) in self.columns.iter_mut().zip(later.columns) {
+            total.wrapping_sum = total.wrapping_sum.wrapping_add(later_total.wrapping_sum);
+            if let Some((number, row, label)) = later_total.last_number {
+                let skipped = notes
+                    .total_labels
+                    .iter()
+                    .rfind(|(index, _)| *index as u64 == row);
+                let label = label.or(skipped.map(|(_, text)| text.clone()));
+                total.last_number = Some((number, self.row_count + row, label));
+            }
         }
-        *self = later;
+        self.row_count += later.row_count;
     }
 
-    /// Fails if the last of `row_count` rows has a label such as `Total`, and a number that is the
-    /// sum of its column.
-    pub fn check_last_row(&self, schema: &TableSchema, row_count: u64) -> Result<(), InputError> {
-        let label = self.0.iter().find_map(|(_, value)| match value {
-            Value::Text(text) => Some(text).filter(|text| is_total_label(text)),
-            _ => None,
-        });
-        let summed = (schema.columns().iter().zip(&self.0)).find(|(column, (sum, last_value))| {
-            column.data_type.is_numeric()
-                && matches!(last_value, Value::Integer(last) if *last != 0 && last.wrapping_mul(2) == *sum)
-        });
-        match (label, summed) {
-            (Some(label), Some((column, _))) if row_count > 2 => Err(InputError::new(format!(
-                "the last row, {}, has the sum of the rows above it; remove it, or use --keep-total-row",
-                quote_text(label)
-            ))
-            .at_row(row_count)
-            .in_column(&column.name)),
-            _ => Ok(()),
-        }
+    /// Finds a row that has a label such as `Total`, and a column's last number, which is the sum
+    /// of the others. Returns the number of rows from it to the end, and the error.
+    pub fn find_total_row(
+        &self,
+        schema: &TableSchema,
+        options: &ReadOptions,
+    ) -> Option<(usize, InputError)> {
+        (schema.columns().iter().zip(&self.columns)).find_map(|(column, total)| {
+            let (number, row, Some(label)) = total.last_number.as_ref()? else {
+                return None;
+            };
+            // Rounding, by the load or by the spreadsheet, moves each number by up to half a unit.
+            let is_rounded = options.rounds_numbers || matches!(column.data_type, DataType::Decimal { scale: 1.., .. });
+            let tolerance = if is_rounded { row.div_ceil(2) } else { 0 };
+            let difference = number.wrapping_mul(2).wrapping_sub(total.wrapping_sum);
+            let is_total = options.rejects_total_row
+                && column.data_type.is_numeric()
+                && *number != 0
+                && *row >= 2
+                && self.row_count - row <= MAX_FOOTNOTE_ROWS + 1
+                && difference.unsigned_abs() <= u128::from(tolerance);
+            is_total.then(|| {
+                let error = InputError::new(format!(
+                    "the row {} has the sum of the rows above it; remove it, or use --keep-total-row",
+                    quote_text(label)
+                ));
+                ((self.row_count - row) as usize, error.at_row(row + 1).in_column(&column.name))
+            })
+        })
     }
 }
 
-fn is_total_label(text: &str) -> bool {
+pub(crate) fn is_total_label(text: &str) -> bool {
     let mut words = text.split(|character: char| !character.is_alphabetic());
     words.any(|word| {
         LABEL_WORDS

@@ -1,10 +1,12 @@
 //! The flags and helpers that commands with a profile share.
 
-use std::{io, path::PathBuf, time::Duration};
+use std::{io, path::PathBuf, process, time::Duration};
 
 use anyhow::Context;
-use tallyhouse_client::{Client, Profile};
+use tallyhouse_client::{Client, ErrorKind, Profile};
 use tokio::signal::unix::{SignalKind, signal};
+
+use crate::output::print_note;
 
 const MAX_TIMEOUT_SECONDS: f64 = 604_800.0;
 
@@ -45,4 +47,14 @@ pub fn listen_for_termination() -> io::Result<impl Future<Output = ()> + Send> {
             _ = terminate.recv() => {}
         }
     })
+}
+
+/// Exits at the next SIGINT or SIGTERM, unless the returned task is aborted. `outcome` says what is saved.
+pub fn exit_on_termination(outcome: &'static str) -> io::Result<tokio::task::JoinHandle<()>> {
+    let signal = listen_for_termination()?;
+    Ok(tokio::spawn(async move {
+        signal.await;
+        print_note(format!("error: interrupted; {outcome}"));
+        process::exit(ErrorKind::Unavailable.to_exit_code().into());
+    }))
 }

@@ -2,16 +2,16 @@
 
 use std::{
     io::{self, Write},
+    ops::Range,
     path::PathBuf,
-    process,
     time::Duration,
 };
 
 use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tallyhouse_client::{
-    Client, ClientError, DimensionValues, ErrorKind, LoadReport, StatementOptions,
-    UNKNOWN_TABLE_SQLSTATE, WriteError, parse_table_name, resolve_name,
+    Client, ClientError, DimensionValues, LoadReport, StatementOptions, UNKNOWN_TABLE_SQLSTATE,
+    WriteError, parse_table_name, resolve_name,
 };
 use tallyhouse_loader::{CheckedFile, Loader, ReadOptions, Source};
 use tallyhouse_schema::TableSchema;
@@ -20,7 +20,10 @@ use tokio::{task::block_in_place, time::Instant};
 use tokio_util::sync::CancellationToken;
 
 use super::{
-    client_arguments::{ProfileArguments, listen_for_termination, parse_timeout},
+    client_arguments::{
+        ProfileArguments, exit_on_termination, listen_for_termination, parse_timeout,
+    },
+    load_advice::{InputKind, build_advice, parse_row_range},
     read_arguments::ReadArguments,
     table_proposal::{format_create_statement, infer_table_schema},
 };
@@ -57,6 +60,9 @@ pub struct Arguments {
     /// Resume a stream after its first COUNT rows
     #[arg(long, value_name = "COUNT", default_value_t = 0)]
     skip_rows: u64,
+    /// Resume a stream without these rows, counted from 1, as in 1-500,601-700
+    #[arg(long, value_name = "RANGES", value_delimiter = ',', value_parser = parse_row_range)]
+    skip_ranges: Vec<Range<u64>>,
     /// Fail if the network saves nothing for this long
     #[arg(long, value_name = "SECONDS", default_value = "120", value_parser = parse_timeout)]
     timeout: Duration,
@@ -93,18 +99,11 @@ fn handle_interrupts() -> io::Result<CancellationToken> {
     let guard = token.clone().drop_guard();
     tokio::spawn(async move {
         first_signal.await;
-        let second_signal = listen_for_termination();
+        let _ = exit_on_termination("rows that were sent may or may not be saved");
         drop(guard);
         print_note(
             "interrupted; waiting for the outcome of the rows that were sent. Interrupt again to exit at once",
         );
-        if let Ok(signal) = second_signal {
-            signal.await;
-            print_note(
-                "error: rows that were sent may or may not be saved; loading a file again adds only its missing rows",
-            );
-            process::exit(ErrorKind::Unavailable.to_exit_code().into());
-        }
     });
     Ok(token)
 }
@@ -134,6 +133,7 @@ fn describe_report(report: &LoadReport, is_stream: bool) -> String {
 
 impl Arguments {
     pub async fn run(self) -> anyhow::Result<()> {
+        let early_exit = exit_on_termination("this run saved no rows")?;
         let (client, options) = (self.profile.open_client()?, self.read.to_options());
         let name = parse_table_name(&self.table)?;
         let existing_schema = match client
@@ -147,7 +147,9 @@ impl Arguments {
             table => Some(table?.definition.schema.clone()),
         };
         let is_new_table = existing_schema.is_none();
-        let inputs = self.open_inputs(is_new_table || self.dry_run)?;
+        // A repeated `--create` finds the table, and must still recognize the rows of the first run.
+        let identifies_streams = self.create && self.list_skipped_rows().is_empty();
+        let inputs = self.open_inputs(is_new_table || identifies_streams || self.dry_run)?;
         let schema = match existing_schema {
             Some(schema) => schema,
             None => {
@@ -191,8 +193,16 @@ impl Arguments {
                 )
                 .await?;
         }
-        self.save_inputs(&client, &inputs, checked_files, &options)
+        let interrupt = handle_interrupts()?;
+        early_exit.abort();
+        let _ = early_exit.await;
+        self.save_inputs(&client, &inputs, checked_files, &options, interrupt)
             .await
+    }
+
+    fn list_skipped_rows(&self) -> Vec<Range<u64>> {
+        let prefix = (self.skip_rows > 0).then_some(0..self.skip_rows);
+        prefix.into_iter().chain(self.skip_ranges.clone()).collect()
     }
 
     fn open_inputs(&self, needs_files: bool) -> anyhow::Result<Vec<Input>> {
@@ -205,8 +215,8 @@ impl Arguments {
             let source = Source::from_path(path).context(name.clone())?;
             let is_resumable = self.files.len() == 1 && source.is_stream() && !needs_files;
             ensure!(
-                self.skip_rows == 0 || is_resumable,
-                "--skip-rows needs one stream and an existing table; a file resumes by itself"
+                self.list_skipped_rows().is_empty() || is_resumable,
+                "--skip-rows and --skip-ranges need one stream and an existing table; a file resumes by itself"
             );
             if !(needs_files && source.is_stream()) {
                 return Ok(Input {
@@ -279,13 +289,14 @@ impl Arguments {
         inputs: &[Input],
         files: Vec<Option<CheckedFile>>,
         options: &ReadOptions,
+        interrupt: CancellationToken,
     ) -> anyhow::Result<()> {
         let loader = Loader {
             session: client.session().clone(),
             table: resolve_name(&parse_table_name(&self.table)?, client.namespace()),
             timeout: self.timeout,
             allows_duplicates: self.allow_duplicates,
-            interrupt: handle_interrupts()?,
+            interrupt,
         };
         for (index, (input, file)) in inputs.iter().zip(files).enumerate() {
             let details = if file.is_some() {
@@ -303,14 +314,17 @@ impl Arguments {
                 Some(file) => loader.load_file(file, report_progress).await,
                 None => {
                     loader
-                        .load_stream(&input.source, options, self.skip_rows, report_progress)
+                        .load_stream(
+                            &input.source,
+                            options,
+                            &self.list_skipped_rows(),
+                            report_progress,
+                        )
                         .await
                 }
             };
             drop(bar);
-            let report = result.map_err(|error| {
-                self.explain_failure(error, file.is_none(), inputs.len() - index - 1)
-            });
+            let report = result.map_err(|error| self.explain_failure(error, inputs, index));
             print_note(format!(
                 "{}: {}",
                 input.name,
@@ -324,24 +338,17 @@ impl Arguments {
     fn explain_failure(
         &self,
         error: WriteError,
-        is_stream: bool,
-        later_input_count: usize,
+        inputs: &[Input],
+        failed_index: usize,
     ) -> ClientError {
-        let mut advice = match (&error.saved_rows[..], &error.unconfirmed_rows[..]) {
-            ([], []) => String::new(),
-            ([saved], []) if is_stream && saved.start == 0 => format!(
-                ". To continue, send the same input with --skip-rows {}",
-                saved.end
-            ),
-            _ if is_stream || self.allow_duplicates => String::new(),
-            _ => ". Running the same command again adds only the missing rows".to_owned(),
-        };
-        if later_input_count > 0 {
-            advice += &format!(
-                ". Not started: {}",
-                format_count(later_input_count as u64, "later input")
-            );
-        }
+        let kinds = Vec::from_iter(inputs.iter().map(|input| match &input.source {
+            source if source.is_stream() => InputKind::Stream,
+            source if self.allow_duplicates || source.has_changed_length() => {
+                InputKind::UnidentifiedFile
+            }
+            _ => InputKind::ResumableFile,
+        }));
+        let advice = build_advice(&error, &kinds, failed_index);
         let error = ClientError::from(error);
         ClientError {
             message: error.message + &advice,

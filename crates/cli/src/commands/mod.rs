@@ -10,6 +10,7 @@ mod deploy;
 mod genesis;
 mod keygen;
 mod load;
+mod load_advice;
 mod localnet;
 mod network_arguments;
 mod node;

@@ -99,6 +99,7 @@ impl ReadArguments {
             rounds_numbers: self.round,
             ignores_extra_columns: self.ignore_extra_columns,
             allows_missing_columns: self.allow_missing_columns,
+            ..ReadOptions::default()
         }
     }
 }

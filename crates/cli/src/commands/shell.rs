@@ -5,7 +5,7 @@ use std::path::Path;
 use anyhow::{anyhow, bail};
 use clap::ValueEnum;
 use rustyline::{Config, DefaultEditor, error::ReadlineError};
-use tallyhouse_client::sql::{SqlState, split_statements};
+use tallyhouse_client::sql::{SqlState, parse_statement, split_statements};
 use tokio::task::block_in_place;
 
 use super::sql::StatementRunner;
@@ -44,7 +44,12 @@ async fn run_entry(runner: &mut StatementRunner, entry: &str) -> anyhow::Result<
         _ if entry.starts_with('\\') => bail!("unknown command {command}. {HELP}"),
         _ => entry.to_owned(),
     };
-    for statement in split_statements(&script)? {
+    let statements = split_statements(&script)?;
+    // A syntax error in any statement runs none of them.
+    for statement in &statements {
+        parse_statement(statement)?;
+    }
+    for statement in statements {
         tokio::select! {
             response = runner.client.execute(statement, &runner.options) => runner.print_response(&response?)?,
             _ = tokio::signal::ctrl_c() => bail!("interrupted; a write that was already sent may still take effect"),

@@ -16,7 +16,7 @@ use tallyhouse_client::{
 use tempfile::NamedTempFile;
 
 use super::{
-    client_arguments::{ProfileArguments, parse_timeout},
+    client_arguments::{ProfileArguments, exit_on_termination, parse_timeout},
     shell::run_shell,
 };
 use crate::output::{Format, OutputArguments, build_json_object, print_note, summarize_response};
@@ -100,8 +100,13 @@ impl Arguments {
             output: self.output,
         };
         let answer_path = self.save_answer.as_deref();
+        let is_interactive =
+            self.sql.is_none() && io::stdin().is_terminal() && answer_path.is_none();
+        if !is_interactive {
+            exit_on_termination("a write that was already sent may still take effect")?;
+        }
         let result = match self.sql.as_deref() {
-            None if io::stdin().is_terminal() && answer_path.is_none() => {
+            None if is_interactive => {
                 fs::create_dir_all(&profile.state_dir)?;
                 run_shell(&mut runner, &profile.state_dir.join("history")).await
             }

@@ -17,7 +17,8 @@ mod writer_column;
 
 pub use dimensions::DimensionValues;
 pub use load::{Load, LoadOptions, LoadReport};
-pub use outcome::{BatchReceipt, WriteError};
+pub use outcome::{BatchReceipt, WriteError, insert_range};
+pub use placement::{LoadOrigin, find_earlier_load};
 pub(crate) use stream::WriterCache;
 pub use stream::{PendingWrite, TableWriter, WritePart};
 pub use writer_column::find_invalid_writer;

@@ -46,7 +46,7 @@ pub struct WriteError {
 }
 
 /// Adds `rows` to `ranges`, which stay sorted and merged.
-pub(super) fn insert_range(ranges: &mut Vec<Range<u64>>, rows: Range<u64>) {
+pub fn insert_range(ranges: &mut Vec<Range<u64>>, rows: Range<u64>) {
     let first = ranges.partition_point(|range| range.end < rows.start);
     let end = ranges.partition_point(|range| range.start <= rows.end);
     let merge =

@@ -1,10 +1,10 @@
 //! The lanes and sessions to which a load sends each segment of its input.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
 use tallyhouse_ledger::{
     LaneId, MAX_TRANSACTION_LIFETIME_MS, Operation, ProvenState, ReservationRequest, SessionId,
-    StateQuery, StateReader,
+    StateQuery, StateReader, TableName,
 };
 use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::messages::ingest::build_session_id;
@@ -12,7 +12,7 @@ use tallyhouse_schema::{DayRange, RowBatch, TableSchema, Value};
 use tokio::time::Instant;
 
 use super::encoder::TableEncoder;
-use crate::{ClientError, retry_until};
+use crate::{ClientError, Session, retry_until};
 
 const SESSION_LIFETIME_MS: u64 = 86_400_000;
 const DAY_SAMPLE_STRIDE: usize = 61;
@@ -200,4 +200,36 @@ impl LoadPlacer {
             }
         }))
     }
+}
+
+/// How an earlier load placed its rows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum LoadOrigin {
+    Format1,
+    Reservation,
+}
+
+/// Returns `None` unless this key has started a load with `id` into `table`.
+pub async fn find_earlier_load(
+    session: &Arc<Session>,
+    table: &TableName,
+    id: Digest,
+    timeout: Duration,
+) -> Result<Option<LoadOrigin>, ClientError> {
+    let placer = LoadPlacer::new(TableEncoder::open(session, table, timeout).await?, Some(id));
+    let id = SessionId {
+        expires_at_ms: SessionId::NEVER_EXPIRES,
+        nonce: placer.derive_nonce(0),
+    };
+    let height = placer.encoder.get_snapshot().header().height;
+    let parts = retry_until(Instant::now() + timeout, || {
+        placer.read_parts(0, id, height)
+    })
+    .await?;
+    Ok(
+        parts.map(|parts| match parts.iter().any(|part| part.row_count > 0) {
+            true => LoadOrigin::Reservation,
+            false => LoadOrigin::Format1,
+        }),
+    )
 }

@@ -11,6 +11,7 @@ from typing import TYPE_CHECKING, Any, SupportsBytes
 
 import pyarrow as pa
 
+from ._frames import adapt_to_polars
 from .errors import InvalidRequestError, PartialResultWarning, WithheldDataWarning
 
 if TYPE_CHECKING:
@@ -31,6 +32,20 @@ class Commitment:
     digest: str
     height: int
     signed_at: datetime
+
+
+class _JsonCommitment(Commitment, dict[str, Any]):
+    """A commitment that is also a JSON object, which pandas needs to write `attrs` to Parquet."""
+
+    def __init__(self, commitment: Commitment) -> None:
+        Commitment.__init__(self, **vars(commitment))
+        self.update(vars(commitment), signed_at=commitment.signed_at.isoformat())
+
+    def __eq__(self, other: object) -> bool:
+        return isinstance(other, Commitment) and vars(self) == vars(other)
+
+    def __hash__(self) -> int:  # type: ignore[override]
+        return Commitment.__hash__(self)
 
 
 @dataclass(frozen=True)
@@ -86,15 +101,17 @@ class Answer:
             else column
             for column in self._table.columns
         ]
-        table = pa.table(columns, names=self.columns)
+        # pyarrow chooses the types by name, and names can repeat.
+        table = pa.table(columns, names=[str(index) for index in range(len(columns))])
         frame: pd.DataFrame = table.to_pandas(types_mapper=nullable_types.get)
-        frame.attrs["commitments"] = self.commitments
+        frame.columns = pd.Index(self.columns)
+        frame.attrs["commitments"] = tuple(map(_JsonCommitment, self.commitments))
         return frame
 
     def to_polars(self) -> pl.DataFrame:
         import polars as pl
 
-        return pl.DataFrame(self._table)
+        return pl.DataFrame(adapt_to_polars(self._table))
 
     def save(self, path: str | PathLike[str]) -> None:
         """Write the query and its proofs, for `verify` or `tallyhouse verify`."""

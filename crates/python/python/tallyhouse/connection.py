@@ -3,7 +3,6 @@
 from __future__ import annotations
 
 import os
-import sys
 import tempfile
 import weakref
 from collections.abc import Sequence
@@ -17,6 +16,7 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 from . import _native
+from ._frames import convert_to_arrow
 from .answer import Answer, build_answer
 from .errors import InvalidRequestError
 
@@ -66,13 +66,10 @@ def _encode_parameter(value: object) -> tuple[str | None, str]:
     raise InvalidRequestError(f"a parameter of type {type(value).__name__} is not supported")
 
 
-def _convert_to_arrow(data: Any) -> pa.Table:
-    pandas = sys.modules.get("pandas")
+def _write_parquet(data: Any, path: str) -> None:
     try:
-        if pandas is not None and isinstance(data, pandas.DataFrame):
-            return pa.Table.from_pandas(data, preserve_index=any(data.index.names))
-        return pa.table(data)
-    except (pa.ArrowException, TypeError, ValueError) as error:
+        pq.write_table(convert_to_arrow(data), path)
+    except (pa.ArrowException, OverflowError, TypeError, ValueError) as error:
         raise InvalidRequestError(f"data cannot be converted to Arrow: {error}") from error
 
 
@@ -139,7 +136,7 @@ class Connection:
         }
         with tempfile.TemporaryDirectory(prefix="tallyhouse-") as directory:
             path = os.path.join(directory, "rows.parquet")
-            pq.write_table(_convert_to_arrow(data), path)
+            _write_parquet(data, path)
             return Receipt(*self._get_open_native().append_file(table, path, options, timeout))
 
     def accept_price(self, table: str, price: int) -> None:

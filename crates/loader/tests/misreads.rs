@@ -1,0 +1,223 @@
+//! Inputs that resemble others give their own rows, or an error that names the cause.
+
+use std::{fs, sync::Arc};
+
+use parquet::{
+    basic::{Repetition, Type as PhysicalType},
+    file::writer::SerializedFileWriter,
+    schema::types::Type,
+};
+use tallyhouse_loader::{CheckedFile, QuotedEmpty, ReadOptions, Source, propose_schema};
+use tallyhouse_schema::DataType;
+use tallyhouse_sql::{Statement, parse_statement};
+use tempfile::NamedTempFile;
+
+fn write_source(content: impl AsRef<[u8]>) -> (Source, NamedTempFile) {
+    let file = NamedTempFile::new().unwrap();
+    fs::write(&file, content).unwrap();
+    (Source::from_path(file.path()).unwrap(), file)
+}
+
+fn count_rows(
+    columns: &str,
+    content: impl AsRef<[u8]>,
+    options: &ReadOptions,
+) -> Result<u64, String> {
+    let Ok(Statement::CreateTable { schema, .. }) =
+        parse_statement(&format!("CREATE TABLE t ({columns})"))
+    else {
+        panic!("{columns} are not columns");
+    };
+    let (source, _file) = write_source(content);
+    let checked = futures::executor::block_on(CheckedFile::check(source, &schema, options, |_| {}));
+    checked
+        .map(|file| file.row_count)
+        .map_err(|error| error.to_string())
+}
+
+#[track_caller]
+fn assert_error(result: Result<u64, String>, expected: &str) {
+    assert!(
+        result.as_ref().is_err_and(|error| error.contains(expected)),
+        "{result:?}"
+    );
+}
+
+#[test]
+fn rows_above_a_wider_header_are_not_titles() {
+    for first_part in [
+        "id,port\n1,A\n",
+        "port,id\nA,1\n\n",
+        "port,firm\nA,x\n",
+        "1,A\n",
+        "1,A,x,y\n",
+    ] {
+        let content = format!("{first_part}id,port,firm\n2,B,y\n");
+        let result = count_rows(
+            "id INT, port TEXT, firm TEXT",
+            content,
+            &ReadOptions::default(),
+        );
+        assert_error(result, "may be a row, but is above the header");
+    }
+}
+
+#[test]
+fn a_delimiter_in_a_value_does_not_shift_fields() {
+    let count = |rows| {
+        count_rows(
+            "id INT, amount DECIMAL(9, 2), discount DECIMAL(9, 2)",
+            format!("id,amount,discount\n{rows}"),
+            &ReadOptions::default(),
+        )
+    };
+    assert_error(
+        count("1,980.00,5.00\n2,1,234.50,\n"),
+        "line 3: the row has 4 fields",
+    );
+    assert_error(
+        count("2,1,234.50,\n1,980.00,5.00\n"),
+        "line 3: the row has 3 fields",
+    );
+    assert_eq!(count("\n,,\n1,980.00,5.00,\n2,70.00,,\n"), Ok(2));
+}
+
+#[test]
+fn a_row_of_totals_is_found_despite_rounding_footnotes_and_skipped_columns() {
+    let options = ReadOptions {
+        rejects_total_row: true,
+        rounds_numbers: true,
+        ignores_extra_columns: true,
+        ..ReadOptions::default()
+    };
+    let count = |content| count_rows("port TEXT, amount DECIMAL(9, 2)", content, &options);
+    for content in [
+        "port,amount\nA,10.3333\nB,20.3333\nC,5.3334\nTotal,36\n",
+        "port,amount\nA,10\nB,20\nTotal,30\n,\nSource: customs,\n",
+        "line,port,amount\n1,A,10\n2,B,20\nTotal,,30\n",
+        "{\"amount\":10}\n{\"amount\":20}\n{\"line\":\"Total\",\"amount\":30}\n",
+    ] {
+        assert_error(count(content), "--keep-total-row");
+    }
+    assert_eq!(
+        count("port,amount\nShell,10\nEni,20\nTotal,30\nBP,5\n"),
+        Ok(4)
+    );
+}
+
+#[test]
+fn rows_of_blank_texts_are_kept() {
+    let count = |content, quoted_empty| {
+        count_rows(
+            "a TEXT, b TEXT",
+            content,
+            &ReadOptions {
+                quoted_empty,
+                ..ReadOptions::default()
+            },
+        )
+    };
+    let all_quoted = "\"a\",\"b\"\n\"\",\"\"\n\" \",\" \"\n,\n";
+    assert_eq!(count(all_quoted, Some(QuotedEmpty::Text)), Ok(2));
+    assert_eq!(count(all_quoted, None), Ok(1));
+    assert_eq!(count("a,b\n\"\",\"\"\n", None), Ok(1));
+}
+
+#[test]
+fn an_empty_text_under_force_quote_is_not_taken_for_null() {
+    let result = count_rows(
+        "id INT, note TEXT",
+        "id,note\n\"1\",\"\"\n",
+        &ReadOptions::default(),
+    );
+    assert_error(result, "--quoted-empty");
+}
+
+#[test]
+fn invalid_utf16_is_an_error() {
+    let bytes = Vec::from_iter(
+        "\u{feff}port\nA\n\u{1f6a2}"
+            .encode_utf16()
+            .flat_map(u16::to_le_bytes),
+    );
+    let count = |cut_length| {
+        count_rows(
+            "port TEXT",
+            &bytes[..bytes.len() - cut_length],
+            &ReadOptions::default(),
+        )
+    };
+    assert_eq!(count(0), Ok(2));
+    for cut_length in 1..4 {
+        assert_error(count(cut_length), "line 3: the text is not valid UTF-16LE");
+    }
+}
+
+#[test]
+fn json_numbers_lose_only_rounding_noise() {
+    let count = |data_type, number| {
+        count_rows(
+            &format!("x {data_type}"),
+            format!("{{\"x\":{number}}}"),
+            &ReadOptions::default(),
+        )
+    };
+    for number in ["1704459600123.004", "17044596001230000.4"] {
+        assert_error(count("BIGINT", number), "--round");
+    }
+    for number in [
+        "0.30000000000000004",
+        "1.0999999999999999",
+        "1234567890.1200001",
+    ] {
+        assert_eq!(count("DECIMAL(18, 2)", number), Ok(1));
+    }
+}
+
+#[test]
+fn a_serial_number_is_not_a_date() {
+    let (source, _file) = write_source("id,invoice\n1,2024-01-001\n2,2024-01-002\n");
+    let proposal = propose_schema(&[source], &ReadOptions::default()).unwrap();
+    assert_eq!(
+        proposal.columns[1].data_type,
+        DataType::Varchar { max_length: None }
+    );
+}
+
+#[test]
+fn a_deeply_nested_parquet_column_is_an_error() {
+    let build_file = |depth| {
+        let build_leaf = |name| {
+            Arc::new(
+                Type::primitive_type_builder(name, PhysicalType::INT32)
+                    .build()
+                    .unwrap(),
+            )
+        };
+        let build_group = |fields| {
+            let group = Type::group_type_builder("payload").with_repetition(Repetition::OPTIONAL);
+            Arc::new(group.with_fields(fields).build().unwrap())
+        };
+        let nested = (1..depth).fold(build_leaf("x"), |child, _| build_group(vec![child]));
+        let root = build_group(vec![nested.clone(), nested, build_leaf("id")]);
+        SerializedFileWriter::new(Vec::new(), root, Arc::default())
+            .unwrap()
+            .into_inner()
+            .unwrap()
+    };
+    let writer = std::thread::Builder::new().stack_size(256 << 20);
+    let [deepest, excessive] = writer
+        .spawn(move || [100, 5_000].map(build_file))
+        .unwrap()
+        .join()
+        .unwrap();
+    let options = ReadOptions {
+        ignores_extra_columns: true,
+        ..ReadOptions::default()
+    };
+    assert_eq!(count_rows("id INT", deepest, &options), Ok(0));
+    assert_error(
+        count_rows("id INT", excessive, &options),
+        "more than 100 levels",
+    );
+}

@@ -1,0 +1,71 @@
+"""Conversions between Arrow and data frames that keep every value."""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Mapping
+from datetime import date, datetime, time, timedelta
+from typing import Any
+
+import pyarrow as pa
+
+
+def convert_to_arrow(data: Any) -> pa.Table:
+    """Return the pandas, Polars or Arrow table `data` in types that Parquet can hold."""
+    pandas = sys.modules.get("pandas")
+    if pandas is not None and isinstance(data, pandas.DataFrame):
+        table = pa.Table.from_pandas(data, preserve_index=any(data.index.names))
+        sources = [data.iloc[:, index] for index in range(data.shape[1])]
+        sources += [data.index.get_level_values(level) for level in range(data.index.nlevels)]
+    else:
+        table = pa.table(data)
+        sources = list(data.values()) if isinstance(data, Mapping) else []
+    for index, (name, column) in enumerate(zip(table.column_names, table.columns, strict=True)):
+        if pa.types.is_dictionary(column.type) and column.type.value_type == pa.string_view():
+            chunks = [x.dictionary.cast(pa.large_string()).take(x.indices) for x in column.chunks]
+            table = table.set_column(index, name, pa.chunked_array(chunks, pa.large_string()))
+        # pyarrow takes the type from the first value, and would drop a later time of day.
+        # pandas' NaT is a datetime that differs from itself.
+        elif (
+            pa.types.is_date(column.type)
+            and sources
+            and any(isinstance(value, datetime) and value == value for value in sources[index])
+        ):
+            times = [_convert_to_datetime(value) for value in sources[index]]
+            table = table.set_column(index, name, pa.array(times, from_pandas=True))
+    return table
+
+
+def _convert_to_datetime(value: object) -> object:
+    if isinstance(value, date) and not isinstance(value, datetime):
+        return datetime.combine(value, time())
+    return value
+
+
+def adapt_to_polars(table: pa.Table) -> pa.Table:
+    """Return `table` with distinct column names, and without the types that Polars lacks."""
+    names: list[str] = []
+    for name in table.column_names:
+        unique_name, suffix = name, 0
+        while unique_name in names or (suffix > 0 and unique_name in table.column_names):
+            suffix += 1
+            unique_name = f"{name}_{suffix}"
+        names.append(unique_name)
+    return pa.table([_adapt_column(column) for column in table.columns], names=names)
+
+
+def _adapt_column(column: pa.ChunkedArray) -> pa.ChunkedArray | pa.Array:
+    if pa.types.is_decimal256(column.type):
+        return pa.array([x if x is None else f"{x:f}" for x in column.to_pylist()], pa.string())
+    if not pa.types.is_interval(column.type):
+        return column
+    intervals = column.to_pylist()
+    if any(interval and interval.months for interval in intervals):
+        return pa.array(
+            [x and {"months": x.months, "duration": _get_duration(x)} for x in intervals]
+        )
+    return pa.array([x and _get_duration(x) for x in intervals], pa.duration("us"))
+
+
+def _get_duration(interval: pa.MonthDayNano) -> timedelta:
+    return timedelta(days=interval.days, microseconds=interval.nanoseconds // 1000)

@@ -1,0 +1,86 @@
+"""A failed or interrupted command says what it saved, and its advice adds each row once."""
+
+import signal
+import time
+from pathlib import Path
+
+from format_corpus import extract_archive, format_moves
+from network import TIMEOUT_SECONDS, User, wait_until
+from test_formats import run_stored_network
+from test_load import HEADER, assert_has_ids, create_table, format_rows
+
+
+def test_interrupt_does_not_complete_a_partial_line(owner: User) -> None:
+    owner.run_sql("CREATE TABLE cut_short (id INTEGER)")
+    with owner.start_command("load", "cut_short", "-") as process:
+        assert process.stdin is not None and process.stderr is not None
+        process.stdin.write("id\n1000\n10")
+        process.stdin.flush()
+        wait_until(lambda: owner.query_rows("SELECT id FROM cut_short"))
+        # Ctrl-C can end the producer before the load has handled the signal.
+        process.stdin.close()
+        time.sleep(0.02)
+        process.send_signal(signal.SIGINT)
+        assert "--skip-rows 1\n" in process.stderr.read()
+    assert process.returncode == 4
+    assert owner.query_rows("SELECT id FROM cut_short") == [[1000]]
+
+
+def test_repeated_create_recognizes_the_rows_of_a_pipe(owner: User) -> None:
+    for _ in range(2):
+        owner.run_command("load", "--create", "piped", "-", stdin=HEADER + format_rows(range(9)))
+    assert_has_ids(owner, "piped", range(9))
+
+
+def test_skipped_rows_stay_in_the_advice(owner: User) -> None:
+    create_table(owner, "skipping")
+    for flags in (["--skip-rows", "20"], ["--skip-ranges", "1-5,11-20"]):
+        for ending in ("", "x\n"):
+            rows = HEADER + format_rows(range(3)) + ending
+            result = owner.run_command("load", *flags, "skipping", "-", stdin=rows, expected_code=2)
+            assert result.stderr.endswith(f"with {' '.join(flags)}\n")
+    for ranges in ("1-5,11-20", "21-30,6-10"):
+        rows = HEADER + format_rows(range(30))
+        owner.run_command("load", "--skip-ranges", ranges, "skipping", "-", stdin=rows)
+    assert_has_ids(owner, "skipping", range(30))
+
+
+def test_stream_saves_the_rows_before_another_writer_or_a_total(owner: User) -> None:
+    owner.run_sql("CREATE TABLE prefix (id INT, note TEXT, firm TEXT) WITH (writer_column='firm')")
+    for rows, cause in [("1,,\n2,,\n9,,acme\n", "writer column"), ("3,,\n4,,\n7,Total,\n", "sum")]:
+        stream = "id,note,firm\n" + rows
+        error = owner.run_command("load", "prefix", "-", stdin=stream, expected_code=2).stderr
+        assert "row 3" in error and cause in error and "--skip-rows 2" in error
+    assert_has_ids(owner, "prefix", range(1, 5))
+
+
+def test_rows_that_an_earlier_release_skipped_do_not_repeat_a_load(
+    owner: User, tmp_path: Path
+) -> None:
+    owner.run_sql("CREATE TABLE reread (a TEXT, b TEXT)")
+    path = tmp_path / "rows.csv"
+    path.write_text("a,b\nx,y\n")
+    owner.run_command("load", "reread", path)
+    path.write_text('a,b\nx,y\n"",""\n')
+    assert "release 0.2" in owner.run_command("load", "reread", path, expected_code=2).stderr
+
+
+def test_interrupted_commands_exit_with_4(owner: User) -> None:
+    for arguments in (["sql"], ["load", "--create", "never_created", "-"]):
+        with owner.start_command(*arguments) as process:
+            assert process.stdin is not None
+            # This exceeds the pipe's buffer, so it returns only once the command is reading.
+            process.stdin.write(" " * (1 << 20))
+            process.stdin.flush()
+            process.send_signal(signal.SIGINT)
+            assert process.wait(TIMEOUT_SECONDS) == 4
+
+
+def test_file_that_release_0_1_read_differently_is_skipped(tmp_path: Path) -> None:
+    extract_archive("format-1-network", tmp_path)
+    extract_archive("format-1", tmp_path, "./network/prover.key")
+    # The stored network has these rows with NULL for each empty text.
+    path = tmp_path / "moves.csv"
+    path.write_text(format_moves(range(9_500, 10_600), 12_300).replace(",,F", ',"",F'))
+    with run_stored_network(tmp_path) as network:
+        assert "1100 skipped" in network.owner.run_command("load", "moves", path).stderr

@@ -1,0 +1,74 @@
+"""The Python package keeps every value of a data frame, also in a forked worker."""
+
+import multiprocessing
+import pickle
+from collections.abc import Iterator
+from datetime import date, datetime, timedelta
+from decimal import Decimal
+from pathlib import Path
+
+import pandas as pd
+import polars as pl
+import pytest
+
+import tallyhouse
+from network import TIMEOUT_SECONDS, User
+
+
+@pytest.fixture
+def connection(owner: User) -> Iterator[tallyhouse.Connection]:
+    with tallyhouse.connect(owner.profile) as open_connection:
+        yield open_connection
+
+
+def test_frames_keep_columns_of_one_name(connection: tallyhouse.Connection) -> None:
+    answer = connection.query("SELECT 1.25 AS a, date '2024-01-06' AS a, 'x' AS a, 2 AS a_1")
+    frame = answer.to_pandas()
+    assert list(frame.columns) == answer.columns
+    assert list(frame.itertuples(index=False, name=None)) == answer.rows
+    assert answer.to_polars().columns == ["a", "a_2", "a_3", "a_1"]
+    assert answer.to_polars().rows() == answer.rows
+
+
+def test_polars_gets_intervals_and_wide_numbers(connection: tallyhouse.Connection) -> None:
+    number = Decimal("0." + "1" * 50)
+    sql = f"VALUES (interval '1 day 1 s', interval '1 mon 2 days', {number}), (NULL, NULL, NULL)"
+    assert connection.query(sql).to_polars().rows() == [
+        (timedelta(days=1, seconds=1), {"months": 1, "duration": timedelta(days=2)}, str(number)),
+        (None, None, None),
+    ]
+
+
+def test_append_keeps_values(connection: tallyhouse.Connection, tmp_path: Path) -> None:
+    connection.query("CREATE TABLE converted (label TEXT, at TIMESTAMP)", timeout=TIMEOUT_SECONDS)
+    times = {"at": [date(2024, 1, 1), datetime(2024, 1, 2, 13, 5)]}
+    categories = pl.DataFrame({"label": pl.Series(["a", None], dtype=pl.Categorical)})
+    for data in (pl.DataFrame({"label": [float("nan")]}), pd.DataFrame(times), times, categories):
+        connection.append("converted", data, allow_missing_columns=True)
+    sql = "SELECT DISTINCT label, at FROM converted ORDER BY 1, 2"
+    answer = connection.query(sql, timeout=TIMEOUT_SECONDS)
+    expected_times = [(None, datetime(2024, 1, 1)), (None, times["at"][1])]
+    assert answer.rows == [("a", None), *expected_times, (None, None)]
+    frame = pickle.loads(pickle.dumps(answer.to_pandas().head()))
+    assert frame.attrs["commitments"] == answer.commitments
+    frame.to_parquet(tmp_path / "answer.parquet")
+
+
+def append_and_query(profile: Path) -> None:
+    with tallyhouse.connect(profile) as connection:
+        connection.append("forked", {"id": range(1_000)})
+        connection.query("SELECT sum(id) FROM forked", timeout=TIMEOUT_SECONDS)
+        connection.query("SELECT id FROM forked", timeout=TIMEOUT_SECONDS)
+
+
+@pytest.mark.filterwarnings("ignore:.*fork")
+def test_forked_worker_uses_its_own_connection(owner: User) -> None:
+    owner.run_sql("CREATE TABLE forked (id BIGINT)")
+    append_and_query(owner.profile)
+    worker = multiprocessing.get_context("fork").Process(
+        target=append_and_query, args=[owner.profile]
+    )
+    worker.start()
+    worker.join(TIMEOUT_SECONDS)
+    worker.kill()
+    assert worker.exitcode == 0
