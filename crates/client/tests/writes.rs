@@ -534,3 +534,62 @@ async fn the_timeout_of_an_insert_covers_all_its_steps() {
         "{error}"
     );
 }
+
+/// Starts a load in which each row has a new dimension value, and cancels it after `duration`.
+async fn interrupt_load(fixture: &mut Fixture, duration: Duration) -> Load {
+    let session = fixture.open_session(0);
+    let write_rows = async {
+        let load = Load::start(&session, &fixture.name, LoadOptions::default());
+        let mut load = load.await.unwrap();
+        let write_forever = async {
+            for ids in (0..).step_by(1_000).map(|id| id..id + 1_000) {
+                let mut rows = build_rows(ids.clone());
+                rows.columns[2] = ids.map(|id| Value::Text(id.to_string())).collect();
+                load.write_rows(rows).await.unwrap();
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        };
+        (tokio::time::timeout(duration, write_forever).await).unwrap_err();
+        load
+    };
+    fixture.network.run_until(write_rows).await
+}
+
+/// Returns the entries of the dictionary that [`interrupt_load`] fills, in ascending order.
+fn list_registered_ids(fixture: &Fixture) -> Vec<i128> {
+    let state = &fixture.network.ledger.state;
+    let values = state.list_dictionary_values(fixture.table, 2, 0);
+    let mut ids = Vec::from_iter(values.map(|value| match value {
+        Value::Text(text) => text.parse().unwrap(),
+        _ => panic!("{value:?} is not a text"),
+    }));
+    ids.sort_unstable();
+    ids
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_aborted_load_registers_only_the_values_of_its_saved_rows() {
+    for duration_ms in [50, 450, 1_050, 1_650] {
+        let mut fixture = Fixture::start().await;
+        let mut load = interrupt_load(&mut fixture, Duration::from_millis(duration_ms)).await;
+        let abort = async {
+            load.abort(ClientError::unavailable("interrupted")).await;
+            tokio::time::sleep(Duration::from_secs(5)).await;
+        };
+        fixture.network.run_until(abort).await;
+        let (registered_ids, saved_ids) = (list_registered_ids(&fixture), fixture.read_ids());
+        assert_eq!(registered_ids.len(), saved_ids.len(), "{duration_ms} ms");
+        assert_eq!(registered_ids, saved_ids);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_whose_rows_are_not_saved_stops_registering_values() {
+    let mut fixture = Fixture::start().await;
+    for node in fixture.network.nodes.values() {
+        node.misbehavior.set_mode(Some(Misbehavior::Censor));
+    }
+    drop(interrupt_load(&mut fixture, Duration::from_secs(6)).await);
+    assert_eq!(fixture.read_ids().len(), 0);
+    assert_eq!(list_registered_ids(&fixture).len(), 4_096);
+}

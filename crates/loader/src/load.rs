@@ -246,7 +246,7 @@ async fn send_rows(
             batches.read_batch().await?.map(|batch| batch.content),
             expected_hashes.next(),
         ) {
-            (None, None) => return Ok(()),
+            (None, None) => return load.flush_batches().await,
             (Some((hash, rows)), Some(expected)) if hash == *expected => {
                 load.write_rows(rows).await.map_err(|error| error.cause)?
             }

@@ -10,12 +10,12 @@ use tallyhouse_ledger::{
 };
 use tallyhouse_primitives::codec;
 use tallyhouse_schema::{
-    BatchError, EncodedRows, Encoding, Layout, MAX_COLUMNS, Role, RowBatch, TableSchema, Value,
+    BatchError, Dictionaries, Encoding, Layout, MAX_COLUMNS, Role, RowBatch, TableSchema, Value,
 };
-use tallyhouse_storage::{MAX_BATCH_BYTES, get_max_batch_rows, pack_rows, unpack_rows};
+use tallyhouse_storage::{MAX_BATCH_BYTES, get_max_batch_rows};
 use tokio::time::Instant;
 
-use super::{DimensionValues, sender::SenderConfig};
+use super::{DimensionValues, draft::DraftBatch, sender::SenderConfig};
 use crate::{ClientError, HeaderChoice, Session, TableSnapshot, retry_until};
 
 /// Leaves room in a batch for the description of each vector.
@@ -28,6 +28,7 @@ const TEXT_BYTES: usize = 36;
 const MIN_BLOCKING_ROWS: usize = 512;
 
 /// Rows that are ready to be signed.
+#[derive(Clone)]
 pub(super) struct PackedBatch {
     pub rows: Bytes,
     pub row_count: u32,
@@ -43,6 +44,8 @@ pub(super) struct TableEncoder {
     pub max_batch_rows: usize,
     pub timeout: Duration,
     snapshot: Mutex<Arc<TableSnapshot>>,
+    /// Shared by the drafts since the last registration.
+    provisional_dictionaries: Mutex<Dictionaries>,
     /// Holds the time at which the latest registration was saved.
     registration_lock: tokio::sync::Mutex<Instant>,
 }
@@ -81,6 +84,7 @@ impl TableEncoder {
             max_batch_rows: get_max_batch_rows(client.genesis().geometry(), &layout),
             timeout,
             snapshot: Mutex::new(Arc::new(snapshot)),
+            provisional_dictionaries: Mutex::default(),
             registration_lock: tokio::sync::Mutex::new(Instant::now()),
         }))
     }
@@ -105,61 +109,45 @@ impl TableEncoder {
         }
     }
 
-    /// Packs `rows`, after registering their new dimension values. `first_row` is for errors.
-    pub async fn encode_batch(
-        &self,
-        rows: RowBatch,
+    /// Packs `rows`, and registers nothing. `first_row` is for errors.
+    pub async fn draft_batch(
+        self: &Arc<Self>,
+        mut rows: RowBatch,
         first_row: u64,
-    ) -> Result<PackedBatch, ClientError> {
-        let is_large = rows.row_count() >= MIN_BLOCKING_ROWS;
-        let mut rows = rows;
-        (self.fill_writer_column(&mut rows)).map_err(|x| convert_batch_error(x, first_row))?;
-        loop {
-            let snapshot = self.get_snapshot();
-            let encode = move || try_encode(rows, &snapshot);
-            let result = match is_large {
-                true => tokio::task::spawn_blocking(encode)
-                    .await
-                    .map_err(ClientError::unavailable)?,
-                false => encode(),
-            };
-            match result {
-                Ok(batch) => return Ok(batch),
-                Err(EncodeError::Invalid(error)) => {
-                    return Err(convert_batch_error(error, first_row));
-                }
-                Err(EncodeError::Unregistered(returned_rows, values)) => {
-                    self.register_values(values).await?;
-                    rows = returned_rows;
-                }
-            }
-        }
+    ) -> Result<DraftBatch, ClientError> {
+        let (encoder, row_count) = (self.clone(), rows.row_count());
+        let encode = move || {
+            encoder.fill_writer_column(&mut rows)?;
+            let (schema, snapshot) = (encoder.schema(), encoder.get_snapshot());
+            DraftBatch::encode(&rows, schema, &snapshot, &encoder.provisional_dictionaries)
+        };
+        (run_encoding(row_count, encode).await?).map_err(|x| convert_batch_error(x, first_row))
     }
 
-    /// Returns the first `row_count` rows of `batch`, and the rest.
-    pub fn split_batch(
-        &self,
-        batch: &PackedBatch,
-        row_count: usize,
-    ) -> Result<[PackedBatch; 2], ClientError> {
-        let (end, snapshot) = (batch.row_count as usize, self.get_snapshot());
-        let all_rows = unpack_rows(&batch.rows, end, self.schema(), &snapshot.dictionaries)
-            .map_err(ClientError::invalid)?;
-        Ok([0..row_count, row_count..end].map(|range| {
-            let vectors = all_rows.vectors.iter();
-            let rows = EncodedRows {
-                row_count: range.len(),
-                vectors: vectors
-                    .map(|x| x.as_slice().slice(range.clone()).to_vector())
-                    .collect(),
-                long_texts: all_rows.long_texts.clone(),
-            };
-            PackedBatch {
-                rows: pack_rows(&rows),
-                row_count: range.len() as u32,
-                min_height: batch.min_height,
-            }
-        }))
+    /// Returns the values of `draft` that the dictionaries lack.
+    pub async fn list_new_values(
+        self: &Arc<Self>,
+        draft: &DraftBatch,
+    ) -> Result<DimensionValues, ClientError> {
+        let (encoder, draft) = (self.clone(), draft.clone());
+        run_encoding(draft.count_provisional_rows(), move || {
+            let mut values = draft.list_provisional_values(encoder.schema())?;
+            values.remove_registered(&encoder.get_snapshot().dictionaries);
+            Ok(values)
+        })
+        .await?
+    }
+
+    /// Gives `draft` its final codes. Its values must have been registered.
+    pub async fn finalize_batch(
+        self: &Arc<Self>,
+        draft: DraftBatch,
+    ) -> Result<PackedBatch, ClientError> {
+        let (encoder, row_count) = (self.clone(), draft.count_provisional_rows());
+        run_encoding(row_count, move || {
+            draft.finalize(encoder.schema(), &encoder.get_snapshot())
+        })
+        .await?
     }
 
     /// Replaces the NULLs of the writer column, if there is one, with this client's identity.
@@ -178,20 +166,6 @@ impl TableEncoder {
         Ok(())
     }
 
-    /// Fills the writer column of `batches`, which are valid, and returns their unregistered values.
-    pub fn find_new_values<'a>(
-        &self,
-        batches: impl Iterator<Item = &'a mut RowBatch>,
-    ) -> Result<DimensionValues, ClientError> {
-        let (snapshot, mut values) = (self.get_snapshot(), DimensionValues::default());
-        for rows in batches {
-            self.fill_writer_column(rows)
-                .map_err(ClientError::invalid)?;
-            values.merge_values(find_unregistered_values(rows, &snapshot));
-        }
-        Ok(values)
-    }
-
     /// Registers `values`, or none of them if they exceed a limit together.
     pub async fn register_values(&self, mut values: DimensionValues) -> Result<(), ClientError> {
         if values.0.is_empty() {
@@ -200,6 +174,7 @@ impl TableEncoder {
         let start = Instant::now();
         let mut progress_time = self.registration_lock.lock().await;
         let mut deadline = start.max(*progress_time) + self.timeout;
+        self.provisional_dictionaries.lock().clear();
         values.remove_registered(&self.get_snapshot().dictionaries);
         let transactions = self.build_registrations(&values);
         // One transaction is atomic by itself.
@@ -286,31 +261,13 @@ pub(super) fn resolve_writer(value: &Value, writer: &str) -> Result<Value, Strin
     }
 }
 
-fn find_unregistered_values(rows: &RowBatch, snapshot: &TableSnapshot) -> DimensionValues {
-    let values =
-        rows.find_unregistered_values(&snapshot.table.definition.schema, &snapshot.dictionaries);
-    DimensionValues(values.into_iter().collect())
-}
-
-enum EncodeError {
-    Invalid(BatchError),
-    Unregistered(RowBatch, DimensionValues),
-}
-
-fn try_encode(rows: RowBatch, snapshot: &TableSnapshot) -> Result<PackedBatch, EncodeError> {
-    let schema = &snapshot.table.definition.schema;
-    match rows.encode(schema, &snapshot.dictionaries) {
-        Ok(encoded) => Ok(PackedBatch {
-            rows: pack_rows(&encoded),
-            row_count: encoded.row_count as u32,
-            min_height: snapshot.header().height,
-        }),
-        Err(_) => {
-            // Values of an invalid batch must not become public dictionary entries.
-            rows.validate(schema).map_err(EncodeError::Invalid)?;
-            let values = find_unregistered_values(&rows, snapshot);
-            Err(EncodeError::Unregistered(rows, values))
-        }
+async fn run_encoding<T: Send + 'static>(
+    row_count: usize,
+    encode: impl FnOnce() -> T + Send + 'static,
+) -> Result<T, ClientError> {
+    match row_count >= MIN_BLOCKING_ROWS {
+        true => (tokio::task::spawn_blocking(encode).await).map_err(ClientError::unavailable),
+        false => Ok(encode()),
     }
 }
 

@@ -21,7 +21,8 @@ use tokio::{sync::Semaphore, task::JoinHandle};
 
 use super::{
     DimensionValues,
-    encoder::{BatchCutter, PackedBatch, TableEncoder},
+    draft::DraftBatch,
+    encoder::{BatchCutter, TableEncoder},
     outcome::{BatchOutcome, WriteError, insert_range},
     placement::{DaySample, LoadPart, LoadPlacer},
     sender::{BatchSender, SenderConfig},
@@ -32,6 +33,9 @@ use crate::{ClientError, Session};
 /// The limit on the batches that wait for a reservation. A segment of more bytes is taken to be full.
 const MAX_HELD_BYTES: usize = 256 << 20;
 const MAX_ENCODING_TASKS: usize = 16;
+/// The limit on the registered values whose rows are not saved, unless one batch has more. They
+/// remain in the dictionaries if the process is killed.
+const MAX_UNSAVED_VALUES: usize = 4_096;
 
 #[derive(Debug, Clone)]
 pub struct LoadOptions {
@@ -83,11 +87,11 @@ pub struct Load {
     segment_rows: u64,
     cutter: BatchCutter,
     /// Each batch that is being encoded, with the index of its first row. In input order.
-    encodings: VecDeque<(u64, JoinHandle<Result<PackedBatch, ClientError>>)>,
+    encodings: VecDeque<(u64, JoinHandle<Result<DraftBatch, ClientError>>)>,
     /// By the index of each segment whose placement has not started.
     day_samples: BTreeMap<u64, DaySample>,
     /// The encoded batches that wait for their segment's placement. In input order.
-    held: VecDeque<(u64, PackedBatch)>,
+    held: VecDeque<(u64, DraftBatch)>,
     /// By the index of each segment of which no row has been sent.
     placements: BTreeMap<u64, JoinHandle<Result<Vec<LoadPart>, ClientError>>>,
     /// The number of segments whose placement has started.
@@ -96,6 +100,10 @@ pub struct Load {
     senders: VecDeque<(u64, BatchSender)>,
     /// The number of unsaved batches of each segment that has any.
     unsaved_counts: BTreeMap<u64, usize>,
+    /// The number of values that each unsaved batch registered, by the index of its first row.
+    unsaved_value_counts: BTreeMap<u64, usize>,
+    /// Whether the registration of the first held batch's values has started.
+    is_registering: bool,
     outcomes: FuturesUnordered<BoxFuture<'static, (Range<u64>, BatchOutcome)>>,
     buffer: Arc<Semaphore>,
     window: Arc<CongestionWindow>,
@@ -126,6 +134,8 @@ impl Load {
             placed_count: 0,
             senders: VecDeque::new(),
             unsaved_counts: BTreeMap::new(),
+            unsaved_value_counts: BTreeMap::new(),
+            is_registering: false,
             outcomes: FuturesUnordered::new(),
             buffer: Arc::new(Semaphore::new(buffer_bytes)),
             window: CongestionWindow::new(),
@@ -172,12 +182,9 @@ impl Load {
         }
     }
 
-    /// Waits until every row is saved.
+    /// Ends the input, and waits until every row is saved.
     pub async fn finish(mut self) -> Result<LoadReport, WriteError> {
-        let result = match self.first_error.clone() {
-            Some(error) => Err(error),
-            None => self.flush_batches().await,
-        };
+        let result = self.flush_batches().await;
         if result.is_ok() {
             self.wait_for_outcomes().await;
         }
@@ -189,6 +196,11 @@ impl Load {
 
     /// Ends the load because of `cause`, such as a parse error, and returns exactly what is saved.
     pub async fn abort(&mut self, cause: ClientError) -> WriteError {
+        if self.is_registering {
+            // Its values would otherwise take up dictionary capacity without any row.
+            _ = self.send_first_batch().await;
+            self.is_registering = false;
+        }
         let cause = self.first_error.get_or_insert(cause).clone();
         self.held.clear();
         self.placements.values().for_each(JoinHandle::abort);
@@ -217,7 +229,10 @@ impl Load {
         Ok(())
     }
 
-    async fn flush_batches(&mut self) -> Result<(), ClientError> {
+    /// Ends the input, and sends its remaining rows. Unlike [`Load::finish`], it can be cancelled and
+    /// followed by [`Load::abort`].
+    pub async fn flush_batches(&mut self) -> Result<(), ClientError> {
+        self.first_error.clone().map_or(Ok(()), Err)?;
         if let Some(batch) = self.cutter.take_pending() {
             self.start_encoding(batch);
         }
@@ -225,7 +240,7 @@ impl Load {
             self.forward_encoded_batch().await?;
         }
         if let Some((first_row, batch)) = self.held.back() {
-            self.start_placement(first_row + u64::from(batch.row_count));
+            self.start_placement(first_row + batch.row_count() as u64);
         }
         self.send_placed_batches(0).await
     }
@@ -234,7 +249,7 @@ impl Load {
         let sample = self.day_samples.entry(first_row / self.segment_rows);
         sample.or_default().add_rows(self.encoder.schema(), &rows);
         let encoder = self.encoder.clone();
-        let task = tokio::spawn(async move { encoder.encode_batch(rows, first_row).await });
+        let task = tokio::spawn(async move { encoder.draft_batch(rows, first_row).await });
         self.encodings.push_back((first_row, task));
     }
 
@@ -247,7 +262,7 @@ impl Load {
             _ = self.send_placed_batches(0).await;
         }
         let batch = result?;
-        let end_row = first_row + u64::from(batch.row_count);
+        let end_row = first_row + batch.row_count() as u64;
         self.held.push_back((first_row, batch));
         self.send_placed_batches(MAX_HELD_BYTES).await?;
         if end_row.is_multiple_of(self.segment_rows) || self.count_held_bytes() > MAX_HELD_BYTES {
@@ -257,7 +272,7 @@ impl Load {
     }
 
     fn count_held_bytes(&self) -> usize {
-        self.held.iter().map(|(_, batch)| batch.rows.len()).sum()
+        self.held.iter().map(|(_, batch)| batch.byte_count()).sum()
     }
 
     /// Starts to place the segment whose rows end at `end_row`, unless that has started.
@@ -321,30 +336,46 @@ impl Load {
         }
     }
 
-    /// Sends as much of the first held batch as the first session takes.
-    async fn send_first_batch(&mut self) -> Result<(), ClientError> {
-        let (first_row, mut batch) = self.held.pop_front().expect("a batch is held");
-        let rows = first_row
-            ..self.senders[0]
-                .0
-                .min(first_row + u64::from(batch.row_count));
-        let row_count = (rows.end - rows.start) as usize;
-        if row_count < batch.row_count as usize {
-            let [head, tail] = self.encoder.split_batch(&batch, row_count)?;
-            self.held.push_front((rows.end, tail));
-            batch = head;
-        }
-        let permit = self
-            .buffer
-            .clone()
-            .acquire_many_owned(batch.rows.len() as u32)
-            .await;
+    /// Waits until `value_count` more values may be registered. Fails if any batch has failed.
+    async fn wait_for_value_capacity(&mut self, value_count: usize) -> Result<(), ClientError> {
         while let Some(Some((rows, outcome))) = self.outcomes.next().now_or_never() {
             self.record_outcome(rows, outcome);
         }
-        if let Some(error) = &self.first_error {
-            return Err(error.clone());
+        while value_count > 0
+            && self.unsaved_value_counts.values().sum::<usize>()
+                > MAX_UNSAVED_VALUES.saturating_sub(value_count)
+            && let Some((rows, outcome)) = self.outcomes.next().await
+        {
+            self.record_outcome(rows, outcome);
         }
+        self.first_error.clone().map_or(Ok(()), Err)
+    }
+
+    /// Sends as much of the first held batch as the first session takes, after registering its new
+    /// values. If the future is dropped, the batch is still held.
+    async fn send_first_batch(&mut self) -> Result<(), ClientError> {
+        let (first_row, mut draft) = self.held[0].clone();
+        let rows = first_row..(self.senders[0].0).min(first_row + draft.row_count() as u64);
+        let row_count = (rows.end - rows.start) as usize;
+        if row_count < draft.row_count() {
+            let [head, tail] = draft.split_rows(self.encoder.schema(), row_count)?;
+            self.held[0] = (rows.end, tail);
+            self.held.push_front((first_row, head.clone()));
+            draft = head;
+        }
+        let permit = (self.buffer.clone())
+            .acquire_many_owned(draft.byte_count() as u32)
+            .await;
+        let values = self.encoder.list_new_values(&draft).await?;
+        let value_count = values.iter_counts().map(|(_, count)| count).sum();
+        self.wait_for_value_capacity(value_count).await?;
+        self.is_registering = value_count > 0;
+        let registration = self.encoder.register_values(values).await;
+        registration.inspect_err(|_| self.is_registering = false)?;
+        let batch = self.encoder.finalize_batch(draft).await?;
+        self.is_registering = false;
+        self.held.pop_front();
+        self.unsaved_value_counts.insert(first_row, value_count);
         let outcome = self.senders[0]
             .1
             .send_batch(batch, permit.map_err(ClientError::unavailable)?);

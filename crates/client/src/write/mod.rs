@@ -3,6 +3,7 @@
 //! includes them, and neither duplicates rows when it retries.
 
 mod dimensions;
+mod draft;
 mod encoder;
 mod lane_choice;
 mod load;

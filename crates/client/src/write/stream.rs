@@ -21,6 +21,7 @@ use tokio::{
 };
 
 use super::{
+    DimensionValues,
     encoder::{BatchCutter, TableEncoder, convert_batch_error},
     lane_choice::LaneChoice,
     outcome::{BatchOutcome, BatchReceipt, WriteError, insert_range},
@@ -272,24 +273,19 @@ impl TableWriter {
     /// With a `deadline` there is at most one batch, so that an error still means that none was sent.
     async fn submit_batches(
         &self,
-        mut batches: Vec<LaneRows>,
+        batches: Vec<LaneRows>,
         deadline: Option<Instant>,
     ) -> Result<PendingWrite, ClientError> {
-        if batches.len() > 1 {
-            let values = self
-                .encoder
-                .find_new_values(batches.iter_mut().map(|batch| &mut batch.rows))?;
-            self.encoder.register_values(values).await?;
+        let (mut drafts, mut values) = (Vec::new(), DimensionValues::default());
+        for batch in batches {
+            let draft = self.encoder.draft_batch(batch.rows, 0).await?;
+            values.merge_values(self.encoder.list_new_values(&draft).await?);
+            drafts.push((batch.lane, batch.indexes, draft));
         }
+        wait_before_sending(deadline, self.encoder.register_values(values)).await??;
         let mut packed = Vec::new();
-        for LaneRows {
-            lane,
-            indexes,
-            rows,
-        } in batches
-        {
-            let batch = wait_before_sending(deadline, self.encoder.encode_batch(rows, 0)).await??;
-            packed.push((lane, indexes, batch));
+        for (lane, indexes, draft) in drafts {
+            packed.push((lane, indexes, self.encoder.finalize_batch(draft).await?));
         }
         let mut pending = PendingWrite {
             parts: Vec::new(),

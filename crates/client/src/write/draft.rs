@@ -1,0 +1,179 @@
+//! Packed rows whose dimension values may not be registered yet.
+//!
+//! Dictionaries are append-only, so a value is registered only when its rows are about to be sent.
+//! Until then it has a provisional code, which never leaves the client.
+
+use std::ops::Range;
+
+use parking_lot::Mutex;
+use tallyhouse_primitives::{I256, IntVector};
+use tallyhouse_schema::{
+    BatchError, ColumnIndex, Dictionaries, Dictionary, EncodedRows, Encoding, Layout, RowBatch,
+    TableSchema,
+};
+use tallyhouse_storage::{pack_rows, unpack_rows};
+
+use super::{DimensionValues, encoder::PackedBatch};
+use crate::{ClientError, TableSnapshot};
+
+/// Cloning copies no rows.
+#[derive(Clone)]
+pub(super) struct DraftBatch {
+    packed: PackedBatch,
+    /// Those whose codes `packed` has.
+    dictionaries: Dictionaries,
+    provisional_columns: Vec<ColumnIndex>,
+}
+
+fn list_distinct_codes(codes: &IntVector) -> foldhash::HashSet<u32> {
+    codes.as_slice().iter().map(|code| code.as_u32()).collect()
+}
+
+impl DraftBatch {
+    /// A column with a value that `snapshot` lacks gets the codes of `provisional`, which grows.
+    pub fn encode(
+        rows: &RowBatch,
+        schema: &TableSchema,
+        snapshot: &TableSnapshot,
+        provisional: &Mutex<Dictionaries>,
+    ) -> Result<Self, BatchError> {
+        let mut dictionaries = Dictionaries::clone(&snapshot.dictionaries);
+        let mut provisional_columns = Vec::new();
+        let encoded = rows.encode(schema, &dictionaries).or_else(|_| {
+            rows.validate(schema)?;
+            for (column, values) in DimensionValues::from_rows(schema, rows).0 {
+                let dictionary = dictionaries.entry(column).or_default();
+                if values.iter().any(|x| dictionary.get_code(x).is_none()) {
+                    let mut provisional = provisional.lock();
+                    let shared = provisional.entry(column).or_default();
+                    values.into_iter().for_each(|x| _ = shared.insert(x));
+                    dictionary.clone_from(shared);
+                    provisional_columns.push(column);
+                }
+            }
+            rows.encode(schema, &dictionaries)
+        })?;
+        let packed = PackedBatch {
+            rows: pack_rows(&encoded),
+            row_count: encoded.row_count as u32,
+            min_height: snapshot.header().height,
+        };
+        Ok(Self {
+            packed,
+            dictionaries,
+            provisional_columns,
+        })
+    }
+
+    pub fn row_count(&self) -> usize {
+        self.packed.row_count as usize
+    }
+
+    pub fn byte_count(&self) -> usize {
+        self.packed.rows.len()
+    }
+
+    /// Returns the number of rows that [`Self::finalize`] packs again.
+    pub fn count_provisional_rows(&self) -> usize {
+        self.row_count() * usize::from(!self.provisional_columns.is_empty())
+    }
+
+    fn unpack_rows(&self, schema: &TableSchema) -> Result<EncodedRows, ClientError> {
+        unpack_rows(
+            &self.packed.rows,
+            self.row_count(),
+            schema,
+            &self.dictionaries,
+        )
+        .map_err(ClientError::invalid)
+    }
+
+    /// Returns each provisional column with the index of its vector and its dictionary.
+    fn list_provisional_columns(
+        &self,
+        schema: &TableSchema,
+    ) -> Vec<(ColumnIndex, usize, &Dictionary)> {
+        Vec::from_iter(self.provisional_columns.iter().filter_map(|column| {
+            match Layout::new(schema).get_column(*column)?.encoding {
+                Encoding::Code(vector) => {
+                    Some((*column, vector.into(), &self.dictionaries[column]))
+                }
+                _ => None,
+            }
+        }))
+    }
+
+    /// Returns the first `row_count` rows, and the rest.
+    pub fn split_rows(
+        &self,
+        schema: &TableSchema,
+        row_count: usize,
+    ) -> Result<[Self; 2], ClientError> {
+        let all_rows = self.unpack_rows(schema)?;
+        let select_rows = |range: Range<usize>| {
+            let slice_vector = |x: &IntVector| x.as_slice().slice(range.clone()).to_vector();
+            let mut part = self.clone();
+            part.packed.row_count = range.len() as u32;
+            part.packed.rows = pack_rows(&EncodedRows {
+                row_count: range.len(),
+                vectors: all_rows.vectors.iter().map(slice_vector).collect(),
+                long_texts: all_rows.long_texts.clone(),
+            });
+            part
+        };
+        Ok([0..row_count, row_count..self.row_count()].map(select_rows))
+    }
+
+    /// Returns the values that the rows have in their provisional columns.
+    pub fn list_provisional_values(
+        &self,
+        schema: &TableSchema,
+    ) -> Result<DimensionValues, ClientError> {
+        let mut values = DimensionValues::default();
+        if !self.provisional_columns.is_empty() {
+            let rows = self.unpack_rows(schema)?;
+            for (column, vector, dictionary) in self.list_provisional_columns(schema) {
+                let codes = list_distinct_codes(&rows.vectors[vector]).into_iter();
+                let used = codes.filter_map(|code| dictionary.get_value(code).cloned());
+                values.0.insert(column, used.collect());
+            }
+        }
+        Ok(values)
+    }
+
+    /// Replaces the provisional codes with those of `snapshot`.
+    pub fn finalize(
+        self,
+        schema: &TableSchema,
+        snapshot: &TableSnapshot,
+    ) -> Result<PackedBatch, ClientError> {
+        if self.provisional_columns.is_empty() {
+            return Ok(self.packed);
+        }
+        let mut rows = self.unpack_rows(schema)?;
+        for (column, vector, provisional) in self.list_provisional_columns(schema) {
+            let registered = snapshot
+                .dictionaries
+                .get(&column)
+                .cloned()
+                .unwrap_or_default();
+            let translate = |code| Some((code, registered.get_code(provisional.get_value(code)?)?));
+            let codes = &mut rows.vectors[vector];
+            let translations: Option<foldhash::HashMap<u32, u32>> = list_distinct_codes(codes)
+                .into_iter()
+                .map(translate)
+                .collect();
+            let translations = translations.ok_or_else(|| {
+                ClientError::invalid(format!("column index {column} has an unregistered value"))
+            })?;
+            let final_codes =
+                (codes.as_slice().iter()).map(|x| I256::from(translations[&x.as_u32()]));
+            *codes = IntVector::collect_in_range(final_codes, I256::ZERO, registered.len().into());
+        }
+        Ok(PackedBatch {
+            rows: pack_rows(&rows),
+            row_count: self.packed.row_count,
+            min_height: snapshot.header().height,
+        })
+    }
+}
