@@ -1,9 +1,8 @@
 //! The allocator, and how long it keeps freed memory.
 
-use std::{ffi::c_long, io, thread, time::Duration};
+use std::ffi::c_long;
 
 use mimalloc::{MiMalloc, option_set, sys};
-use tallyhouse_runtime::get_resident_bytes;
 
 #[global_allocator]
 static ALLOCATOR: MiMalloc = MiMalloc;
@@ -12,9 +11,11 @@ static ALLOCATOR: MiMalloc = MiMalloc;
 const PURGE_DELAY_MS: c_long = 900_000;
 /// Only larger blocks are returned to the system as soon as they are freed.
 const IMMEDIATE_PURGE_KIB: c_long = 1 << 20;
-/// Above this share of its budget, a node returns all freed memory.
-const MAX_RESIDENT_PERCENT: u64 = 80;
-const POLL_INTERVAL: Duration = Duration::from_millis(100);
+/// By default a purge returns only huge pages that are entirely free, and so little of a fragmented
+/// heap.
+const MIN_PURGE_KIB: c_long = 64;
+/// Partly used huge pages add about 100 MiB to a node.
+pub const MIN_HUGE_PAGE_BUDGET_BYTES: u64 = 512 << 20;
 
 pub fn configure_allocator() {
     option_set(sys::mi_option_purge_delay, PURGE_DELAY_MS);
@@ -24,6 +25,7 @@ pub fn configure_allocator() {
         sys::mi_option_arena_purge_immediate_size,
         IMMEDIATE_PURGE_KIB,
     );
+    option_set(sys::mi_option_arena_purge_min_size, MIN_PURGE_KIB);
     // A vector that grows stays in memory that has been touched.
     option_set(sys::mi_option_remap_threshold, 0);
 }
@@ -35,26 +37,20 @@ pub fn disable_huge_pages() {
     let _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
-/// Keeps freed memory from taking the process past `budget_bytes`. The memory pool bounds only the
-/// memory in use.
-pub fn limit_retained_memory(budget_bytes: u64) -> io::Result<()> {
-    let follow_size = move || {
-        while let Some(resident_bytes) = get_resident_bytes() {
-            if resident_bytes > budget_bytes / 100 * MAX_RESIDENT_PERCENT {
-                mimalloc::collect(true);
-            }
-            thread::sleep(POLL_INTERVAL);
-        }
-    };
-    thread::Builder::new()
-        .name("purge".into())
-        .spawn(follow_size)
-        .map(drop)
+/// Returns all freed memory to the system.
+pub fn purge_heap() {
+    mimalloc::collect(true);
 }
 
 #[cfg(all(test, target_os = "linux"))]
 mod tests {
-    use std::{hint::black_box, time::Instant};
+    use std::{
+        hint::black_box,
+        thread,
+        time::{Duration, Instant},
+    };
+
+    use tallyhouse_runtime::{MemoryPool, Reclaimable, get_resident_bytes};
 
     use super::*;
 
@@ -63,12 +59,17 @@ mod tests {
         configure_allocator();
         let budget_bytes = 200 << 20;
         drop(black_box([(); 16].map(|()| vec![1u8; 16 << 20])));
+        // Every huge page keeps a block.
+        let blocks = Vec::from_iter((0..2_400).map(|_| vec![1u8; 120 << 10]));
+        let _kept_blocks = black_box(Vec::from_iter(black_box(blocks).into_iter().step_by(8)));
         assert!(get_resident_bytes().unwrap() > budget_bytes);
-        limit_retained_memory(budget_bytes).unwrap();
+        let memory = MemoryPool::new(budget_bytes);
+        memory.add_reclaimer(Reclaimable::FreeHeap, purge_heap);
+        memory.enforce_budget().unwrap();
         let start = Instant::now();
         while get_resident_bytes().unwrap() > budget_bytes {
             assert!(start.elapsed() < Duration::from_secs(60));
-            thread::sleep(POLL_INTERVAL);
+            thread::sleep(Duration::from_millis(100));
         }
     }
 }

@@ -2,6 +2,7 @@
 
 use std::{
     fs::{self, File},
+    io::Write,
     path::Path,
     process::{Command, Output},
     sync::Arc,
@@ -165,6 +166,30 @@ async fn steps_and_replays_run_on_an_existing_network() {
     );
 }
 
+#[test]
+fn a_panic_in_a_node_log_fails_its_run_and_no_later_one() {
+    let directory = tempfile::tempdir().unwrap();
+    let flags = "--dir state --clusters 4 --nodes-per-cluster 1 --small-geometry --rows 100 --buyers 1 --no-views setup";
+    let log_path = directory.path().join("state/network/nodes/0.0/node.log");
+    let output = std::thread::scope(|scope| {
+        let bench = scope.spawn(|| run_bench(directory.path(), flags));
+        while !bench.is_finished() {
+            if let Ok(mut log) = File::options().append(true).open(&log_path) {
+                log.write_all(b"thread 'compute-0' panicked at a.rs:1:1:\nthe message\n")
+                    .unwrap();
+            }
+            std::thread::sleep(Duration::from_millis(10));
+        }
+        bench.join().unwrap()
+    });
+    let error = String::from_utf8_lossy(&output.stderr);
+    assert!(
+        !output.status.success() && error.contains("a.rs:1:1: the message"),
+        "{error}"
+    );
+    expect_exit_code(run_bench(directory.path(), flags), 0);
+}
+
 /// Faults that destroy data hit one cluster, because a slow machine may not repair it in between.
 #[cfg(feature = "byzantine")]
 #[test]
@@ -186,4 +211,47 @@ fn every_kind_of_fault_leaves_the_history_clean() {
     let directory = tempfile::tempdir().unwrap();
     let report = expect_clean_report(run_bench(directory.path(), &flags));
     assert!(report["verdict"]["compared_count"].as_u64().unwrap() > 50);
+}
+
+/// The reservations stay far below the budget here. The rest is the allocator's.
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn nodes_stay_within_a_small_memory_budget_and_answer_every_query() {
+    const BUDGET_MIB: u64 = 160;
+    let directory = tempfile::tempdir().unwrap();
+    let options = NetworkOptions {
+        nodes_per_cluster: 1,
+        geometry: tallyhouse_primitives::Geometry::SMALLEST,
+        threads_per_node: 4.try_into().ok(),
+        memory_budget_mib: BUDGET_MIB.try_into().ok(),
+        ..NetworkOptions::default()
+    };
+    let path = directory.path().to_owned();
+    let mut network =
+        LocalNetwork::create(&path.join("net"), Path::new(EXECUTABLE), &options).unwrap();
+    (network.start_and_wait(Duration::from_secs(300)).await).unwrap();
+    let bench = std::thread::spawn(move || {
+        let flags = "--dir state --profile net/profiles/owner.toml --rows 20000 --no-views --buyers 20 \
+            --duration 8 --query-rate 400 --burst-factor 1 --ingest-rate 100 --timeout 300 --format json";
+        for step in ["setup", "load", "run"] {
+            expect_exit_code(run_bench(&path, &format!("{step} {flags}")), 0);
+        }
+        expect_clean_report(run_bench(&path, &format!("check {flags}")))
+    });
+    let read_resident_mib = |node| {
+        let path = format!("/proc/{}/status", network.get_pid(node).unwrap());
+        let status = fs::read_to_string(path).unwrap();
+        let mut words = status.split_once("RssAnon:").unwrap().1.split_whitespace();
+        words.next().unwrap().parse::<u64>().unwrap() >> 10
+    };
+    let mut peak_mib = 0;
+    while !bench.is_finished() {
+        let sizes = network.list_nodes().into_iter().map(read_resident_mib);
+        peak_mib = sizes.fold(peak_mib, u64::max);
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
+    let report = bench.join().unwrap();
+    println!("peak: {peak_mib} MiB");
+    assert!(peak_mib < BUDGET_MIB, "{peak_mib} MiB");
+    assert!(report["verdict"]["compared_count"].as_u64().unwrap() > 20);
 }

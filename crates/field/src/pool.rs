@@ -2,7 +2,7 @@
 //!
 //! The first touch of fresh memory can cost more than the proof that uses it: up to 3 s per GiB in a
 //! virtual machine whose host takes free pages back. So buffers come from the lowest free addresses
-//! of one mapping, which has huge pages and is never released. See `journal/query-path.md`.
+//! of one mapping, which has huge pages and stays resident. See `journal/query-path.md`.
 
 #![allow(unsafe_code, reason = "views ranges of a mapping as packed elements")]
 
@@ -23,6 +23,8 @@ const DEFAULT_CAPACITY_BYTES: usize = 4 << 30;
 const MAX_HEAP_BYTES: usize = 128 << 10;
 /// Every range of the arena starts at a multiple of this, which is at most the size of a page.
 const ALIGNMENT_BYTES: usize = 4 << 10;
+/// The size of a huge page, and a multiple of that of any other.
+const HUGE_PAGE_BYTES: usize = 2 << 20;
 
 static ARENA: OnceLock<Arena> = OnceLock::new();
 
@@ -38,13 +40,17 @@ pub fn prefault_arena(size_bytes: usize) {
     #[cfg(target_os = "linux")]
     {
         // The kernel holds the process's mapping lock for each call.
-        const STEP_BYTES: usize = 2 << 20;
         let mapping = &get_arena().mapping;
-        for step in 0..size_bytes.min(mapping.len()) / STEP_BYTES {
+        for step in 0..size_bytes.min(mapping.len()) / HUGE_PAGE_BYTES {
             let advice = memmap2::Advice::PopulateWrite;
-            let _ = mapping.advise_range(advice, step * STEP_BYTES, STEP_BYTES);
+            let _ = mapping.advise_range(advice, step * HUGE_PAGE_BYTES, HUGE_PAGE_BYTES);
         }
     }
+}
+
+/// Returns the memory of the arena that no buffer uses to the system.
+pub fn release_free_memory() {
+    get_arena().release_free_ranges();
 }
 
 fn get_arena() -> &'static Arena {
@@ -74,6 +80,19 @@ impl Arena {
         Self {
             mapping: map_memory(capacity_bytes),
             free_ranges: Mutex::new(FreeRanges(BTreeMap::from([(0, capacity_bytes)]))),
+        }
+    }
+
+    fn release_free_ranges(&self) {
+        for (start, end) in &self.free_ranges.lock().0 {
+            let start = start.next_multiple_of(HUGE_PAGE_BYTES);
+            let end = end / HUGE_PAGE_BYTES * HUGE_PAGE_BYTES;
+            if start < end {
+                let advice = memmap2::UncheckedAdvice::DontNeed;
+                // SAFETY: the range is page-aligned, and no buffer refers to it while the lock is held.
+                let _ =
+                    unsafe { (self.mapping).unchecked_advise_range(advice, start, end - start) };
+            }
         }
     }
 }
@@ -181,6 +200,22 @@ impl<P: Packed> DerefMut for Buffer<P> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn releasing_memory_clears_only_free_ranges() {
+        let size_bytes = 2 * HUGE_PAGE_BYTES + ALIGNMENT_BYTES;
+        let arena = Arena::new(3 * size_bytes);
+        // SAFETY: the mapping has that size, and nothing refers to it.
+        unsafe { arena.mapping.as_mut_ptr().write_bytes(1, 3 * size_bytes) };
+        arena.free_ranges.lock().take_range(3 * size_bytes);
+        (arena.free_ranges.lock()).insert_range(size_bytes..2 * size_bytes);
+        arena.release_free_ranges();
+        // SAFETY: nothing changes the mapping any more.
+        let bytes = unsafe { std::slice::from_raw_parts(arena.mapping.as_ptr(), 3 * size_bytes) };
+        let is_cleared = bytes.chunks(size_bytes).map(|range| range.contains(&0));
+        assert_eq!(Vec::from_iter(is_cleared), [false, true, false]);
+    }
 
     #[test]
     fn ranges_are_lowest_first_disjoint_and_merged() {

@@ -15,7 +15,9 @@ use tallyhouse_rpc::{
     credentials::{decode_verifier_key, read_genesis_file, read_key_file},
     serve_router,
 };
-use tallyhouse_runtime::{build_io_runtime, configure_thread_pool, register_metrics};
+use tallyhouse_runtime::{
+    MemoryPool, Reclaimable, build_io_runtime, configure_thread_pool, register_metrics,
+};
 use tokio::{
     net::TcpListener,
     signal::unix::{SignalKind, signal},
@@ -45,7 +47,8 @@ pub struct TestOptions {
 }
 
 /// Runs a node in this process, until SIGTERM or SIGINT. It configures Rayon's global pool.
-pub fn run_node(config: NodeConfig, options: TestOptions) -> anyhow::Result<()> {
+/// `purge_heap` makes the global allocator return its freed memory to the system.
+pub fn run_node(config: NodeConfig, options: TestOptions, purge_heap: fn()) -> anyhow::Result<()> {
     let mut file_limit = getrlimit(Resource::Nofile);
     file_limit.current = file_limit.maximum;
     setrlimit(Resource::Nofile, file_limit).context("cannot raise the limit on open files")?;
@@ -53,15 +56,22 @@ pub fn run_node(config: NodeConfig, options: TestOptions) -> anyhow::Result<()> 
     let thread_count = config.get_thread_count()?;
     configure_thread_pool("compute", thread_count, COMPUTE_NICENESS).build_global()?;
     let runtime = build_io_runtime(thread_count)?;
-    let result = runtime.block_on(supervise_tasks(config, options));
+    let memory = config.build_memory_pool()?;
+    memory.add_reclaimer(Reclaimable::FreeHeap, purge_heap);
+    memory.enforce_budget()?;
+    let result = runtime.block_on(supervise_tasks(config, options, memory));
     runtime.shutdown_timeout(SHUTDOWN_TIMEOUT);
     result
 }
 
-async fn supervise_tasks(config: NodeConfig, options: TestOptions) -> anyhow::Result<()> {
+async fn supervise_tasks(
+    config: NodeConfig,
+    options: TestOptions,
+    memory: MemoryPool,
+) -> anyhow::Result<()> {
     let mut terminate = signal(SignalKind::terminate())?;
     let mut interrupt = signal(SignalKind::interrupt())?;
-    let router = Router::new(config.build_memory_pool()?);
+    let router = Router::new(memory);
     let mut tasks = JoinSet::new();
     start_tasks(config, options, &router, &mut tasks).await?;
     loop {

@@ -7,7 +7,7 @@ use std::{
 };
 
 use tallyhouse_field::pool;
-use tallyhouse_runtime::{Consumer, MemoryPool};
+use tallyhouse_runtime::{Consumer, MemoryPool, Reclaimable};
 use tallyhouse_storage::Store;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
@@ -25,6 +25,7 @@ pub(crate) fn start_prefaulting(store: &Arc<Store>, memory: &MemoryPool) -> std:
     // The arena stays resident, and so does the peak of the heap, where the rest of a proof lies.
     let arena_bytes = (memory.get_limit(Consumer::Proving) / 5 * 2) as usize;
     pool::set_capacity(arena_bytes);
+    memory.add_reclaimer(Reclaimable::FreeBuffers, pool::release_free_memory);
     let store = Arc::downgrade(store);
     let builder = std::thread::Builder::new().name("prefault".into());
     builder.spawn(move || follow_store(&store, arena_bytes))?;

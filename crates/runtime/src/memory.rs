@@ -3,11 +3,13 @@
 //! Each consumer has a guaranteed share, and some may borrow from a shared region up to a limit. The
 //! shares, that region and the process's own baseline add up to the budget.
 
-use std::{hash::Hash, sync::Arc};
+use std::{hash::Hash, io, sync::Arc};
 
 use moka::{policy::EvictionPolicy, sync::Cache};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+
+use crate::{Reclaimable, pressure::Reclaimers};
 
 /// Code, stacks, the prover's key, the chain's state and the allocator's overhead.
 const BASELINE_PERCENT: u64 = 6;
@@ -69,6 +71,7 @@ struct Shared {
     /// Orders the callers of [`MemoryPool::reserve`], so that small ones cannot starve a large one.
     wait_queues: [tokio::sync::Mutex<()>; CONSUMER_COUNT],
     release: Notify,
+    reclaimers: Arc<Reclaimers>,
 }
 
 /// Returns its memory to the pool when it is dropped.
@@ -144,11 +147,26 @@ impl MemoryPool {
             caches: Mutex::default(),
             wait_queues: Default::default(),
             release: Notify::new(),
+            reclaimers: Arc::default(),
         }))
     }
 
     pub fn budget_bytes(&self) -> u64 {
         self.0.budget_bytes
+    }
+
+    pub(crate) fn reclaimers(&self) -> &Reclaimers {
+        &self.0.reclaimers
+    }
+
+    /// Has [`Self::enforce_budget`] call `release`, repeatedly, while memory of `kind` is needed.
+    pub fn add_reclaimer(&self, kind: Reclaimable, release: impl Fn() + Send + 'static) {
+        self.0.reclaimers.add_callback(kind, Box::new(release));
+    }
+
+    /// Starts a thread that keeps the resident size of the whole process within the budget.
+    pub fn enforce_budget(&self) -> io::Result<()> {
+        self.0.reclaimers.clone().start_thread(self.0.budget_bytes)
     }
 
     /// Returns the guaranteed and the largest number of bytes.
@@ -257,6 +275,11 @@ impl MemoryPool {
         let handle = cache.clone();
         let get_size = Box::new(move || handle.weighted_size());
         self.0.caches.lock().push((consumer, get_size));
+        let handle = cache.clone();
+        self.add_reclaimer(Reclaimable::Caches, move || {
+            handle.invalidate_all();
+            handle.run_pending_tasks();
+        });
         cache
     }
 }

@@ -14,7 +14,7 @@ use prometheus_client::{
     registry::Registry,
 };
 
-use crate::{Consumer, MemoryPool};
+use crate::{Consumer, MemoryPool, get_resident_bytes};
 
 /// The seconds that a thread has run, and has waited for a core.
 type ThreadTimes = [f64; 2];
@@ -32,6 +32,9 @@ struct ThreadTotals {
 }
 
 pub fn register_metrics(registry: &mut Registry, memory: &MemoryPool) {
+    let help = "Times that the resident size made the node release memory";
+    let call_counts = memory.reclaimers().call_counts.clone();
+    registry.register("memory_reclaims", help, call_counts);
     registry.register_collector(Box::new(RuntimeCollector {
         memory: memory.clone(),
         threads: Mutex::default(),
@@ -83,6 +86,12 @@ impl Collector for RuntimeCollector {
             let gauge = ConstGauge::new(self.memory.get_used_bytes(consumer) as f64);
             gauge.encode(family.encode_family(&labels)?)?;
         }
+        let (name, help) = (
+            "memory_resident_bytes",
+            "Resident size without mapped files",
+        );
+        ConstGauge::new(get_resident_bytes().unwrap_or(0) as f64)
+            .encode(encoder.encode_descriptor(name, help, None, MetricType::Gauge)?)?;
         let mut threads = self.threads.lock();
         threads.update_totals();
         for (index, name, help) in [

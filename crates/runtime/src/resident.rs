@@ -21,7 +21,7 @@ pub fn get_resident_bytes() -> Option<u64> {
     byte_count
 }
 
-fn read_resident_bytes() -> Option<u64> {
+pub(crate) fn read_resident_bytes() -> Option<u64> {
     let status = fs::read_to_string("/proc/self/status").ok()?;
     let kib = status.split_once("RssAnon:")?.1.split_whitespace().next()?;
     Some(kib.parse::<u64>().ok()? << 10)

@@ -2,6 +2,7 @@
 
 mod faults;
 mod monitor;
+mod panics;
 
 use std::{fs, path::Path, time::Duration};
 
@@ -44,6 +45,7 @@ pub struct LocalOptions {
 pub struct ManagedNetwork {
     pub network: LocalNetwork,
     was_running: bool,
+    panic_watch: panics::PanicWatch,
 }
 
 impl ManagedNetwork {
@@ -73,19 +75,23 @@ impl ManagedNetwork {
                 fs::write(network.get_config_path(node), toml::to_string(&config)?)?;
             }
         }
+        let panic_watch = panics::PanicWatch::start(&network);
         network.start_and_wait(START_TIMEOUT).await?;
         Ok(Self {
             network,
             was_running,
+            panic_watch,
         })
     }
 
+    /// Fails if a node has logged a panic since [`Self::start`].
     pub fn release_network(mut self) -> anyhow::Result<()> {
+        let log_check = self.panic_watch.check_logs();
         match self.was_running {
             true => self.network.detach(),
             false => self.network.stop_nodes()?,
         }
-        Ok(())
+        log_check
     }
 }
 

@@ -5,6 +5,8 @@ use std::{net::SocketAddr, path::PathBuf};
 use tallyhouse_node::{NodeConfig, TestOptions, run_node};
 use tracing_subscriber::EnvFilter;
 
+use crate::allocator;
+
 #[derive(clap::Args)]
 pub struct Arguments {
     /// A TOML file with the settings below, with underscores for hyphens. Flags override it
@@ -80,7 +82,9 @@ impl Arguments {
             #[cfg(feature = "byzantine")]
             fault_file: self.fault_file,
         };
-        crate::allocator::limit_retained_memory(config.get_memory_budget_bytes()?)?;
-        run_node(config, options)
+        if config.get_memory_budget_bytes()? < allocator::MIN_HUGE_PAGE_BUDGET_BYTES {
+            allocator::disable_huge_pages();
+        }
+        run_node(config, options, allocator::purge_heap)
     }
 }

@@ -75,14 +75,17 @@ impl Gate {
         self.change.notify_all();
     }
 
+    pub fn is_cancelled(&self) -> bool {
+        self.is_cancelled.load(Ordering::Relaxed)
+    }
+
     /// Blocks while the task is preempted, and unwinds it if it is cancelled.
     fn wait_for_threads(&self) -> usize {
-        let is_cancelled = || self.is_cancelled.load(Ordering::Relaxed);
         if self.get_thread_count() == 0 {
-            let is_preempted = |(): &mut ()| self.get_thread_count() == 0 && !is_cancelled();
+            let is_preempted = |(): &mut ()| self.get_thread_count() == 0 && !self.is_cancelled();
             (self.change).wait_while(&mut self.change_lock.lock(), is_preempted);
         }
-        if is_cancelled() {
+        if self.is_cancelled() {
             resume_unwind(Box::new("the task was cancelled"));
         }
         self.get_thread_count().max(1)
@@ -139,6 +142,11 @@ impl Executor {
             executor.return_pool(used_pool);
             finish(result, cpu_time);
         });
+    }
+
+    /// A thread's heap keeps freed memory until the thread exits.
+    pub fn stop_idle_pools(&self) {
+        self.idle_pools.lock().clear();
     }
 
     fn return_pool(&self, pool: Arc<TaskPool>) {

@@ -26,7 +26,9 @@ use parking_lot::Mutex;
 use prometheus_client::registry::Registry;
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{Failover, Pool, RpcError};
-use tallyhouse_runtime::{Consumer, MemoryError, MemoryPool, Reservation, get_resident_bytes};
+use tallyhouse_runtime::{
+    Consumer, MemoryError, MemoryPool, Reclaimable, Reservation, get_resident_bytes,
+};
 use tokio::{sync::oneshot, time::Instant};
 
 pub(crate) use self::jobs::{Job, JobDescription, JobError, JobService, register_job};
@@ -43,8 +45,8 @@ use self::{
 
 /// The tasks of a query with more CPU time run at a lower priority of the kernel.
 const MIN_SCAN_SECONDS: f64 = 1.0;
-/// Above this share of the budget, the estimates of memory have proved too low.
-const MAX_RESIDENT_PERCENT: u64 = 85;
+/// Above this share of the budget, freed memory has been released, so the estimates are too low.
+const MAX_RESIDENT_PERCENT: u64 = 78;
 /// Each job costs about 30 ms to open, check and merge, which is a tenth of this.
 const MIN_JOB_LIMIT: Duration = Duration::from_millis(300);
 /// The CPU time of the coordinator and the client for each job, which more workers do not shorten.
@@ -125,7 +127,7 @@ impl Scheduler {
         registry: &mut Registry,
     ) -> Arc<Self> {
         let proving_bytes = memory.get_limit(Consumer::Proving);
-        Arc::new(Self {
+        let scheduler = Arc::new(Self {
             node,
             thread_count,
             memory,
@@ -137,7 +139,19 @@ impl Scheduler {
             intake: Intake::new(thread_count),
             peer_loads: Mutex::default(),
             metrics: Metrics::register(registry),
-        })
+        });
+        scheduler.add_reclaimers();
+        scheduler
+    }
+
+    fn add_reclaimers(self: &Arc<Self>) {
+        let (executor, scheduler) = (self.executor.clone(), Arc::downgrade(self));
+        (self.memory).add_reclaimer(Reclaimable::FreeBuffers, move || executor.stop_idle_pools());
+        self.memory.add_reclaimer(Reclaimable::Tasks, move || {
+            if let Some(scheduler) = scheduler.upgrade() {
+                scheduler.queue.lock().cancel_largest_task();
+            }
+        });
     }
 
     /// Returns the largest job into which a query of `query_cpu_time` should be cut, if
@@ -190,7 +204,12 @@ impl Scheduler {
             };
             (self.executor).spawn_task(&pool, guard.0.clone(), work, finish);
             let result = receiver.await.ok().flatten();
-            result.ok_or_else(|| RpcError::internal(format!("a {kind:?} task panicked")))
+            result.ok_or_else(|| match guard.0.is_cancelled() {
+                true => RpcError::overloaded(format!(
+                    "the node stopped a {kind:?} task to stay within its memory_budget_mib"
+                )),
+                false => RpcError::internal(format!("a {kind:?} task panicked")),
+            })
         };
         self.schedule_task(ticket, kind, cost, execute).await
     }

@@ -174,6 +174,16 @@ impl RunQueue {
         self.assign_cores();
     }
 
+    /// Cancels the started task with the largest reservation. It stays the largest until it has
+    /// released its memory, so repeated calls cancel no other.
+    pub fn cancel_largest_task(&mut self) {
+        self.is_memory_scarce = true;
+        let started = self.tasks.iter().filter(|task| task.pool_size > 0);
+        if let Some(task) = started.max_by_key(|task| task.memory_bytes) {
+            task.gate.cancel_task();
+        }
+    }
+
     pub fn report_load(&mut self, now: Instant) -> LoadReport {
         self.advance_time(now);
         let speed = self.get_speed();
@@ -357,6 +367,15 @@ mod tests {
             [true, true, false, false]
         );
         assert!(add_task(&mut queue, 1_000, 300, 400).get_thread_count() > 0);
+    }
+
+    #[test]
+    fn memory_pressure_cancels_only_the_largest_started_task() {
+        let mut queue = RunQueue::new(4, 1_000, Instant::now());
+        let tasks = [100, 300, 700].map(|bytes| add_task(&mut queue, 300, 300, bytes));
+        queue.cancel_largest_task();
+        queue.cancel_largest_task();
+        assert_eq!(tasks.map(|x| x.is_cancelled()), [false, true, false]);
     }
 
     #[test]
