@@ -98,6 +98,11 @@ impl QueryCaches {
         let start = Instant::now();
         let restored = request.known_pieces.restore_answer(&request.query, reply);
         let restored = restored.map_err(ClientError::verification)?;
+        if restored.source_plan != request.source_plan {
+            return Err(ClientError::verification(
+                "the answer's source_plan differs from that of the request",
+            ));
+        }
         verify_decoded_answer(&self.verifier_key, header, &request.query, &restored, self)
             .map_err(ClientError::verification)?;
         let encoded = Bytes::from(codec::encode(&restored));

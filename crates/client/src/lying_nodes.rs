@@ -56,6 +56,8 @@ struct Edits {
     during_query: fn(&Network),
     /// The time from the start to the last block. If it is positive, the start is at its parent.
     last_block_delay_ms: u64,
+    /// Whether an answer is proved from a source plan that its request does not name.
+    adds_source_plan: bool,
 }
 
 const HONEST: Edits = Edits {
@@ -63,6 +65,7 @@ const HONEST: Edits = Edits {
     receipt: |_| (),
     during_query: |_| (),
     last_block_delay_ms: 0,
+    adds_source_plan: false,
 };
 
 fn encode_reply(reply: impl Serialize) -> Bytes {
@@ -159,7 +162,11 @@ impl Network {
         (self.edits.during_query)(self);
         self.answer_count.send_modify(|count| *count += 1);
         let table = state.get_table(request.table).unwrap();
-        let query = CompiledQuery::new(&self.chain.genesis, &table, &request.plan).unwrap();
+        let mut query = CompiledQuery::new(&self.chain.genesis, &table, &request.plan).unwrap();
+        let source_plan = self.edits.adds_source_plan.then_some(request.plan);
+        if let Some(plan) = &source_plan {
+            query = query.with_source_plan(plan).unwrap();
+        }
         let (result, final_proof) =
             prove_final(&self.key, query.circuit(), &query.context().0, &[]).unwrap();
         let answer = Answer {
@@ -170,7 +177,7 @@ impl Network {
             pieces: Vec::new(),
             result,
             long_texts: Vec::new(),
-            source_plan: None,
+            source_plan,
             merges: Vec::new(),
             final_step: final_proof.into(),
         };
@@ -214,6 +221,15 @@ async fn get_query_error(edits: Edits) -> ErrorKind {
     let (_, client) = Network::start(edits);
     let outcome = run_query(&client, "SELECT count(*) FROM a").await;
     outcome.expect_err("the answer was delivered").kind
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_answer_must_have_the_source_plan_of_its_request() {
+    let edits = Edits {
+        adds_source_plan: true,
+        ..HONEST
+    };
+    assert_eq!(get_query_error(edits).await, ErrorKind::Verification);
 }
 
 #[tokio::test(start_paused = true)]

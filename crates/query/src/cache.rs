@@ -1,6 +1,13 @@
 //! A cache of proofs that merges concurrent requests, and cancels work that nobody waits for.
 
-use std::{collections::HashMap, panic::AssertUnwindSafe, sync::Arc};
+use std::{
+    collections::HashMap,
+    panic::AssertUnwindSafe,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+};
 
 use futures::{
     FutureExt,
@@ -9,7 +16,7 @@ use futures::{
 use moka::sync::Cache;
 use parking_lot::Mutex;
 use tallyhouse_primitives::Digest;
-use tallyhouse_rpc::RpcError;
+use tallyhouse_rpc::{ErrorKind, RpcError};
 use tallyhouse_runtime::{Consumer, MemoryPool};
 
 use crate::scheduler::messages::JobState;
@@ -115,6 +122,30 @@ impl<T: Send + Sync + 'static> ProofCache<T> {
         };
         computation.await
     }
+
+    /// As [`Self::get_or_compute`], for a `key` that different queries share. Returns `None` if
+    /// another caller's computation has failed, since the cause may lie in its plan or its grant.
+    pub async fn get_or_compute_shared(
+        &self,
+        key: Digest,
+        rank: f64,
+        compute: impl Future<Output = Result<(T, usize), RpcError>> + Send + 'static,
+    ) -> Result<Option<Arc<T>>, RpcError> {
+        let has_started = Arc::new(AtomicBool::new(false));
+        let flag = has_started.clone();
+        let compute = async move {
+            flag.store(true, Ordering::Relaxed);
+            compute.await
+        };
+        match self.get_or_compute(key, rank, compute).await {
+            Err(error)
+                if error.kind != ErrorKind::Overloaded && !has_started.load(Ordering::Relaxed) =>
+            {
+                Ok(None)
+            }
+            result => result.map(Some),
+        }
+    }
 }
 
 impl<T> Drop for Registration<T> {
@@ -173,6 +204,19 @@ mod tests {
         assert!(poll!(&mut demoted).is_pending());
         let second = cache.get_or_compute(KEY, 0.0, async { Ok((2, 1)) });
         assert_eq!(second.now_or_never(), Some(Ok(Arc::new(2))));
+    }
+
+    #[tokio::test]
+    async fn the_error_of_a_shared_computation_reaches_only_its_own_caller() {
+        let cache = build_cache();
+        let (sender, receiver) = oneshot::channel();
+        let first = cache.get_or_compute_shared(KEY, 0.0, async { receiver.await.unwrap() });
+        let mut first = Box::pin(first);
+        let mut second = Box::pin(cache.get_or_compute_shared(KEY, 0.0, pending()));
+        assert!(poll!(&mut first).is_pending() && poll!(&mut second).is_pending());
+        let error = RpcError::denied("the grant is revoked");
+        sender.send(Err(error.clone())).unwrap();
+        assert_eq!((second.await, first.await), (Ok(None), Err(error)));
     }
 
     #[tokio::test]

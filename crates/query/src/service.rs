@@ -17,10 +17,10 @@ use crate::{
     coordinator::{PlanHistory, ProvedAnswer, Subtree},
     forwarding::ForwardedQueries,
     memory::start_prefaulting,
-    messages::{GetWorkerLoad, ProvedPiece},
+    messages::GetWorkerLoad,
     metrics::Metrics,
     scheduler::{Scheduler, register_job},
-    worker::{CheckedPiece, MergeJob, PieceTask, RangeJob, TextsJob},
+    worker::{CheckedPiece, LocalPiece, MergeJob, PieceTask, RangeJob, TextsJob},
 };
 
 const MAX_REMEMBERED_REQUESTS: u64 = 1 << 20;
@@ -37,7 +37,7 @@ pub(crate) struct QueryService {
     pub billing: Arc<Billing>,
     pub metrics: Metrics,
     /// The pieces that this node proved, by [`PieceTask::cache_key`](crate::worker::PieceTask).
-    pub proved_pieces: ProofCache<ProvedPiece>,
+    pub proved_pieces: ProofCache<LocalPiece>,
     /// The pieces that this node obtained and verified as a coordinator, by the same key.
     pub checked_pieces: ProofCache<CheckedPiece>,
     /// The pieces that this node is waiting for, by the same key. It stores nothing.

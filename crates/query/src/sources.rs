@@ -121,7 +121,7 @@ impl UsableViews {
     }
 
     /// Returns whether each cover is one that a worker may choose for its unit. Any other could show
-    /// separators that the grant does not cover, or be invalid for the next query with its cache key.
+    /// separators that the grant does not cover.
     pub fn are_candidates(&self, piece: &PieceUnits, covers: &[Option<Cover>]) -> bool {
         let is_candidate = |unit: &Unit, cover: &Cover| {
             (self.list_candidates(unit, &self.describe_unit(unit))).any(|(x, attestation)| {
@@ -132,8 +132,8 @@ impl UsableViews {
             .all(|(unit, cover)| cover.as_ref().is_none_or(|x| is_candidate(unit, x)))
     }
 
-    /// Returns a digest of everything that the validity of a proved piece depends on, given the
-    /// digest of its statement without views.
+    /// Returns [`PieceTask::cache_key`](crate::worker::PieceTask), given the digest of the statement
+    /// without views.
     pub fn compute_cache_key(&self, piece: &PieceUnits, statement_digest: Digest) -> Digest {
         let facts = Vec::from_iter(piece.units.iter().map(|x| self.describe_unit(x)));
         let mut candidates = Vec::new();

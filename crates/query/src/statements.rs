@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use tallyhouse_circuit::{Cost, FinalStatement, MergeStatement, PieceStatement};
 use tallyhouse_ledger::ManifestUnit;
+use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::RpcError;
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_verifier::{AnswerError, Source};
 use tallyhouse_views::Cover;
 
-use crate::{admission::AdmittedQuery, scheduler::JobCost};
+use crate::{admission::AdmittedQuery, scheduler::JobCost, units::PieceUnits};
 
 /// A prover holds its result as rows, as evaluated cells and as public columns.
 const RESULT_COPY_COUNT: u64 = 3;
@@ -45,6 +46,18 @@ impl AdmittedQuery {
             &self.compiled.manifest_query().vectors,
         );
         (self.compiled).build_covered_statement(&units, vectors, covers, &self.views.bound)
+    }
+
+    /// Returns whether this query derives the statement with `statement_digest` from `covers`, as its
+    /// verifier will. That is the condition for reusing a proof of that statement.
+    pub fn has_statement(
+        &self,
+        piece: &PieceUnits,
+        covers: &[Option<Cover>],
+        statement_digest: Digest,
+    ) -> bool {
+        let built = self.build_statement(&piece.project_units(self), covers);
+        built.is_ok_and(|(statement, _)| statement.digest() == statement_digest)
     }
 
     /// Returns the statement that reads no view.

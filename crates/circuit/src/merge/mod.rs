@@ -17,7 +17,7 @@ pub use splitting::{KeyRanges, exceeds_row_count};
 pub use statement::{MergeSecret, MergeStatement};
 use tallyhouse_commit::{BatchVerifier, Commitment, ProverKey};
 use tallyhouse_plan::{QueryResult, Suppression};
-use tallyhouse_primitives::{IntVector, Level};
+use tallyhouse_primitives::{Digest, IntVector, Level};
 
 use self::{inputs::PageReader, reveal::build_final};
 use crate::{
@@ -49,6 +49,17 @@ pub struct FinalStatement<'a> {
 }
 
 impl MergeStatement {
+    /// Identifies the merge: it covers everything that [`Self::verify_outputs`] reads but the proof.
+    pub fn compute_digest(&self, query: &QueryCircuit) -> Digest {
+        let content = (
+            query.geometry,
+            &query.partials,
+            query.has_fixed_classes,
+            self,
+        );
+        Digest::hash_value("tallyhouse/circuit/merge-statement/v3", &content)
+    }
+
     /// Proves the merge into hidden tables, on the current rayon pool.
     ///
     /// A secret that fails [`check_secret`](crate::check_secret) yields an error or an invalid proof.

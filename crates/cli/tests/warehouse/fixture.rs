@@ -5,13 +5,16 @@ use std::{
     net::TcpStream,
     ops::Range,
     path::Path,
-    sync::Arc,
+    sync::{
+        Arc, Mutex,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
 use tallyhouse_client::{
-    Client, ClientError, Profile, QueryResponse, StatementOptions, TableSnapshot, TableWriter,
-    retry_until,
+    Client, ClientError, Profile, QueryResponse, Session, StatementOptions, TableSnapshot,
+    TableWriter, retry_until,
 };
 use tallyhouse_deploy::{LocalNetwork, NetworkOptions};
 use tallyhouse_ledger::{Lane, LaneId, TableName};
@@ -36,7 +39,30 @@ pub struct Fixture {
     pub network: LocalNetwork,
     pub owner: Client,
     pub buyer: Client,
+    /// Those of the clients from [`Self::open_client`].
+    sessions: Mutex<Vec<Arc<Session>>>,
+    has_byzantine_node: AtomicBool,
     _directory: TempDir,
+}
+
+/// Fails the test if a client or a node has rejected an honest node's reply, which failover hides.
+impl Drop for Fixture {
+    fn drop(&mut self) {
+        if std::thread::panicking() || self.has_byzantine_node.load(Ordering::Relaxed) {
+            return;
+        }
+        let sessions = self.sessions.get_mut().unwrap();
+        sessions.extend([&self.owner, &self.buyer].map(|client| client.session().clone()));
+        for node in self.network.list_nodes() {
+            let is_rejected = sessions.iter().any(|x| x.failover().is_forger(node));
+            assert!(!is_rejected, "a client rejected a reply of node {node}");
+            let log = std::fs::read_to_string(self.network.get_log_path(node)).unwrap();
+            let rejection = log.lines().find(|line| {
+                line.contains("rejected a piece") || line.contains("rejected the commitments")
+            });
+            assert_eq!(rejection, None, "in the log of node {node}");
+        }
+    }
 }
 
 /// Row `id` of the table `calls`. The port `ZZZ` has a single row.
@@ -128,6 +154,8 @@ impl Fixture {
             owner: open_client("owner"),
             buyer: open_client("buyer"),
             network,
+            sessions: Mutex::default(),
+            has_byzantine_node: AtomicBool::new(false),
             _directory: directory,
         };
         let statement = "CREATE TABLE calls (id BIGINT NOT NULL, port VARCHAR, arrived_at TIMESTAMP, dwell INTEGER, note VARCHAR) \
@@ -161,12 +189,15 @@ impl Fixture {
     }
 
     pub fn open_client(&self, profile_name: &str) -> Client {
-        Client::from_profile(&self.load_profile(profile_name)).unwrap()
+        let client = Client::from_profile(&self.load_profile(profile_name)).unwrap();
+        self.sessions.lock().unwrap().push(client.session().clone());
+        client
     }
 
     /// Sets the mode of `nodes`, and waits until each has applied it.
     #[cfg(feature = "byzantine")]
     pub fn set_misbehavior(&self, nodes: &[NodeId], mode: tallyhouse_rpc::Misbehavior) {
+        self.has_byzantine_node.store(true, Ordering::Relaxed);
         let faults = tallyhouse_deploy::Faults {
             misbehavior: Some(mode),
             ..Default::default()

@@ -123,7 +123,7 @@ impl PlanHistory {
             units: current,
             ..PieceUnits::clone(piece)
         };
-        let built = query.build_statement(&piece.project_units(query), &checked.proved.covers);
-        (built.ok()?.0.digest() == checked.statement_digest).then(|| piece.into())
+        (query.has_statement(&piece, &checked.proved.covers, checked.statement_digest))
+            .then(|| piece.into())
     }
 }

@@ -205,13 +205,31 @@ impl TreeProver {
 
     /// Concurrent answers, such as those of adjacent versions, wait for one proof of `task`.
     async fn share_piece(self: &Arc<Self>, task: Arc<PieceTask>) -> Result<Vec<Subtree>, RpcError> {
-        let (prover, key) = (self.clone(), task.cache_key);
-        let leaves = async move { Ok((prover.obtain_piece(task).await?, usize::MAX)) };
+        let obtain_leaves = |task| {
+            let prover = self.clone();
+            async move { Ok((prover.obtain_piece(task).await?, usize::MAX)) }
+        };
         let rank = self.service.scheduler.get_rank(&self.query.ticket);
-        let leaves = self
-            .service
-            .pending_pieces
-            .get_or_compute(key, rank, leaves);
+        let pending = &self.service.pending_pieces;
+        let shared =
+            pending.get_or_compute_shared(task.cache_key, rank, obtain_leaves(task.clone()));
+        if let Some(leaves) = shared.await? {
+            let compare = move |prover: &Self| {
+                let is_valid = |Subtree { piece, checked, .. }: &Subtree| {
+                    (prover.query).has_statement(
+                        piece,
+                        &checked.proved.covers,
+                        checked.statement_digest,
+                    )
+                };
+                Ok(leaves.iter().all(is_valid).then_some(leaves))
+            };
+            if let Some(leaves) = self.run_planning(compare).await? {
+                return Ok(Arc::unwrap_or_clone(leaves));
+            }
+        }
+        let task = task.with_exclusive_key();
+        let leaves = pending.get_or_compute(task.cache_key, rank, obtain_leaves(task));
         Ok(Arc::unwrap_or_clone(leaves.await?))
     }
 
@@ -321,15 +339,14 @@ impl TreeProver {
         if let [child] = &children[..] {
             return Ok(child.clone());
         }
-        let digests = Vec::from_iter(children.iter().map(|child| child.checked.proof_digest));
-        let key = Digest::hash_value("tallyhouse/merge-cache-key/v2", &digests);
+        let statement = MergeStatement::new(split_outputs(&children).0);
+        let key = statement.compute_digest(self.query.compiled.circuit());
         let checked = match self.service.checked_pieces.get_value(&key) {
             Some(checked) => checked,
             None => {
                 let (workers, children) = (self.list_workers(&children, key), children.clone());
                 let input = self.run_planning(move |prover| {
-                    let (pieces, secrets) = split_outputs(&children);
-                    let statement = MergeStatement::new(pieces);
+                    let (_, secrets) = split_outputs(&children);
                     let secret = statement.select_secret(prover.query.get_geometry(), &secrets);
                     Ok(MergeInput::new(
                         statement,

@@ -8,14 +8,14 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyhouse_circuit::{VerifiedPiece, check_secret};
 use tallyhouse_commit::BatchVerifier;
-use tallyhouse_primitives::{Digest, NodeId, codec};
+use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::RpcError;
 use tallyhouse_runtime::Consumer;
 use tallyhouse_schema::VectorIndex;
 
 pub(crate) use self::{
     merge::{MergeJob, RangeJob},
-    piece::PieceTask,
+    piece::{LocalPiece, PieceTask},
     texts::TextsJob,
 };
 use crate::{
@@ -35,7 +35,6 @@ type CheckError = Box<dyn std::error::Error + Send + Sync>;
 pub struct CheckedPiece {
     pub proved: Arc<ProvedPiece>,
     pub verified: Arc<VerifiedPiece>,
-    pub proof_digest: Digest,
     pub byte_count: usize,
     /// Of the statement with the piece's covers. A merge has the default.
     pub statement_digest: Digest,
@@ -83,10 +82,8 @@ impl QueryService {
             batch.verify()?;
             check_secret(&self.prover_key, &verified, &proved.secret)?;
         }
-        let encoded = codec::encode(&(&proved.covers, &proved.proof));
         Ok(CheckedPiece {
-            proof_digest: Digest::hash_bytes("tallyhouse/piece-proof/v2", &encoded),
-            byte_count: encoded.len() + proved.secret.count_bytes(),
+            byte_count: proved.count_bytes(),
             statement_digest: Digest::default(),
             unit_vectors: BTreeSet::new(),
             verified: verified.into(),

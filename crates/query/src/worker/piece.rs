@@ -22,10 +22,18 @@ use crate::{
 /// selective filter leaves few, although every row could have its own.
 const ASSUMED_GROUP_COUNT: usize = 1 << 16;
 
+/// A piece that this node has proved.
+pub struct LocalPiece {
+    proved: Arc<ProvedPiece>,
+    statement_digest: Digest,
+}
+
+#[derive(Clone)]
 pub struct PieceTask {
     pub query: Arc<AdmittedQuery>,
     pub piece: PieceUnits,
-    /// Equal for tasks that accept the same proofs.
+    /// Finds a candidate in the caches. The statement depends on the covers that a worker chooses, so
+    /// a candidate is used only if [`AdmittedQuery::has_statement`] holds for it.
     pub cache_key: Digest,
     /// The coordinator's estimate, before a worker has chosen the views.
     pub cost: JobCost,
@@ -46,11 +54,21 @@ impl PieceTask {
         })
     }
 
+    /// Returns the task with a key that covers every input of its statements, and so is not shared
+    /// with other plans.
+    pub fn with_exclusive_key(&self) -> Arc<Self> {
+        let content = (self.cache_key, self.query.plan_id, self.query.context);
+        Arc::new(Self {
+            cache_key: Digest::hash_value("tallyhouse/exclusive-piece-key/v3", &content),
+            ..self.clone()
+        })
+    }
+
     /// Returns the piece with its size in bytes.
     async fn prove_locally(
         self: Arc<Self>,
         service: Arc<QueryService>,
-    ) -> Result<(ProvedPiece, usize), RpcError> {
+    ) -> Result<(LocalPiece, usize), RpcError> {
         service.check_units_held(&self.piece)?;
         let (scheduler, ticket) = (&service.scheduler, &self.query.ticket);
         let mut exceeded_count = None;
@@ -114,7 +132,7 @@ impl PieceTask {
         service: &QueryService,
         sources: &PieceSources,
         max_group_count: usize,
-    ) -> Result<Option<(ProvedPiece, usize)>, RpcError> {
+    ) -> Result<Option<(LocalPiece, usize)>, RpcError> {
         let (outcome, covers) =
             service.with_inputs(&self.query, &self.piece, sources, |inputs| {
                 Ok(prove_bounded_piece(
@@ -146,7 +164,11 @@ impl PieceTask {
             ?views,
             "proved a piece"
         );
-        Ok(Some((proved, byte_count)))
+        let local = LocalPiece {
+            proved: proved.into(),
+            statement_digest: sources.statement.digest(),
+        };
+        Ok(Some((local, byte_count)))
     }
 
     fn check_piece(
@@ -218,8 +240,37 @@ impl Job for PieceTask {
         service: &Arc<QueryService>,
     ) -> Result<Arc<ProvedPiece>, RpcError> {
         let rank = service.scheduler.get_rank(&self.query.ticket);
-        let (key, proof) = (self.cache_key, self.prove_locally(service.clone()));
-        service.proved_pieces.get_or_compute(key, rank, proof).await
+        let (cache, proof) = (
+            &service.proved_pieces,
+            self.clone().prove_locally(service.clone()),
+        );
+        if let Some(local) = cache
+            .get_or_compute_shared(self.cache_key, rank, proof)
+            .await?
+        {
+            let (task, proved, ticket) = (self.clone(), local.proved.clone(), &self.query.ticket);
+            let compare = move || {
+                (task.query).has_statement(
+                    &task.piece,
+                    &local.proved.covers,
+                    local.statement_digest,
+                )
+            };
+            // The key has the digest of the statement without covers.
+            if proved.covers.iter().all(Option::is_none)
+                || (service
+                    .scheduler
+                    .run_task(ticket, TaskKind::Plan, JobCost::SHORT, compare))
+                .await?
+            {
+                return Ok(proved);
+            }
+        }
+        let (key, proof) = (
+            self.with_exclusive_key().cache_key,
+            self.prove_locally(service.clone()),
+        );
+        Ok(cache.get_or_compute(key, rank, proof).await?.proved.clone())
     }
 
     async fn check(

@@ -84,6 +84,11 @@ impl Failover {
         self.access_peer(node, |peer| peer.get_penalty_end().is_some())
     }
 
+    /// Returns whether `node` is tried last because a reply of it has failed verification.
+    pub fn is_forger(&self, node: NodeId) -> bool {
+        self.access_peer(node, |peer| peer.is_forger())
+    }
+
     /// Returns the nodes that are tried last for a forgery, or after minutes of failures.
     pub fn list_avoided_nodes(&self) -> Vec<NodeId> {
         let peers = self.peers.lock();
