@@ -2,12 +2,13 @@
 
 import json
 import os
+import re
 import signal
 import subprocess
 import time
 from collections.abc import Callable, Collection, Iterable, Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +17,7 @@ TARGET_DIRECTORY = Path(os.environ.get("CARGO_TARGET_DIR", REPOSITORY / "target"
 EXECUTABLE = Path(os.environ.get("TALLYHOUSE_EXECUTABLE", TARGET_DIRECTORY / "debug/tallyhouse"))
 # Generous, because the machine may be small or busy.
 TIMEOUT_SECONDS = 300
+REJECTION_PATTERN = re.compile("rejected (?:an answer|a piece|the commitments).*")
 
 Result = subprocess.CompletedProcess[str]
 
@@ -51,11 +53,15 @@ def is_process_running(pid: int) -> bool:
 @dataclass
 class User:
     profile: Path
+    # The warnings of its commands about answers that failed verification.
+    rejections: list[str] = field(default_factory=list)
 
     def run_command(self, *arguments: object, stdin: str = "", expected_code: int = 0) -> Result:
-        return run_command(
+        result = run_command(
             *arguments, "--profile", self.profile, stdin=stdin, expected_code=expected_code
         )
+        self.rejections += REJECTION_PATTERN.findall(result.stderr)
+        return result
 
     def start_command(self, *arguments: object) -> subprocess.Popen[str]:
         command = [str(EXECUTABLE), *map(str, arguments), "--profile", str(self.profile)]
@@ -95,6 +101,15 @@ class Network:
     writer: User
     buyer: User
 
+    def assert_no_honest_rejection(self) -> None:
+        """Fail if an honest node's reply was rejected, which failover hides from the user."""
+        paths = self.directory.glob("nodes/*/node.log")
+        logs = "".join(path.read_text(errors="replace") for path in paths if path.is_file())
+        if "misbehavior: Some" not in logs:
+            rejections = self.owner.rejections + self.writer.rejections + self.buyer.rejections
+            rejections += REJECTION_PATTERN.findall(logs)
+            assert not rejections, rejections
+
     def set_misbehavior(self, mode: str, clusters: Iterable[int] = range(4)) -> None:
         flags = [f"--misbehave={cluster}={mode}" for cluster in clusters]
         run_command("localnet", "up", "--dir", self.directory, *flags)
@@ -128,6 +143,8 @@ def run_network(directory: Path, *flags: str) -> Iterator[Network]:
     try:
         run_command("localnet", "up", "--dir", directory, "--timeout", TIMEOUT_SECONDS, *flags)
         users = (User(directory / f"profiles/{name}.toml") for name in ("owner", "writer", "buyer"))
-        yield Network(directory, *users)
+        network = Network(directory, *users)
+        yield network
+        network.assert_no_honest_rejection()
     finally:
         run_command("localnet", "down", "--dir", directory)

@@ -74,6 +74,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<()> {
         if self.is_query_client() {
             crate::allocator::disable_huge_pages();
+            log_rejected_answers();
         }
         match self {
             Self::Demo => block_on(demo::run_demo()),
@@ -94,6 +95,16 @@ impl Command {
             Self::Bench(arguments) => block_on(arguments.run()),
         }
     }
+}
+
+/// Prints a warning for each answer that fails verification, even if another coordinator's passes.
+fn log_rejected_answers() {
+    let logger = tracing_subscriber::fmt().with_env_filter("tallyhouse_client::remote=warn");
+    let logger = logger.without_time().with_target(false).with_ansi(false);
+    logger
+        .log_internal_errors(false)
+        .with_writer(std::io::stderr)
+        .init();
 }
 
 fn block_on(command: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
