@@ -37,7 +37,9 @@ pub enum CircuitError {
         "the source plan lacks the filter, the suppression rule, a key or an aggregate of the plan"
     )]
     ForeignSourcePlan,
-    #[error("the piece has more than {0} groups or distinct values")]
+    #[error(
+        "the query has more than the {0} groups or distinct values that the node's memory_budget_mib allows"
+    )]
     TooManyGroups(usize),
     #[error("piece {index} belongs to a query with other keys or aggregates")]
     ForeignPiece { index: usize },

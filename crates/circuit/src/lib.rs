@@ -20,6 +20,7 @@ mod tests;
 
 pub use cost::Cost;
 pub use error::CircuitError;
+pub use gadgets::MIN_GROUP_LIMIT;
 pub use merge::{
     Cut, FinalProof, FinalStatement, KeyRanges, MAX_RANGE_COUNT, MergeSecret, MergeStatement,
     exceeds_row_count, prove_final, verify_final,

@@ -8,12 +8,13 @@ use tallyhouse_primitives::{Digest, Geometry, I256, codec};
 use tallyhouse_proof::ProgramError;
 use tallyhouse_schema::{ColumnIndex, DayRange, Layout, TableSchema, VectorIndex};
 
-use crate::{CircuitError, gadgets::Direction};
+use crate::{CircuitError, builder::FormatVersion, gadgets::Direction};
 
 /// A validated plan, ready to be specialized to pieces.
 #[derive(Debug, Clone)]
 pub struct QueryCircuit {
     pub(crate) geometry: Geometry,
+    pub(crate) version: FormatVersion,
     pub(crate) schema: TableSchema,
     pub(crate) layout: Layout,
     pub(crate) bounds: TableBounds,
@@ -135,6 +136,7 @@ impl QueryCircuit {
         let contributors = contributors.and_then(|_| Some(aggregates.pop()?.source));
         Ok(Self {
             geometry,
+            version: FormatVersion::LATEST,
             schema: schema.clone(),
             layout: Layout::new(schema),
             bounds,
@@ -153,6 +155,16 @@ impl QueryCircuit {
             key_indexes: None,
             has_fixed_classes: is_allowed_by_default(plan, schema),
         })
+    }
+
+    /// Selects the programs of a table with `format_version`, in place of the latest.
+    pub fn with_format_version(self, format_version: u16) -> Self {
+        let version = match format_version {
+            1 => FormatVersion::V1,
+            2 => FormatVersion::V2,
+            _ => FormatVersion::LATEST,
+        };
+        Self { version, ..self }
     }
 
     /// Returns a circuit with the pieces and merges of this one, whose final step proves `coarser`.
@@ -184,6 +196,12 @@ impl QueryCircuit {
     /// Returns whether the shape of every proof must depend on public data only.
     pub fn has_fixed_classes(&self) -> bool {
         self.has_fixed_classes
+    }
+
+    /// Returns whether its classes are fixed, but a prover may lower a table's capacity below the
+    /// public bound on the groups, to a limit that depends on no row.
+    pub fn allows_public_group_limit(&self) -> bool {
+        self.has_fixed_classes && self.version >= FormatVersion::V3
     }
 
     /// Returns whether a prover may divide the final step into key ranges. Their cuts depend on the

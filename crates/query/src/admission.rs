@@ -29,7 +29,7 @@ pub struct AdmittedQuery {
     pub views: UsableViews,
     /// The requester's current aggregate grant, or `None` if it may read the rows.
     pub terms: Option<AggregateTerms>,
-    /// Names the table and the plan whose partial results the pieces hold.
+    /// Names the table, its format and the plan whose partial results the pieces hold.
     pub plan_id: Digest,
     /// That of `compiled`.
     pub context: Digest,
@@ -124,7 +124,10 @@ impl QueryService {
             view_ids,
         ));
         Ok(Arc::new(AdmittedQuery {
-            plan_id: Digest::hash_value("tallyhouse/plan-id/v1", &(table.id, piece_plan)),
+            plan_id: Digest::hash_value(
+                "tallyhouse/plan-id/v3",
+                &(table.id, table.head.get_format_version(), piece_plan),
+            ),
             context: compiled.context(),
             views,
             request,

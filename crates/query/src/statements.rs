@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tallyhouse_circuit::{Cost, FinalStatement, MergeStatement, PieceStatement};
+use tallyhouse_circuit::{Cost, FinalStatement, MIN_GROUP_LIMIT, MergeStatement, PieceStatement};
 use tallyhouse_ledger::ManifestUnit;
 use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::RpcError;
@@ -77,6 +77,25 @@ impl AdmittedQuery {
             merged,
             scan,
         }
+    }
+
+    /// Returns the limit on the groups of a piece or a merge with fixed classes, whose public bound is
+    /// `group_count`: the most whose final step fits in `max_job_bytes`. One distant date can raise the
+    /// bound to the number of rows. The limit depends on no row, and so neither does a proof's shape.
+    /// Returns `None` if no limit applies.
+    pub fn find_public_group_limit(&self, group_count: usize, max_job_bytes: u64) -> Option<usize> {
+        let circuit = Some(self.compiled.circuit()).filter(|x| x.allows_public_group_limit())?;
+        let fits_job = |count| {
+            circuit.estimate_outputs(count).is_ok_and(|outputs| {
+                let merged = MergeStatement::new(vec![outputs.into()]);
+                let (cost, _) = self.estimate_final_cost(&merged, None, usize::MAX);
+                cost.memory_bytes <= max_job_bytes
+            })
+        };
+        let limits = std::iter::successors(Some(MIN_GROUP_LIMIT), |limit| limit.checked_mul(2));
+        limits
+            .take_while(|limit| *limit < group_count)
+            .find(|limit| !fits_job(2 * limit))
     }
 
     /// Returns the cost of a final step, and a bound on the memory of its decoded result. A step

@@ -30,7 +30,8 @@ fn build_circuit(
 ) -> Result<QueryCircuit, CircuitError> {
     let (schema, head) = (&table.definition.schema, &table.head);
     let get_max_code = |column| head.get_dictionary(column).length;
-    QueryCircuit::new(geometry, plan, schema, get_max_code, Some(head.days))
+    let circuit = QueryCircuit::new(geometry, plan, schema, get_max_code, Some(head.days))?;
+    Ok(circuit.with_format_version(head.get_format_version()))
 }
 
 impl CompiledQuery {

@@ -29,31 +29,42 @@ pub(crate) struct Circuit {
     /// The honest bounds of each witness, for cost estimates.
     pub witness_bounds: Vec<Interval>,
     pub capacity_classes: Vec<u8>,
+    /// That of the table. Audits have the default in every format.
+    pub version: FormatVersion,
 }
 
-/// The set of strategies from which a program is built. A prover always uses the latest.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// The set of strategies from which a program is built. The table's format selects it.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum FormatVersion {
     V1,
     /// Adds comparisons by sums of digits, deferred functions, truncation and widths of gaps.
+    #[default]
     V2,
+    /// Adds sets of wide constants, and limits on the groups under fixed classes.
+    V3,
 }
 
 impl FormatVersion {
-    pub const LATEST: Self = Self::V2;
+    pub const LATEST: Self = Self::V3;
+
+    /// Returns the version of a new proof for a table of this one. No prover builds format 1.
+    pub fn get_proved_version(self) -> Self {
+        self.max(Self::V2)
+    }
 
     /// Keeps a proof from being accepted under another version that builds the same program.
     fn bind_context(self, context: &[u8]) -> Vec<u8> {
         match self {
             Self::V1 => context.to_vec(),
             Self::V2 => [b"tallyhouse/circuit/v2", context].concat(),
+            Self::V3 => [b"tallyhouse/circuit/v3", context].concat(),
         }
     }
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct CircuitProof {
-    version: FormatVersion,
+    pub version: FormatVersion,
     pub capacity_classes: Vec<u8>,
     /// Absent exactly if the program has no tables.
     pub proof: Option<Proof>,
@@ -104,7 +115,7 @@ impl Circuit {
         units: &[InputUnit],
     ) -> Result<(CircuitProof, Vec<Vec<CommittedPage>>), CircuitError> {
         let mut proof = CircuitProof {
-            version: FormatVersion::LATEST,
+            version: self.version.get_proved_version(),
             capacity_classes: self.capacity_classes.clone(),
             proof: None,
         };
@@ -127,6 +138,11 @@ impl Circuit {
         commitments: &[Commitment],
         proof: &CircuitProof,
     ) -> Result<Vec<Vec<Commitment>>, CircuitError> {
+        if ![self.version, self.version.get_proved_version()].contains(&proof.version) {
+            return Err(CircuitError::MalformedProof(
+                "its version is not that of the table's format",
+            ));
+        }
         let expected_count = self.capacity_classes.len();
         check_length(
             "capacity classes",

@@ -133,7 +133,13 @@ impl<'a> Builder<'a> {
 
     /// Returns whether the program may use the strategies that `version` added.
     pub fn has_version(&self, version: FormatVersion) -> bool {
-        !matches!(self.role, Role::Verifier { version: named, .. } if named < version)
+        version <= self.state.borrow().circuit.version.get_proved_version()
+            && !matches!(self.role, Role::Verifier { version: named, .. } if named < version)
+    }
+
+    /// Sets [`Circuit::version`].
+    pub fn set_version(&self, version: FormatVersion) {
+        self.state.borrow_mut().circuit.version = version;
     }
 
     /// Adds a table of at least `row_count` rows.
@@ -180,6 +186,26 @@ impl<'a> Builder<'a> {
             let class = (0..u8::MAX).find(|class| get_capacity(*class) >= count);
             class.unwrap_or(u8::MAX)
         }))
+    }
+
+    /// Returns the capacity that holds `max_group_count` groups. The prover names its class even if
+    /// classes are fixed, since it follows from the prover's memory and from no row.
+    pub fn exchange_group_limit(&self) -> usize {
+        let get_capacity = |class| get_class_capacity(self.geometry, class);
+        let class = (0..u8::MAX).find(|class| get_capacity(*class) >= self.max_group_count);
+        let class = match self.role {
+            Role::Verifier {
+                capacity_classes, ..
+            } => self.get_next_class(capacity_classes),
+            _ => class.unwrap_or(u8::MAX),
+        };
+        self.state.borrow_mut().circuit.capacity_classes.push(class);
+        get_capacity(class)
+    }
+
+    fn get_next_class(&self, named_classes: &[u8]) -> u8 {
+        let index = self.state.borrow().circuit.capacity_classes.len();
+        named_classes.get(index).copied().unwrap_or_default()
     }
 
     /// Returns the number in `0..=max_class` that the prover names, and that the proof reveals.
@@ -230,10 +256,7 @@ impl<'a> Builder<'a> {
             Role::Prover { .. } => get_class(),
             Role::Verifier {
                 capacity_classes, ..
-            } => {
-                let index = self.state.borrow().circuit.capacity_classes.len();
-                capacity_classes.get(index).copied().unwrap_or_default()
-            }
+            } => self.get_next_class(capacity_classes),
             Role::Estimator {
                 is_worst_case: true,
             } => u8::MAX,

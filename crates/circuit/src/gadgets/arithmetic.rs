@@ -201,6 +201,34 @@ impl<'a> Wire<'a> {
         bit
     }
 
+    /// Returns the indicator that the value is none of `points`, at the cost of one full-width
+    /// witness. Each point adds the wire's degree to that of the constraints.
+    pub fn is_outside_set(self, points: &[I256]) -> Self {
+        const LABEL: &str = "is_outside_set";
+        let (table, unbounded) = (self.table, Interval::new(I256::MIN, I256::MAX));
+        let compute = |[value]: [I256; 1]| I256::from(!points.contains(&value));
+        let bit = table.derive_witness(LABEL, Interval::BOOLEAN, [self], compute);
+        let inverse = table.add_any_witness(table.row_count(), unbounded, || {
+            let roots = Vec::from_iter(points.iter().copied().map(Scalar::from_i256));
+            let evaluate = |value: Scalar| roots.iter().map(|root| value - root).product();
+            let values = self.evaluate();
+            let mut products = Vec::from_iter(
+                values
+                    .as_slice()
+                    .iter()
+                    .map(Scalar::from_i256)
+                    .map(evaluate),
+            );
+            invert_batch(&mut products);
+            ValueVector::Field(products)
+        });
+        let multiply = |product: Self, point: &I256| product * (self - *point);
+        let product = points.iter().fold(table.add_constant(1), multiply);
+        (product * !bit).assert_zero(LABEL);
+        (product * inverse - bit).assert_zero(LABEL);
+        bit
+    }
+
     /// Returns the floor quotient and the remainder.
     ///
     /// # Soundness

@@ -1,20 +1,56 @@
 //! Public functions of a wire: look-up tables and step functions.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use tallyhouse_plan::{Interval, StepFunction};
 use tallyhouse_primitives::{I256, IntVector};
 use tallyhouse_proof::Column;
 
 use crate::{
-    builder::{TableRef, Wire},
+    builder::{FormatVersion, TableRef, Wire},
     cost::estimate_lookup,
     interval::{IntervalExt, find_bounds},
-    packing::Packing,
+    packing::{MAX_WORD_BITS, Packing},
 };
 
 /// Above this width, an inverse costs less than the limbs of two comparisons.
 const MIN_INVERSE_BITS: u32 = 60;
+/// The most points that share one inverse. It keeps the constraints below the limit on their degree.
+const MAX_SET_POINTS: usize = 20;
+/// More inverses than this need more memory than the range checks of a text.
+const MAX_SET_COUNT: usize = 16;
+
+/// A step function that is constant except at some points.
+struct PointSets {
+    default_value: I256,
+    /// At most [`MAX_SET_POINTS`] points, with their common value.
+    sets: Vec<(Vec<I256>, I256)>,
+}
+
+impl PointSets {
+    /// The function is `values[i]` from `starts[i]` to `ends[i]`. Returns `None` if it has another
+    /// form, or needs more than [`MAX_SET_COUNT`] sets.
+    fn from_steps(starts: &[I256], ends: &[I256], values: &[I256]) -> Option<Self> {
+        let steps = starts.iter().zip(ends).zip(values);
+        let (_, &default_value) = steps.clone().find(|((start, end), _)| start < end)?;
+        let mut points = BTreeMap::<I256, Vec<I256>>::new();
+        for ((start, end), value) in steps.filter(|(_, value)| **value != default_value) {
+            points
+                .entry(*value)
+                .or_default()
+                .push((start == end).then_some(*start)?);
+        }
+        let sets = Vec::from_iter(points.iter().flat_map(|(value, points)| {
+            points
+                .chunks(MAX_SET_POINTS)
+                .map(|set| (set.to_vec(), *value))
+        }));
+        (sets.len() <= MAX_SET_COUNT).then_some(Self {
+            default_value,
+            sets,
+        })
+    }
+}
 
 /// Returns the word that holds one of `wires` in each field of `packing`.
 pub(crate) fn pack_wires<'a>(
@@ -70,6 +106,23 @@ impl<'a> Wire<'a> {
         let values = Vec::from_iter(function.iter_values().map(I256::from));
         let steps = function.iter_steps().map(|(start, _)| start);
         let starts = Vec::from_iter(std::iter::once(min).chain(steps));
+        let ends = Vec::from_iter(starts[1..].iter().map(|start| start - 1).chain([max]));
+        if self.bounds.count_bits() > MAX_WORD_BITS
+            && self.get_degree() <= 1
+            && self.table.builder.has_version(FormatVersion::V3)
+            && let Some(PointSets {
+                default_value,
+                sets,
+            }) = PointSets::from_steps(&starts, &ends, &values)
+        {
+            let add_set = |sum: Self, (points, value): &(Vec<I256>, I256)| {
+                sum + !self.is_outside_set(points) * (value - default_value)
+            };
+            let sum = sets
+                .iter()
+                .fold(self.table.add_constant(default_value), add_set);
+            return sum.with_bounds(find_bounds(IntVector::from_values(&values).as_slice()));
+        }
         match (&starts[1..], &values[..]) {
             ([start, end], [outside, inside, after])
                 if end - start == 1
@@ -95,7 +148,6 @@ impl<'a> Wire<'a> {
                     .derive_witness("step", bounds, [self], |[input]| {
                         I256::from(thresholds.partition_point(|start| *start <= input) as u64)
                     });
-                let ends = Vec::from_iter(thresholds.iter().map(|start| start - 1).chain([max]));
                 let tables = [&starts, &ends, &values].map(|table| IntVector::from_values(table));
                 let [start, end, value] = index.look_up(tables);
                 let widths = starts.iter().zip(&ends).map(|(start, end)| end - start);

@@ -18,6 +18,10 @@ use crate::{
     packing::Packing,
 };
 
+/// The lowest limit on the groups of a table that a node sets. Under fixed classes, a table with at
+/// most this many possible groups has room for all of them.
+pub const MIN_GROUP_LIMIT: usize = 1 << 16;
+
 /// Rows that add `sums` to the group `keys`. Keys are meaningless where all sums are zero.
 #[derive(Clone)]
 pub(crate) struct Rows<'a> {
@@ -131,20 +135,21 @@ impl<'a, 's> Grouping<'a, 's> {
     /// nothing about the number of groups.
     pub fn choose_layout(&self) -> GroupLayout {
         let limit = self.builder.max_group_count;
+        if self.builder.has_fixed_classes()
+            && self.builder.has_version(FormatVersion::V3)
+            && self.shape.count_possible_groups() > MIN_GROUP_LIMIT
+            && let capacity = self.builder.exchange_group_limit()
+            && capacity < self.shape.count_possible_groups()
+        {
+            if self.builder.is_prover() {
+                self.count_groups_up_to(capacity);
+            }
+            return GroupLayout::Sparse { capacity };
+        }
         if self.shape.count_possible_groups() <= limit || self.builder.has_fixed_classes() {
             return self.choose_layout_for(|| self.count_groups());
         }
-        let layout = self.choose_layout_for(|| {
-            let groups = compute_groups(self.sources, self.shape, limit).or_else(|| {
-                self.builder.has_excess_groups.set(true);
-                compute_groups(&[], self.shape, limit)
-            });
-            _ = groups.map(|groups| self.groups.set(groups));
-            self.builder
-                .has_excess_groups
-                .update(|x| x || self.count_groups() > limit);
-            self.count_groups().min(limit)
-        });
+        let layout = self.choose_layout_for(|| self.count_groups_up_to(limit));
         // Only an estimator names a class that `limit` groups would not need.
         let capacity = find_class_capacity(self.builder.geometry, limit);
         let max_row_count = if layout == GroupLayout::Dense {
@@ -156,6 +161,19 @@ impl<'a, 's> Grouping<'a, 's> {
             true => GroupLayout::Sparse { capacity },
             false => layout,
         }
+    }
+
+    /// Returns the number of groups, or sets `has_excess_groups` if it exceeds `limit`.
+    fn count_groups_up_to(&self, limit: usize) -> usize {
+        let groups = compute_groups(self.sources, self.shape, limit).or_else(|| {
+            self.builder.has_excess_groups.set(true);
+            compute_groups(&[], self.shape, limit)
+        });
+        _ = groups.map(|groups| self.groups.set(groups));
+        self.builder
+            .has_excess_groups
+            .update(|x| x || self.count_groups() > limit);
+        self.count_groups().min(limit)
     }
 
     /// Returns the cheaper layout, unless it has more than `max_row_count` rows.

@@ -24,7 +24,7 @@ use crate::{
     CircuitError, Cost, InputData, PieceProof, PieceSecret, PieceStatement, QueryCircuit,
     VerifiedPiece,
     builder::{Builder, CircuitProof, Role},
-    cost::{estimate_bounded_cost, estimate_cost},
+    cost::estimate_bounded_cost,
     gadgets::GroupShape,
     partial::{OutputTable, commit_outputs},
 };
@@ -53,6 +53,7 @@ impl MergeStatement {
     pub fn compute_digest(&self, query: &QueryCircuit) -> Digest {
         let content = (
             query.geometry,
+            query.version,
             &query.partials,
             query.has_fixed_classes,
             self,
@@ -60,7 +61,8 @@ impl MergeStatement {
         Digest::hash_value("tallyhouse/circuit/merge-statement/v3", &content)
     }
 
-    /// Proves the merge into hidden tables, on the current rayon pool.
+    /// Proves the merge into hidden tables, on the current rayon pool. It stops before any proving at
+    /// a table of more than `max_group_count` groups.
     ///
     /// A secret that fails [`check_secret`](crate::check_secret) yields an error or an invalid proof.
     pub fn prove_outputs(
@@ -68,11 +70,16 @@ impl MergeStatement {
         key: &ProverKey,
         query: &QueryCircuit,
         secret: &MergeSecret,
+        max_group_count: usize,
     ) -> Result<(PieceProof, PieceSecret), CircuitError> {
         let (pages, units) = secret.open_pages(query, self)?;
         let parts = Vec::from_iter(pages.iter().map(IntVector::as_slice));
-        let builder = Builder::new(query.geometry, Role::Prover { parts: &parts });
+        let mut builder = Builder::new(query.geometry, Role::Prover { parts: &parts });
+        builder.max_group_count = max_group_count;
         self.build_outputs(&builder, query)?;
+        if builder.has_excess_groups.get() {
+            return Err(CircuitError::TooManyGroups(max_group_count));
+        }
         let circuit = builder.finish();
         let (proof, outputs) = circuit.prove(key, MERGE_CONTEXT, &parts, &units)?;
         Ok((PieceProof(proof), PieceSecret::new(&circuit, outputs)))
@@ -101,8 +108,12 @@ impl MergeStatement {
     }
 
     /// Estimates the cost of [`Self::prove_outputs`].
-    pub fn estimate_cost(&self, query: &QueryCircuit) -> Result<Cost, CircuitError> {
-        estimate_cost(query.geometry, |builder| {
+    pub fn estimate_cost(
+        &self,
+        query: &QueryCircuit,
+        max_group_count: usize,
+    ) -> Result<Cost, CircuitError> {
+        estimate_bounded_cost(query.geometry, max_group_count, |builder| {
             self.build_outputs(builder, query).map(drop)
         })
     }
@@ -116,6 +127,7 @@ impl MergeStatement {
         if self.range.is_some() {
             return Err(CircuitError::MalformedProof("a merge has a key range"));
         }
+        builder.set_version(query.version);
         builder.set_fixed_classes(query.has_fixed_classes);
         let inputs = PageReader::new(builder, self, 0).read_tables(self);
         Ok(commit_outputs(builder, &query.partials, &inputs))

@@ -47,6 +47,7 @@ pub(crate) fn build_final<'a>(
     if merged.range.is_some() && !builder.has_version(FormatVersion::V2) {
         return Err(CircuitError::MalformedProof("format 1 has no key ranges"));
     }
+    builder.set_version(query.version);
     builder.set_fixed_classes(query.has_fixed_classes);
     let mut inputs = scan.map_or(Vec::new(), |scan| read_scans(builder, scan));
     let reader = PageReader::new(builder, merged, scan.map_or(0, |x| x.list_inputs().len()));

@@ -84,6 +84,16 @@ impl MergeStatement {
         }
     }
 
+    /// Returns a public bound on the groups of any one table of the merge.
+    pub fn count_input_groups(&self) -> usize {
+        let count_groups =
+            |piece: &Arc<VerifiedPiece>| piece.tables.iter().map(|x| x.shape.max_group_count).max();
+        self.pieces
+            .iter()
+            .filter_map(count_groups)
+            .fold(0, usize::saturating_add)
+    }
+
     /// Returns the pages that the statement reads. `secrets` has one entry for each piece.
     pub fn select_secret(
         &self,

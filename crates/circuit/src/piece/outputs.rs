@@ -45,6 +45,7 @@ pub(crate) fn read_scans<'a>(
     let PieceStatement {
         scans, partials, ..
     } = statement;
+    builder.set_version(statement.version);
     if scans.is_empty() {
         return Vec::new();
     }
@@ -90,6 +91,15 @@ impl PieceStatement {
         };
         let columns = self.partials.list_table_columns().into_iter();
         columns.filter_map(merge_scans).collect()
+    }
+
+    /// Returns the largest public bound on the groups of an output table.
+    pub fn count_possible_groups(&self) -> usize {
+        let shapes = self.list_output_shapes();
+        shapes
+            .iter()
+            .map(GroupShape::count_possible_groups)
+            .fold(0, usize::max)
     }
 
     /// Returns placeholders for the outputs, by which the cost of later steps is estimated before

@@ -16,8 +16,8 @@ use super::{
     scan::{RowTerms, Scan},
 };
 use crate::{
-    CircuitError, Cost, QueryCircuit, cost::estimate_cost, interval::IntervalExt, query::Partials,
-    term::Lowering,
+    CircuitError, Cost, QueryCircuit, VerifiedPiece, builder::FormatVersion, cost::estimate_cost,
+    interval::IntervalExt, query::Partials, term::Lowering,
 };
 
 /// Rows that need fewer conditions get their own scan if they fill this many blocks. Below that, the
@@ -41,6 +41,7 @@ pub struct InputId {
 #[derive(Debug, Clone)]
 pub struct PieceStatement {
     pub(crate) geometry: Geometry,
+    pub(crate) version: FormatVersion,
     pub(crate) partials: Partials,
     pub(crate) has_fixed_classes: bool,
     /// Empty if no row can pass the filter.
@@ -94,6 +95,18 @@ impl QueryCircuit {
         self.assemble_statement(units, classes, lower_terms, get_commitment)
     }
 
+    /// As [`PieceStatement::estimate_outputs`], for `row_count` rows of any of the table's days.
+    pub fn estimate_outputs(&self, row_count: usize) -> Result<VerifiedPiece, CircuitError> {
+        let rows = RowSet {
+            level: Level::Segment,
+            row_count,
+            facts: RowFacts::default(),
+        };
+        let get_commitment = |_, _| Some(Commitment::IDENTITY);
+        let statement = self.build_bounded_statement(&[rows], |_| None, get_commitment)?;
+        Ok(statement.estimate_outputs(row_count))
+    }
+
     /// Returns a digest of the query's expressions as they apply to rows with these `facts`.
     pub fn compute_terms_digest(&self, facts: &RowFacts) -> Digest {
         let terms = self.lower_folded_terms(facts, None, &self.lower_for_days(&facts.days));
@@ -136,11 +149,16 @@ impl QueryCircuit {
             &scans,
             &commitments,
         );
+        let namespace = match self.version {
+            FormatVersion::V1 | FormatVersion::V2 => "tallyhouse/circuit/piece/v1",
+            FormatVersion::V3 => "tallyhouse/circuit/piece/v3",
+        };
         Ok(PieceStatement {
+            version: self.version,
             geometry: self.geometry,
             partials: self.partials.clone(),
             has_fixed_classes: self.has_fixed_classes,
-            digest: Digest::hash_value("tallyhouse/circuit/piece/v1", &content),
+            digest: Digest::hash_value(namespace, &content),
             scans,
             row_counts: (inputs.iter().map(|x| units[x.unit].row_count)).collect(),
             inputs,

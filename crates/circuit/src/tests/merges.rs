@@ -175,7 +175,9 @@ fn the_proof_of_a_merge_is_bound_to_its_children() {
     let (pieces, secrets) = split_outputs(&children);
     let statement = transmit(&MergeStatement::new(pieces.clone()));
     let pages = transmit(&statement.select_secret(GEOMETRY, &secrets).unwrap());
-    let (proof, secret) = statement.prove_outputs(&KEY, &query, &pages).unwrap();
+    let (proof, secret) = statement
+        .prove_outputs(&KEY, &query, &pages, usize::MAX)
+        .unwrap();
     let verify = |indexes: &[usize]| {
         let statement = MergeStatement::new(indexes.iter().map(|x| pieces[*x].clone()).collect());
         let mut batch = BatchVerifier::new(KEY.verifier_key());
@@ -192,8 +194,12 @@ fn the_proof_of_a_merge_is_bound_to_its_children() {
 
     // A worker receives the statement from another node.
     for mutated in tallyhouse_fuzz::list_mutations(&statement, 300) {
-        if mutated.estimate_cost(&query).is_err() {
-            assert!(mutated.prove_outputs(&KEY, &query, &pages).is_err());
+        if mutated.estimate_cost(&query, usize::MAX).is_err() {
+            assert!(
+                mutated
+                    .prove_outputs(&KEY, &query, &pages, usize::MAX)
+                    .is_err()
+            );
         }
     }
 }

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyhouse_circuit::{
-    CircuitError, Cut, FinalProof, KeyRanges, MAX_RANGE_COUNT, MergeStatement, exceeds_row_count,
+    Cut, FinalProof, KeyRanges, MAX_RANGE_COUNT, MergeStatement, exceeds_row_count,
 };
 use tallyhouse_primitives::{Digest, I256};
 use tallyhouse_rpc::{RpcError, messages::query::MAX_REPLY_BYTES};
@@ -118,7 +118,21 @@ impl TreeProver {
             query.check_result_rows(max_rows + 1)?;
         }
         let sources = self.service.choose_sources(query, scan)?;
-        let whole = MergeStatement::new(pieces.clone());
+        let mut whole = MergeStatement::new(pieces.clone());
+        if let Some(narrowed) = whole
+            .narrow_text_bounds(&secrets)
+            .map_err(RpcError::internal)?
+        {
+            if scan.units.is_empty() {
+                whole = narrowed;
+            } else if let (cost, _) =
+                query.estimate_final_cost(&whole, Some(&sources.statement), usize::MAX)
+                && cost.memory_bytes > self.get_max_job_bytes()
+            {
+                // The lengths of the scan's texts are known once it is a piece.
+                return Ok(Strategy::TooLarge(cost));
+            }
+        }
         let estimate_whole =
             |limit| query.estimate_final_cost(&whole, Some(&sources.statement), limit);
         let (cost, result_bytes) = estimate_whole(usize::MAX);
@@ -188,13 +202,9 @@ impl TreeProver {
         let secret = secret.map_err(RpcError::internal)?;
         let statement = query.build_final_statement(&merged, Some(&sources.statement));
         let ((result, proof), covers) = service.with_inputs(query, &scan, sources, |inputs| {
-            let proved = statement.prove_result(&service.prover_key, &secret, inputs, max_group_count);
-            proved.map_err(|error| match error {
-                CircuitError::TooManyGroups(count) => RpcError::invalid(format!(
-                    "the query has more than the {count} groups or distinct values that the node's memory_budget_mib allows"
-                )),
-                error => RpcError::invalid(error),
-            })
+            let proved =
+                statement.prove_result(&service.prover_key, &secret, inputs, max_group_count);
+            proved.map_err(RpcError::invalid)
         })?;
         (service.metrics.proved_rows).inc_by(sources.statement.count_rows() as u64);
         Ok(ProvedStep::Whole {

@@ -124,7 +124,8 @@ impl QueryService {
         let tasks = (pieces.into_iter().map(build_task)).collect::<Result<_, _>>()?;
         let mut final_cost = row_cost.estimate_piece(tail.scan.row_count);
         if row_count > (MAX_UNESTIMATED_SEGMENTS * geometry.row_capacity(Level::Segment)) as u64 {
-            let merge_cost = estimate_merge(query, missing, row_count)?;
+            let max_bytes = self.scheduler.get_job_limit(Duration::ZERO, 1).memory_bytes;
+            let merge_cost = estimate_merge(query, missing, row_count, max_bytes)?;
             final_cost.cpu_time += merge_cost.cpu_time;
             final_cost.memory_bytes = final_cost.memory_bytes.max(merge_cost.memory_bytes);
         }
@@ -207,13 +208,17 @@ fn estimate_merge(
     query: &AdmittedQuery,
     units: Vec<Arc<Unit>>,
     row_count: u64,
+    max_job_bytes: u64,
 ) -> Result<JobCost, RpcError> {
     let piece = PieceUnits {
         units,
         ..PieceUnits::default()
     };
     let statement = query.build_raw_statement(&piece.project_units(query))?;
-    let merged = MergeStatement::new(vec![statement.estimate_outputs(row_count as usize).into()]);
+    let group_count = statement.count_possible_groups().min(row_count as usize);
+    let limit = query.find_public_group_limit(group_count, max_job_bytes);
+    let outputs = statement.estimate_outputs(limit.unwrap_or(row_count as usize));
+    let merged = MergeStatement::new(vec![outputs.into()]);
     let cost = query
         .build_final_statement(&merged, None)
         .estimate_cost(usize::MAX);

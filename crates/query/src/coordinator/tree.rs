@@ -313,10 +313,11 @@ impl TreeProver {
     fn plan_merges(&self, mut trees: &[Subtree]) -> Vec<(Arc<[Subtree]>, JobCost)> {
         let estimate_merge = |children: &[Subtree]| {
             let statement = MergeStatement::new(split_outputs(children).0);
-            let cost = statement
-                .estimate_cost(self.query.compiled.circuit())
+            let cost = self
+                .service
+                .estimate_merge_cost(&self.query, &statement)
                 .ok()?;
-            (cost.memory_bytes <= self.get_max_job_bytes()).then_some(cost.into())
+            (cost.memory_bytes <= self.get_max_job_bytes()).then_some(cost)
         };
         let mut batches = Vec::new();
         while !trees.is_empty() {

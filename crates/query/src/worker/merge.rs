@@ -1,9 +1,9 @@
 //! The jobs that read partial tables, which travel with the job: a merge, and the final step of one
 //! key range.
 
-use std::sync::Arc;
+use std::{sync::Arc, time::Duration};
 
-use tallyhouse_circuit::{CircuitError, FinalProof};
+use tallyhouse_circuit::{CircuitError, FinalProof, MergeStatement};
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::RpcError;
@@ -35,6 +35,7 @@ pub(crate) trait Step: MergeOutput {
     fn estimate_cost(
         query: &AdmittedQuery,
         input: &MergeInput<Self>,
+        service: &QueryService,
     ) -> Result<JobCost, CircuitError>;
     fn prove_step(
         job: &PartialTableJob<Self>,
@@ -49,20 +50,41 @@ pub(crate) trait Step: MergeOutput {
     ) -> Result<Self::Checked, CheckError>;
 }
 
+impl QueryService {
+    fn get_merge_group_limit(&self, query: &AdmittedQuery, statement: &MergeStatement) -> usize {
+        let max_bytes = self.scheduler.get_job_limit(Duration::ZERO, 1).memory_bytes;
+        let limit = query.find_public_group_limit(statement.count_input_groups(), max_bytes);
+        limit.unwrap_or(usize::MAX)
+    }
+
+    pub(crate) fn estimate_merge_cost(
+        &self,
+        query: &AdmittedQuery,
+        statement: &MergeStatement,
+    ) -> Result<JobCost, CircuitError> {
+        let limit = self.get_merge_group_limit(query, statement);
+        Ok(statement
+            .estimate_cost(query.compiled.circuit(), limit)?
+            .into())
+    }
+}
+
 impl Step for ProvedPiece {
     type Checked = Arc<CheckedPiece>;
 
     fn estimate_cost(
         query: &AdmittedQuery,
         input: &MergeInput<Self>,
+        service: &QueryService,
     ) -> Result<JobCost, CircuitError> {
-        Ok((input.statement.estimate_cost(query.compiled.circuit())?).into())
+        service.estimate_merge_cost(query, &input.statement)
     }
 
     fn prove_step(job: &MergeJob, service: &QueryService) -> Result<Self, CircuitError> {
         let (input, circuit) = (&job.input, job.query.compiled.circuit());
+        let limit = service.get_merge_group_limit(&job.query, &input.statement);
         let (proof, secret) =
-            (input.statement).prove_outputs(&service.prover_key, circuit, &input.secret)?;
+            (input.statement).prove_outputs(&service.prover_key, circuit, &input.secret, limit)?;
         Ok(Self {
             covers: Vec::new(),
             proof,
@@ -98,6 +120,7 @@ impl Step for ProvedRange {
     fn estimate_cost(
         query: &AdmittedQuery,
         input: &MergeInput<Self>,
+        _service: &QueryService,
     ) -> Result<JobCost, CircuitError> {
         Ok(query
             .estimate_final_cost(&input.statement, None, usize::MAX)
@@ -179,9 +202,9 @@ impl<O: Step> Job for PartialTableJob<O> {
         input: Self::Id,
     ) -> Result<Arc<Self>, RpcError> {
         service.delay_if_slow().await;
-        let ticket = query.ticket.clone();
+        let (ticket, estimator) = (query.ticket.clone(), service.clone());
         let build = move || {
-            let cost = O::estimate_cost(&query, &input).map_err(RpcError::invalid)?;
+            let cost = O::estimate_cost(&query, &input, &estimator).map_err(RpcError::invalid)?;
             Ok(Self::new(
                 &query,
                 input,

@@ -97,7 +97,15 @@ impl PieceTask {
         exceeded_count: Option<usize>,
     ) -> Result<(usize, JobCost), RpcError> {
         let max_bytes = (service.scheduler.get_job_limit(Duration::ZERO, 1)).memory_bytes;
+        let group_count = sources.statement.count_possible_groups();
         let (worst_case_bytes, first_count) = match exceeded_count {
+            // A second attempt with a higher limit would show that the first one was exceeded.
+            _ if self.query.compiled.circuit().allows_public_group_limit() => {
+                match self.query.find_public_group_limit(group_count, max_bytes) {
+                    Some(limit) => (0, limit),
+                    None => (max_bytes, group_count.next_power_of_two()),
+                }
+            }
             None => (max_bytes / 4, ASSUMED_GROUP_COUNT),
             Some(_) => (
                 max_bytes,
