@@ -9,7 +9,7 @@ use tallyhouse_schema::VectorIndex;
 use tallyhouse_storage::StorageError;
 use tallyhouse_views::PartId;
 
-use crate::{ViewData, data::derive_part_blinder};
+use crate::{ViewData, data::derive_part_blinder, memory::count_vector_bytes};
 
 /// Bounds the values that are in memory at once. Their commitments share point additions.
 const MAX_JOINT_VECTORS: usize = 32;
@@ -27,6 +27,8 @@ pub(crate) struct PartCommitter<'a> {
     pub vectors: &'a [VectorIndex],
     /// Returns the values of a vector in the order of the view.
     pub read_vector: &'a (dyn Fn(VectorIndex) -> Result<IntVector, StorageError> + Sync),
+    /// No further vectors join a batch of this size.
+    pub max_batch_bytes: usize,
 }
 
 impl ViewData {
@@ -43,11 +45,25 @@ impl PartCommitter<'_> {
         (self.parts.iter()).map(move |part| derive_part_blinder(&self.seed, *part, vector))
     }
 
+    /// Returns the values of at least the first of `vectors`.
+    fn read_batch(&self, vectors: &[VectorIndex]) -> Result<Vec<IntVector>, StorageError> {
+        let (vectors, mut batch) = (&vectors[..vectors.len().min(MAX_JOINT_VECTORS)], Vec::new());
+        for chunk in vectors.chunks(rayon::current_num_threads()) {
+            let values = chunk.par_iter().map(|vector| (self.read_vector)(*vector));
+            batch.extend(values.collect::<Result<Vec<_>, _>>()?);
+            if batch.iter().map(count_vector_bytes).sum::<usize>() >= self.max_batch_bytes {
+                break;
+            }
+        }
+        Ok(batch)
+    }
+
     pub fn compute_commitments(&self) -> Result<ViewCommitments, StorageError> {
         let (geometry, mut unblinded) = (self.key.geometry(), Vec::new());
-        for vectors in self.vectors.chunks(MAX_JOINT_VECTORS) {
-            let vectors = (vectors.par_iter().map(|vector| (self.read_vector)(*vector)))
-                .collect::<Result<Vec<_>, _>>()?;
+        let mut unread = self.vectors;
+        while !unread.is_empty() {
+            let vectors = self.read_batch(unread)?;
+            unread = &unread[vectors.len()..];
             let mut runs = Vec::new();
             for values in &vectors {
                 runs.extend(self.parts.iter().map(|part| {

@@ -1,6 +1,6 @@
 //! The derivation of a view from a unit. Every holder computes the same bytes.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io::ErrorKind};
 
 use rayon::prelude::*;
 use tallyhouse_commit::ProverKey;
@@ -14,9 +14,13 @@ use crate::{
     PreparedView, ViewCommitments, ViewData,
     commitments::PartCommitter,
     data::{RowList, StoredPart},
+    memory::MemoryLimit,
     rows::{group_rows, merge_groups, select_rows},
     sorting::{SortedRows, compute_key_values},
 };
+
+/// The groups of a block are held packed, unpacked and concatenated, and may all remain after a merge.
+const MERGE_COPY_COUNT: usize = 6;
 
 /// A block of a segment, with its own data of one view if that is available.
 pub type BlockView<'a> = (UnitReader<'a>, Option<ViewData>);
@@ -28,6 +32,8 @@ pub struct Derivation<'a> {
     pub view: &'a PreparedView,
     /// Those of any version of the table that has the unit.
     pub dictionaries: &'a Dictionaries,
+    /// A view whose vectors need more memory fails with [`ErrorKind::OutOfMemory`].
+    pub max_vector_bytes: usize,
 }
 
 impl Derivation<'_> {
@@ -35,9 +41,25 @@ impl Derivation<'_> {
     ///
     /// Another holder's untrusted `claims` lower the cost if they are right, and are an error if not.
     pub fn derive_view(&self, claims: Option<ViewCommitments>) -> Result<ViewData, StorageError> {
-        let rollup = self.view.layout.get_rollup();
-        let groups = rollup.map(|rollup| group_rows(self.unit, &self.view.table_layout, rollup));
-        self.commit_rows(groups.transpose()?, claims)
+        let Some(rollup) = self.view.layout.get_rollup() else {
+            return self.commit_rows(None, claims);
+        };
+        let (table, memory) = (
+            &self.view.table_layout,
+            &MemoryLimit::new(self.max_vector_bytes),
+        );
+        match group_rows(self.unit, table, rollup, self.count_max_rows(), memory)? {
+            None => Ok(ViewData::default()),
+            groups => self.commit_rows(groups, claims),
+        }
+    }
+
+    /// Returns the most rows with which the view's pages have no more values than the unit.
+    fn count_max_rows(&self) -> usize {
+        let value_count =
+            self.unit.info().row_count as usize * self.view.table_layout.vector_count();
+        let page_rows = self.key.geometry().row_capacity(Level::Page);
+        value_count / self.view.vectors.len() / page_rows * page_rows
     }
 
     /// Returns the same as [`Self::derive_view`] for a segment. For a materialized view, it reads only
@@ -46,12 +68,34 @@ impl Derivation<'_> {
         let Some(rollup) = self.view.find_mergeable_rollup() else {
             return self.derive_view(None);
         };
+        let (table, memory) = (
+            &self.view.table_layout,
+            &MemoryLimit::new(self.max_vector_bytes),
+        );
         let read_groups = |(block, data): &BlockView<'_>| {
-            let groups = (data.as_ref()).and_then(|data| data.read_groups(self.key.geometry()));
-            groups.map_or_else(|| group_rows(block, &self.view.table_layout, rollup), Ok)
+            let groups = match data
+                .as_ref()
+                .and_then(|data| data.read_groups(self.key.geometry()))
+            {
+                None => group_rows(block, table, rollup, usize::MAX, memory)?,
+                groups => groups,
+            };
+            let vectors = groups.into_iter().flatten();
+            vectors
+                .map(|vector| memory.add_vector(vector, MERGE_COPY_COUNT))
+                .collect()
         };
-        let parts: Vec<_> = (blocks.par_iter().map(read_groups)).collect::<Result<_, _>>()?;
-        self.commit_rows(Some(merge_groups(&parts, rollup.key_vectors.len())), None)
+        match blocks
+            .par_iter()
+            .map(read_groups)
+            .collect::<Result<Vec<Vec<_>>, _>>()
+        {
+            // The segment may have far fewer groups than its blocks together.
+            Err(StorageError::Io(error)) if error.kind() == ErrorKind::OutOfMemory => {
+                self.derive_view(None)
+            }
+            parts => self.commit_rows(Some(merge_groups(&parts?, rollup.key_vectors.len())), None),
+        }
     }
 
     /// `groups` has each vector of a materialized view. An index has the unit's rows instead.
@@ -63,9 +107,7 @@ impl Derivation<'_> {
         let (geometry, view, unit) = (self.key.geometry(), self.view, self.unit);
         let (page_rows, unit_rows) = (geometry.row_capacity(Level::Page), unit.info().row_count);
         let row_count = (groups.as_ref()).map_or(unit_rows as usize, |groups| groups[0].len());
-        if row_count.next_multiple_of(page_rows) * view.vectors.len()
-            > unit_rows as usize * view.table_layout.vector_count()
-        {
+        if row_count > self.count_max_rows() {
             return Ok(ViewData::default());
         }
         let groups = groups.map(|x| BTreeMap::from_iter(view.vectors.iter().copied().zip(x)));
@@ -103,6 +145,7 @@ impl Derivation<'_> {
             parts: &ids,
             vectors: &view.vectors,
             read_vector: &read_vector,
+            max_batch_bytes: self.max_vector_bytes / 2,
         };
         let ViewCommitments(commitments) = match claims {
             Some(claims) => committer.check_commitments(&claims).map(|()| claims)?,
@@ -139,7 +182,10 @@ impl Derivation<'_> {
         copy: ViewData,
         attested: ViewAttestation,
     ) -> Result<ViewData, StorageError> {
-        let data = self.build_tree(copy.tree.separators().to_vec(), copy.parts);
+        let data = match attested.page_count {
+            0 => ViewData::default(),
+            _ => self.build_tree(copy.tree.separators().to_vec(), copy.parts),
+        };
         let is_attested = self.view.build_attestation(&data.tree) == attested;
         is_attested
             .then_some(data)

@@ -14,6 +14,7 @@ mod data;
 mod derive;
 mod evaluation;
 mod exchange;
+mod memory;
 mod queue;
 mod reading;
 mod rows;

@@ -9,10 +9,15 @@ use tallyhouse_primitives::{I256, IntSlice, IntVector, match_int_slice};
 use tallyhouse_schema::{ColumnIndex, Layout, VectorIndex};
 use tallyhouse_storage::{StorageError, UnitReader, concatenate_vectors, find_bounds};
 
-use crate::evaluation::{ColumnValues, evaluate_rows};
+use crate::{
+    evaluation::{ColumnValues, evaluate_rows},
+    memory::MemoryLimit,
+};
 
 /// The intermediate values of this many rows stay in the processor's cache.
 const BATCH_ROW_COUNT: usize = 512;
+/// A vector of groups is held unsorted, sorted and packed.
+const GROUP_COPY_COUNT: usize = 3;
 /// The widest range of values that is sorted by counting.
 pub(crate) const MAX_COUNTED_SPAN: u32 = 1 << 20;
 
@@ -62,11 +67,14 @@ pub(crate) fn select_rows(values: IntSlice<'_>, rows: &[u32], length: usize) -> 
 }
 
 /// Returns the rollup's vectors of the table and then its sums, in order of its key vectors.
+/// Returns `None`, before it computes any, if there are more than `max_group_count` groups.
 pub(crate) fn group_rows(
     unit: &UnitReader,
     table: &Layout,
     rollup: &Rollup,
-) -> Result<Vec<IntVector>, StorageError> {
+    max_group_count: usize,
+    memory: &MemoryLimit,
+) -> Result<Option<Vec<IntVector>>, StorageError> {
     let get_column = |column: &ColumnIndex| &table.columns()[usize::from(*column)];
     let summed_columns = BTreeSet::from_iter(rollup.summands.iter().flat_map(Expr::list_columns));
     let copied_vectors = rollup.list_table_vectors(table);
@@ -74,7 +82,12 @@ pub(crate) fn group_rows(
         .iter()
         .flat_map(|x| get_column(x).list_vectors());
     let vectors = BTreeSet::from_iter(summed_vectors.chain(copied_vectors.iter().copied()));
-    let read_vector = |vector: &VectorIndex| Ok((*vector, unit.read_dense_vector(*vector)?));
+    let read_vector = |vector: &VectorIndex| {
+        Ok((
+            *vector,
+            memory.add_vector(unit.read_dense_vector(*vector)?, 1)?,
+        ))
+    };
     let vectors: BTreeMap<_, _> =
         (vectors.par_iter().map(read_vector)).collect::<Result<_, StorageError>>()?;
     let get_vector = |vector: VectorIndex| vectors[&vector].as_slice();
@@ -85,6 +98,9 @@ pub(crate) fn group_rows(
         |column| ColumnValues::new(get_column(column), get_vector, 0..row_count).values;
     let extremes = rollup.extreme_columns.iter().map(read_extreme);
     let groups = Groups::new(row_count, &copied[..rollup.key_vectors.len()], extremes);
+    if groups.sample_rows.len() > max_group_count {
+        return Ok(None);
+    }
     let compute_sums = |summand: &Expr| {
         let evaluate_batch = |start: usize| {
             let rows = start..row_count.min(start + BATCH_ROW_COUNT);
@@ -104,9 +120,9 @@ pub(crate) fn group_rows(
         )
     };
     let copies = copied.par_iter().map(|values| groups.copy_rows(*values));
-    Ok(copies
-        .chain(rollup.summands.par_iter().map(compute_sums))
-        .collect())
+    let vectors = copies.chain(rollup.summands.par_iter().map(compute_sums));
+    let vectors = vectors.map(|vector| memory.add_vector(vector, GROUP_COPY_COUNT));
+    vectors.collect::<Result<_, _>>().map(Some)
 }
 
 /// Returns what [`group_rows`] does for the union of the rows of which `parts` are its results, for a

@@ -1,7 +1,8 @@
 //! A task that derives the views of queued units, one view at a time.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
+    io::ErrorKind,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -46,6 +47,8 @@ pub(crate) struct Worker {
     exchange: Exchange,
     /// By file id.
     tasks: HashMap<Digest, ViewTask>,
+    /// The files that need more memory than this node has. Queries read their units instead.
+    skipped_files: HashSet<Digest>,
 }
 
 impl Worker {
@@ -56,6 +59,7 @@ impl Worker {
             pool,
             exchange: Exchange::new(is_urgent),
             tasks: HashMap::new(),
+            skipped_files: HashSet::new(),
         }
     }
 
@@ -127,6 +131,9 @@ impl Worker {
         if !is_defined || service.files.has_file(id) || !service.units.has_unit(task.unit.content) {
             return None;
         }
+        if self.skipped_files.contains(&id) {
+            return None;
+        }
         let (source, claim) = match self.exchange.choose_step(&service, &state, task).await {
             // The tracker queues it again.
             Step::Compute if !task.is_signer => return None,
@@ -159,6 +166,11 @@ impl Worker {
                 tracing::warn!(%source, "rejected the commitments of a view");
                 self.exchange.record_failure(source);
                 Some(Duration::ZERO)
+            }
+            (Ok(Err(StorageError::Io(error))), _) if error.kind() == ErrorKind::OutOfMemory => {
+                tracing::warn!(%error, table = %task.table, view = task.view.id.0, "skipped a view of a unit");
+                self.skipped_files.insert(id);
+                None
             }
             (error, _) => {
                 tracing::warn!(?error, "cannot derive a view");
@@ -196,6 +208,7 @@ impl Materializer {
             unit: &self.units.open_unit(task.unit.content)?,
             view: &task.view,
             dictionaries: &dictionaries.unwrap_or_default(),
+            max_vector_bytes: self.context.memory.get_limit(Consumer::ViewDerivation) as usize,
         };
         let is_unchecked = claim.is_none();
         let (method, data) = match (claim, task.unit.find_attestation(task.view.id)) {

@@ -378,16 +378,22 @@ impl Fixture {
             unit,
             view,
             dictionaries: self.chain.state.get_dictionaries(self.table.id).unwrap(),
+            max_vector_bytes: usize::MAX,
         }
     }
 
     /// Derives a view, without attesting it, from the first segment.
     pub fn derive_view(&self, plan: QueryPlan) -> ViewData {
+        self.with_derivation(plan, |derivation| derivation.derive_view(None).unwrap())
+    }
+
+    /// Calls `derive` for the view `plan` of the first segment.
+    pub fn with_derivation<T>(&self, plan: QueryPlan, derive: impl FnOnce(Derivation) -> T) -> T {
         let schema = &self.table.definition.schema;
         let layout = ViewLayout::new(GEOMETRY, schema, &define_view(plan)).unwrap();
         let view = PreparedView::new(ViewId(0), layout, schema);
         let unit = self.store.open_unit(self.units[0].content).unwrap();
-        (self.prepare_derivation(&unit, &view).derive_view(None)).unwrap()
+        derive(self.prepare_derivation(&unit, &view))
     }
 
     /// Derives `view` from the first segment, with another holder's `claims`.

@@ -5,4 +5,5 @@ mod exchange;
 mod fixture;
 mod forgeries;
 mod separators;
+mod sizes;
 mod verification;
