@@ -97,7 +97,7 @@ impl QueryCaches {
     ) -> Result<PlanAnswer, ClientError> {
         let start = Instant::now();
         let restored = request.known_pieces.restore_answer(&request.query, reply);
-        let restored = restored.map_err(ClientError::verification)?;
+        let mut restored = restored.map_err(ClientError::verification)?;
         if restored.source_plan != request.source_plan {
             return Err(ClientError::verification(
                 "the answer's source_plan differs from that of the request",
@@ -106,6 +106,10 @@ impl QueryCaches {
         verify_decoded_answer(&self.verifier_key, header, &request.query, &restored, self)
             .map_err(ClientError::verification)?;
         let encoded = Bytes::from(codec::encode(&restored));
+        restored
+            .result
+            .rows
+            .truncate(request.query.get_max_delivered_rows());
         let pieces = Arc::new(KnownPieces::new(restored.pieces, restored.merges));
         let byte_count = encoded.len().try_into().unwrap_or(u32::MAX);
         self.known_pieces

@@ -8,6 +8,7 @@ mod policy;
 mod query;
 pub mod reference;
 mod result;
+mod sample;
 mod step;
 
 pub use allowance::{DimensionAllowance, DimensionUse};
@@ -20,4 +21,5 @@ pub use query::{
     ViewDefinition, ViewKind,
 };
 pub use result::{Cell, QueryResult, ResultRow};
+pub use sample::{MAX_SAMPLE_ROWS, round_sample_size};
 pub use step::StepFunction;

@@ -1,7 +1,5 @@
 //! A result in its encoding, which takes a tenth of its memory, and the limits on its size.
 
-use std::collections::BTreeSet;
-
 use serde::{Serialize, Serializer, ser::SerializeTuple};
 use tallyhouse_plan::QueryResult;
 use tallyhouse_primitives::{I256, codec};
@@ -16,8 +14,8 @@ pub struct EncodedResult {
     pub row_count: usize,
     rows: Vec<u8>,
     pub has_suppressed_groups: bool,
-    /// The group keys that are digests of long texts.
-    pub text_digests: BTreeSet<I256>,
+    /// The group keys that are digests of long texts, each after its row's index.
+    pub text_digests: Vec<(usize, I256)>,
 }
 
 impl EncodedResult {
@@ -27,7 +25,7 @@ impl EncodedResult {
             row_count,
             rows: encoded.split_off(codec::encode(&row_count).len()),
             has_suppressed_groups: result.has_suppressed_groups,
-            text_digests: query.list_text_digests(result),
+            text_digests: query.iter_text_digests(result).collect(),
         }
     }
 

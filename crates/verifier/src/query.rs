@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use tallyhouse_circuit::{CircuitError, QueryCircuit};
 use tallyhouse_ledger_types::{Genesis, MAX_DEFAULT_INDEXES, ManifestQuery, Table};
-use tallyhouse_plan::{Expr, QueryPlan, QueryResult};
+use tallyhouse_plan::{Expr, QueryPlan, QueryResult, round_sample_size};
 use tallyhouse_primitives::{Digest, Geometry, I256};
 use tallyhouse_schema::{Dictionaries, Encoding, Layout, UnitInfo, VectorIndex, decode_short_text};
 use tallyhouse_views::RowFilter;
@@ -114,11 +114,33 @@ impl CompiledQuery {
         &self.manifest_query
     }
 
+    fn get_sample_size(&self) -> Option<u32> {
+        match (&self.circuit.plan().filter, self.circuit.plan().suppression) {
+            (Expr::RowSample(row_count), None) => Some(*row_count),
+            _ => None,
+        }
+    }
+
+    /// Returns how many of the first rows of a proved result are delivered, with their long texts.
+    /// Each stands for at least one table row, so a sample needs no more than its size.
+    pub fn get_max_delivered_rows(&self) -> usize {
+        let sample_size = self
+            .get_sample_size()
+            .filter(|_| self.table.head.get_format_version() >= 3);
+        sample_size.map_or(usize::MAX, |count| count as usize)
+    }
+
     /// Keeps those of the manifest's `units` that an answer must cover: all, or for a
     /// [sample](Expr::RowSample) the first of the lowest levels that have enough rows.
     pub fn retain_covered_units<T>(&self, units: &mut Vec<T>, get_info: impl Fn(&T) -> UnitInfo) {
-        let plan = self.circuit.plan();
-        let (&Expr::RowSample(mut missing_count), None) = (&plan.filter, plan.suppression) else {
+        let head = &self.table.head;
+        let Some(mut missing_count) =
+            self.get_sample_size()
+                .and_then(|count| match head.get_format_version() {
+                    ..3 => Some(count),
+                    _ => round_sample_size(count, head.row_count),
+                })
+        else {
             return;
         };
         let mut sample = Vec::from_iter(std::mem::take(units).into_iter().enumerate());
@@ -154,15 +176,14 @@ impl CompiledQuery {
         }
     }
 
-    /// Returns the group keys of `result` that are digests of long texts.
-    pub fn list_text_digests(&self, result: &QueryResult) -> BTreeSet<I256> {
-        let keys = result.rows.iter().flat_map(|row| {
+    /// Returns the group keys of `result` that are digests of long texts, each after its row's index.
+    pub fn iter_text_digests(&self, result: &QueryResult) -> impl Iterator<Item = (usize, I256)> {
+        let rows = result.rows.iter().take(self.get_max_delivered_rows());
+        let keys = rows.enumerate().flat_map(|(row_index, row)| {
             self.text_key_indexes
                 .iter()
-                .filter_map(|index| row.keys.get(*index))
+                .filter_map(move |index| Some((row_index, *row.keys.get(*index)?)))
         });
-        keys.copied()
-            .filter(|key| *key != 0 && decode_short_text(*key).is_none())
-            .collect()
+        keys.filter(|(_, key)| *key != 0 && decode_short_text(*key).is_none())
     }
 }

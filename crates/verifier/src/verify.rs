@@ -49,8 +49,9 @@ pub fn verify_answer(
     encoded_answer: &[u8],
     cache: &impl PieceCache,
 ) -> Result<VerifiedAnswer, AnswerError> {
-    let answer = Answer::decode(query, encoded_answer)?;
+    let mut answer = Answer::decode(query, encoded_answer)?;
     verify_decoded_answer(key, header, query, &answer, cache)?;
+    answer.result.rows.truncate(query.get_max_delivered_rows());
     Ok(VerifiedAnswer {
         result: answer.result,
         long_texts: answer.long_texts,
@@ -101,7 +102,12 @@ pub fn verify_decoded_answer(
     verify_tree(key, query, answer, &statements, cache)?;
 
     let text_digests = BTreeSet::from_iter(answer.long_texts.iter().map(|text| encode_text(text)));
-    if text_digests != query.list_text_digests(&answer.result) {
+    if text_digests
+        != query
+            .iter_text_digests(&answer.result)
+            .map(|(_, digest)| digest)
+            .collect()
+    {
         return Err(AnswerError::WrongTexts);
     }
     Ok(())

@@ -59,9 +59,18 @@ impl ProvedStep {
         }
     }
 
-    pub fn list_text_digests(&self) -> BTreeSet<I256> {
-        let results = self.list_results().into_iter();
-        results.flat_map(|x| &x.text_digests).copied().collect()
+    /// Returns the digests of the long texts in the first `row_count` rows.
+    pub fn list_text_digests(&self, mut row_count: usize) -> BTreeSet<I256> {
+        let mut digests = BTreeSet::new();
+        for result in self.list_results() {
+            let keys = result
+                .text_digests
+                .iter()
+                .take_while(|(row, _)| *row < row_count);
+            digests.extend(keys.map(|(_, digest)| *digest));
+            row_count = row_count.saturating_sub(result.row_count);
+        }
+        digests
     }
 }
 

@@ -137,8 +137,11 @@ impl QueryService {
         }
         let (roots, step) = prover.prove_final_step(roots, plan.scan).await?;
         ticket.end_stage("final");
-        let long_texts = self.collect_texts(&query, &units, step.list_text_digests());
-        let long_texts = long_texts.await?;
+        let digests = step.list_text_digests(query.compiled.get_max_delivered_rows());
+        let reserve_memory = |byte_count| prover.reserve_memory(byte_count);
+        let long_texts = self
+            .collect_texts(&query, &units, digests, reserve_memory)
+            .await?;
         Ok(ProvedAnswer::new(&units, &roots, step, long_texts))
     }
 }

@@ -2,17 +2,18 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 use tallyhouse_ledger::Unit;
 use tallyhouse_primitives::{Digest, I256, NodeId};
-use tallyhouse_rpc::RpcError;
+use tallyhouse_rpc::{ErrorKind, RpcError};
 use tallyhouse_schema::encode_text;
-use tallyhouse_storage::StorageError;
+use tallyhouse_storage::{StorageError, Store};
 
 use crate::{
     admission::AdmittedQuery,
     coordinator::partition_units,
     messages::TextsId,
+    result::check_reply_size,
     scheduler::{Job, JobCost, JobDescription, JobError, JobService, TaskKind},
     service::QueryService,
     units::PieceUnits,
@@ -21,6 +22,10 @@ use crate::{
 const READ_TIME_PER_ROW: Duration = Duration::from_nanos(200);
 /// A digest in the search tree, and a typical text.
 const BYTES_PER_TEXT: u64 = 256;
+/// The texts that a first pass keeps in any case. Their memory is small beside that of any proof.
+const MIN_KEPT_BYTES: u64 = 1 << 20;
+/// The size of a reply is not known until it has arrived.
+const MAX_CONCURRENT_JOBS: usize = 2;
 
 pub(crate) struct TextsJob {
     query: Arc<AdmittedQuery>,
@@ -37,6 +42,7 @@ impl QueryService {
         query: &Arc<AdmittedQuery>,
         units: &Arc<[Arc<Unit>]>,
         mut missing: BTreeSet<I256>,
+        reserve_memory: impl Fn(usize) -> Result<(), RpcError>,
     ) -> Result<Vec<String>, RpcError> {
         if missing.is_empty() {
             return Ok(Vec::new());
@@ -49,7 +55,7 @@ impl QueryService {
         };
         let pieces = (self.scheduler).run_task(&query.ticket, TaskKind::Plan, JobCost::SHORT, plan);
         let pieces = pieces.await?;
-        let (mut texts, mut round) = (Vec::new(), 0);
+        let (mut texts, mut byte_count, mut round) = (Vec::new(), 0, 0);
         while !missing.is_empty() {
             let digests: Arc<[_]> = missing.iter().map(|digest| digest.to_le_bytes()).collect();
             let mut jobs = Vec::new();
@@ -70,11 +76,46 @@ impl QueryService {
                     missing.len()
                 )));
             }
-            let returned = join_all(jobs).await.into_iter().flatten().flatten();
-            texts.extend(returned.filter(|text| missing.remove(&encode_text(text))));
+            let mut replies = stream::iter(jobs).buffer_unordered(MAX_CONCURRENT_JOBS);
+            while !missing.is_empty()
+                && let Some(reply) = replies.next().await
+            {
+                let mut returned = match reply {
+                    Err(error) if error.kind == ErrorKind::Invalid => return Err(error),
+                    reply => reply.unwrap_or_default(),
+                };
+                returned.retain(|text| missing.remove(&encode_text(text)));
+                let added_bytes: usize = returned.iter().map(String::len).sum();
+                byte_count += added_bytes;
+                check_reply_size(byte_count)?;
+                reserve_memory(added_bytes)?;
+                texts.extend(returned);
+            }
             round += 1;
         }
         Ok(texts)
+    }
+}
+
+impl TextsJob {
+    /// Returns the texts if they have at most `max_bytes` bytes, and their length in any case.
+    fn read_texts(
+        &self,
+        store: &Store,
+        max_bytes: usize,
+    ) -> Result<(Option<Vec<String>>, usize), StorageError> {
+        let digests = self.digests.iter().copied().map(I256::from_le_bytes);
+        let (mut missing, mut texts, mut byte_count) =
+            (BTreeSet::from_iter(digests), Vec::new(), 0);
+        for unit in &self.piece.units {
+            store.open_unit(unit.content)?.visit_long_texts(|text| {
+                if missing.remove(&encode_text(&text)) {
+                    byte_count += text.len();
+                    texts.extend((byte_count <= max_bytes).then_some(text));
+                }
+            })?;
+        }
+        Ok(((byte_count <= max_bytes).then_some(texts), byte_count))
     }
 }
 
@@ -134,24 +175,22 @@ impl Job for TextsJob {
         service: &Arc<QueryService>,
     ) -> Result<Arc<Vec<String>>, RpcError> {
         service.check_units_held(&self.piece)?;
-        let (job, store) = (self.clone(), service.store.clone());
-        let read_texts = move || {
-            let digests = job.digests.iter().copied().map(I256::from_le_bytes);
-            let (mut missing, mut texts) = (BTreeSet::from_iter(digests), Vec::new());
-            for unit in &job.piece.units {
-                store.open_unit(unit.content)?.visit_long_texts(|text| {
-                    if missing.remove(&encode_text(&text)) {
-                        texts.push(text);
-                    }
-                })?;
+        let (ticket, mut cost) = (&self.query.ticket, self.describe()?.cost);
+        loop {
+            let (job, store) = (self.clone(), service.store.clone());
+            let read_texts =
+                move || job.read_texts(&store, cost.memory_bytes.max(MIN_KEPT_BYTES) as usize);
+            let task = service
+                .scheduler
+                .run_task(ticket, Self::KIND, cost, read_texts);
+            let (texts, byte_count) = task.await?.map_err(RpcError::unavailable)?;
+            check_reply_size(byte_count)?;
+            match texts {
+                Some(texts) => return Ok(texts.into()),
+                // The reply is also encoded.
+                None => cost.memory_bytes += 2 * byte_count as u64,
             }
-            Ok::<_, StorageError>(Arc::new(texts))
-        };
-        let (ticket, cost) = (&self.query.ticket, self.describe()?.cost);
-        let task = service
-            .scheduler
-            .run_task(ticket, Self::KIND, cost, read_texts);
-        task.await?.map_err(RpcError::unavailable)
+        }
     }
 
     /// The caller compares the texts with their digests.

@@ -3,6 +3,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use sqlparser::ast::SetOperator;
+use tallyhouse_plan::{MAX_SAMPLE_ROWS, round_sample_size};
+use tallyhouse_schema::{Encoding, Layout};
 
 use super::{
     Request,
@@ -12,7 +14,7 @@ use super::{
     weights::group_by_weights,
 };
 use crate::{
-    Access, Datum, SqlState, TableInfo, WindowScope,
+    Access, Datum, SqlState, WindowScope,
     error::{Result, bail},
     local::{Context, Evaluator, PartialOperation, Rows, refuse_withheld_input},
     logical::{
@@ -22,9 +24,6 @@ use crate::{
 
 /// The most plans of one statement. Under an aggregate grant, each is a paid answer.
 const MAX_REQUESTS: usize = 128;
-
-/// A `LIMIT` is rounded up to one of these, so that successive offsets read the same sample.
-const SAMPLE_SIZES: [u32; 2] = [128, 4_096];
 
 const RAW_SELECT: &str = "a SELECT without aggregation";
 const LARGE_JOIN: &str = "a join of two large tables, or with the large table on the nullable side";
@@ -286,14 +285,23 @@ fn find_sample_size(relation: &Relation) -> Option<u32> {
         }
         _ => return None,
     };
-    let is_large = |table: &TableInfo| {
-        table.format_version >= 2
-            && table.access == Access::Select
-            && table.row_count > 2 * u64::from(SAMPLE_SIZES[1])
+    let (Node::Project(_), Node::Scan(scan)) = (&input.node, &input.inputs.first()?.node) else {
+        return None;
     };
-    let reads_rows = matches!(input.node, Node::Project(_))
-        && matches!(&input.inputs[0].node, Node::Scan(scan) if is_large(&scan.table));
-    (SAMPLE_SIZES.into_iter()).find(|size| reads_rows && row_count <= i64::from(*size))
+    let (table, row_count) = (&scan.table, u32::try_from(row_count.max(0)).ok()?);
+    if table.format_version < 2 || table.access != Access::Select {
+        return None;
+    }
+    // From format 3 on, an answer has the long texts of only as many rows as its plan names.
+    let layout = Layout::new(&table.schema);
+    let has_long_texts = layout
+        .columns()
+        .iter()
+        .any(|x| matches!(x.encoding, Encoding::Text(_)));
+    match table.format_version >= 3 && has_long_texts {
+        true => Some(row_count).filter(|count| *count <= MAX_SAMPLE_ROWS),
+        false => round_sample_size(row_count, table.row_count),
+    }
 }
 
 pub(super) fn has_aggregate_grant(relation: &Relation) -> bool {
