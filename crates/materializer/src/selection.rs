@@ -6,7 +6,7 @@ use tallyhouse_ledger::{Access, Unit, ViewAttestation};
 use tallyhouse_plan::{Aggregate, DimensionUse, Expr, QueryPlan, RowFacts};
 use tallyhouse_schema::ColumnIndex;
 use tallyhouse_verifier::CompiledQuery;
-use tallyhouse_views::SortKey;
+use tallyhouse_views::{Cover, SortKey};
 
 use crate::PreparedView;
 
@@ -30,6 +30,14 @@ impl UsableView {
         let ids = [self.view.id, self.view.id.to_inherited()];
         let attestation = ids.into_iter().find_map(|id| unit.find_attestation(id));
         attestation.filter(|attestation| attestation.page_count > 0)
+    }
+
+    /// Returns whether `cover` reads this view of `unit`, and shows only separators that the
+    /// requester may see.
+    pub fn allows_cover(&self, unit: &Unit, cover: &Cover) -> bool {
+        self.find_attestation(unit)
+            .is_some_and(|x| x.view == cover.get_attested_view())
+            && cover.count_keys() <= self.key_count
     }
 
     pub fn get_keys(&self) -> &[SortKey] {

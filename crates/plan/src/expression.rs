@@ -32,7 +32,8 @@ pub enum Expr {
     /// The negation of a predicate.
     Not(Operand),
     /// True. As the whole filter of a plan without suppression, it lets the result cover only some of
-    /// the table's rows, which are at least this many. That serves a `LIMIT` without an order.
+    /// the table's rows, which are at least this many. That serves a `LIMIT` without an order. From
+    /// format 3 on, only this many rows of the result are delivered.
     RowSample(u32),
 }
 

@@ -124,9 +124,8 @@ impl UsableViews {
     /// separators that the grant does not cover.
     pub fn are_candidates(&self, piece: &PieceUnits, covers: &[Option<Cover>]) -> bool {
         let is_candidate = |unit: &Unit, cover: &Cover| {
-            (self.list_candidates(unit, &self.describe_unit(unit))).any(|(x, attestation)| {
-                attestation.view == cover.get_attested_view() && cover.count_keys() <= x.key_count
-            })
+            (self.list_candidates(unit, &self.describe_unit(unit)))
+                .any(|(view, _)| view.allows_cover(unit, cover))
         };
         (piece.units.iter().zip(covers))
             .all(|(unit, cover)| cover.as_ref().is_none_or(|x| is_candidate(unit, x)))

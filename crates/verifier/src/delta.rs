@@ -173,8 +173,39 @@ impl KnownPieces {
 
 #[cfg(test)]
 mod tests {
+    use super::*;
+
+    impl Step for Vec<u32> {
+        fn compute_digest(&self) -> Digest {
+            Digest::default()
+        }
+
+        fn get_input_indexes(&mut self) -> &mut Vec<u32> {
+            self
+        }
+    }
+
+    #[test]
+    fn a_delta_uses_each_known_step_at_most_once_and_each_sent_step() {
+        let is_restored = |sent_count, known_count| {
+            let name_known = |_| Origin::Known {
+                index: 0,
+                input_indexes: Vec::new(),
+            };
+            let origins = (0..known_count).map(name_known).chain([Origin::Sent]);
+            restore_steps(
+                &mut vec![vec![1]; sent_count],
+                origins.collect(),
+                &[vec![2]],
+                0,
+            )
+            .is_ok()
+        };
+        assert!(is_restored(1, 1) && !is_restored(1, 2) && !is_restored(2, 1));
+    }
+
     #[test]
     fn malformed_delta_is_decoded_in_bounded_memory() {
-        tallyhouse_fuzz::fuzz_type::<super::AnswerDelta>(&[]);
+        tallyhouse_fuzz::fuzz_type::<AnswerDelta>(&[]);
     }
 }

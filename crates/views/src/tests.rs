@@ -1,7 +1,7 @@
 //! Covers of a view with the keys (port, day), over made-up commitments.
 
 use tallyhouse_ledger::{
-    CompressedPoint, StateReader, ViewAttestation, ViewId, compute_inherited_root,
+    CompressedPoint, StateReader, Table, ViewAttestation, ViewId, compute_inherited_root,
     extend_block_chain,
     testing::{TestChain, derive_user_key},
 };
@@ -312,5 +312,92 @@ fn an_inherited_cover_has_every_block_exactly_once() {
             count_parts(tree_indexes, chain_length, first_other_block),
             None
         );
+    }
+}
+
+fn create_table() -> Table {
+    let columns = vec![
+        Column::new("size", DataType::Integer, Role::Dimension),
+        Column::new("day", DataType::Date, Role::Time),
+    ];
+    let mut chain = TestChain::new(4, 1);
+    let id = chain.create_table(
+        &derive_user_key(0),
+        "calls",
+        TableSchema::new(columns).unwrap(),
+    );
+    chain.state.get_table(id).unwrap()
+}
+
+#[test]
+fn a_key_stands_for_all_its_values_and_a_dictionary_only_for_its_version() {
+    let table = create_table();
+    let test_value = |column, value: i32| {
+        Expr::Value(column).apply_step(StepFunction::from_points(0, [(value.into(), 1)]))
+    };
+    let other_version = [(0, vec![tallyhouse_schema::Value::Integer(7)].into())].into();
+    assert!(!RowFilter::new(&table, &other_version, &test_value(0, 1)).restricts_column(0));
+
+    // The rows with a NULL size, on the days 10 to 19.
+    let keys = [
+        KEYS[0],
+        SortKey {
+            column: 1,
+            divisor: 10,
+        },
+    ];
+    let range = Separator::from_row(&[NULL_KEY, 1], |_| true).to_range();
+    for day in 9..=20 {
+        let filter = RowFilter::new(&table, &Dictionaries::new(), &test_value(1, day));
+        assert_eq!(
+            filter.for_view(&keys, &NO_DAYS).selects(&range),
+            day / 10 == 1
+        );
+    }
+}
+
+fn build_layout() -> ViewLayout {
+    ViewLayout {
+        order: SortOrder::Keys(KEYS.into()),
+        rows: ViewRows::Permuted(VECTORS.into()),
+    }
+}
+
+const VECTORS: [u16; 3] = [0, 1, 2];
+
+#[test]
+fn a_disclosure_has_exactly_the_parts_and_trees_of_its_root() {
+    let (tree, layout) = (build_tree(13, 0, 1), build_layout());
+    let list_commitments = |id: PartId| {
+        let first_byte = id.first_page as u8 + 100 * u8::from(id.level == Level::Block);
+        Vec::from([0, 1, 2].map(|vector| CompressedPoint([first_byte + vector; 48])))
+    };
+    let honest = tree.disclose_trees(
+        2,
+        tree.list_parts()
+            .into_iter()
+            .map(list_commitments)
+            .collect(),
+    );
+    let root = tree.compute_root(layout.compute_digest());
+    let changes: [&dyn Fn(&mut TreeDisclosure); 5] = [
+        &|x| {
+            // The first tree moves into the secret start of the chain.
+            x.content_digest = cover::extend_chain(x.content_digest, &tree.roots[0]);
+            x.salts.remove(0);
+        },
+        &|x| x.finer_roots.push(LAYOUT),
+        &|x| x.commitments.push(x.commitments[0].clone()),
+        &|x| x.commitments[0].push(CompressedPoint::IDENTITY),
+        &|x| {
+            x.blocks.reverse();
+            x.commitments.swap(13, 14);
+        },
+    ];
+    for (index, change) in changes.into_iter().enumerate() {
+        let mut trees = honest.clone();
+        change(&mut trees);
+        let verdict = trees.verify_trees(GEOMETRY, &layout, &VECTORS, 2, root);
+        assert_eq!(verdict, Err(CoverError::Malformed), "change {index}");
     }
 }

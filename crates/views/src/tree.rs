@@ -37,7 +37,7 @@ pub struct PartTree {
     content_digest: Digest,
     /// This and the following lists have one entry for each number of keys, from 0.
     salts: Vec<[u8; 16]>,
-    roots: Vec<Digest>,
+    pub(crate) roots: Vec<Digest>,
     /// The digest of the branch at each separator.
     #[serde(skip)]
     branches: [OnceLock<Vec<Digest>>; MAX_SORT_KEYS + 1],

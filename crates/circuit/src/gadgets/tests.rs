@@ -266,3 +266,26 @@ fn cells_that_cancel_cannot_supply_the_minimum_of_one_row() {
     ];
     minimum.assert_rejects_changes([&[1], &[50], &[1]], ghost_cells);
 }
+
+#[test]
+fn look_ups_that_share_a_bus_each_follow_their_input() {
+    let gadget = Gadget([span_bits(1)], |[index]| {
+        index.look_up([IntVector::U8(vec![0, 5])]);
+        index.look_up([IntVector::U8(vec![0, 7])]);
+    });
+    gadget.assert_rejects_changes([&[1]], &[("entry", &[5]), ("entry", &[8])]);
+}
+
+#[test]
+fn membership_in_a_set_has_one_provable_bit() {
+    let gadget = Gadget([span_bits(240)], |[x]| {
+        _ = x.is_outside_set(&[3, 9].map(I256::new))
+    });
+    for (value, false_bits) in [(3, [1, 2]), (9, [1, -1]), (5, [0, 2])] {
+        for bit in false_bits {
+            gadget.assert_rejects_changes([&[value]], &[("is_outside_set", &[bit])]);
+        }
+    }
+    gadget.assert_rejects_inputs([&[3]], [&[5]]);
+    gadget.assert_rejects_inputs([&[5]], [&[9]]);
+}

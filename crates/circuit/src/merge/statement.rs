@@ -132,7 +132,7 @@ impl MergeStatement {
     }
 
     /// Checks everything that the other methods rely on. A statement may come from another node.
-    pub(super) fn check_shape(&self, query: &QueryCircuit) -> Result<(), CircuitError> {
+    pub(crate) fn check_shape(&self, query: &QueryCircuit) -> Result<(), CircuitError> {
         let is_foreign = |piece: &Arc<VerifiedPiece>| !has_valid_shape(piece, query);
         if let Some(index) = self.pieces.iter().position(is_foreign) {
             return Err(CircuitError::ForeignPiece { index });

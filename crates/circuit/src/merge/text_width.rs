@@ -12,7 +12,7 @@ use crate::{
     CircuitError, MergeStatement, PieceSecret, QueryCircuit,
     builder::Builder,
     gadgets::{GroupShape, NAMED_GAP_BITS, Rows},
-    interval::count_bits,
+    interval::{IntervalExt, count_bits},
     packing::MAX_WORD_BITS,
 };
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use rayon::prelude::*;
 use tallyhouse_commit::BatchVerifier;
-use tallyhouse_plan::{AggregateFunction::*, Expr, QueryPlan, QueryResult};
+use tallyhouse_plan::{AggregateFunction::*, Expr, Fraction, QueryPlan, QueryResult};
 use tallyhouse_primitives::IntVector;
 
 use super::{fixture::*, generator::Generator, shipments::*};
@@ -182,4 +182,20 @@ fn a_cut_cannot_divide_a_group() {
             assert!(check(&plan, 1, 1, 0).unwrap_err().contains("on bus"));
         }
     }
+}
+
+/// Each group would then select the value of the next lower rank.
+#[test]
+fn a_cut_cannot_shift_the_ranks_of_a_percentile() {
+    let table = build_table(&[Vec::from_iter((0..700).map(|row| (row / 2, Some(row))))]);
+    let (numerator, denominator) = (1, 1);
+    let plan = build_plan(
+        PORT_ID,
+        &[PercentileDiscrete(Fraction {
+            numerator,
+            denominator,
+        })],
+    );
+    let error = check_ranges(&table, &plan, 2, |cuts| cuts[0].row_counts[1] -= 1).unwrap_err();
+    assert!(error.contains("on bus"), "{error}");
 }

@@ -373,3 +373,36 @@ fn the_strategies_are_proved_and_verified() {
         assert_eq!(answer.result, table.execute_reference(plan));
     });
 }
+
+#[test]
+fn an_unmarked_digit_cannot_hide_the_maximum() {
+    let mut plan = build_plan(
+        test_between(Expr::Value(PRICE), -1_000, 1_000),
+        &[(Max, PRICE)],
+    );
+    plan.group_keys.clear();
+    let mut table = build_table(1, 1_000);
+    table.forced_classes = vec![(DEFERRAL, u8::MAX), (TRUNCATION, 0)];
+    let layout = tallyhouse_schema::Layout::new(&table.schema);
+    let digits = table.rows[0].get_vector(layout.get_column(PRICE).unwrap().list_vectors()[0]);
+    let outcome = run_cheat(&table, &plan, |label, _, values| {
+        if label == "mark" {
+            *values = digits.iter().map(|digit| I256::from(digit == 1)).collect();
+        }
+    });
+    assert!(outcome.is_err(), "{outcome:?}");
+}
+
+#[test]
+fn a_division_by_a_column_is_never_deferred() {
+    let mut table = build_table(1, 10);
+    table.forced_classes = vec![(DEFERRAL, 1)];
+    for (divisor, has_cells) in [
+        (Expr::Constant(3), true),
+        (Expr::Value(PORT) + Expr::Constant(1), false),
+    ] {
+        let filter = test_between(Expr::Value(PRICE).floor_divide(divisor), 1, 5);
+        let labels = assert_exact(&table, &build_plan(filter, &[]));
+        assert_eq!(labels.contains(&"group key"), has_cells);
+    }
+}

@@ -68,6 +68,13 @@ impl<'a> ReceivedAnswer<'a> {
     }
 }
 
+/// Replaces the last point of `proof`, which only the batch of openings reads.
+fn break_opening<T: serde::Serialize + serde::de::DeserializeOwned>(proof: &mut T) {
+    let mut bytes = codec::encode(proof);
+    *bytes.last_chunk_mut().unwrap() = tallyhouse_commit::CompressedPoint::IDENTITY.0;
+    *proof = codec::decode(&bytes).unwrap();
+}
+
 async fn start_loaded(options: NetworkOptions, port_count: Option<usize>) -> Fixture {
     let fixture = Fixture::start_network(options).await;
     let mut rows = build_rows(0..LOADED_ROW_COUNT);
@@ -164,6 +171,8 @@ async fn a_repeated_query_proves_only_recent_rows_over_a_merged_history() {
     let error = reject(|answer| answer.merges[0].children.truncate(1));
     assert!(matches!(error, AnswerError::TrivialMerge));
     reject(|answer| _ = answer.merges[0].children.pop());
+    reject(|answer| answer.merges[0].children.swap(0, 1));
+    reject(|answer| break_opening(&mut answer.merges[0].proof));
     let error = reject(|answer| answer.merges.clear());
     assert!(matches!(
         error,
@@ -199,6 +208,8 @@ async fn a_large_final_step_is_divided_or_refused_before_it_is_proved() {
         [skip_first, skip_last],
         [AnswerError::Circuit(_), AnswerError::Circuit(_)]
     ));
+    let outcome = received.verify_changed(|x| x.result.has_suppressed_groups = true);
+    assert!(matches!(outcome, Err(AnswerError::WrongRanges)));
     let repeat_key = reject(|steps, rows| {
         let index = steps[0].row_count as usize;
         rows[index] = rows[index - 1].clone();

@@ -123,3 +123,25 @@ fn the_context_of_the_final_proof_names_the_whole_question() {
     let elsewhere = CompiledQuery::new(&TestChain::new(5, 1).genesis, &fixture.table, &plan);
     assert_ne!(elsewhere.unwrap().context(), expected);
 }
+
+#[test]
+fn a_worker_may_read_only_a_usable_view_with_its_visible_keys() {
+    let (fixture, plan) = (Fixture::new(false), count_port(3));
+    let answer = fixture.prove_answer(&plan, |views| views.first().copied());
+    let cover = answer
+        .pieces
+        .iter()
+        .flat_map(|x| &x.covers)
+        .flatten()
+        .next()
+        .unwrap();
+    let mut views = fixture.list_usable_views(&plan);
+    assert!(views.len() > 1);
+    views.retain(|view| view.allows_cover(&fixture.units[0], cover));
+    assert_eq!(
+        Vec::from_iter(views.iter().map(|x| x.view.id)),
+        [cover.view]
+    );
+    views[0].key_count -= 1;
+    assert!(!views[0].allows_cover(&fixture.units[0], cover));
+}

@@ -22,9 +22,9 @@ pub struct TreeDisclosure {
     /// Those of each vector, for each page and then for each block.
     pub commitments: Vec<Vec<CompressedPoint>>,
     separators: Vec<Separator>,
-    content_digest: Digest,
-    salts: Vec<[u8; 16]>,
-    finer_roots: Vec<Digest>,
+    pub(crate) content_digest: Digest,
+    pub(crate) salts: Vec<[u8; 16]>,
+    pub(crate) finer_roots: Vec<Digest>,
 }
 
 impl PartTree {

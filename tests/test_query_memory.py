@@ -1,0 +1,76 @@
+"""Ordinary queries whose public bounds are far above what their rows need."""
+
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+
+import pytest
+
+from network import Network, User, run_network
+
+SEGMENT_ROWS = 1 << 20
+
+
+@pytest.fixture(scope="module")
+def small_nodes(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    """The default geometry, with the default memory budget of 2 GiB."""
+    directory = tmp_path_factory.mktemp("query_memory") / "network"
+    with run_network(directory, "--nodes-per-cluster=1", "--threads-per-node=2") as network:
+        yield network
+
+
+def load_lines(owner: User, path: Path, header: str, lines: Iterable[str]) -> None:
+    path.write_text("\n".join([header, *lines]))
+    owner.run_command("load", path.stem, path)
+    path.unlink()
+
+
+def test_distant_dates_do_not_deny_averages_by_port_and_day(
+    small_nodes: Network, tmp_path: Path
+) -> None:
+    owner, row_count = small_nodes.owner, 2 * SEGMENT_ROWS
+    owner.run_sql(
+        "CREATE TABLE calls (port VARCHAR, arrived DATE NOT NULL, dwell INTEGER NOT NULL) "
+        "WITH (dimensions = 'port', time_column = 'arrived', measures = 'dwell'); "
+        "GRANT AGGREGATE ON calls TO PUBLIC"
+    )
+    lines = [f"P{i % 100},2026-01-{1 + i * 16 // row_count:02},{i % 100}" for i in range(row_count)]
+    # Each full segment has a distant date, and so has the partial page of the INSERT.
+    lines[0], lines[-1] = "P0,1970-01-01,1", "P0,9999-12-31,1"
+    load_lines(owner, tmp_path / "calls.csv", "port,arrived,dwell", lines)
+    owner.run_sql("INSERT INTO calls VALUES ('P1', '1970-01-01', 1)")
+    sql = "SELECT port, arrived, avg(dwell)::int FROM calls GROUP BY 1, 2"
+    expected = [[f"P{x}", f"2026-01-{day:02}", x] for x in range(100) for day in range(1, 17)]
+    assert sorted(small_nodes.buyer.query_rows(sql)) == sorted(expected)
+
+
+def test_texts_of_a_full_segment_are_matched_and_counted(
+    small_nodes: Network, tmp_path: Path
+) -> None:
+    owner = small_nodes.owner
+    owner.run_sql("CREATE TABLE boxes (code VARCHAR) WITH (identifiers = 'code')")
+    load_lines(owner, tmp_path / "boxes.csv", "code", (f"B{i:06x}" for i in range(SEGMENT_ROWS)))
+    for operator, code_count, expected in [("IN", 2, 2), ("NOT IN", 30, SEGMENT_ROWS - 30)]:
+        codes = ", ".join(f"'B{index:06x}'" for index in range(code_count))
+        sql = f"SELECT count(*) FROM boxes WHERE code {operator} ({codes})"
+        assert owner.query_rows(sql) == [[expected]]
+    assert owner.query_rows("SELECT count(DISTINCT code) FROM boxes") == [[SEGMENT_ROWS]]
+
+
+def test_a_limit_returns_only_its_own_long_texts(small_nodes: Network, tmp_path: Path) -> None:
+    """All texts together exceed the limit of an answer."""
+    owner = small_nodes.owner
+    owner.run_sql("CREATE TABLE documents (id INTEGER, body TEXT)")
+    lines = (f"{index},{index:x<60000}" for index in range(2_400))
+    load_lines(owner, tmp_path / "documents.csv", "id,body", lines)
+    rows = owner.query_rows("SELECT * FROM documents LIMIT 3")
+    assert [body == f"{index:x<60000}" for index, body in rows] == [True] * 3
+    assert owner.query_rows("SELECT * FROM documents LIMIT 1 OFFSET 1") == rows[1:2]
+    assert "128 MiB" in owner.run_sql("SELECT * FROM documents", expected_code=2).stderr
+
+
+@pytest.mark.xfail(strict=True, reason="texts above 23 bytes have a lower limit of distinct values")
+def test_many_long_texts_are_counted(small_nodes: Network, tmp_path: Path) -> None:
+    owner = small_nodes.owner
+    owner.run_sql("CREATE TABLE labels (label VARCHAR) WITH (identifiers = 'label')")
+    load_lines(owner, tmp_path / "labels.csv", "label", (f"L{i:029}" for i in range(280_000)))
+    assert owner.query_rows("SELECT count(DISTINCT label) FROM labels") == [[280_000]]
