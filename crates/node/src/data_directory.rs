@@ -144,17 +144,19 @@ fn infer_owner(data_dir: &Path, genesis: &Arc<Genesis>, node: NodeId) -> anyhow:
 }
 
 /// Returns a node whose segments are all stored, including one that is not assigned to `node`, if a
-/// segment of `node` is not stored.
+/// segment of `node` is not stored or `node` holds none.
 fn find_other_holder(
     state: &State,
     node: NodeId,
     is_stored: impl Fn(Digest) -> bool,
 ) -> Option<NodeId> {
     let (mut incomplete_holders, mut other_holders) = (BTreeSet::new(), BTreeSet::new());
+    let mut is_holder = false;
     for (segment, holders) in state
         .list_table_ids()
         .flat_map(|table| state.list_segments(table))
     {
+        is_holder |= holders.nodes.contains(&node);
         let units = state.list_segment_units(segment);
         if !units.iter().all(|unit| is_stored(unit.content)) {
             incomplete_holders.extend(&holders.nodes);
@@ -165,5 +167,5 @@ fn find_other_holder(
     let other_holder = other_holders.difference(&incomplete_holders).next();
     other_holder
         .copied()
-        .filter(|_| incomplete_holders.contains(&node))
+        .filter(|_| !is_holder || incomplete_holders.contains(&node))
 }
