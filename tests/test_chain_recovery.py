@@ -2,11 +2,18 @@
 
 import re
 import shutil
+import subprocess
 import time
 from pathlib import Path
 
 from network import wait_until
 from validators import create_validators
+
+# A file system whose other writers keep every `syncfs` after the first from finishing.
+BLOCKING_SYNCFS_SOURCE = """
+#include <unistd.h>
+int syncfs(int descriptor) { static int count; if (count++) for (;;) pause(); return 0; }
+"""
 
 
 def test_unreadable_snapshots_do_not_restart_the_chain(tmp_path: Path) -> None:
@@ -72,3 +79,19 @@ def test_chain_can_depend_on_a_validator_after_its_clock_is_corrected(tmp_path: 
         network.set_clock_offset(0, 0)
         network.kill_nodes([3])
         network.wait_for_blocks(1, 10)
+        assert "the consensus engine stopped" not in network.read_log(0)
+
+
+def test_engine_restart_does_not_wait_for_the_whole_file_system(tmp_path: Path) -> None:
+    library = tmp_path / "blocking_syncfs.so"
+    command = ["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", str(library)]
+    subprocess.run(command, input=BLOCKING_SYNCFS_SOURCE, text=True, check=True)
+    with create_validators(tmp_path) as network:
+        network.set_clock_offset(0, 0)
+        network.environments[0]["LD_PRELOAD"] += f" {library}"
+        network.start_nodes([0, 1, 2])
+        network.wait_until_voting()
+        network.set_clock_offset(0, -5)
+        wait_until(lambda: "restarting the consensus engine" in network.read_log(0))
+        network.set_clock_offset(0, 0)
+        network.wait_for_blocks(1, 5)

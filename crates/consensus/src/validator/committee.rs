@@ -22,12 +22,12 @@ use commonware_cryptography::{
     certificate::Signers,
     ed25519::PublicKey,
 };
-use commonware_p2p::Address;
 use commonware_utils::{Participant, ordered::BiMap};
 use tallyhouse_ledger::{CertifiedHeader, Finalization, Genesis, ValidatorKey};
 use tallyhouse_primitives::ClusterId;
+use tallyhouse_rpc::AddressResolver;
 
-use super::mesh::parse_address;
+use super::addresses::MeshAddresses;
 
 pub(super) type Scheme = bls12381_multisig::Scheme<PublicKey, MinSig>;
 /// Only a container: a payload is the BLAKE3 digest of a header.
@@ -45,7 +45,7 @@ pub(super) struct Committee {
     /// The validators in commonware's participant order, which is by ascending node key.
     pub members: Vec<(PublicKey, ClusterId)>,
     /// In participant order.
-    pub addresses: Vec<Address>,
+    pub addresses: MeshAddresses,
 }
 
 impl Committee {
@@ -75,9 +75,9 @@ impl Committee {
         let scheme = scheme.context("the validator key is not in the genesis file")?;
         let addresses = members.iter().map(|(_, cluster)| {
             let config = &genesis.config().clusters[usize::from(cluster.0)];
-            parse_address(&config.consensus_address)
+            AddressResolver::new(config.consensus_address.clone())
         });
-        let addresses = addresses.collect::<Result<_, _>>()?;
+        let addresses = MeshAddresses::new(addresses.collect())?;
         Ok(Self {
             scheme,
             members,

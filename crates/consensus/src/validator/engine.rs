@@ -2,6 +2,7 @@
 
 use std::{
     collections::BTreeSet,
+    net::TcpListener,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -15,13 +16,16 @@ use commonware_cryptography::ed25519::PublicKey;
 use commonware_p2p::{Receiver, Sender, authenticated::lookup::Oracle};
 use commonware_parallel::Sequential;
 use commonware_runtime::{
-    Handle, Runner as _, Supervisor,
+    Handle, Runner as _, Spawner, Supervisor,
     tokio::{self as runtime, Context},
 };
 use commonware_utils::{NZDuration, NZUsize};
 use parking_lot::Mutex;
 use tallyhouse_rpc::Pool;
-use tokio::sync::{oneshot, watch};
+use tokio::{
+    sync::{oneshot, watch},
+    task::JoinSet,
+};
 
 use super::{
     Validator,
@@ -29,7 +33,7 @@ use super::{
     committee::{EPOCH, Payload},
     elector::ShuffledRotations,
     journal,
-    mesh::{Connections, connect_validators},
+    mesh::{Connections, connect_validators, update_addresses},
     timeouts::{TimeoutScale, ViewMonitor},
     view_exit::fetch_exit_artifacts,
 };
@@ -37,69 +41,128 @@ use crate::{clock::wait_for_backward_step, participation::Participation};
 
 /// A connection that delivers no ping for this long is replaced.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
-/// Blocks the thread until the engine must restart, and returns its next timeouts. Returns `None` if
-/// `stop` resolves or the engine fails. `reported_votes` come from the peers' recovery reports.
+/// Blocks the thread until `stop` resolves or the engine fails. `reported_votes` come from the
+/// peers' recovery reports.
+///
+/// All restarts share one runtime, because starting one syncs the whole file system.
 pub(super) fn run_engine(
     validator: &Arc<Validator>,
-    timeouts: TimeoutScale,
     is_chain_running: bool,
     reported_votes: BTreeSet<Bytes>,
-    stop: &mut oneshot::Receiver<()>,
-) -> Option<TimeoutScale> {
+    stop: oneshot::Receiver<()>,
+) {
     let config = runtime::Config::new()
         .with_worker_threads(2)
         .with_read_write_timeout(CONNECTION_TIMEOUT)
         .with_storage_directory(validator.get_journal_directory());
     runtime::Runner::new(config).start(async |context| {
-        let node = &validator.node;
-        let pool = Pool::new(node.config.genesis.clone(), Some(&node.config.key));
-        let pool = pool.with_faults(node.config.misbehavior.clone());
-        let repair = repair_journal(context.child("restore"), validator, &pool, reported_votes);
         let result = tokio::select! {
-            result = repair => result,
-            _ = &mut *stop => return None,
+            result = run_with_restarts(context, validator, is_chain_running, reported_votes) => result,
+            _ = stop => Ok(()),
         };
-        result.inspect_err(|error| tracing::error!(%error, "cannot use the vote journal")).ok()?;
-        // commonware's deadlines and rate limiters use the wall clock, and would wait out a step.
-        let clock_step = wait_for_backward_step();
-        let Connections { mesh, engine_channels, blocker, network_task } =
-            connect_validators(context.child("mesh"), validator);
-        let view_monitor = ViewMonitor::new(timeouts, &node.config.genesis, Instant::now());
-        let application = Application {
-            validator: validator.clone(),
-            mesh: mesh.clone(),
-            pool,
-            finalizations: watch::Sender::new(None),
-            view_monitor: Arc::new(Mutex::new(view_monitor)),
-            next_timeouts: Arc::default(),
-            join_time: is_chain_running.then(Instant::now),
-            connected_clusters: Arc::new(Mutex::new([node.config.node.cluster].into())),
-            timeouts,
-            is_twin: false,
-        };
-        let engine_task = cfg_select! {
-            feature = "byzantine" => super::twins::run_engines(&context, &application, blocker, engine_channels),
-            _ => start_simplex(context.child("simplex"), application.clone(), blocker, engine_channels),
-        };
-        *node.participation.lock() = Participation::new((!is_chain_running).then(|| node.replica.get_header().view));
-        node.submitter.set_local_sink(Some(mesh));
-        tokio::select! {
-            next = application.next_timeouts.wait() => {
-                tracing::warn!(?next, "restarting the consensus engine with other timeouts");
-                Some(*next)
-            }
-            step_ms = clock_step => {
-                tracing::warn!(step_ms, "restarting the consensus engine after a backward clock step");
-                Some(timeouts)
-            }
-            _ = stop => None,
-            _ = network_task => None,
-            _ = engine_task => None,
-            _ = tokio::spawn(application.clone().publish_finalized_blocks()) => None,
-            _ = tokio::spawn(application.clone().prune_after_finalization()) => None,
+        if let Err(error) = result {
+            tracing::error!(%error, "cannot use the vote journal");
         }
     })
+}
+
+async fn run_with_restarts(
+    context: Context,
+    validator: &Arc<Validator>,
+    mut is_chain_running: bool,
+    reported_votes: BTreeSet<Bytes>,
+) -> anyhow::Result<()> {
+    let node = &validator.node;
+    let pool = Pool::new(node.config.genesis.clone(), Some(&node.config.key));
+    let pool = pool.with_faults(node.config.misbehavior.clone());
+    repair_journal(context.child("restore"), validator, &pool, reported_votes).await?;
+    let stopped_view = (!is_chain_running).then(|| node.replica.get_header().view);
+    *node.participation.lock() = Participation::new(stopped_view);
+    let mut timeouts = TimeoutScale::INITIAL;
+    // The journal is this process's own, so a restart needs no recovery.
+    loop {
+        let (this, pool) = (validator.clone(), pool.clone());
+        // The end of this task aborts all tasks of its context.
+        let task = context.child("engine").spawn(move |context| {
+            run_until_restart(context, this, pool, timeouts, is_chain_running)
+        });
+        let Ok(Some(next)) = task.await else {
+            return Ok(());
+        };
+        (timeouts, is_chain_running) = (next, !node.get_status().is_chain_stopped);
+        node.submitter.set_local_sink(None);
+        wait_for_release(&context, validator).await?;
+    }
+}
+
+/// Waits until aborted tasks have closed the listener and the journal.
+async fn wait_for_release(context: &Context, validator: &Validator) -> anyhow::Result<()> {
+    let (genesis, scheme) = (&validator.node.config.genesis, &validator.committee.scheme);
+    loop {
+        tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
+        if TcpListener::bind(validator.config().listen_address).is_ok()
+            && !journal::is_open(context.child("release"), genesis, scheme).await?
+        {
+            return Ok(());
+        }
+    }
+}
+
+/// Runs the mesh and Simplex until they must restart, and returns their next timeouts. Returns
+/// `None` if they fail.
+async fn run_until_restart(
+    context: Context,
+    validator: Arc<Validator>,
+    pool: Pool,
+    timeouts: TimeoutScale,
+    is_chain_running: bool,
+) -> Option<TimeoutScale> {
+    let node = &validator.node;
+    // commonware's deadlines and rate limiters use the wall clock, and would wait out a step.
+    let clock_step = wait_for_backward_step();
+    let Connections {
+        mesh,
+        engine_channels,
+        blocker,
+        network_task,
+    } = connect_validators(context.child("mesh"), &validator, timeouts);
+    let view_monitor = ViewMonitor::new(timeouts, &node.config.genesis, Instant::now());
+    let application = Application {
+        validator: validator.clone(),
+        mesh: mesh.clone(),
+        pool,
+        finalizations: watch::Sender::new(None),
+        view_monitor: Arc::new(Mutex::new(view_monitor)),
+        next_timeouts: Arc::default(),
+        join_time: is_chain_running.then(Instant::now),
+        connected_clusters: Arc::new(Mutex::new([node.config.node.cluster].into())),
+        timeouts,
+        is_twin: false,
+    };
+    let mut tasks = JoinSet::new();
+    tasks.spawn(application.clone().publish_finalized_blocks());
+    tasks.spawn(application.clone().prune_after_finalization());
+    tasks.spawn(update_addresses(validator.clone(), blocker.clone()));
+    let engine_task = cfg_select! {
+        feature = "byzantine" => super::twins::run_engines(&context, &application, blocker, engine_channels),
+        _ => start_simplex(context.child("simplex"), application.clone(), blocker, engine_channels),
+    };
+    node.submitter.set_local_sink(Some(mesh));
+    tokio::select! {
+        next = application.next_timeouts.wait() => {
+            tracing::warn!(?next, "restarting the consensus engine with other timeouts");
+            Some(*next)
+        }
+        step_ms = clock_step => {
+            tracing::warn!(step_ms, "restarting the consensus engine after a backward clock step");
+            Some(timeouts)
+        }
+        _ = network_task => None,
+        _ = engine_task => None,
+        _ = tasks.join_next() => None,
+    }
 }
 
 /// Makes the journal hold every known vote of this validator, in a form that the engine can replay.

@@ -85,6 +85,18 @@ async fn open_journal(
     Ok((replay.finish()?, artifacts))
 }
 
+/// Returns whether an engine still has the journal open.
+pub(super) async fn is_open(
+    context: Context,
+    genesis: &Genesis,
+    scheme: &Scheme,
+) -> Result<bool, Error> {
+    match open_journal(context, get_partition_name(genesis, false), scheme).await {
+        Err(Error::Runtime(RuntimeError::BlobAlreadyOpen(..))) => Ok(true),
+        result => result.map(|_| false),
+    }
+}
+
 /// Appends those of `reported_votes` that this validator signed after `finalized_view` and that the
 /// journal lacks, and returns their number.
 pub(super) async fn restore_votes(

@@ -1,15 +1,14 @@
 //! The connections among validators, and the broadcast of blocks and records over them.
 
-use std::{net::SocketAddr, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use anyhow::Context as _;
 use commonware_codec::DecodeExt;
 use commonware_cryptography::{
     ChaCha20Poly1305,
     ed25519::{PrivateKey, PublicKey},
 };
 use commonware_p2p::{
-    Address, AddressableManager, Blocker as _, Ingress, Receiver as _, Recipients, Sender as _,
+    Address, AddressableManager, Blocker as _, Receiver as _, Recipients, Sender as _,
     authenticated::lookup::{self, Network},
 };
 use commonware_runtime::{Handle, Quota, tokio::Context};
@@ -18,7 +17,7 @@ use commonware_stream::{
     cups::{self, Cups},
     sake::{self, Sake},
 };
-use commonware_utils::{Hostname, NZU32, NZUsize, ordered::Map};
+use commonware_utils::{NZU32, NZUsize, ordered::Map};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use tallyhouse_ledger::{Block, MAX_BLOCK_BYTES, MAX_BLOCK_RECORDS, Record, Rejection};
@@ -29,6 +28,7 @@ use super::{
     Validator,
     compact_block::CompactBlock,
     mempool::{CheckedRecord, is_user_source},
+    timeouts::TimeoutScale,
 };
 use crate::run_blocking;
 
@@ -54,21 +54,6 @@ pub(super) struct Connections {
     pub engine_channels: [(Sender, Receiver); 3],
     pub blocker: lookup::Oracle<PublicKey>,
     pub network_task: Handle<()>,
-}
-
-/// Parses `host:port`. Peers are authenticated by key, so their source addresses are not checked.
-pub(super) fn parse_address(text: &str) -> anyhow::Result<Address> {
-    if let Ok(socket) = text.parse::<SocketAddr>() {
-        return Ok(socket.into());
-    }
-    let parse_host = || {
-        let (host, port) = text.rsplit_once(':')?;
-        let (host, port) = (Hostname::new(host).ok()?, port.parse().ok()?);
-        Some(Ingress::Dns { host, port })
-    };
-    let ingress = parse_host().with_context(|| format!("\"{text}\" is not host:port"))?;
-    let egress = SocketAddr::from(([0, 0, 0, 0], 0));
-    Ok(Address::Asymmetric { ingress, egress })
 }
 
 /// Adapts commonware's production settings to a fixed set of validators that must reconnect within
@@ -100,7 +85,11 @@ fn adapt_config(config: &mut lookup::Config<impl Upgrader>, validator_count: u32
 }
 
 /// Starts to listen, to dial every other validator, and to receive blocks and records.
-pub(super) fn connect_validators(context: Context, validator: &Arc<Validator>) -> Connections {
+pub(super) fn connect_validators(
+    context: Context,
+    validator: &Arc<Validator>,
+    timeouts: TimeoutScale,
+) -> Connections {
     let node = &validator.node.config;
     let signer = PrivateKey::decode(node.key.to_seed().to_vec());
     let handshake = Sake {
@@ -120,16 +109,13 @@ pub(super) fn connect_validators(context: Context, validator: &Arc<Validator>) -
         NZUsize!(burst as usize),
     );
     adapt_config(&mut config, node.genesis.cluster_count() as u32);
+    // Links that need longer views also need longer to reconnect after the restart.
+    config.dial_timeout *= timeouts.get_factor();
+    config.handshake_timeout *= timeouts.get_factor();
+    config.max_concurrent_handshakes =
+        NZU32!(config.max_concurrent_handshakes.get() * timeouts.get_factor());
     let (mut network, mut oracle) = Network::new(context, config);
-    let keys = validator
-        .committee
-        .members
-        .iter()
-        .map(|(key, _)| key.clone());
-    oracle.track(
-        0,
-        Map::from_iter_dedup(keys.zip(validator.committee.addresses.clone())),
-    );
+    oracle.track(0, list_peer_addresses(validator));
     let quota = Quota::per_second(NZU32!(1_024)).allow_burst(NZU32!(burst));
     let engine_channels = [0, 1, 2].map(|id| network.register(id, quota));
     let (block_sender, blocks) =
@@ -150,6 +136,24 @@ pub(super) fn connect_validators(context: Context, validator: &Arc<Validator>) -
         engine_channels,
         blocker: oracle,
         network_task: network.start(),
+    }
+}
+
+fn list_peer_addresses(validator: &Validator) -> Map<PublicKey, Address> {
+    let committee = &validator.committee;
+    let keys = committee.members.iter().map(|(key, _)| key.clone());
+    Map::from_iter_dedup(keys.zip(committee.addresses.subscribe().borrow().clone()))
+}
+
+/// Passes changed addresses to the mesh, which reconnects only to those peers.
+pub(super) async fn update_addresses(
+    validator: Arc<Validator>,
+    mut oracle: lookup::Oracle<PublicKey>,
+) {
+    let mut addresses = validator.committee.addresses.subscribe();
+    addresses.mark_changed();
+    while addresses.changed().await.is_ok() {
+        oracle.overwrite(list_peer_addresses(&validator));
     }
 }
 
@@ -250,6 +254,8 @@ impl RecordSink for Mesh {
 
 #[cfg(test)]
 mod tests {
+    use std::net::SocketAddr;
+
     use super::*;
 
     #[test]

@@ -1,5 +1,6 @@
 //! A cluster's validator: recovery, then Simplex on a runtime of its own.
 
+mod addresses;
 mod application;
 mod candidates;
 mod committee;
@@ -18,7 +19,7 @@ mod timeouts;
 mod twins;
 mod view_exit;
 
-use std::{mem::take, path::PathBuf, sync::Arc, time::Duration};
+use std::{io, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::Context;
 use commonware_cryptography::ed25519::PublicKey;
@@ -39,7 +40,6 @@ use self::{
     mempool::Mempool,
     peer_votes::PeerVotes,
     recovery::Resumption,
-    timeouts::TimeoutScale,
 };
 use crate::{Node, ValidatorConfig};
 pub use elector::elect_leader;
@@ -136,6 +136,19 @@ impl Validator {
         self.node.config.directory.join("votes")
     }
 
+    /// Keeps the journal's directory, which may be a mount point or a link.
+    async fn discard_journal(&self) {
+        for is_twin in [false, true] {
+            let partition = journal::get_partition_name(&self.node.config.genesis, is_twin);
+            let path = self.get_journal_directory().join(partition);
+            if let Err(error) = tokio::fs::remove_dir_all(&path).await
+                && error.kind() != io::ErrorKind::NotFound
+            {
+                tracing::warn!(path = %path.display(), %error, "cannot remove obsolete votes");
+            }
+        }
+    }
+
     /// Returns once the disk accepts a write, and reports the cause until then. commonware's
     /// errors do not name it.
     async fn wait_until_writable(&self) {
@@ -161,6 +174,7 @@ impl Validator {
     pub async fn run(self: Arc<Self>) -> anyhow::Result<()> {
         tokio::select! {
             result = self.clone().supervise_engine() => result,
+            never = self.committee.addresses.resolve_names() => match never {},
             () = self.peer_votes.write_changes() => Ok(()),
         }
     }
@@ -177,38 +191,24 @@ impl Validator {
         }
         loop {
             self.wait_until_writable().await;
-            let (resumption, mut votes) = recovery::wait_until_safe_to_vote(&self.node).await;
+            let (resumption, votes) = recovery::wait_until_safe_to_vote(&self.node).await;
             let directory = self.get_journal_directory();
-            if resumption == Resumption::AfterNewFinalization && directory.exists() {
+            let is_chain_running = resumption == Resumption::AfterNewFinalization;
+            if is_chain_running {
                 // Every earlier vote is for a view at or below the tip, where the engine starts.
-                tokio::fs::remove_dir_all(&directory)
-                    .await
-                    .with_context(|| format!("cannot remove {}", directory.display()))?;
+                self.discard_journal().await;
             }
             let height = self.node.replica.get_header().height;
             tracing::info!(?resumption, height, "starting to vote");
             // Dropping either sender, by cancellation or by a panic, wakes the other side.
-            let (_stop_guard, mut stop) = oneshot::channel::<()>();
+            let (_stop_guard, stop) = oneshot::channel::<()>();
             let (exit_guard, exit) = oneshot::channel::<()>();
             let validator = self.clone();
             std::thread::Builder::new()
                 .name("validator".into())
                 .spawn(move || {
                     let _exit_guard = exit_guard;
-                    // The journal is this process's own, so a restart needs no recovery.
-                    let mut timeouts = TimeoutScale::INITIAL;
-                    let mut is_chain_running = resumption == Resumption::AfterNewFinalization;
-                    while let Some(next) = engine::run_engine(
-                        &validator,
-                        timeouts,
-                        is_chain_running,
-                        take(&mut votes),
-                        &mut stop,
-                    ) {
-                        is_chain_running = !validator.node.get_status().is_chain_stopped;
-                        validator.node.submitter.set_local_sink(None);
-                        timeouts = next;
-                    }
+                    engine::run_engine(&validator, is_chain_running, votes, stop);
                 })?;
             _ = exit.await;
             self.node.submitter.set_local_sink(None);

@@ -30,6 +30,10 @@ pub(super) struct TimeoutScale(u32);
 impl TimeoutScale {
     pub const INITIAL: Self = Self(1);
 
+    pub fn get_factor(self) -> u32 {
+        self.0
+    }
+
     /// Returns the wait for a proposal, from the start of a view.
     pub fn get_leader_timeout(self, genesis: &Genesis) -> Duration {
         let view_timeout = Self::INITIAL.get_view_timeout(genesis);

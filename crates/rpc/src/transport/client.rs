@@ -21,7 +21,7 @@ use super::{
     BODY_BYTES_KEY, BytesCodec, CONNECT_TIMEOUT, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES,
     STREAM_WINDOW_BYTES, tls,
 };
-use crate::{RpcError, Transport};
+use crate::{AddressResolver, RpcError, Transport};
 
 /// A connection with requests in progress is replaced after this much silence and an unanswered
 /// ping. TCP's exponential backoff would otherwise prolong an outage after a partition heals.
@@ -58,11 +58,11 @@ impl TlsTransport {
     fn build_channel(&self, node: &NodeConfig) -> Channel {
         let config = tls::build_client_config(node.identity, self.key.clone());
         let connector = TlsConnector::from(Arc::new(config));
-        let address = node.address.clone();
+        let resolver = AddressResolver::new(node.address.clone());
         let connect = tower::service_fn(move |_| {
-            let (connector, address) = (connector.clone(), address.clone());
+            let (connector, resolver) = (connector.clone(), resolver.clone());
             async move {
-                let stream = TcpStream::connect(address).await?;
+                let stream = TcpStream::connect(&*resolver.resolve_addresses().await?).await?;
                 stream.set_nodelay(true)?;
                 let name = ServerName::from(stream.peer_addr()?.ip());
                 io::Result::Ok(TokioIo::new(connector.connect(name, stream).await?))

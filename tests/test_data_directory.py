@@ -1,0 +1,41 @@
+"""Data directories that belong to another node, or that span file systems."""
+
+import subprocess
+from pathlib import Path
+
+from network import EXECUTABLE, run_network
+from validators import create_validators
+
+
+def test_node_without_rows_refuses_a_holders_directory_without_an_owner_file(
+    tmp_path: Path,
+) -> None:
+    with run_network(tmp_path / "network", "--small-geometry") as network:
+        network.owner.run_sql("CREATE TABLE a (id INT)")
+        (tmp_path / "rows.csv").write_text("id\n" + "".join(f"{x}\n" for x in range(1_000)))
+        network.owner.run_command("load", "a", tmp_path / "rows.csv")
+        network.owner.run_sql("CREATE TABLE b (id INT); DROP TABLE b")
+    other, holder = sorted(
+        network.directory.glob("nodes/0.?"), key=lambda path: len(list(path.glob("data/units/*")))
+    )
+    (holder / "data/owner.v1").unlink()
+    result = subprocess.run(
+        [EXECUTABLE, "node", "--config", other / "node.toml", "--data-dir", holder / "data"],
+        capture_output=True,
+        text=True,
+        timeout=60,
+    )
+    assert result.returncode == 2 and "belongs to node" in result.stderr, result.stderr
+
+
+def test_vote_journal_stays_in_a_linked_directory(tmp_path: Path) -> None:
+    with create_validators(tmp_path) as network:
+        network.start_nodes([1, 2, 3])
+        network.wait_until_voting()
+        link, target = network.get_node_path(0, "data/chain/votes"), tmp_path / "votes"
+        link.parent.mkdir(parents=True)
+        target.mkdir()
+        link.symlink_to(target)
+        network.start_nodes([0])
+        network.wait_until_voting()
+        assert list(target.glob("v1-*"))
