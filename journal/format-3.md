@@ -6,3 +6,7 @@ No fixtures of format 3 are stored yet, because it is not final.
 
 | Change | Selected by |
 |---|---|
+| `UpdateGrant`, `Rejection::GrantChanged` and `StateQuery::AggregateTerms`: a grant is replaced only if it is the one that was read | The block's version |
+| `DimensionAllowance::claimable`; a key keeps its own claims under a later `PUBLIC` grant | The block's or the head's version |
+| The metadata quota counts the memory of grants and views, and one grant has limits. The migration recounts each table | The block's version |
+| Empty transactions may fill only half of `max_unfunded_outcomes` | The block's version |

@@ -1,18 +1,20 @@
 //! Statements that create, drop and share tables and views.
 
+mod grants;
+
 use std::sync::Arc;
 
 use tallyhouse_ledger::{
-    Grant, Grantee, Operation, Privilege, ProvenState, StateQuery, StateReader, Table,
+    Grantee, Header, Operation, Privilege, ProvenState, StateQuery, StateReader, Table,
 };
 use tallyhouse_plan::{ViewDefinition, ViewKind};
 use tallyhouse_schema::TableSchema;
-use tallyhouse_sql::{Bindings, GrantStatement, IndexKey, Insert, Query, TableName};
+use tallyhouse_sql::{Bindings, IndexKey, Insert, Query, TableName};
 use tallyhouse_views::ViewLayout;
 use tokio::time::Instant;
 
 use crate::{
-    Client, ClientError, HeaderChoice, Response,
+    Client, ClientError, Response,
     catalog::resolve_name,
     error::DUPLICATE_TABLE_SQLSTATE,
     query::{Attempt, RemoteCatalog},
@@ -43,15 +45,6 @@ fn ignore_error(
 }
 
 impl Client {
-    /// Selects a state that is newer than this call.
-    pub(crate) fn choose_current_header(&self) -> HeaderChoice {
-        HeaderChoice::Latest {
-            is_release_point: false,
-            min_height: 1,
-            min_timestamp_ms: self.session().clock().now_ms(),
-        }
-    }
-
     /// Runs `read` on a state that is newer than this call, and so includes every earlier statement.
     pub(crate) async fn read_current_state<T>(
         &self,
@@ -59,7 +52,7 @@ impl Client {
         deadline: Instant,
         read: impl Fn(&ProvenState<'_>) -> T,
     ) -> Result<T, ClientError> {
-        let header = self.choose_current_header();
+        let header = self.session().choose_current_header(false, deadline).await;
         let attempt = || self.session().read_state(header, queries.clone(), &read);
         Ok(retry_until(deadline, attempt).await?.value)
     }
@@ -71,12 +64,21 @@ impl Client {
         deadline: Instant,
     ) -> Result<Table, ClientError> {
         let name = resolve_name(name, self.namespace());
-        let table = self
-            .read_current_state(vec![StateQuery::Table(name.clone())], deadline, |state| {
-                state.find_table(&name)
-            })
-            .await?;
+        let (_, table) = self.read_current_table(&name, deadline).await?;
         table.ok_or_else(|| report_unknown_table(&name))
+    }
+
+    /// Returns a header that is newer than this call, and the table that `name` has in its state.
+    pub(crate) async fn read_current_table(
+        &self,
+        name: &tallyhouse_ledger::TableName,
+        deadline: Instant,
+    ) -> Result<(Header, Option<Table>), ClientError> {
+        let (session, queries) = (self.session(), vec![StateQuery::Table(name.clone())]);
+        let header = session.choose_current_header(false, deadline).await;
+        let attempt = || session.read_state(header, queries.clone(), |x| x.find_table(name));
+        let read = retry_until(deadline, attempt).await?;
+        Ok((*read.header(), read.value))
     }
 
     pub(crate) async fn execute_operations(
@@ -84,10 +86,21 @@ impl Client {
         operations: Vec<Operation>,
         deadline: Instant,
     ) -> Result<(), ClientError> {
-        let session = self.session();
-        let header = session.execute_transaction(operations, deadline).await?;
-        session.advance_write_height(header.height)?;
-        session.advance_catalog_mark(header.height).await
+        let header = self.session().execute_transaction(operations, deadline);
+        self.record_statement(header.await?.height).await
+    }
+
+    /// Makes later queries include a statement that took effect at or before `height`.
+    pub(crate) async fn record_statement(&self, height: u64) -> Result<(), ClientError> {
+        let advance_marks = async {
+            self.session().advance_write_height(height)?;
+            self.session().advance_catalog_mark(height).await
+        };
+        advance_marks.await.map_err(|error| {
+            ClientError::unavailable(format!(
+                "the statement took effect, but state_dir could not record it: {error}"
+            ))
+        })
     }
 
     /// Returns the unqualified name, if it is in the signer's own namespace.
@@ -158,41 +171,6 @@ impl Client {
             tag: "INSERT",
             notice: None,
             row_count: Some(row_count as u64),
-        })
-    }
-
-    pub(crate) async fn grant_privileges(
-        &self,
-        statement: &GrantStatement,
-        deadline: Instant,
-    ) -> Result<Response, ClientError> {
-        let table = self.find_table(&statement.table, deadline).await?;
-        let (schema, queries) = (&table.definition.schema, vec![StateQuery::Grants(table.id)]);
-        let existing = self
-            .read_current_state(queries, deadline, |state| state.list_grants(table.id))
-            .await?;
-        let (mut operations, mut notice) = (Vec::new(), None);
-        for grantee in statement.grantees.iter().copied() {
-            let current = existing.iter().find_map(|entry| match entry {
-                (holder, Grant::Aggregate(terms)) if *holder == grantee => Some(terms),
-                _ => None,
-            });
-            for grant in statement.to_grants(schema, current)? {
-                if let Grant::Aggregate(terms) = &grant {
-                    notice = notice.or(GrantStatement::describe_exposure(&terms.policy, schema));
-                }
-                operations.push(Operation::Grant {
-                    table: table.id,
-                    grantee,
-                    grant,
-                });
-            }
-        }
-        self.execute_operations(operations, deadline).await?;
-        Ok(Response::Command {
-            tag: "GRANT",
-            row_count: None,
-            notice,
         })
     }
 

@@ -170,7 +170,8 @@ impl Client {
         };
         // The result shows versions, so it takes part in the order of answers.
         let attempt = || async {
-            let (session, header) = (self.session(), self.choose_current_header());
+            let session = self.session();
+            let header = session.choose_current_header(false, deadline).await;
             let read = (session.read_state(header, queries.clone(), read_tables)).await?;
             let heads = read.value.iter().map(|table| table.head.clone()).collect();
             match session.advance_marks(read.header().height, heads).await? {

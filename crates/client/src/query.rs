@@ -87,7 +87,6 @@ impl Client {
             minimum,
             start,
         } = attempt;
-        let start_ms = self.session().clock().now_ms();
         let (delivery, evaluate) = (&delivery, &evaluate);
         let attempt = |minimum| async move {
             loop {
@@ -112,13 +111,9 @@ impl Client {
             Err(error)
                 if error.kind == ErrorKind::Denied || error.sqlstate == UNKNOWN_TABLE_SQLSTATE =>
             {
-                let result = retry_until(deadline, || {
-                    attempt(HeaderMinimum {
-                        timestamp_ms: start_ms,
-                        ..minimum
-                    })
-                })
-                .await;
+                let mut current = self.session().find_current_minimum(deadline).await;
+                current.height = current.height.max(minimum.height);
+                let result = retry_until(deadline, || attempt(current)).await;
                 result.map_err(|later| {
                     if later.kind == ErrorKind::Unavailable {
                         error

@@ -1,5 +1,7 @@
 //! One identity's connection to a network: verified state reads and transactions.
 
+mod transaction;
+
 use std::{
     collections::VecDeque,
     path::{Path, PathBuf},
@@ -10,8 +12,8 @@ use std::{
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tallyhouse_ledger::{
-    CertifiedHeader, Genesis, Header, Lane, LaneId, Operation, ProvenState, Record, StateQuery,
-    StateReader, TableHead, TableId, Transaction, TransactionId,
+    CertifiedHeader, Genesis, Header, Lane, LaneId, ProvenState, StateQuery, StateReader,
+    TableHead, TableId,
 };
 use tallyhouse_primitives::{Identity, NodeId, Signable, Signed, SigningKey};
 use tallyhouse_rpc::{
@@ -40,7 +42,6 @@ const STATE_WAIT_MS: u32 = 2_000;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const HOLD_POLL_INTERVAL: Duration = Duration::from_millis(15);
 const RESUBMIT_INTERVAL: Duration = Duration::from_secs(1);
-const MAX_TRANSACTION_LIFETIME: Duration = Duration::from_secs(300);
 const WRITE_HEIGHT_FILE: &str = "write.height";
 const VERIFIED_HEADER_CAPACITY: usize = 64;
 
@@ -337,67 +338,6 @@ impl Session {
         let submit = async |node| Ok(self.pool.call(node, request, CALL_TIMEOUT).await?);
         self.call_any(choose_read_nodes(&self.genesis), READ_HEDGE_DELAY, submit)
             .await
-    }
-
-    /// Executes `operations` atomically, and returns a finalized header that includes them.
-    ///
-    /// The transaction expires at `deadline`, so it cannot take effect long after a timeout.
-    pub async fn execute_transaction(
-        &self,
-        operations: Vec<Operation>,
-        deadline: Instant,
-    ) -> Result<Header, ClientError> {
-        let lifetime = deadline
-            .saturating_duration_since(Instant::now())
-            .min(MAX_TRANSACTION_LIFETIME);
-        let expires_at_ms = self.clock.now_ms() + lifetime.as_millis() as u64;
-        let signed = self.sign(Transaction {
-            nonce: rand::random(),
-            expires_at_ms,
-            operations,
-        });
-        let id = TransactionId::compute(&signed);
-        let request = SubmitRecord(Record::Transaction(signed));
-        request.0.check(&self.genesis)?;
-
-        let submit_repeatedly = async {
-            loop {
-                match self.submit_record(&request).await {
-                    Err(error) if !error.is_retryable() => return error,
-                    _ => tokio::time::sleep(RESUBMIT_INTERVAL).await,
-                }
-            }
-        };
-        let (header, result) = tokio::select! {
-            outcome = self.wait_for_outcome(id, deadline) => outcome?,
-            refusal = submit_repeatedly => return Err(refusal),
-        };
-        result.map(|()| header)
-    }
-
-    async fn wait_for_outcome(
-        &self,
-        id: TransactionId,
-        deadline: Instant,
-    ) -> Result<(Header, Result<(), ClientError>), ClientError> {
-        let mut min_height = 0;
-        loop {
-            let read_outcome = || {
-                let header = self.choose_recent_header(false, min_height);
-                self.read_state(header, vec![StateQuery::Outcome(id)], |state| {
-                    state.get_outcome(id)
-                })
-            };
-            let read = retry_until(deadline, read_outcome).await.map_err(|error| {
-                ClientError::new(error.kind, format!("the statement was not confirmed, and may or may not have taken effect: {error}"))
-            })?;
-            match &read.value {
-                Some(outcome) => {
-                    return Ok((*read.header(), outcome.result.clone().map_err(Into::into)));
-                }
-                None => min_height = read.header().height + 1,
-            }
-        }
     }
 }
 

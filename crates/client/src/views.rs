@@ -102,7 +102,7 @@ impl Client {
         table: TableId,
         deadline: Instant,
     ) -> Result<Vec<ViewProgress>, ClientError> {
-        let header = self.choose_current_header();
+        let header = self.session().choose_current_header(false, deadline).await;
         let (views, units) = retry_until(deadline, || {
             self.read_views(ManifestQuery::new(table), header)
         })
@@ -125,7 +125,7 @@ impl Client {
     ) -> Result<QueryResponse, ClientError> {
         let (table, header) = (
             self.find_table(table, deadline).await?,
-            self.choose_current_header(),
+            self.session().choose_current_header(false, deadline).await,
         );
         let (mut views, units) = retry_until(deadline, || {
             self.read_views(ManifestQuery::new(table.id), header)

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{ClusterId, Digest, Identity, NodeId, SignatureError};
 
-use crate::{LaneId, Privilege, SegmentId, TableId};
+use crate::{Grantee, LaneId, Privilege, SegmentId, TableId};
 
 /// A failed transaction's rejection is part of the signed state, so new variants go last.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
@@ -100,6 +100,8 @@ pub enum Rejection {
     PolicyViolation(String),
     #[error("the record needs format version {required}, but the network runs version {current}")]
     UnsupportedFormat { required: u16, current: u16 },
+    #[error("another statement changed the AGGREGATE grant to {0} at the same time")]
+    GrantChanged(Grantee),
 }
 
 impl Rejection {

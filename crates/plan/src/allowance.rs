@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::I256;
+use tallyhouse_primitives::{I256, codec::Extension};
 use tallyhouse_schema::{ColumnIndex, Role, TableSchema};
 
 use crate::{
@@ -29,9 +29,13 @@ pub struct DimensionUse {
     pub breakdown_row_count: Option<u64>,
 }
 
-/// The uses of dimensions that one grant allows. It only grows until the owner grants again.
+/// The uses of dimensions that one grant allows. It only grows until the owner resets it.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DimensionAllowance {
+    /// If not empty, the only dimensions that may become the unlimited one: those that the grant
+    /// named before the owner removed its `dimension_sets`.
+    #[serde(with = "Extension::<3>")]
+    pub claimable: BTreeSet<ColumnIndex>,
     /// The dimensions in the grant's `dimension_sets`, or else the first that needed more than one
     /// breakdown.
     pub unlimited: BTreeSet<ColumnIndex>,
@@ -46,8 +50,26 @@ impl AggregatePolicy {
         let dimensions = (schema.columns().iter()).filter(|column| column.role == Role::Dimension);
         (dimensions.count() > unlimited.len().max(1)).then(|| DimensionAllowance {
             unlimited,
-            breakdowns: BTreeMap::new(),
+            ..DimensionAllowance::default()
         })
+    }
+
+    /// Returns the allowance of this policy when it replaces one whose allowance was `previous`.
+    /// It allows no further use, except of the dimensions that this policy names.
+    pub fn inherit_allowance(
+        &self,
+        previous: DimensionAllowance,
+        schema: &TableSchema,
+    ) -> Option<DimensionAllowance> {
+        let (named, mut allowance) = (self.create_allowance(schema)?.unlimited, previous);
+        if !named.is_empty() {
+            allowance.claimable.clear();
+            (allowance.breakdowns).retain(|column, _| !named.contains(column));
+            allowance.unlimited = named;
+        } else if allowance.unlimited.len() > 1 {
+            allowance.claimable = std::mem::take(&mut allowance.unlimited);
+        }
+        Some(allowance)
     }
 
     /// Returns the option that adds `column` to the unlimited dimensions of `allowance`, and keeps
@@ -138,10 +160,11 @@ impl DimensionAllowance {
         schema: &TableSchema,
     ) -> Result<(), PolicyViolation> {
         let column = requested.column;
+        let is_claimable = self.claimable.is_empty() || self.claimable.contains(&column);
         match (self.breakdowns.get(&column), requested.breakdown_row_count) {
             _ if self.contains_use(requested) => {}
             (None, Some(row_count)) => _ = self.breakdowns.insert(column, row_count),
-            _ if self.unlimited.is_empty() => {
+            _ if self.unlimited.is_empty() && is_claimable => {
                 self.breakdowns.remove(&column);
                 self.unlimited.insert(column);
             }
@@ -153,7 +176,11 @@ impl DimensionAllowance {
     fn explain_denial(&self, requested: DimensionUse, schema: &TableSchema) -> PolicyViolation {
         let get_name = |index: &ColumnIndex| schema.get_column(*index).map_or("", |x| &x.name);
         let name = get_name(&requested.column);
-        let unlimited = Vec::from_iter(self.unlimited.iter().map(get_name));
+        let (columns, separator) = match self.unlimited.is_empty() {
+            true => (&self.claimable, " or "),
+            false => (&self.unlimited, ", "),
+        };
+        let unlimited = Vec::from_iter(columns.iter().map(get_name));
         let recorded = self.breakdowns.get(&requested.column);
         let usage = match recorded.zip(requested.breakdown_row_count) {
             Some((recorded, actual)) => format!(
@@ -165,7 +192,7 @@ impl DimensionAllowance {
         };
         let usage = format!(
             "{usage}, because differences along two dimensions reveal rows: it allows unlimited use of {}, and one whole-table breakdown by each other dimension",
-            unlimited.join(", ")
+            unlimited.join(separator)
         );
         let remedy = format!(
             "the owner would have to name it too, as in WITH (dimension_sets = '{}; {name}')",

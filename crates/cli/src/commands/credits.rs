@@ -179,10 +179,12 @@ impl Arguments {
                     .await
             }
         };
-        match response {
+        let printed = (response.map_err(anyhow::Error::from))
+            .and_then(|response| Ok(common.output.print_response(&response)?));
+        match printed {
             // A failing exit code would invite a second payment.
             Err(error) if is_transaction => print_note(format!("cannot show the account: {error}")),
-            response => common.output.print_response(&response?)?,
+            printed => printed?,
         }
         Ok(())
     }

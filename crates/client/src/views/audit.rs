@@ -11,7 +11,7 @@ use tallyhouse_rpc::{
     RpcError,
     messages::{
         audit::{AuditView, ViewAuditRequest},
-        state::{HeaderChoice, ReadManifest},
+        state::ReadManifest,
     },
 };
 use tallyhouse_verifier::{UnitAudit, count_auditable_keys};
@@ -96,7 +96,10 @@ impl Client {
         let mut proved_units = BTreeSet::new();
         // An audit can outlast a header. It then continues at a new one, with the units that remain.
         'headers: loop {
-            let state = retry_until(deadline, || self.read_audited_state(&table, &view)).await?;
+            let state = retry_until(deadline, || {
+                self.read_audited_state(&table, &view, deadline)
+            })
+            .await?;
             let (start, empty_root) = (
                 Instant::now(),
                 PartTree::default().compute_root(state.layout.compute_digest()),
@@ -146,13 +149,10 @@ impl Client {
         &self,
         name: &TableName,
         view: &'a View,
+        deadline: Instant,
     ) -> Result<AuditedState<'a>, ClientError> {
         let session = self.session();
-        let header = HeaderChoice::Latest {
-            is_release_point: true,
-            min_height: 1,
-            min_timestamp_ms: session.clock().now_ms(),
-        };
+        let header = session.choose_current_header(true, deadline).await;
         let snapshot = session.read_table(name, header).await?;
         let TableSnapshot { table, access, .. } = &snapshot;
         if !access.can_select && access.aggregate.is_none() {

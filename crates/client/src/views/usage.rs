@@ -74,7 +74,13 @@ impl Client {
             (state.list_views(id), state.get_replication(id))
         });
         let (views, replication) = read.await?;
-        let read_lane = || session.read_lane(id, LaneId::Stream(0), self.choose_current_header());
+        let read_lane = || {
+            session.read_lane(
+                id,
+                LaneId::Stream(0),
+                session.choose_recent_header(false, 0),
+            )
+        };
         let mut nodes = retry_until(deadline, read_lane).await?.candidates;
         nodes.extend(session.genesis().list_read_replicas(
             id,

@@ -66,7 +66,7 @@ impl TableEncoder {
         timeout: Duration,
     ) -> Result<Arc<Self>, ClientError> {
         let deadline = Instant::now() + timeout;
-        let header = choose_current_header(client);
+        let header = client.choose_current_header(false, deadline).await;
         let snapshot = retry_until(deadline, || client.read_table(name, header)).await?;
         if !snapshot.access.can_insert {
             let (requester, table) = (client.identity(), name.name.clone());
@@ -179,9 +179,8 @@ impl TableEncoder {
         let transactions = self.build_registrations(&values);
         // One transaction is atomic by itself.
         if transactions.len() > 1 {
-            let snapshot = self
-                .refresh_snapshot(choose_current_header(&self.client), deadline)
-                .await?;
+            let header = self.client.choose_current_header(false, deadline).await;
+            let snapshot = self.refresh_snapshot(header, deadline).await?;
             values
                 .check_snapshot(&self.client, &snapshot, deadline)
                 .await?;
@@ -238,15 +237,6 @@ impl TableEncoder {
         }
         *self.snapshot.lock() = snapshot.clone();
         Ok(snapshot)
-    }
-}
-
-/// A header that is newer than this call includes every earlier statement.
-fn choose_current_header(client: &Session) -> HeaderChoice {
-    HeaderChoice::Latest {
-        is_release_point: false,
-        min_height: 1,
-        min_timestamp_ms: client.clock().now_ms(),
     }
 }
 

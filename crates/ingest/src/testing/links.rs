@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::future::{BoxFuture, pending};
 use parking_lot::Mutex;
 use rand::{RngExt, rngs::StdRng};
-use tallyhouse_ledger::Record;
+use tallyhouse_ledger::{Record, Rejection, State};
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{RecordSink, Router, RpcError, Transport};
 
@@ -38,6 +38,8 @@ pub(super) struct Links {
     /// The records that have reached the validators.
     pub records: Vec<Record>,
     pub client_uplink: Arc<tokio::sync::Mutex<()>>,
+    /// The validators' latest state, by which they admit transactions.
+    pub state: State,
 }
 
 /// The connections of one process: a node's run, or a client.
@@ -131,7 +133,14 @@ impl RecordSink for Endpoint {
         Box::pin(async move {
             let delivery = tokio::time::timeout(Duration::from_secs(1), self.transmit(None)).await;
             delivery.map_err(|_| RpcError::unavailable("no validator answered"))?;
-            self.links.lock().records.push(record);
+            let mut links = self.links.lock();
+            if matches!(record, Record::Transaction(_)) {
+                match links.state.simulate_record(&record) {
+                    Err(Rejection::NoEffect) => return Ok(()),
+                    result => result?,
+                }
+            }
+            links.records.push(record);
             Ok(())
         })
     }

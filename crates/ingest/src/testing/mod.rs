@@ -94,6 +94,7 @@ impl TestNetwork {
                 rng: StdRng::seed_from_u64(seed),
                 routers: BTreeMap::new(),
                 records: Vec::new(),
+                state: ledger.state.clone(),
             })),
             run_count: 0,
             max_job_delay: Arc::default(),
@@ -266,6 +267,7 @@ impl TestNetwork {
                 .filter(is_retried)
                 .map(|(_, record)| record),
         );
+        self.links.lock().state = ledger.state.clone();
         let certified = match self.is_certifying {
             true => ledger.certify_head(),
             false => CertifiedHeader {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::Identity;
 
-use crate::{EscrowId, LaneId, SessionId, StateReader, TableId, TableName, TransactionId};
+use crate::{EscrowId, Grantee, LaneId, SessionId, StateReader, TableId, TableName, TransactionId};
 
 /// The limit on the queries of one proof.
 pub const MAX_STATE_QUERIES: usize = 4_096;
@@ -66,6 +66,8 @@ pub enum StateQuery {
     Upgrade(u16),
     /// `get_replication`.
     Replication(TableId),
+    /// `get_aggregate_terms`. From format 3 on.
+    AggregateTerms { table: TableId, grantee: Grantee },
 }
 
 impl StateQuery {
@@ -113,6 +115,9 @@ impl StateQuery {
             Self::Reservation { table, writer, id } => _ = state.get_reservation(table, writer, id),
             Self::Upgrade(version) => _ = state.get_upgrade_height(version),
             Self::Replication(table) => _ = state.get_replication(table),
+            Self::AggregateTerms { table, grantee } => {
+                _ = state.get_aggregate_terms(table, grantee)
+            }
             Self::Escrow(id) => _ = state.get_escrow(id),
             Self::Escrows { table, buyer } => _ = state.list_escrows(table, buyer),
             Self::Contribution { table, writer } => {

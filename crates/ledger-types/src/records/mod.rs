@@ -17,7 +17,7 @@ pub use append::{
 pub use node_signed::{Certificate, NodeSigned};
 pub use repair::{Complaint, HolderAttestation, LossReport, MAX_VOTE_LIFETIME_BLOCKS};
 pub use transaction::{
-    AggregateTerms, Grant, Grantee, MAX_OPERATIONS, MAX_TRANSACTION_BYTES,
+    AggregateTerms, Grant, GrantUpdate, Grantee, MAX_OPERATIONS, MAX_TRANSACTION_BYTES,
     MAX_TRANSACTION_LIFETIME_MS, OUTCOME_RETENTION_MS, Operation, Privilege, ReservationRequest,
     Transaction, TransactionId,
 };

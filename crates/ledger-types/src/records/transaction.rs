@@ -128,6 +128,19 @@ pub enum Operation {
         max_read_replicas: Option<u16>,
         replicated_segments: Option<u8>,
     },
+    /// Replaces an AGGREGATE grant, unless it has changed since the owner read it. Owner only.
+    UpdateGrant(#[serde(serialize_with = "Extension::<3>::serialize_variant")] GrantUpdate),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct GrantUpdate {
+    pub table: TableId,
+    pub grantee: Grantee,
+    /// The digest of the terms that `terms` were derived from, or `None` for a new grant.
+    pub expected_digest: Option<Digest>,
+    pub terms: AggregateTerms,
+    /// Whether the grantee's claims of dimensions are deleted.
+    pub resets_claims: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -180,6 +193,12 @@ impl TransactionId {
             "tallyhouse/transaction-id/v1",
             &(signed.signer, &signed.message),
         ))
+    }
+}
+
+impl AggregateTerms {
+    pub fn compute_digest(&self) -> Digest {
+        Digest::hash_value("tallyhouse/aggregate-terms/v1", self)
     }
 }
 

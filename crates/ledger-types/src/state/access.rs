@@ -3,7 +3,7 @@
 use tallyhouse_plan::{DimensionAllowance, DimensionUse, QueryPlan};
 use tallyhouse_schema::TableSchema;
 
-use crate::{AggregateTerms, Grantee, Rejection, Table};
+use crate::{AggregateTerms, FORMAT_VERSION, Grantee, Rejection, Table};
 
 const SHARED_LIMIT_NOTE: &str =
     ". All buyers share this limit, because the table has a PUBLIC aggregate grant";
@@ -49,7 +49,8 @@ impl Access {
         let Some(requested) = requested else {
             return Ok(None);
         };
-        for (grantee, allowance) in &self.allowances {
+        let lacking = self.list_lacking_allowances(requested, schema, head.get_format_version());
+        for (grantee, allowance) in &lacking {
             if let Err(mut violation) = allowance.clone().add_use(requested, schema) {
                 if *grantee == Grantee::Public {
                     violation.usage += SHARED_LIMIT_NOTE;
@@ -66,11 +67,27 @@ impl Access {
                 return Err(Rejection::PolicyViolation(violation.to_string()));
             }
         }
-        let is_claimed = self
-            .allowances
-            .iter()
-            .all(|(_, allowance)| allowance.contains_use(requested));
-        Ok((!is_claimed).then_some(requested))
+        Ok((!lacking.is_empty()).then_some(requested))
+    }
+
+    /// Returns the allowances to which `requested` has to be added.
+    ///
+    /// A key keeps the claims of its own grant if a later PUBLIC grant contradicts them.
+    fn list_lacking_allowances(
+        &self,
+        requested: DimensionUse,
+        schema: &TableSchema,
+        format_version: u16,
+    ) -> Vec<(Grantee, DimensionAllowance)> {
+        let has_own_claim = self.allowances.iter().any(|(grantee, allowance)| {
+            *grantee != Grantee::Public && allowance.contains_use(requested)
+        });
+        let mut lacking = self.allowances.clone();
+        lacking.retain(|(_, allowance)| !allowance.contains_use(requested));
+        if has_own_claim && format_version >= 3 {
+            lacking.retain(|(_, allowance)| allowance.clone().add_use(requested, schema).is_ok());
+        }
+        lacking
     }
 
     /// Returns the allowances that lack `requested`, each extended to contain it.
@@ -79,8 +96,17 @@ impl Access {
         requested: DimensionUse,
         schema: &TableSchema,
     ) -> Result<Vec<(Grantee, DimensionAllowance)>, Rejection> {
-        let mut extended = self.allowances.clone();
-        extended.retain(|(_, allowance)| !allowance.contains_use(requested));
+        self.extend_allowances_in_format(requested, schema, FORMAT_VERSION)
+    }
+
+    /// As [`Self::extend_allowances`], by the rules of `format_version`.
+    pub fn extend_allowances_in_format(
+        &self,
+        requested: DimensionUse,
+        schema: &TableSchema,
+        format_version: u16,
+    ) -> Result<Vec<(Grantee, DimensionAllowance)>, Rejection> {
+        let mut extended = self.list_lacking_allowances(requested, schema, format_version);
         for (grantee, allowance) in &mut extended {
             allowance.add_use(requested, schema).map_err(|violation| {
                 Rejection::PolicyViolation(match grantee {

@@ -8,9 +8,10 @@ use tallyhouse_primitives::{ClusterId, Identity, codec::Extension};
 
 use super::entry::*;
 use crate::{
-    Access, Account, Contribution, DictionaryQuota, Escrow, EscrowId, Grant, Grantee, Lane, LaneId,
-    Privilege, Purchases, Rejection, Replication, Reservation, Revenue, Session, SessionId, Table,
-    TableHead, TableId, TableName, TableUsage, Totals, TransactionId, View,
+    Access, Account, AggregateTerms, Contribution, DictionaryQuota, Escrow, EscrowId, Grant,
+    Grantee, Lane, LaneId, Privilege, Purchases, Rejection, Replication, Reservation, Revenue,
+    Session, SessionId, Table, TableHead, TableId, TableName, TableUsage, Totals, TransactionId,
+    View,
 };
 
 /// The result of an executed transaction.
@@ -151,13 +152,18 @@ pub trait StateReader: EntrySource {
             .collect()
     }
 
+    /// Returns the terms of the AGGREGATE grant to exactly `grantee`.
+    fn get_aggregate_terms(&self, table: TableId, grantee: Grantee) -> Option<&AggregateTerms> {
+        match self.get::<Grants>(&table, &(grantee, Privilege::Aggregate))? {
+            Grant::Aggregate(terms) => Some(terms),
+            _ => None,
+        }
+    }
+
     /// Returns the dimension allowance of the AGGREGATE grant to `grantee`, if there is such a
     /// grant and it limits a dimension.
     fn get_allowance(&self, table: TableId, grantee: Grantee) -> Option<DimensionAllowance> {
-        let grant = self.get::<Grants>(&table, &(grantee, Privilege::Aggregate));
-        let Grant::Aggregate(terms) = grant? else {
-            return None;
-        };
+        let terms = self.get_aggregate_terms(table, grantee)?;
         let schema = &self.get::<TableDefinitions>(&(), &table)?.schema;
         let initial = terms.policy.create_allowance(schema)?;
         Some((self.get::<Allowances>(&table, &grantee).cloned()).unwrap_or(initial))

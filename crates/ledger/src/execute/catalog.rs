@@ -2,25 +2,23 @@
 
 use std::sync::Arc;
 
-use serde::Serialize;
 use tallyhouse_plan::{DimensionUse, TableBounds, ViewDefinition};
-use tallyhouse_primitives::{Digest, Identity, codec};
+use tallyhouse_primitives::{Digest, Identity};
 use tallyhouse_schema::{ColumnIndex, Role, TableSchema, Value, validate_name};
 
-use super::Executor;
+use super::{
+    Executor,
+    metadata_size::{check_grant_size, count_grant_bytes, count_view_bytes},
+};
 use crate::{
-    Grant, Grantee, MAX_DICTIONARY_VALUES, Privilege, Rejection, Revenue, SessionId, StateReader,
-    TableDefinition, TableId, TableName, View, ViewId,
+    AggregateTerms, Grant, GrantUpdate, Grantee, MAX_DICTIONARY_VALUES, Privilege, Rejection,
+    Revenue, SessionId, StateReader, TableDefinition, TableId, TableName, View, ViewId,
     internal::check_limit,
     state::{content::TableContent, entry::*},
 };
 
 fn reject_input(reason: impl ToString) -> Rejection {
     Rejection::InvalidInput(reason.to_string())
-}
-
-fn count_bytes(value: &impl Serialize) -> u64 {
-    codec::encode(value).len() as u64
 }
 
 impl Executor {
@@ -34,7 +32,24 @@ impl Executor {
         let mut usage = self.state.get_table_usage(table).unwrap_or_default();
         usage.metadata_bytes = usage.metadata_bytes - removed_bytes + added_bytes;
         self.state.put::<TableUsages>((), table, usage);
+        // The recount of format 3 can leave a table above its quota.
+        if added_bytes <= removed_bytes && self.version >= 3 {
+            return Ok(());
+        }
         usage.check_metadata_bytes(self.genesis.parameters())
+    }
+
+    /// Converts the size of a table's metadata from the previous format's rules to this block's.
+    pub(super) fn recount_metadata(&mut self, table: TableId) {
+        let (grants, views) = (self.state.list_grants(table), self.state.list_views(table));
+        let [old_bytes, new_bytes] = [self.version - 1, self.version].map(|version| {
+            let grants = grants.iter().map(|(_, x)| count_grant_bytes(x, version));
+            let views = views.iter().map(|view| count_view_bytes(view, version));
+            grants.chain(views).sum::<u64>()
+        });
+        self.state.update::<TableUsages>((), table, |usage| {
+            usage.metadata_bytes = usage.metadata_bytes - old_bytes + new_bytes;
+        });
     }
 
     fn load_definition(&self, table: TableId) -> Result<Arc<TableDefinition>, Rejection> {
@@ -201,7 +216,7 @@ impl Executor {
             name: name.clone(),
             definition: definition.clone(),
         };
-        self.resize_metadata(table, 0, count_bytes(&view))?;
+        self.resize_metadata(table, 0, count_view_bytes(&view, self.version))?;
         self.state.put::<Views>(table, name.clone(), Arc::new(view));
         self.state.put::<ViewNames>(signer, name.clone(), table);
         Ok(())
@@ -220,7 +235,7 @@ impl Executor {
             .get::<Views>(&table, name)
             .ok_or_else(|| Rejection::UnknownView(name.clone()))?;
         if !view.id.is_default_index() {
-            self.resize_metadata(table, count_bytes(view), 0)?;
+            self.resize_metadata(table, count_view_bytes(view, self.version), 0)?;
         }
         self.state.remove::<Views>(&table, name);
         self.state.remove::<ViewNames>(&signer, name);
@@ -243,8 +258,13 @@ impl Executor {
             self.state.remove::<Allowances>(&table, &grantee);
         }
         let key = (grantee, grant.privilege());
-        let old_bytes = self.state.get::<Grants>(&table, &key).map(count_bytes);
-        self.resize_metadata(table, old_bytes.unwrap_or(0), count_bytes(grant))?;
+        let replaced = self.state.get::<Grants>(&table, &key);
+        if self.version >= 3 {
+            check_grant_size(grant, replaced)?;
+        }
+        let old_bytes = replaced.map(|grant| count_grant_bytes(grant, self.version));
+        let new_bytes = count_grant_bytes(grant, self.version);
+        self.resize_metadata(table, old_bytes.unwrap_or(0), new_bytes)?;
         if old_bytes.is_none() {
             let grant_count = u64::from(
                 self.state
@@ -264,6 +284,35 @@ impl Executor {
         Ok(())
     }
 
+    pub(super) fn update_grant(
+        &mut self,
+        signer: Identity,
+        update: &GrantUpdate,
+    ) -> Result<(), Rejection> {
+        let GrantUpdate {
+            table,
+            grantee,
+            ref terms,
+            ..
+        } = *update;
+        let schema = &self.check_owner(signer, table)?.schema;
+        let current = self.state.get_aggregate_terms(table, grantee);
+        // Options are idempotent, so the statement would not change terms that equal its result.
+        if current.map(AggregateTerms::compute_digest) != update.expected_digest
+            && current != Some(terms)
+        {
+            return Err(Rejection::GrantChanged(grantee));
+        }
+        let previous = self.state.get_allowance(table, grantee);
+        self.add_grant(signer, table, grantee, &Grant::Aggregate(terms.clone()))?;
+        if let Some(previous) = previous.filter(|_| !update.resets_claims)
+            && let Some(allowance) = terms.policy.inherit_allowance(previous, schema)
+        {
+            self.state.put::<Allowances>(table, grantee, allowance);
+        }
+        Ok(())
+    }
+
     pub(super) fn revoke_grant(
         &mut self,
         signer: Identity,
@@ -273,7 +322,7 @@ impl Executor {
     ) -> Result<(), Rejection> {
         self.check_owner(signer, table)?;
         if let Some(grant) = self.state.get::<Grants>(&table, &(grantee, privilege)) {
-            self.resize_metadata(table, count_bytes(grant), 0)?;
+            self.resize_metadata(table, count_grant_bytes(grant, self.version), 0)?;
             self.state.remove::<Grants>(&table, &(grantee, privilege));
             self.state
                 .update::<TableUsages>((), table, |usage| usage.grant_count -= 1);
@@ -304,7 +353,9 @@ impl Executor {
         )?;
         let access = self.state.get_access(table, buyer);
         let access = access.ok_or(Rejection::UnknownTable(table))?;
-        for (grantee, allowance) in access.extend_allowances(requested, schema)? {
+        for (grantee, allowance) in
+            access.extend_allowances_in_format(requested, schema, self.version)?
+        {
             self.state.put::<Allowances>(table, grantee, allowance);
         }
         Ok(())

@@ -2,6 +2,7 @@
 
 mod append;
 mod catalog;
+mod metadata_size;
 mod payments;
 mod repair;
 mod reservation;

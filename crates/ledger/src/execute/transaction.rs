@@ -24,17 +24,7 @@ impl Executor {
             ref operations,
             ..
         } = signed.message;
-        check_expiry(
-            "the transaction's lifetime in ms",
-            expires_at_ms,
-            self.timestamp_ms,
-            MAX_TRANSACTION_LIFETIME_MS,
-        )?;
-        let id = TransactionId::compute(signed);
-        if self.state.get_outcome(id).is_some() {
-            return Err(Rejection::NoEffect);
-        }
-        self.reserve_outcome(signed.signer)?;
+        let id = self.admit_transaction(signed)?;
         let result = self.run_atomically(|executor| {
             operations
                 .iter()
@@ -53,16 +43,41 @@ impl Executor {
         Ok(())
     }
 
+    /// Decides whether a transaction executes, whatever the result of its operations.
+    pub(super) fn admit_transaction(
+        &mut self,
+        signed: &Signed<Transaction>,
+    ) -> Result<TransactionId, Rejection> {
+        let id = TransactionId::compute(signed);
+        // This comes first, so that a transaction that has executed is not reported as expired.
+        if self.state.get_outcome(id).is_some() {
+            return Err(Rejection::NoEffect);
+        }
+        check_expiry(
+            "the transaction's lifetime in ms",
+            signed.message.expires_at_ms,
+            self.timestamp_ms,
+            MAX_TRANSACTION_LIFETIME_MS,
+        )?;
+        self.reserve_outcome(signed)?;
+        Ok(id)
+    }
+
     /// Counts one more retained outcome. Keys are free, so the limit rises with the signer's
     /// credits: a flood from unfunded keys bounds the state without locking out funded ones.
-    fn reserve_outcome(&mut self, signer: Identity) -> Result<(), Rejection> {
-        let account = self.state.get_account(signer);
+    fn reserve_outcome(&mut self, signed: &Signed<Transaction>) -> Result<(), Rejection> {
+        let account = self.state.get_account(signed.signer);
         let credits = account.balance + account.deposited + account.escrowed;
         let base_limit = u64::from(self.genesis.parameters().max_unfunded_outcomes);
+        // An empty transaction is a read barrier, which a client can replace by waiting.
+        let limit = match signed.message.operations.is_empty() && self.version >= 3 {
+            true => base_limit / 2,
+            false => base_limit + credits.min(base_limit),
+        };
         check_limit(
             "the network's count of recent transactions, whose limit rises with the signer's credits,",
             self.state.get_totals().outcome_count + 1,
-            base_limit + credits.min(base_limit),
+            limit,
         )?;
         self.state
             .update::<NetworkTotals>((), (), |totals| totals.outcome_count += 1);
@@ -101,6 +116,7 @@ impl Executor {
                 grantee,
                 ref grant,
             } => self.add_grant(signer, table, grantee, grant),
+            Operation::UpdateGrant(ref update) => self.update_grant(signer, update),
             Operation::Revoke {
                 table,
                 grantee,

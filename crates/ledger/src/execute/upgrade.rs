@@ -98,6 +98,9 @@ impl Executor {
                     }));
                 }
             }
+            if self.version == 3 {
+                self.recount_metadata(table);
+            }
             self.state.tables.insert(table, content);
             self.changed_tables.insert(table);
         }

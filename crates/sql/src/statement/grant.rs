@@ -108,6 +108,11 @@ impl GrantStatement {
         };
         self.privileges.iter().map(to_grant).collect()
     }
+
+    /// Returns whether the statement resets the grantees' claims: it has no option to change.
+    pub fn resets_claims(&self) -> bool {
+        self.options.is_empty()
+    }
 }
 
 pub(super) fn parse_grant(parser: &mut Parser) -> Result<GrantStatement> {
@@ -186,11 +191,14 @@ fn create_default_terms() -> AggregateTerms {
 /// Turns every opt-in on or off. `weight_columns` and `expressions` are never turned on.
 fn set_all_options(policy: &mut AggregatePolicy, is_enabled: bool, schema: &TableSchema) {
     if !is_enabled {
+        // This option is on by default, so it is no opt-in. It must not be turned on either.
+        let allows_all_time_columns = policy.extensions.allows_all_time_columns;
         *policy = AggregatePolicy {
             suppression: policy.suppression,
             max_cells: policy.max_cells.min(AggregatePolicy::default().max_cells),
-            ..create_default_terms().policy
+            ..AggregatePolicy::default()
         };
+        policy.extensions.allows_all_time_columns = allows_all_time_columns;
         return;
     }
     let dimensions = schema

@@ -1,0 +1,104 @@
+//! `GRANT`, whose options are merged into the grantee's terms at the statement's position in the ledger.
+
+use tallyhouse_ledger::{
+    AggregateTerms, Grant, GrantUpdate, Grantee, Header, Operation, Rejection, StateQuery,
+    StateReader, Table, TableId,
+};
+use tallyhouse_sql::GrantStatement;
+use tokio::time::Instant;
+
+use crate::{
+    Client, ClientError, HeaderChoice, Response, catalog::resolve_name, retry_until,
+    tables::report_unknown_table,
+};
+
+/// Returns the operations and the notice of `statement`. `current` has the terms of each grantee.
+fn build_operations(
+    statement: &GrantStatement,
+    table: &Table,
+    current: &[Option<AggregateTerms>],
+    format_version: u16,
+) -> Result<(Vec<Operation>, Option<String>), ClientError> {
+    let (schema, table) = (&table.definition.schema, table.id);
+    let (mut operations, mut notice) = (Vec::new(), None);
+    for (&grantee, current) in statement.grantees.iter().zip(current) {
+        for grant in statement.to_grants(schema, current.as_ref())? {
+            if let Grant::Aggregate(terms) = &grant {
+                notice = notice.or(GrantStatement::describe_exposure(&terms.policy, schema));
+            }
+            operations.push(match grant {
+                Grant::Aggregate(terms) if format_version >= 3 => {
+                    Operation::UpdateGrant(GrantUpdate {
+                        table,
+                        grantee,
+                        expected_digest: current.as_ref().map(AggregateTerms::compute_digest),
+                        terms,
+                        resets_claims: statement.resets_claims(),
+                    })
+                }
+                grant => Operation::Grant {
+                    table,
+                    grantee,
+                    grant,
+                },
+            });
+        }
+    }
+    Ok((operations, notice))
+}
+
+impl Client {
+    pub(crate) async fn grant_privileges(
+        &self,
+        statement: &GrantStatement,
+        deadline: Instant,
+    ) -> Result<Response, ClientError> {
+        let (session, name) = (
+            self.session(),
+            resolve_name(&statement.table, self.namespace()),
+        );
+        let (mut header, table) = self.read_current_table(&name, deadline).await?;
+        let table = table.ok_or_else(|| report_unknown_table(&name))?;
+        loop {
+            let current = self
+                .read_terms(table.id, &statement.grantees, &header, deadline)
+                .await?;
+            let (operations, notice) =
+                build_operations(statement, &table, &current, header.version)?;
+            let result;
+            (header, result) = session.commit_transaction(operations, deadline).await?;
+            if !matches!(result, Err(Rejection::GrantChanged(_))) {
+                result?;
+                self.record_statement(header.height).await?;
+                return Ok(Response::Command {
+                    tag: "GRANT",
+                    row_count: None,
+                    notice,
+                });
+            }
+        }
+    }
+
+    /// Returns the aggregate terms of each of `grantees`, at `header` or later.
+    async fn read_terms(
+        &self,
+        table: TableId,
+        grantees: &[Grantee],
+        header: &Header,
+        deadline: Instant,
+    ) -> Result<Vec<Option<AggregateTerms>>, ClientError> {
+        let build_query = |&grantee| StateQuery::AggregateTerms { table, grantee };
+        let queries = match header.version {
+            ..3 => vec![StateQuery::Grants(table)],
+            _ => grantees.iter().map(build_query).collect(),
+        };
+        let header = HeaderChoice::from_min_height(header.height);
+        let attempt = || {
+            self.session().read_state(header, queries.clone(), |state| {
+                let get_terms = |&grantee| state.get_aggregate_terms(table, grantee).cloned();
+                grantees.iter().map(get_terms).collect()
+            })
+        };
+        Ok(retry_until(deadline, attempt).await?.value)
+    }
+}
