@@ -17,3 +17,25 @@ def test_choice_of_dimension_is_announced_and_its_denial_has_a_remedy(
     assert "this grant exposes: a single row's measures" in owner.run_sql(statement).stderr
     assert buyer.query_json(by_firm)["rows"] == buyer.query_json(by_port)["rows"] == [[2]]
     owner.run_sql("DROP TABLE chosen")
+
+
+def test_counts_reveal_no_pattern_of_nulls_and_no_hidden_value(owner: User, buyer: User) -> None:
+    rows = ", ".join(["('A', 'X', '2026-01-01 10:00', 1, 2, NULL)"] * 3)
+    owner.run_sql(f"""
+        CREATE TABLE counted (port TEXT, firm TEXT, at TIMESTAMP, a INT, b INT, failed BOOLEAN)
+          WITH (dimensions = 'port, firm', measures = 'a, b', time_column = 'at');
+        INSERT INTO counted VALUES {rows}, ('A', 'X', '2026-01-01 11:00', 1, NULL, true);
+        GRANT AGGREGATE ON counted TO '{buyer.get_identity()}' WITH (
+          min_group_size = 2, dimension_sets = 'port', identifier_counts = true,
+          distinct_counts = true)""")
+    allowed = "SELECT count(a), count(b), sum(b) FROM counted GROUP BY firm"
+    assert buyer.query_rows(allowed) == [[4, 3, 6]]
+    assert buyer.query_rows("SELECT count(a + b) FROM counted GROUP BY port") == [[3]]
+    assert buyer.query_rows("SELECT count(DISTINCT at::date) FROM counted") == [[1]]
+    for sql, reason in [
+        ("SELECT count(a + b) FROM counted GROUP BY firm", "two dimensions reveal rows"),
+        ("SELECT count(DISTINCT coalesce(failed, false)) FROM counted", "replacing the NULLs"),
+        ("SELECT count(DISTINCT at) FROM counted", "exact values of the timestamp"),
+    ]:
+        assert reason in buyer.run_sql(sql, expected_code=3).stderr
+    owner.run_sql("DROP TABLE counted")

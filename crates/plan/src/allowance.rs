@@ -14,7 +14,8 @@ use tallyhouse_primitives::{I256, codec::Extension};
 use tallyhouse_schema::{ColumnIndex, Role, TableSchema};
 
 use crate::{
-    AggregateFunction, AggregatePolicy, Expr, PolicyViolation, QueryPlan, format_column_sets,
+    Aggregate, AggregateFunction, AggregatePolicy, Expr, PolicyViolation, QueryPlan,
+    format_column_sets,
 };
 
 /// The limit on expression nodes times dimension values. A larger plan is not a breakdown.
@@ -89,7 +90,7 @@ impl AggregatePolicy {
         format!("dimension_sets = '{}'", format_column_sets(&sets, schema))
     }
 
-    /// Checks a validated plan as [`Self::check_plan`] does, and returns its use of a limited
+    /// Checks a validated plan against all rules of the grant, and returns its use of a limited
     /// dimension. `row_count` and `get_max_code` describe the version that the plan reads.
     pub fn find_dimension_use(
         &self,
@@ -106,16 +107,34 @@ impl AggregatePolicy {
         let limited = dimensions.difference(&allowance.unlimited).next();
         Ok(limited.map(|&column| {
             let values = list_values(schema, column, get_max_code(column));
-            let has_selective_sum = plan.aggregates.iter().any(|aggregate| {
-                aggregate.function == AggregateFunction::Sum
-                    && self.can_select_rows(&aggregate.argument, column, schema)
-            });
-            let is_breakdown = !has_selective_sum && is_breakdown(plan, column, &values);
+            let is_selective = |aggregate: &Aggregate| match aggregate.function {
+                AggregateFunction::Sum => self.can_select_rows(&aggregate.argument, column, schema),
+                _ => self.combines_null_tests(&aggregate.is_valid, column, schema),
+            };
+            let is_breakdown =
+                !plan.aggregates.iter().any(is_selective) && is_breakdown(plan, column, &values);
             DimensionUse {
                 column,
                 breakdown_row_count: is_breakdown.then_some(row_count),
             }
         }))
+    }
+
+    /// Returns whether `is_valid` tests several nullable columns that no named expression combines.
+    /// Counts under such tests give the number of rows with each pattern of NULLs.
+    fn combines_null_tests(
+        &self,
+        is_valid: &Expr,
+        dimension: ColumnIndex,
+        schema: &TableSchema,
+    ) -> bool {
+        let mut columns = is_valid.list_columns();
+        columns.retain(|index| schema.columns()[usize::from(*index)].is_nullable);
+        if self.extensions.weight_columns.contains(&dimension) {
+            columns.remove(&dimension);
+        }
+        let is_named = |expression: &Expr| columns.is_subset(&expression.list_columns());
+        columns.len() > 1 && !self.expressions.iter().any(is_named)
     }
 
     /// Returns whether `summand` can act as a condition on a column other than `dimension`: by
@@ -187,7 +206,7 @@ impl DimensionAllowance {
                 "a second breakdown by {name:?} (the table had {recorded} rows at the first, and has {actual})"
             ),
             None => format!(
-                "using {name:?} with time, with a condition on a measure, with several values in one group, or with an aggregate other than a count, sum, average or variance"
+                "using {name:?} with time, with a condition on a measure or on the NULLs of several columns, with several values in one group, or with an aggregate other than a count, sum, average or variance"
             ),
         };
         let usage = format!(

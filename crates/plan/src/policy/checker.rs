@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use tallyhouse_schema::{Column, ColumnIndex, Role, TableSchema};
+use tallyhouse_schema::{Column, ColumnIndex, DataType, Role, TableSchema};
 
 use super::{AggregatePolicy, PolicyViolation, format_column_sets};
 use crate::{Aggregate, AggregateFunction, Expr, Fraction};
@@ -234,6 +234,38 @@ impl<'a> PlanChecker<'a> {
             _ => &self.check_computed_argument(function, argument)?,
         };
         self.check_nulls_are_excluded(unweighted, &aggregate.is_valid)
+    }
+
+    /// Checks that a distinct count, which [`Self::check_aggregate`] has accepted, compares a hidden
+    /// column only with itself, and timestamps only at a resolution that the grant exposes.
+    pub fn check_distinct_count(&mut self, aggregate: &Aggregate) -> Result<(), PolicyViolation> {
+        let Expr::Value(index) = aggregate.argument else {
+            return Ok(());
+        };
+        let (policy, column) = (self.policy, self.get_column(index));
+        if self.is_measure(&aggregate.argument) {
+            return Ok(());
+        }
+        if self.is_timestamp(&aggregate.argument)
+            && !policy.allows_min_max
+            && !policy.allows_percentiles
+        {
+            self.require_arithmetic(&format!(
+                "counting the exact values of the timestamp {:?}",
+                column.name
+            ));
+        }
+        // NULL reads as 0, which is a value of every type but text.
+        let can_null_equal_value = column.is_nullable
+            && !matches!(column.data_type, DataType::Varchar { .. })
+            && !(aggregate.is_valid.clone().into_conjuncts()).contains(&Expr::IsValid(index));
+        if self.is_hidden_column(index) && can_null_equal_value {
+            return Err(PolicyViolation::new(
+                format!("replacing the NULLs of {:?} by a value", column.name),
+                "count the distinct values of the column itself",
+            ));
+        }
+        Ok(())
     }
 
     fn require_function(&mut self, function: AggregateFunction) {

@@ -11,7 +11,7 @@ use tallyhouse_primitives::codec::Extension;
 use tallyhouse_schema::{ColumnIndex, Role, TableSchema};
 
 use self::checker::PlanChecker;
-use crate::{Expr, QueryPlan, Suppression};
+use crate::{AggregateFunction, Expr, QueryPlan, Suppression};
 
 const SECONDS_PER_DAY: u32 = 86_400;
 
@@ -171,13 +171,14 @@ impl AggregatePolicy {
     ///
     /// # Soundness
     ///
-    /// A node must also check the plan's [dimension use](Self::find_dimension_use).
+    /// Planning and circuits depend on this check, so a stricter one would invalidate saved
+    /// answers. A node must call [`Self::find_dimension_use`], which has further rules.
     pub fn check_plan(
         &self,
         plan: &QueryPlan,
         schema: &TableSchema,
     ) -> Result<(), PolicyViolation> {
-        self.list_plan_dimensions(plan, schema).map(drop)
+        self.run_checker(plan, schema)?.into_dimensions().map(drop)
     }
 
     /// Checks a validated plan, and returns the dimensions that it groups or filters by.
@@ -186,6 +187,20 @@ impl AggregatePolicy {
         plan: &QueryPlan,
         schema: &TableSchema,
     ) -> Result<BTreeSet<ColumnIndex>, PolicyViolation> {
+        let mut checker = self.run_checker(plan, schema)?;
+        for aggregate in &plan.aggregates {
+            if aggregate.function == AggregateFunction::CountDistinct {
+                checker.check_distinct_count(aggregate)?;
+            }
+        }
+        checker.into_dimensions()
+    }
+
+    fn run_checker<'a>(
+        &'a self,
+        plan: &QueryPlan,
+        schema: &'a TableSchema,
+    ) -> Result<PlanChecker<'a>, PolicyViolation> {
         if plan.suppression != Some(self.suppression) {
             return Err(PolicyViolation::new(
                 "another suppression rule",
@@ -199,7 +214,7 @@ impl AggregatePolicy {
         plan.aggregates
             .iter()
             .try_for_each(|aggregate| checker.check_aggregate(aggregate))?;
-        checker.into_dimensions()
+        Ok(checker)
     }
 
     /// Checks the size of an answer to `plan` that has `row_count` rows.

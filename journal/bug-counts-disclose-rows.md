@@ -1,0 +1,15 @@
+# X3, X4: counts disclosed values of single rows
+
+**Found by** an independent tester of grants and payment (a model).
+
+**How it showed.** Under the default grant, breakdowns with `count(a + b)` over all subsets of six nullable measures gave every dimension of the rows with a unique pattern of NULLs. Under `identifier_counts`, `count(DISTINCT coalesce(flag, false))` gave the hidden boolean of a group's only non-NULL row.
+
+**Cause.** The test for a breakdown inspected the arguments of sums, but not the validity tests of counts. A distinct count of a hidden column did not have to exclude NULLs, which read as 0 and so as `false`.
+
+**Fix.** A count that tests two nullable columns is no breakdown, unless one of the grant's `expressions` reads them all. A distinct count may not merge a hidden column's NULLs with a value, whatever its type. A review of the other aggregates found that `distinct_counts` alone compared timestamps to the microsecond, which now needs an option that exposes exact times. The rules are in the check that nodes run, and not in the one that planning depends on, so saved answers still verify.
+
+One case remains, within what the manual allows for a breakdown: if a column is NULL in only one row of the table, `count(*)` minus its count locates that row in each dimension. Averages need that count.
+
+**Test.** `tests/test_grants.py::test_counts_reveal_no_pattern_of_nulls_and_no_hidden_value`.
+
+**Cost.** Such queries take the unlimited dimension, or are denied.
