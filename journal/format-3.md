@@ -10,3 +10,4 @@ No fixtures of format 3 are stored yet, because it is not final.
 | `DimensionAllowance::claimable`; a key keeps its own claims under a later `PUBLIC` grant | The block's or the head's version |
 | The metadata quota counts the memory of grants and views, and one grant has limits. The migration recounts each table | The block's version |
 | Empty transactions may fill only half of `max_unfunded_outcomes` | The block's version |
+| `DroppedTables` and its `StateQuery`. The migration adds the tables that are already dropped | The block's version |

@@ -3,6 +3,8 @@
 import json
 from typing import Any
 
+import pytest
+
 from network import TIMEOUT_SECONDS, Network, User, wait_until
 
 
@@ -61,3 +63,22 @@ def test_sale_reaches_the_audit_log_and_the_writer(network: Network) -> None:
     run_credits(buyer, "close", "sold")
     assert "withdrawal" in buyer.run_command("credits", "withdraw", "sold", expected_code=2).stderr
     assert buyer.query_json(query)["price"] == 90
+
+
+@pytest.mark.parametrize("is_name_reused", [False, True])
+def test_revenue_and_escrows_outlive_their_table(network: Network, is_name_reused: bool) -> None:
+    owner, writer, buyer = network.owner, network.writer, network.buyer
+    owner.run_sql(f"""
+        CREATE TABLE gone (a INT);
+        GRANT INSERT ON gone TO '{writer.get_identity()}';
+        GRANT AGGREGATE ON gone TO '{buyer.get_identity()}' WITH (price = 10)""")
+    writer.run_sql("INSERT INTO gone VALUES (1), (2)")
+    buyer.run_sql("SELECT count(*) FROM gone")
+    wait_until(lambda: [row["credits"] for row in run_credits(owner, "audit", "gone")] == [10, 8])
+    owner.run_sql("DROP TABLE gone" + "; CREATE TABLE gone (a INT)" * is_name_reused)
+
+    assert get_change(writer, "balance", "claim", "gone") == 8
+    # The withdrawal after the delay is tested with a simulated clock, in the client.
+    run_credits(buyer, "close", "gone")
+    assert "withdrawal" in buyer.run_command("credits", "withdraw", "gone", expected_code=2).stderr
+    owner.run_sql("DROP TABLE IF EXISTS gone")

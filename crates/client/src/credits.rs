@@ -1,5 +1,7 @@
 //! Statements of credits, from the verified state.
 
+mod recovery;
+
 use tallyhouse_ledger::{StateQuery, StateReader, TableId};
 use tallyhouse_primitives::Identity;
 use tallyhouse_sql::{Datum, TableName};

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::Context;
 use tallyhouse_client::{Client, parse_table_name};
-use tallyhouse_ledger::Operation;
+use tallyhouse_ledger::{Header, Operation};
 use tallyhouse_primitives::Identity;
 use tokio::time::Instant;
 
@@ -100,16 +100,14 @@ impl Arguments {
         }
     }
 
-    async fn build_operation(
+    /// Returns the header of the command's transaction, if it has one.
+    async fn execute_transaction(
         &self,
         client: &Client,
         deadline: Instant,
-    ) -> anyhow::Result<Option<Operation>> {
-        let find_table = async |arguments: &TableArguments| {
-            let name = parse_table_name(&arguments.table)?;
-            anyhow::Ok(client.find_table(&name, deadline).await?.id)
-        };
-        Ok(Some(match *self {
+    ) -> anyhow::Result<Option<Header>> {
+        let parse_name = |arguments: &TableArguments| parse_table_name(&arguments.table);
+        let operation = match *self {
             Self::Show { .. } | Self::Audit(_) | Self::Accept { .. } => return Ok(None),
             Self::Transfer(PaymentArguments {
                 recipient, amount, ..
@@ -118,20 +116,32 @@ impl Arguments {
                 recipient, amount, ..
             }) => Operation::Issue { recipient, amount },
             Self::Redeem { amount, .. } => Operation::Redeem { amount },
-            Self::Claim(ref table) => Operation::ClaimRevenue {
-                table: find_table(table).await?,
-            },
             Self::Deposit { ref table, amount } => Operation::AddDeposit {
-                table: find_table(table).await?,
+                table: client.find_table(&parse_name(table)?, deadline).await?.id,
                 amount,
             },
-            Self::Close(ref table) => Operation::CloseEscrows {
-                table: find_table(table).await?,
-            },
-            Self::Withdraw(ref table) => Operation::WithdrawEscrows {
-                table: find_table(table).await?,
-            },
-        }))
+            Self::Claim(ref table) => {
+                return Ok(Some(
+                    client.claim_revenue(&parse_name(table)?, deadline).await?,
+                ));
+            }
+            Self::Close(ref table) => {
+                return Ok(Some(
+                    client.close_escrows(&parse_name(table)?, deadline).await?,
+                ));
+            }
+            Self::Withdraw(ref table) => {
+                return Ok(Some(
+                    client
+                        .withdraw_escrows(&parse_name(table)?, deadline)
+                        .await?,
+                ));
+            }
+        };
+        let transaction = client
+            .session()
+            .execute_transaction(vec![operation], deadline);
+        Ok(Some(transaction.await?))
     }
 
     /// After a transaction, prints the signer's account.
@@ -150,13 +160,8 @@ impl Arguments {
             ));
             return Ok(());
         }
-        let operation = self.build_operation(&client, deadline).await?;
-        let is_transaction = operation.is_some();
-        if let Some(operation) = operation {
-            let header = client
-                .session()
-                .execute_transaction(vec![operation], deadline)
-                .await?;
+        let header = self.execute_transaction(&client, deadline).await?;
+        if let Some(header) = header {
             print_note(format!(
                 "the transaction is final at height {}",
                 header.height
@@ -183,7 +188,9 @@ impl Arguments {
             .and_then(|response| Ok(common.output.print_response(&response)?));
         match printed {
             // A failing exit code would invite a second payment.
-            Err(error) if is_transaction => print_note(format!("cannot show the account: {error}")),
+            Err(error) if header.is_some() => {
+                print_note(format!("cannot show the account: {error}"))
+            }
             printed => printed?,
         }
         Ok(())

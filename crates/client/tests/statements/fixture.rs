@@ -10,7 +10,7 @@ use tallyhouse_client::{Client, ClientError, Response, Session, StatementOptions
 use tallyhouse_commit::Trapdoor;
 use tallyhouse_ingest::testing::TestNetwork;
 use tallyhouse_ledger::{
-    TableId,
+    FORMAT_VERSION, TableId,
     testing::{build_genesis_config, derive_user_key},
 };
 use tallyhouse_primitives::{Geometry, Identity, codec};
@@ -41,7 +41,12 @@ pub async fn execute_sql(client: &Client, sql: &str) -> Result<Response, ClientE
 
 impl Fixture {
     pub async fn start() -> Self {
+        Self::start_in_format(FORMAT_VERSION).await
+    }
+
+    pub async fn start_in_format(version: u16) -> Self {
         let mut config = build_genesis_config(4, 1);
+        config.version = version;
         config.verifier_key = VERIFIER_KEY.clone();
         let mut fixture = Self {
             network: TestNetwork::start(config, 0),
@@ -67,7 +72,7 @@ impl Fixture {
         self.network.run_until(statement).await.unwrap();
     }
 
-    /// Runs the network for `duration`. Futures outside of spawned tasks are suspended meanwhile.
+    /// Finalizes one block after `duration`. Only spawned tasks run meanwhile.
     pub async fn advance_time(&mut self, duration: Duration) {
         tokio::time::sleep(duration).await;
         self.network.advance_block().await;

@@ -68,6 +68,8 @@ pub enum StateQuery {
     Replication(TableId),
     /// `get_aggregate_terms`. From format 3 on.
     AggregateTerms { table: TableId, grantee: Grantee },
+    /// `list_dropped_tables`. From format 3 on.
+    DroppedTables(Identity),
 }
 
 impl StateQuery {
@@ -118,6 +120,7 @@ impl StateQuery {
             Self::AggregateTerms { table, grantee } => {
                 _ = state.get_aggregate_terms(table, grantee)
             }
+            Self::DroppedTables(namespace) => _ = state.list_dropped_tables(namespace),
             Self::Escrow(id) => _ = state.get_escrow(id),
             Self::Escrows { table, buyer } => _ = state.list_escrows(table, buyer),
             Self::Contribution { table, writer } => {

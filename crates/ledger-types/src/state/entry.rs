@@ -118,6 +118,8 @@ define_collections! {
     ReservationCounts: TableId, Grantee => u64;
     /// Absent while the table has the defaults.
     Replications: (), TableId => Replication;
+    /// Grouped by namespace. From format 3 on.
+    DroppedTables: Identity, TableId => ();
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -133,6 +133,12 @@ pub trait StateReader: EntrySource {
             .collect()
     }
 
+    /// Returns the dropped tables of a namespace, which may still have escrows and revenue.
+    fn list_dropped_tables(&self, namespace: Identity) -> Vec<TableId> {
+        let entries = self.list::<DroppedTables>(&namespace).into_iter();
+        entries.map(|(table, ())| table).collect()
+    }
+
     /// Returns the table that the view `name` is defined on. Views and tables share a namespace.
     fn find_view_table(&self, name: &TableName) -> Option<TableId> {
         self.get::<ViewNames>(&name.namespace, &name.name).copied()

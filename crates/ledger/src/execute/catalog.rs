@@ -166,6 +166,9 @@ impl Executor {
                 state.update::<Contributions>(table, writer, |writer| writer.session_count -= 1);
             }
         }
+        if self.version >= 3 {
+            state.put::<DroppedTables>(signer, table, ());
+        }
         state.tables.remove(&table);
         state.remove::<TableNames>(&signer, &definition.name.name);
         state.remove::<TableDefinitions>(&(), &table);

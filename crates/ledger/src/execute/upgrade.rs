@@ -8,7 +8,7 @@ use super::Executor;
 use crate::{
     ChunkHeader, Rejection, Replication, State, StateReader, Unit, VersionReport,
     internal::check_limit,
-    state::entry::{NodeVersions, Replications, Upgrades},
+    state::entry::{DroppedTables, NodeVersions, Replications, Revenues, Upgrades},
 };
 
 /// The delay of an upgrade that every node supports: about 10 seconds.
@@ -103,6 +103,13 @@ impl Executor {
             }
             self.state.tables.insert(table, content);
             self.changed_tables.insert(table);
+        }
+        if self.version == 3 {
+            for (table, revenue) in self.state.list::<Revenues>(&()) {
+                if self.state.is_table_dropped(table) {
+                    self.state.put::<DroppedTables>(revenue.owner, table, ());
+                }
+            }
         }
         self.schedule_upgrade();
     }

@@ -1,0 +1,81 @@
+//! Escrows return to their buyer after the table was dropped.
+
+use std::time::Duration;
+
+use tallyhouse_client::{DEFAULT_TIMEOUT, parse_table_name};
+use tallyhouse_ledger::{
+    Operation, Record, StateReader, TableId, VersionReport, testing::derive_user_key,
+};
+use tallyhouse_primitives::ClusterId;
+use tokio::time::Instant;
+
+use crate::fixture::*;
+
+/// Funds escrows of user 1 for `table`, which is the current `calls`, and then replaces the table.
+async fn fund_and_replace_table(fixture: &mut Fixture, table: TableId) {
+    fixture
+        .run_as_owner("GRANT AGGREGATE ON calls TO PUBLIC")
+        .await;
+    let operation = Operation::FundEscrows {
+        table,
+        clusters: vec![ClusterId(0), ClusterId(2)],
+        balance: 50,
+    };
+    (fixture.network.ledger)
+        .execute_operation(&derive_user_key(1), operation)
+        .unwrap();
+    fixture.run_as_owner("DROP TABLE calls").await;
+    fixture.run_as_owner(CREATE_TABLE).await;
+}
+
+async fn upgrade_to_format_3(fixture: &mut Fixture) {
+    for (node, _) in fixture.network.genesis().list_nodes() {
+        let ledger = &mut fixture.network.ledger;
+        let report = ledger.sign_as_node(
+            node,
+            VersionReport {
+                version: 3,
+                height: 1,
+            },
+        );
+        ledger.commit_record(Record::VersionReport(report)).unwrap();
+    }
+    while fixture.network.ledger.state.header().version < 3 {
+        fixture.network.advance_block().await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn escrows_of_tables_dropped_in_either_format_are_withdrawn() {
+    let fixture = &mut Fixture::start_in_format(2).await;
+    let get_balance = |fixture: &Fixture| {
+        fixture
+            .network
+            .ledger
+            .state
+            .get_account(get_identity(1))
+            .balance
+    };
+    let expected = get_balance(fixture);
+    fund_and_replace_table(fixture, TableId(0)).await;
+    // The migration recounts this grant, so that replacing it subtracts what was added.
+    fixture
+        .run_as_owner("GRANT AGGREGATE ON calls TO PUBLIC WITH (expressions = 'weight + 1')")
+        .await;
+    upgrade_to_format_3(fixture).await;
+    fund_and_replace_table(fixture, TableId(1)).await;
+    assert_eq!(get_balance(fixture), expected - 200);
+
+    let (buyer, name) = (
+        fixture.open_client(1, 0),
+        parse_table_name("calls").unwrap(),
+    );
+    let close = buyer.close_escrows(&name, Instant::now() + DEFAULT_TIMEOUT);
+    fixture.network.run_until(close).await.unwrap();
+    let withdraw = || buyer.withdraw_escrows(&name, Instant::now() + DEFAULT_TIMEOUT);
+    let error = fixture.network.run_until(withdraw()).await.unwrap_err();
+    assert!(error.message.contains("withdrawal delay"));
+    fixture.advance_time(Duration::from_secs(301)).await;
+    fixture.network.run_until(withdraw()).await.unwrap();
+    assert_eq!(get_balance(fixture), expected);
+}
