@@ -56,16 +56,24 @@ impl AggregatePolicy {
     }
 
     /// Returns the allowance of this policy when it replaces one whose allowance was `previous`.
-    /// It allows no further use, except of the dimensions that this policy names.
+    /// It allows no further use, unless this policy names dimensions that `previous` denies.
     pub fn inherit_allowance(
         &self,
         previous: DimensionAllowance,
         schema: &TableSchema,
     ) -> Option<DimensionAllowance> {
         let (named, mut allowance) = (self.create_allowance(schema)?.unlimited, previous);
+        for &column in &named {
+            let requested = DimensionUse {
+                column,
+                breakdown_row_count: None,
+            };
+            if allowance.add_use(requested, schema).is_err() {
+                return self.create_allowance(schema);
+            }
+        }
         if !named.is_empty() {
             allowance.claimable.clear();
-            (allowance.breakdowns).retain(|column, _| !named.contains(column));
             allowance.unlimited = named;
         } else if allowance.unlimited.len() > 1 {
             allowance.claimable = std::mem::take(&mut allowance.unlimited);

@@ -1,8 +1,8 @@
 //! `GRANT`, whose options are merged into the grantee's terms at the statement's position in the ledger.
 
 use tallyhouse_ledger::{
-    AggregateTerms, Grant, GrantUpdate, Grantee, Header, Operation, Rejection, StateQuery,
-    StateReader, Table, TableId,
+    AggregateTerms, Grant, GrantUpdate, Grantee, Header, Operation, ProvenState, Rejection,
+    StateQuery, StateReader, Table, TableId,
 };
 use tallyhouse_sql::GrantStatement;
 use tokio::time::Instant;
@@ -92,13 +92,16 @@ impl Client {
             ..3 => vec![StateQuery::Grants(table)],
             _ => grantees.iter().map(build_query).collect(),
         };
-        let header = HeaderChoice::from_min_height(header.height);
-        let attempt = || {
-            self.session().read_state(header, queries.clone(), |state| {
-                let get_terms = |&grantee| state.get_aggregate_terms(table, grantee).cloned();
-                grantees.iter().map(get_terms).collect()
-            })
+        let read = |state: &ProvenState<'_>| {
+            // The proof of an empty list does not cover look-ups of single keys.
+            if header.version < 3 && state.list_grants(table).is_empty() {
+                return vec![None; grantees.len()];
+            }
+            let get_terms = |&grantee| state.get_aggregate_terms(table, grantee).cloned();
+            grantees.iter().map(get_terms).collect()
         };
+        let choice = HeaderChoice::from_min_height(header.height);
+        let attempt = || self.session().read_state(choice, queries.clone(), read);
         Ok(retry_until(deadline, attempt).await?.value)
     }
 }
