@@ -60,12 +60,25 @@ impl Dialect for StrictDialect {
         supports_group_by_expr,
         supports_interval_options,
         supports_listen_notify,
+        supports_nested_comments,
         supports_notnull_operator,
+        supports_numeric_literal_underscores,
         supports_order_by_using_operator,
+        supports_string_escape_constant,
+        supports_unicode_string_literal,
     );
 
     fn dialect(&self) -> TypeId {
         BASE.dialect()
+    }
+
+    /// A sign or a comment after an operator is no part of it, as in `x>-1`.
+    fn is_custom_operator_part(&self, character: char) -> bool {
+        BASE.is_custom_operator_part(character) && !matches!(character, '+' | '-' | '/')
+    }
+
+    fn is_delimited_identifier_start(&self, character: char) -> bool {
+        BASE.is_delimited_identifier_start(character)
     }
 
     fn is_identifier_start(&self, character: char) -> bool {
@@ -266,6 +279,15 @@ pub fn correct_tokens(sql: &str, tokens: Vec<TokenWithSpan>) -> Result<Vec<Token
                     bail!(
                         Syntax,
                         "syntax error: {number}{word} is not a decimal number"
+                    )
+                }
+                // In PostgreSQL, an operator with one of these characters does include a sign.
+                (operator @ (Mod | StringConcat), sign @ (Plus | Minus))
+                    if previous.span.end == next.span.start =>
+                {
+                    bail!(
+                        UndefinedFunction,
+                        "the operator {operator}{sign} does not exist; add a space before the sign"
                     )
                 }
                 _ => {}

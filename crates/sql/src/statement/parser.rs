@@ -2,7 +2,6 @@
 
 use sqlparser::{
     ast::{self, Ident, ObjectName},
-    dialect::PostgreSqlDialect,
     keywords::Keyword,
     parser::{Parser, ParserError},
     tokenizer::{Location, Token, TokenWithSpan, Tokenizer},
@@ -125,7 +124,7 @@ pub(crate) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
             sql.len()
         );
     }
-    Ok(Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location()?)
+    Ok(Tokenizer::new(&StrictDialect::new(0), sql).tokenize_with_location()?)
 }
 
 /// Bounds the depth of the syntax tree, which is dropped, cloned and printed recursively.
