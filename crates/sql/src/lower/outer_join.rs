@@ -127,11 +127,37 @@ fn can_fail(scalar: &Scalar) -> bool {
         Some((Cast, [operand])) => !matches!(operand.sql_type, SqlType::Text | SqlType::Double),
         Some((Add | Subtract | Multiply, _)) => !scalar.sql_type.is_datetime(),
         Some((
-            Not | Compare(_) | Abs | Sign | Round(_) | Lower | Upper | Length | StartsWith,
+            Not
+            | Compare(_)
+            | Abs
+            | Sign
+            | Round(_)
+            | Lower
+            | Upper
+            | Length
+            | StartsWith
+            | Concatenate
+            | Left
+            | Right
+            | Trim { .. }
+            | Position
+            | Reverse,
             _,
         )) => true,
-        Some((Divide | Modulo | Like { .. } | MatchRegex { .. }, _)) => has_constant_arguments(),
-        Some((ExtractByName | TruncateByName, [name, _])) => name.list_columns().is_empty(),
+        Some((
+            Divide
+            | Modulo
+            | Like { .. }
+            | MatchRegex { .. }
+            | Substring
+            | SplitPart
+            | Replace
+            | FormatTime,
+            _,
+        )) => has_constant_arguments(),
+        Some((ExtractByName | TruncateByName | AtTimeZone, [name, _])) => {
+            name.list_columns().is_empty()
+        }
         Some(_) => false,
     };
     !is_safe || scalar.operands.iter().any(can_fail)
