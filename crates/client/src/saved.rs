@@ -10,7 +10,7 @@ use tallyhouse_plan::{QueryPlan, ViewDefinition};
 use tallyhouse_primitives::{Digest, Identity, codec};
 use tallyhouse_rpc::{credentials::decode_verifier_key, messages::state::StateEvidence};
 use tallyhouse_schema::{Dictionaries, Dictionary};
-use tallyhouse_sql::{Bindings, Datum, SqlType, Statement, parse_statement};
+use tallyhouse_sql::{Bindings, Datum, SqlType, Statement, WindowScope, parse_statement};
 use tallyhouse_verifier::{Answer, NoCache};
 
 use crate::{
@@ -32,6 +32,8 @@ const FILE_SIGNATURE: &[u8] = b"tallyhouse answer 1\n";
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct SavedAnswer {
     network_id: Digest,
+    #[serde(with = "codec::Extension::<3>")]
+    pub window_scope: WindowScope,
     pub sql: String,
     /// The value of `now()`, in microseconds since the Unix epoch.
     pub now_microseconds: i64,
@@ -72,6 +74,7 @@ impl SavedAnswer {
         };
         Self {
             network_id: *client.session().genesis().network_id(),
+            window_scope: bindings.window_scope,
             sql: sql.to_owned(),
             now_microseconds: bindings.now_microseconds,
             parameters: bindings
@@ -185,7 +188,7 @@ impl SavedAnswer {
             now_microseconds: self.now_microseconds,
             parameters: self.parameters.iter().map(to_datum).collect(),
             parameter_types: self.parameter_types.clone(),
-            ..Bindings::default()
+            window_scope: self.window_scope,
         };
         let output =
             query

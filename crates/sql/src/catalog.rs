@@ -150,6 +150,15 @@ impl std::str::FromStr for WindowScope {
     }
 }
 
+impl fmt::Display for WindowScope {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::AllRows => "all",
+            Self::ShownData => "shown",
+        })
+    }
+}
+
 impl TableInfo {
     /// Returns an empty table, as its owner sees it.
     pub fn new(schema: TableSchema) -> Self {

@@ -7,7 +7,10 @@ use std::{
 
 use anyhow::bail;
 use serde_json::json;
-use tallyhouse_client::{ProfileFile, QueryResponse, SavedAnswer, read_genesis_file, sql::Datum};
+use tallyhouse_client::{
+    ProfileFile, QueryResponse, SavedAnswer, read_genesis_file,
+    sql::{Datum, WindowScope},
+};
 
 use crate::output::{
     Format, OutputArguments, build_json_object, escape_controls, format_count, print_note,
@@ -55,6 +58,9 @@ fn describe_answer(answer: &SavedAnswer, response: &QueryResponse) -> Vec<String
         "now():     {}",
         Datum::TimestampTz(answer.now_microseconds)
     ));
+    if answer.window_scope != WindowScope::default() {
+        lines.push(format!("Windows:   {} data only", answer.window_scope));
+    }
     lines.push(format!("Requester: {}", answer.requester));
     lines.push(format!("Namespace: {}", answer.namespace));
     for commitment in &response.commitments {
@@ -96,6 +102,7 @@ impl Arguments {
                 object["parameter_types"] = json!(answer.list_parameter_types());
                 object["namespace"] = json!(answer.namespace.to_string());
                 object["now"] = json!(Datum::TimestampTz(answer.now_microseconds).to_string());
+                object["window_scope"] = json!(answer.window_scope.to_string());
                 object["requester"] = json!(answer.requester.to_string());
                 self.output.print_json(&object)?;
             }

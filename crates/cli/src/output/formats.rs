@@ -179,11 +179,17 @@ pub fn build_json_object(response: &QueryResponse) -> Value {
             "signed_at": commitment.format_signed_at(),
         })
     });
+    let withheld_cells = output.rows.iter().enumerate().flat_map(|(row_index, row)| {
+        (0..row.len())
+            .filter(|index| row[*index].is_withheld())
+            .map(move |index| [row_index, index])
+    });
     json!({
         "columns": Vec::from_iter(output.columns.iter().map(|column| &column.name)),
         "rows": Vec::from_iter(output.rows.iter().map(|row| Vec::from_iter(row.iter().map(convert_datum)))),
         "has_suppressed_groups": output.has_suppressed_groups,
         "has_withheld_values": output.has_withheld_values,
+        "withheld_cells": Vec::from_iter(withheld_cells),
         "is_partial": output.partial_operation.is_some(),
         "commitments": Vec::from_iter(commitments),
         "price": response.price,

@@ -1,0 +1,8 @@
+# Unnumbered: An answer saved with the window scope shown verified to other rows
+
+- **Found by:** an independent tester of the clients (a model).
+- **Symptom:** `verify` printed withheld shares or no rows, or rejected the file.
+- **Cause:** The file did not store the scope.
+- **Fix:** It stores the scope, and `verify` prints it. Older files do not have it, and are still evaluated with the default.
+- **Test:** `tests/test_withheld_output.py`.
+- **Cost:** Earlier releases cannot read a file with that scope. Other files are unchanged.
