@@ -23,6 +23,7 @@ use crate::{
     Datum, WindowScope,
     error::{Result, bail},
     logical::ColumnId,
+    value::zone::ZoneRules,
 };
 
 /// The most rows of a result and of an intermediate result.
@@ -57,6 +58,7 @@ pub struct Evaluator<'a> {
     /// The rows of each `Proved` node.
     results: &'a [Rows],
     window_scope: WindowScope,
+    zone_rules: ZoneRules,
     partial_operation: OnceCell<PartialOperation>,
     step_count: Cell<u64>,
     regexes: RefCell<HashMap<text::Pattern, regex::Regex>>,
@@ -99,6 +101,13 @@ impl<'a> Evaluator<'a> {
             results,
             window_scope,
             ..Self::default()
+        }
+    }
+
+    pub fn with_zone_rules(&self, zone_rules: ZoneRules) -> Self {
+        Self {
+            zone_rules,
+            ..Self::new(self.results, self.window_scope)
         }
     }
 

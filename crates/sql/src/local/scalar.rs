@@ -210,7 +210,7 @@ impl Evaluator<'_> {
                 arithmetic::apply_operator(function, left, right, sql_type)
             }
             _ if function.is_calendar_function() => {
-                time::call_time_function(function, arguments, sql_type)
+                time::call_time_function(function, arguments, sql_type, self.zone_rules)
             }
             (_, [Text(text), rest @ ..]) => self.call_text_function(function, text, rest),
             _ => arithmetic::call_math_function(function, arguments, sql_type),

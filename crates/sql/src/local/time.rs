@@ -7,7 +7,7 @@ use crate::{
     value::{
         calendar::{self, Field, MICROSECONDS_PER_SECOND},
         template::Template,
-        zone::{convert_to_local, convert_to_utc, parse_zone},
+        zone::{ZoneRules, convert_to_local, convert_to_utc, parse_zone},
     },
 };
 
@@ -15,6 +15,7 @@ pub fn call_time_function(
     function: Function,
     arguments: &[Datum],
     sql_type: SqlType,
+    rules: ZoneRules,
 ) -> Result<Datum> {
     use {Datum::*, Function::*};
     let time: i128 = match (function, arguments) {
@@ -36,13 +37,13 @@ pub fn call_time_function(
             calendar::truncate_timestamp(*time, Field::parse(name)?)?.into()
         }
         (AtTimeZone, [Text(zone), Timestamp(local)]) => {
-            convert_to_utc(*local, &parse_zone(zone)?).into()
+            convert_to_utc(*local, &parse_zone(zone, rules)?).into()
         }
         (AtTimeZone, [Text(zone), TimestampTz(utc)]) => {
-            convert_to_local(*utc, &parse_zone(zone)?).into()
+            convert_to_local(*utc, &parse_zone(zone, rules)?).into()
         }
         (TruncateInZone, [Text(name), TimestampTz(utc), Text(zone)]) => {
-            let (unit, zone) = (Field::parse(name)?, &parse_zone(zone)?);
+            let (unit, zone) = (Field::parse(name)?, &parse_zone(zone, rules)?);
             let local = convert_to_local(*utc, zone);
             let start = calendar::truncate_timestamp(local, unit)?;
             // A unit below a day keeps the offset, so that a repeated hour stays two hours.

@@ -21,7 +21,7 @@ use crate::{
     error::Result,
     local::{Context, Rows},
     logical::{ColumnId, ColumnSet, Scalar},
-    value::calendar,
+    value::{calendar, zone::ZoneRules},
 };
 
 /// 800 years of days, 33 years of hours, or 8 years of quarter hours.
@@ -173,7 +173,33 @@ impl Lowerer<'_> {
 
     /// Evaluates `scalar` if it depends on the bucket of one time column alone.
     pub(super) fn tabulate_time(&self, scalar: &Scalar) -> Option<Result<LookupTable>> {
-        Some(self.evaluate_on_domain(scalar, self.find_time_domain(scalar)?))
+        let domain = self.find_time_domain(scalar)?;
+        let buckets = domain.rows.clone();
+        let mut table = self.evaluate_on_domain(scalar, domain);
+        if let (Ok(table), 1) = (&mut table, self.table.format_version)
+            && self.find_column(buckets.columns[0])?.1.role == Role::Time
+        {
+            self.apply_format_1_zones(scalar, &buckets, &mut table.values);
+        }
+        Some(table)
+    }
+
+    /// Evaluates `scalar` by the zone rules of format 1 for the `buckets` that have no rows. A saved
+    /// answer then has this plan unless the rules changed on one of the table's days.
+    fn apply_format_1_zones(&self, scalar: &Scalar, buckets: &Rows, values: &mut [Datum]) {
+        let (evaluator, days) = (
+            self.evaluator.with_zone_rules(ZoneRules::Format1),
+            self.table.days,
+        );
+        for (row, value) in buckets.rows.iter().zip(values) {
+            if let Ok(Datum::Date(day)) = row[0].cast(SqlType::Date)
+                && !(days.first..=days.last).contains(&day)
+                && let Ok(original) =
+                    evaluator.evaluate(scalar, &Context::default().with_row(&buckets.columns, row))
+            {
+                *value = original;
+            }
+        }
     }
 
     /// As [`Self::tabulate`], also for a constant.

@@ -10,7 +10,7 @@ use crate::{
     logical::{ColumnId, Comparison, Function, Operator, Scalar},
     value::{
         calendar::Field,
-        zone::{find_offset, parse_zone},
+        zone::{Zone, ZoneRules, find_offset, parse_zone},
     },
 };
 
@@ -92,12 +92,12 @@ impl TimeColumn {
         };
         Some(gcd(
             self.find_shift(operand)?,
-            self.find_zone_resolution(parse_zone(zone).ok()?)?,
+            self.find_zone_resolution(parse_zone(zone, ZoneRules::Current).ok()?)?,
         ))
     }
 
     /// Returns the greatest common divisor of a day, the zone's offsets and its transition times.
-    fn find_zone_resolution(&self, zone: jiff::tz::TimeZone) -> Option<i64> {
+    fn find_zone_resolution(&self, zone: Zone) -> Option<i64> {
         const MARGIN_DAYS: i64 = 31;
         const MAX_DAYS: i64 = 40_000;
         let get_offset = |time| find_offset(time, &zone);

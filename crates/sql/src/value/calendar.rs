@@ -154,7 +154,10 @@ pub fn parse_timestamp(text: &str, target: SqlType) -> Option<i64> {
         (Some("-"), _) if get_text("hour").is_none() => return None,
         (Some("-"), _) => local + offset,
         (_, None | Some("Z" | "z")) => local - offset,
-        (_, Some(name)) => zone::convert_to_utc(local, &zone::parse_zone(name).ok()?),
+        (_, Some(name)) => zone::convert_to_utc(
+            local,
+            &zone::parse_zone(name, zone::ZoneRules::Current).ok()?,
+        ),
     };
     Some(match target {
         SqlType::Date => midnight,
