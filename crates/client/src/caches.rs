@@ -1,6 +1,7 @@
 //! What a client keeps from earlier answers, and the verification of a reply with it.
 
 use std::{
+    collections::HashMap,
     hash::Hash,
     sync::Arc,
     time::{Duration, Instant},
@@ -11,6 +12,7 @@ use moka::{
     policy::EvictionPolicy,
     sync::{Cache, CacheBuilder},
 };
+use parking_lot::Mutex;
 use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_commit::VerifierKey;
 use tallyhouse_ledger::{Header, Replication, TableId, TableName};
@@ -19,7 +21,7 @@ use tallyhouse_primitives::{Digest, NodeId, codec};
 use tallyhouse_sql::PlanOutput;
 use tallyhouse_verifier::{CompiledQuery, KnownPieces, PieceCache, verify_decoded_answer};
 
-use crate::{ClientError, catalog::PlanAnswer};
+use crate::{ClientError, catalog::PlanAnswer, remote::PurchaseQueue};
 
 /// Repair replaces a coordinator after 30 s of failed audits, so a cached list misses at most one
 /// round of replacements.
@@ -52,6 +54,7 @@ pub(crate) struct QueryCaches {
     pub coordinators: Cache<TableId, (Vec<NodeId>, Replication)>,
     /// The tables that have begun a query under an aggregate grant, which needs a release point.
     pub release_tables: Cache<TableName, ()>,
+    pub purchase_queues: Mutex<HashMap<NodeId, Arc<PurchaseQueue>>>,
 }
 
 /// Under moka's default policy, a full cache rejects keys that have not been requested often.
@@ -68,6 +71,7 @@ impl QueryCaches {
         let answers = build_lru_cache(MAX_CACHED_ANSWER_BYTES);
         Self {
             verifier_key,
+            purchase_queues: Mutex::default(),
             pieces: build_lru_cache(MAX_CACHED_PIECES).build(),
             known_pieces: build_lru_cache(MAX_KNOWN_PIECE_BYTES)
                 .weigher(|_, (_, byte_count)| *byte_count)

@@ -21,6 +21,7 @@ use crate::{
 };
 
 /// A verified answer to one plan.
+#[derive(Clone)]
 pub(crate) struct PlanAnswer {
     pub output: Arc<PlanOutput>,
     pub encoded: Bytes,
@@ -28,7 +29,7 @@ pub(crate) struct PlanAnswer {
     pub received_bytes: usize,
     pub verify_time: Duration,
     /// What the answer costs if the statement succeeds.
-    pub charge: Option<Charge>,
+    pub charge: Option<Arc<Charge>>,
 }
 
 /// Supplies verified tables and answers, all at one header.

@@ -2,26 +2,29 @@
 
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use tallyhouse_ledger::{TableId, Voucher};
 use tallyhouse_primitives::{NodeId, Signed};
 
 use crate::{ClientError, wallet::Wallet};
 
 pub(crate) struct Charge {
-    wallet: Arc<Wallet>,
+    pub wallet: Arc<Wallet>,
     pub table: TableId,
     pub coordinator: NodeId,
     pub price: u64,
     /// Unverified. It is ahead of the local totals if those were lost.
-    pub coordinator_voucher: Option<Signed<Voucher>>,
-    stage: Stage,
+    coordinator_voucher: Option<Signed<Voucher>>,
+    stage: Mutex<Stage>,
 }
 
+#[derive(Clone, Copy, PartialEq)]
 enum Stage {
     /// The coordinator does not count the answer as unpaid.
     NotOwed,
     Fetched,
     Verified,
+    Paid,
 }
 
 impl Charge {
@@ -38,35 +41,51 @@ impl Charge {
             coordinator,
             price,
             coordinator_voucher,
-            stage: Stage::NotOwed,
+            stage: Mutex::new(Stage::NotOwed),
         }
     }
 
-    pub fn record_fetch(&mut self) {
-        self.stage = Stage::Fetched;
+    /// Records that the coordinator may have delivered the answer.
+    pub fn record_fetch(&self) {
+        *self.stage.lock() = Stage::Fetched;
     }
 
-    pub fn record_verification(&mut self) {
-        self.stage = Stage::Verified;
+    pub fn record_verification(&self) -> Result<(), ClientError> {
+        let (table, cluster) = (self.table, self.coordinator.cluster);
+        self.wallet.update_account(table, cluster, |account| {
+            (self.wallet).merge_voucher(account, table, cluster, self.coordinator_voucher.as_ref());
+            account.record_verification(self.price);
+        })?;
+        *self.stage.lock() = Stage::Verified;
+        Ok(())
     }
 
-    /// Pays for a verified answer, and returns its price.
-    pub fn pay(mut self) -> Result<u64, ClientError> {
-        self.stage = Stage::NotOwed;
-        self.wallet.pay_charge(&self).map(|()| self.price)
+    /// Pays for a verified answer, unless it is paid already, and returns its price.
+    pub fn pay(&self) -> Result<u64, ClientError> {
+        let mut stage = self.stage.lock();
+        if *stage != Stage::Paid {
+            (self.wallet)
+                .update_and_pay(self.table, self.coordinator, |x| x.pay_answer(self.price))?;
+            *stage = Stage::Paid;
+        }
+        Ok(self.price)
     }
 }
 
 /// An answer that is discarded after it was fetched stays in the coordinator's credit window.
-/// Once such answers fill half of the window, the verified ones are paid for, to keep the window open.
 impl Drop for Charge {
     fn drop(&mut self) {
-        let discard = || match self.stage {
-            Stage::NotOwed => Ok(()),
-            Stage::Verified if !self.wallet.has_spare_credit(self)? => self.wallet.pay_charge(self),
-            Stage::Verified | Stage::Fetched => self.wallet.record_unpaid(self),
+        let (wallet, table, coordinator) = (&self.wallet, self.table, self.coordinator);
+        let result = match *self.stage.get_mut() {
+            Stage::NotOwed | Stage::Paid => Ok(()),
+            Stage::Fetched => wallet
+                .update_account(table, coordinator.cluster, |x| x.record_loss())
+                .map(drop),
+            Stage::Verified => wallet.update_and_pay(table, coordinator, |account| {
+                account.discard_answer(self.price, wallet.get_window_answers())
+            }),
         };
-        if let Err(error) = discard() {
+        if let Err(error) = result {
             tracing::warn!(%error, "a discarded answer was not recorded");
         }
     }

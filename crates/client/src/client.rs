@@ -33,6 +33,9 @@ pub struct StatementOptions {
     pub window_scope: WindowScope,
 }
 
+pub(crate) type OutputCheck<'a> =
+    dyn Fn(&tallyhouse_sql::QueryOutput) -> Result<(), ClientError> + Sync + 'a;
+
 /// Executes statements, and returns only what it has verified. Statements may run concurrently.
 pub struct Client {
     session: Arc<Session>,
@@ -116,10 +119,23 @@ impl Client {
         sql: &str,
         options: &StatementOptions,
     ) -> Result<Response, ClientError> {
+        self.execute_with_check(sql, options, &|_| Ok(())).await
+    }
+
+    /// As [`Self::execute`]. A query whose result fails `check_output` is discarded, not paid for.
+    pub async fn execute_with_check(
+        &self,
+        sql: &str,
+        options: &StatementOptions,
+        check_output: &OutputCheck<'_>,
+    ) -> Result<Response, ClientError> {
         let deadline = Instant::now() + options.timeout;
         let bindings = self.create_bindings(options);
         let rows = match parse_statement(sql)? {
-            Statement::Query(query) => self.run_query(sql, &query, &bindings, deadline).await?,
+            Statement::Query(query) => {
+                self.run_query(sql, &query, &bindings, check_output, deadline)
+                    .await?
+            }
             Statement::Explain(query) => self.explain_query(&query, &bindings, deadline).await?,
             Statement::ShowTables => self.show_tables(deadline).await?,
             Statement::Describe(table) => self.describe_table(&table, deadline).await?,

@@ -87,14 +87,18 @@ impl Client {
         deadline: Instant,
     ) -> Result<(), ClientError> {
         let header = self.session().execute_transaction(operations, deadline);
-        self.record_statement(header.await?.height).await
+        self.record_statement(header.await?.height, deadline).await
     }
 
     /// Makes later queries include a statement that took effect at or before `height`.
-    pub(crate) async fn record_statement(&self, height: u64) -> Result<(), ClientError> {
+    pub(crate) async fn record_statement(
+        &self,
+        height: u64,
+        deadline: Instant,
+    ) -> Result<(), ClientError> {
         let advance_marks = async {
             self.session().advance_write_height(height)?;
-            self.session().advance_catalog_mark(height).await
+            self.session().advance_catalog_mark(height, deadline).await
         };
         advance_marks.await.map_err(|error| {
             ClientError::unavailable(format!(

@@ -11,9 +11,8 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::TableHead;
 use tallyhouse_primitives::Digest;
-use tallyhouse_rpc::state_file::StateFile;
 
-use crate::ClientError;
+use crate::{ClientError, state_cell::StateCell};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 struct Mark {
@@ -46,76 +45,116 @@ impl HighWaterMarks {
         }
     }
 
-    fn lock_mark(&self, head: &TableHead) -> Result<StateFile<Mark>, ClientError> {
-        Ok(StateFile::lock(
-            &self.directory,
-            &format!("table-{}.mark", head.table),
-        )?)
+    fn open_mark(&self, head: &TableHead) -> StateCell<Mark> {
+        StateCell::new(&self.directory, format!("table-{}.mark", head.table))
     }
 
-    fn lock_catalog_mark(&self) -> Result<StateFile<u64>, ClientError> {
-        Ok(StateFile::lock(&self.directory, "catalog.mark")?)
+    fn open_catalog_mark(&self) -> StateCell<u64> {
+        StateCell::new(&self.directory, "catalog.mark")
     }
 
     fn find_newer_catalog_height(&self, height: u64) -> Result<Option<u64>, ClientError> {
-        Ok(self.lock_catalog_mark()?.value.filter(|x| *x > height))
+        Ok(self
+            .open_catalog_mark()
+            .read_value()?
+            .filter(|x| *x > height))
     }
 
     /// Records that a change of tables, views or grants at `height` was reported.
     pub fn advance_catalog_mark(&self, height: u64) -> Result<(), ClientError> {
-        let mut file = self.lock_catalog_mark()?;
-        match file.value {
-            Some(stored) if stored >= height => Ok(()),
-            _ => Ok(file.write_value(&height).and_then(|()| file.sync_value())?),
+        let cell = self.open_catalog_mark();
+        let previous = cell.update_value(|x| Ok(x.replace(height.max(x.unwrap_or(0)))))?;
+        match previous < Some(height) {
+            true => cell.sync_value(),
+            false => Ok(()),
         }
     }
 
-    /// Returns the height of a reported state that is newer than `head` at `height`. Blocks on file
-    /// locks.
+    /// Returns whether each of `heads`, or a newer version, has been reported.
+    pub(crate) fn covers_heads(&self, heads: &[TableHead]) -> Result<bool, ClientError> {
+        for head in heads {
+            if self
+                .open_mark(head)
+                .read_value()?
+                .is_none_or(|mark| mark.version < head.version)
+            {
+                return Ok(false);
+            }
+        }
+        Ok(true)
+    }
+
+    /// Returns whether reporting `heads` would raise the catalog mark.
+    pub(crate) fn has_new_table(&self, heads: &[TableHead]) -> Result<bool, ClientError> {
+        let is_new = |head| Ok::<_, ClientError>(self.open_mark(head).read_value()?.is_none());
+        heads
+            .iter()
+            .try_fold(false, |has_new, head| Ok(has_new || is_new(head)?))
+    }
+
+    /// Returns the height of a reported state that is newer than `head` at `height`.
     pub fn find_newer_height(
         &self,
         height: u64,
         head: &TableHead,
     ) -> Result<Option<u64>, ClientError> {
-        let stored = self.lock_mark(head)?.value;
+        let stored = self.open_mark(head).read_value()?;
         let newer_mark = stored.filter(|mark| mark.version > head.version);
         let catalog_height = self.find_newer_catalog_height(height)?;
         Ok(newer_mark.map(|mark| mark.height).max(catalog_height))
     }
 
     /// Records `heads`, which were verified at `height`, unless one of them has been overtaken.
-    /// Blocks on file locks and on a sync of each mark that changes.
-    pub fn advance_marks(&self, height: u64, heads: &[TableHead]) -> Result<Advance, ClientError> {
-        let mut last_sequence = self.last_sequence.lock();
+    /// Drops `lock`, and then blocks on a sync of each mark that changes.
+    pub fn advance_marks<L>(
+        &self,
+        height: u64,
+        heads: &[TableHead],
+        lock: L,
+    ) -> Result<Advance, ClientError> {
+        let (mut last_sequence, mut changed_cells) = (self.last_sequence.lock(), Vec::new());
+        let mut is_overtaken = false;
         for head in heads {
             let mark = Mark {
                 version: head.version,
                 digest: head.compute_digest(),
                 height,
             };
-            let mut file = self.lock_mark(head)?;
-            match file.value {
-                Some(stored) if stored.version > mark.version => {
-                    return Ok(Advance::Overtaken {
-                        height: stored.height,
-                    });
-                }
+            let cell = self.open_mark(head);
+            let is_changed = cell.update_value(|value| match *value {
                 Some(stored) if stored.version == mark.version && stored.digest != mark.digest => {
-                    return Err(ClientError::verification(format!(
+                    Err(ClientError::verification(format!(
                         "version {} of table {} was signed with the digests {} and {}",
                         mark.version, head.table, stored.digest, mark.digest
-                    )));
+                    )))
                 }
-                Some(stored) if stored.version == mark.version => {}
+                Some(stored) if stored.version >= mark.version => {
+                    is_overtaken = stored.version > mark.version;
+                    Ok(false)
+                }
                 stored => {
                     if stored.is_none() {
                         self.advance_catalog_mark(height)?;
                     }
-                    file.write_value(&mark).and_then(|()| file.sync_value())?
+                    *value = Some(mark);
+                    Ok(true)
                 }
+            })?;
+            changed_cells.extend(is_changed.then_some(cell));
+            if is_overtaken {
+                break;
             }
         }
-        if let Some(height) = self.find_newer_catalog_height(height)? {
+        let find_newer = |newer: Option<u64>, head| {
+            Ok::<_, ClientError>(newer.max(self.find_newer_height(height, head)?))
+        };
+        let newer_height = match is_overtaken {
+            true => heads.iter().try_fold(None, find_newer)?,
+            false => self.find_newer_catalog_height(height)?,
+        };
+        drop(lock);
+        changed_cells.iter().try_for_each(StateCell::sync_value)?;
+        if let Some(height) = newer_height {
             return Ok(Advance::Overtaken { height });
         }
         *last_sequence += 1;
@@ -154,12 +193,12 @@ mod tests {
         let marks = HighWaterMarks::new(directory.path().into());
         let (dropped, mut replacement) = (build_head(5, 100), build_head(1, 0));
         replacement[0].table = TableId(4);
-        marks.advance_marks(10, &dropped).unwrap();
+        marks.advance_marks(10, &dropped, ()).unwrap();
         marks.advance_catalog_mark(20).unwrap();
         assert_eq!(marks.find_newer_height(19, &dropped[0]), Ok(Some(20)));
-        marks.advance_marks(30, &replacement).unwrap();
+        marks.advance_marks(30, &replacement, ()).unwrap();
         assert_eq!(
-            marks.advance_marks(25, &dropped),
+            marks.advance_marks(25, &dropped, ()),
             Ok(Advance::Overtaken { height: 30 })
         );
         assert_eq!(marks.find_newer_height(30, &replacement[0]), Ok(None));
@@ -171,22 +210,22 @@ mod tests {
         let open_marks = || HighWaterMarks::new(directory.path().join("marks"));
         let (first, second) = (open_marks(), open_marks());
         assert_eq!(
-            first.advance_marks(10, &build_head(5, 1)),
+            first.advance_marks(10, &build_head(5, 1), ()),
             Ok(Advance::Current { sequence: 1 })
         );
         assert_eq!(
-            second.advance_marks(200, &build_head(6, 2)),
+            second.advance_marks(200, &build_head(6, 2), ()),
             Ok(Advance::Current { sequence: 1 })
         );
         assert_eq!(
-            first.advance_marks(11, &build_head(5, 1)),
+            first.advance_marks(11, &build_head(5, 1), ()),
             Ok(Advance::Overtaken { height: 200 })
         );
         assert_eq!(
-            open_marks().advance_marks(199, &build_head(6, 2)),
+            open_marks().advance_marks(199, &build_head(6, 2), ()),
             Ok(Advance::Current { sequence: 1 })
         );
-        let fork = open_marks().advance_marks(201, &build_head(6, 3));
+        let fork = open_marks().advance_marks(201, &build_head(6, 3), ());
         assert_eq!(fork.unwrap_err().kind, ErrorKind::Verification);
     }
 }

@@ -7,11 +7,18 @@ use std::{
     fs::{self, File},
     io,
     path::PathBuf,
+    time::{Duration, Instant},
 };
 
+use parking_lot::{Mutex, MutexGuard};
 use tallyhouse_ledger::TableHead;
 
 use crate::ClientError;
+
+/// A process that keeps the directory locked for longer is probably paused. Going on without the lock
+/// can only discard an answer: the marks alone keep versions in order.
+const LOCK_TIMEOUT: Duration = Duration::from_millis(20);
+const LOCK_POLL_INTERVAL: Duration = Duration::from_micros(200);
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum HoldStrength {
@@ -22,6 +29,14 @@ pub(crate) enum HoldStrength {
 
 pub(crate) struct Holds {
     directory: PathBuf,
+    /// Orders this process's threads. Holds whether the last wait for another process timed out.
+    is_contended: Mutex<bool>,
+}
+
+/// Makes adding a hold, and checking holds together with raising marks, atomic.
+pub(crate) struct HoldsLock<'a> {
+    _directory: File,
+    _threads: MutexGuard<'a, bool>,
 }
 
 /// Ends when it is dropped.
@@ -32,7 +47,10 @@ pub(crate) struct Hold {
 
 impl Holds {
     pub fn new(directory: PathBuf) -> Self {
-        Self { directory }
+        Self {
+            directory,
+            is_contended: Mutex::default(),
+        }
     }
 
     fn report_error(&self, error: io::Error) -> ClientError {
@@ -42,52 +60,72 @@ impl Holds {
         ))
     }
 
-    fn lock_directory(&self) -> io::Result<File> {
+    fn lock_directory(&self) -> io::Result<HoldsLock<'_>> {
         let create =
             |_| fs::create_dir_all(&self.directory).and_then(|()| File::open(&self.directory));
         let directory = File::open(&self.directory).or_else(create)?;
-        directory.lock().map(|()| directory)
+        let mut is_contended = self.is_contended.lock();
+        let start = Instant::now();
+        *is_contended = loop {
+            match directory.try_lock() {
+                Err(_) if !*is_contended && start.elapsed() < LOCK_TIMEOUT => {
+                    std::thread::sleep(LOCK_POLL_INTERVAL)
+                }
+                result => break result.is_err(),
+            }
+        };
+        Ok(HoldsLock {
+            _directory: directory,
+            _threads: is_contended,
+        })
     }
 
-    /// Holds back the versions after `head` until `expiry_ms`. Blocks on a file lock.
+    /// Holds back the versions after `head`, and the definitions after `height`, until `expiry_ms`.
     pub fn add_hold(
         &self,
+        height: u64,
         head: &TableHead,
         strength: HoldStrength,
         expiry_ms: u64,
     ) -> Result<Hold, ClientError> {
         let (table, version, id) = (head.table.0, head.version, rand::random::<u64>());
         let path = (self.directory).join(format!(
-            "{table}-{version}-{}-{expiry_ms}-{id}",
+            "{table}-{version}-{}-{expiry_ms}-{id}-{height}",
             strength as u8
         ));
         let create = || {
             let _directory = self.lock_directory()?;
             let _lock = File::create(&path)?;
-            _lock.lock().map(|()| Hold { path, _lock })
+            // This fails only if a process without the directory's lock is about to end the hold.
+            _ = _lock.try_lock();
+            Ok(Hold { path, _lock })
         };
         create().map_err(|error| self.report_error(error))
     }
 
     /// Returns a lock under which `heads` may be reported, or `None` if a hold of at least
-    /// `min_strength` is on an older version. With `None` for that, no hold counts.
+    /// `min_strength` is on an older version. With `None` for that, no hold counts. A change
+    /// of definitions at `catalog_height` waits for the strong holds of all tables.
     pub fn try_pass(
         &self,
         heads: &[TableHead],
+        catalog_height: Option<u64>,
         min_strength: Option<HoldStrength>,
         now_ms: u64,
-    ) -> Result<Option<File>, ClientError> {
+    ) -> Result<Option<HoldsLock<'_>>, ClientError> {
         let pass = || {
             let (directory, mut ended_paths) = (self.lock_directory()?, Vec::new());
             for entry in fs::read_dir(&self.directory)? {
                 let (name, path) = entry.map(|entry| (entry.file_name(), entry.path()))?;
                 let fields = name.to_str().unwrap_or_default().split('-');
                 let fields = Vec::from_iter(fields.map_while(|field| field.parse::<u64>().ok()));
-                let [table, version, strength, expiry_ms, _] = fields[..] else {
+                let [table, version, strength, expiry_ms, _, height] = fields[..] else {
                     continue;
                 };
                 let overtakes = |head: &TableHead| head.table.0 == table && head.version > version;
-                if expiry_ms > now_ms && !heads.iter().any(overtakes) {
+                let is_overtaken = heads.iter().any(overtakes)
+                    || strength == HoldStrength::Strong as u64 && catalog_height > Some(height);
+                if expiry_ms > now_ms && !is_overtaken {
                     continue;
                 }
                 if expiry_ms > now_ms

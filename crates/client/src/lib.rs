@@ -20,6 +20,7 @@ mod response;
 mod routing;
 mod saved;
 mod session;
+mod state_cell;
 mod tables;
 mod views;
 mod wallet;

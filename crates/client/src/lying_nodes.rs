@@ -27,7 +27,7 @@ use tokio::sync::watch;
 
 use crate::{
     Client, ClientError, ErrorKind, QueryResponse, SavedAnswer, Session, StatementOptions,
-    high_water::HighWaterMarks, write::receipt::fetch_receipt,
+    high_water::HighWaterMarks, holds::HoldStrength, write::receipt::fetch_receipt,
 };
 
 const LANE: LaneId = LaneId::Stream(0);
@@ -274,7 +274,7 @@ async fn an_answer_that_expires_or_is_overtaken_on_its_way_is_not_delivered() {
         head.version += 1;
         let marks = HighWaterMarks::new(directory.join(derive_user_key(0).identity().to_string()));
         marks
-            .advance_marks(state.header().height + 1, &[head])
+            .advance_marks(state.header().height + 1, &[head], ())
             .unwrap();
     };
     let events: [fn(&Network); 2] = [|network| network.clock.add_offset(9_001), overtake];
@@ -384,4 +384,35 @@ async fn a_receipt_needs_a_certificate_its_own_parent_and_progress() {
     for change in later_requests {
         assert_eq!(fetch(|_| (), change).await, Err(ErrorKind::Unavailable));
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn definitions_and_first_reports_of_other_tables_wait_for_a_repeated_query() {
+    let (network, client) = Network::start(HONEST);
+    let (session, state) = (client.session(), &network.chain.state);
+    let [first, second] = [0, 1].map(|id| state.get_table_head(TableId(id)).unwrap().clone());
+    let (height, delay) = (state.header().height, Duration::from_secs(5));
+    let hold = session
+        .add_hold(height, first.clone(), HoldStrength::Strong, u64::MAX)
+        .await
+        .unwrap();
+    let deadline = tokio::time::Instant::now() + 2 * delay;
+    let finish_query = async {
+        tokio::time::sleep(delay).await;
+        assert_eq!(
+            session.find_newer_height(height, first.clone()).await,
+            Ok(None)
+        );
+        drop(hold);
+    };
+    let (definition, report, ()) = tokio::join!(
+        session.advance_catalog_mark(height + 1, deadline),
+        session.advance_marks(height + 2, vec![second]),
+        finish_query,
+    );
+    definition.and(report).unwrap();
+    assert_eq!(
+        session.find_newer_height(height, first).await,
+        Ok(Some(height + 2))
+    );
 }

@@ -9,8 +9,9 @@ use tokio::time::Instant;
 use crate::{
     Advance, Client, ClientError, ErrorKind, QueryResponse, SavedAnswer,
     catalog::{QueryRecord, RecordingCatalog},
+    client::OutputCheck,
     delivery::Delivery,
-    remote::{HeaderMinimum, OVERTAKEN_SQLSTATE, RemoteSource},
+    remote::{HeaderMinimum, OVERTAKEN_SQLSTATE, Purchases, RemoteSource},
     retry_until,
     tables::UNKNOWN_TABLE_SQLSTATE,
     work_queue::WorkQueue,
@@ -22,6 +23,7 @@ pub(crate) type RemoteCatalog<'a> = RecordingCatalog<RemoteSource<'a>>;
 #[derive(Clone)]
 pub(crate) struct Attempt {
     pub delivery: Arc<Delivery>,
+    pub purchases: Arc<Purchases>,
     pub minimum: HeaderMinimum,
     /// The start of the statement.
     pub start: Instant,
@@ -31,6 +33,7 @@ impl Attempt {
     pub fn new(client: &Client) -> Result<Self, ClientError> {
         Ok(Self {
             delivery: Arc::new(Delivery::new(client.session(), &client.delivery_gate)),
+            purchases: Arc::default(),
             start: Instant::now(),
             minimum: HeaderMinimum {
                 height: client.session().get_write_height()?,
@@ -84,14 +87,16 @@ impl Client {
     {
         let Attempt {
             delivery,
+            purchases,
             minimum,
             start,
         } = attempt;
-        let (delivery, evaluate) = (&delivery, &evaluate);
+        let (delivery, purchases, evaluate) = (&delivery, &purchases, &evaluate);
         let attempt = |minimum| async move {
             loop {
                 let attempt = Attempt {
                     delivery: delivery.clone(),
+                    purchases: purchases.clone(),
                     minimum,
                     start,
                 };
@@ -113,14 +118,7 @@ impl Client {
             {
                 let mut current = self.session().find_current_minimum(deadline).await;
                 current.height = current.height.max(minimum.height);
-                let result = retry_until(deadline, || attempt(current)).await;
-                result.map_err(|later| {
-                    if later.kind == ErrorKind::Unavailable {
-                        error
-                    } else {
-                        later
-                    }
-                })
+                retry_until(deadline, || attempt(current)).await
             }
             result => result,
         }
@@ -131,6 +129,7 @@ impl Client {
         sql: &str,
         query: &Query,
         bindings: &Bindings,
+        check_output: &OutputCheck<'_>,
         deadline: Instant,
     ) -> Result<QueryResponse, ClientError> {
         let session = self.session();
@@ -155,6 +154,7 @@ impl Client {
                     output
                 }
             };
+            check_output(&output)?;
             let mut response = QueryResponse::new(output, &record);
             let Some((first_table, _)) = record.tables.values().next() else {
                 return Ok(response);
@@ -176,13 +176,14 @@ impl Client {
                 .delivery
                 .advance_marks(header.height, heads, deadline)
                 .await?;
+            if matches!(advance, Advance::Current { .. }) && check_age().is_ok() {
+                for charge in record.answers.values().flat_map(|answer| &answer.charge) {
+                    response.price += charge.pay()?;
+                }
+            }
+            // Paying writes to the disk, which can stall.
             let reason = match (advance, check_age()) {
                 (Advance::Current { sequence }, Ok(())) => {
-                    for charge in
-                        (record.answers.values_mut()).filter_map(|answer| answer.charge.take())
-                    {
-                        response.price += charge.pay()?;
-                    }
                     response.delivery_sequence = sequence;
                     response.saved_answer = Some(SavedAnswer::new(self, sql, bindings, record));
                     return Ok(response);

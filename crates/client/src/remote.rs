@@ -1,5 +1,7 @@
 //! Tables and answers from the network.
 
+mod purchase;
+
 use std::{
     sync::{
         Arc,
@@ -9,19 +11,19 @@ use std::{
 };
 
 use bytes::Bytes;
+pub(crate) use purchase::{PurchaseQueue, Purchases};
 use tallyhouse_ledger::{Operation, StateProof, StateQuery, TableId, TableName};
 use tallyhouse_plan::{QueryPlan, ViewDefinition};
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
-    AttemptError, ErrorClass, ErrorKind as RpcErrorKind,
+    AttemptError, ErrorClass,
     messages::{
-        query::{AnswerQuery, AnswerTicket, CLIENT_HEDGE_DELAY, FetchAnswer, QueryRequest},
+        query::{AnswerQuery, AnswerTicket, CLIENT_HEDGE_DELAY, QueryRequest},
         state::HeaderChoice,
     },
 };
-use tallyhouse_verifier::check_freshness;
 use tokio::{
-    sync::{Mutex, RwLock},
+    sync::{Mutex, RwLock, RwLockReadGuard},
     time::Instant,
 };
 
@@ -31,18 +33,15 @@ use crate::{
     catalog::{AnswerSource, PlanAnswer, compile_query, compute_plan_id},
     charge::Charge,
     delivery::Delivery,
+    error::NODE_OVERLOADED_SQLSTATE,
     price_limit::PriceLimit,
     query::Attempt,
     routing::rank_coordinators,
-    session::CALL_TIMEOUT,
     views::find_view,
     wallet::Wallet,
 };
 
-/// No answer is fetched that would be stale after this time.
-const DELIVERY_MARGIN: Duration = Duration::from_millis(500);
-const VERIFY_NANOSECONDS_PER_BYTE: u64 = 100;
-const FETCH_RETRY_DELAY: Duration = Duration::from_millis(20);
+const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(100);
 /// PostgreSQL's serialization failure. The statement is repeated at once, at a newer header.
 pub(crate) const OVERTAKEN_SQLSTATE: &str = "40001";
 
@@ -63,11 +62,12 @@ pub(crate) struct HeaderMinimum {
 
 /// The network as of one header, which the first read of a table selects.
 pub(crate) struct RemoteSource<'a> {
-    session: &'a Session,
+    session: &'a Arc<Session>,
     caches: &'a Arc<QueryCaches>,
     wallet: &'a Arc<Wallet>,
     price_limit: &'a PriceLimit,
     delivery: Arc<Delivery>,
+    purchases: Arc<Purchases>,
     minimum: HeaderMinimum,
     start: Instant,
     deadline: Instant,
@@ -92,6 +92,7 @@ impl<'a> RemoteSource<'a> {
         client: &'a Client,
         Attempt {
             delivery,
+            purchases,
             minimum,
             start,
         }: Attempt,
@@ -103,6 +104,7 @@ impl<'a> RemoteSource<'a> {
             wallet: &client.wallet,
             price_limit: &client.price_limit,
             delivery,
+            purchases,
             minimum,
             deadline,
             start,
@@ -142,18 +144,24 @@ impl<'a> RemoteSource<'a> {
         }
     }
 
-    /// Records the plan's use of a dimension in the grant, unless it is there already. Returns the
-    /// height of the block that did so, or 0.
+    /// Records the plan's and the source plan's uses of a dimension in the grant, unless they are there
+    /// already. Returns the height of the block that did so, or 0.
     async fn claim_dimension(
         &self,
         snapshot: &TableSnapshot,
         plan: &QueryPlan,
+        source_plan: Option<&QueryPlan>,
     ) -> Result<u64, ClientError> {
-        let Some(requested) = snapshot.access.find_missing_use(&snapshot.table, plan)? else {
+        let (table, mut operations) = (snapshot.table.id, Vec::new());
+        for plan in source_plan.into_iter().chain([plan]) {
+            let requested = snapshot.access.find_missing_use(&snapshot.table, plan)?;
+            operations
+                .extend(requested.map(|requested| Operation::ClaimDimension { table, requested }));
+        }
+        operations.dedup();
+        if operations.is_empty() {
             return Ok(0);
-        };
-        let table = snapshot.table.id;
-        let operations = vec![Operation::ClaimDimension { table, requested }];
+        }
         let header = self.session.execute_transaction(operations, self.deadline);
         Ok(header.await?.height)
     }
@@ -176,6 +184,12 @@ impl<'a> RemoteSource<'a> {
         let mut pending_reply = Some(self.pending_replies.read().await);
         let table_id = table.table.id;
         let source_plan = self.find_source_plan(table_id, plan);
+        if let Some(answer) = self
+            .find_purchase(table, compute_plan_id(table, plan))
+            .await
+        {
+            return Ok(answer);
+        }
         let plan_id = compute_plan_id(table, source_plan.as_ref().unwrap_or(plan));
         let query = Arc::new(PlanRequest {
             query: compile_query(self.session.genesis(), table, plan)?,
@@ -183,6 +197,34 @@ impl<'a> RemoteSource<'a> {
             plan_id,
             known_pieces: self.caches.get_known_pieces(plan_id),
         });
+        loop {
+            match self
+                .request_from_coordinators(table, plan, &query, &mut pending_reply)
+                .await
+            {
+                // An attempt at a newer header could not use the answers that were delivered.
+                Err(error)
+                    if error.sqlstate == NODE_OVERLOADED_SQLSTATE
+                        && self.has_purchases(table)
+                        && self
+                            .check_remaining_time(table, REFUSAL_RETRY_DELAY)
+                            .is_ok() =>
+                {
+                    tokio::time::sleep(REFUSAL_RETRY_DELAY).await
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn request_from_coordinators(
+        &self,
+        table: &TableSnapshot,
+        plan: &QueryPlan,
+        query: &Arc<PlanRequest>,
+        pending_reply: &mut Option<RwLockReadGuard<'_, ()>>,
+    ) -> Result<PlanAnswer, ClientError> {
+        let (table_id, plan_id) = (table.table.id, query.plan_id);
         let mut coordinators = rank_coordinators(self.session, self.caches, table, plan_id).await?;
         if let Some(terms) = table.get_aggregate_terms() {
             self.price_limit
@@ -194,11 +236,11 @@ impl<'a> RemoteSource<'a> {
             }
         }
         let claim_height = self
-            .claim_dimension(table, query.source_plan.as_ref().unwrap_or(plan))
+            .claim_dimension(table, plan, query.source_plan.as_ref())
             .await?;
-        let mut errors = Vec::new();
+        let (mut errors, funded_coordinators) = (Vec::new(), coordinators.clone());
         while !coordinators.is_empty() {
-            let (start, pending_count, query) = (Instant::now(), &AtomicUsize::new(0), &query);
+            let (start, pending_count) = (Instant::now(), &AtomicUsize::new(0));
             let attempt = |coordinator| async move {
                 let is_hedge = pending_count.fetch_add(1, Ordering::Relaxed) > 0;
                 let waited = Some(start.elapsed()).filter(|x| is_hedge && *x >= CLIENT_HEDGE_DELAY);
@@ -219,17 +261,31 @@ impl<'a> RemoteSource<'a> {
                     break;
                 }
             };
-            if reply.ticket.is_some() {
-                drop(pending_reply.take());
-                drop(self.pending_replies.write().await);
-                self.reserve_delivery(table).await?;
-            }
             // Outside the hedged call, so that a slow client neither hedges nor penalizes its coordinator.
             let coordinator = reply.coordinator;
-            match self.complete_reply(reply, table, query).await {
+            let result = match (reply.ticket, reply.charge) {
+                (Some(ticket), Some(charge)) => {
+                    drop(pending_reply.take());
+                    drop(self.pending_replies.write().await);
+                    self.purchase_answer(ticket, charge, table, compute_plan_id(table, plan), query)
+                        .await?
+                }
+                (Some(_), None) => Err(ClientError::unavailable(format!(
+                    "node {coordinator} charges for the answer, so the grant may have changed"
+                ))),
+                (None, charge) => {
+                    let charge = charge.map(Arc::new);
+                    let answer = self.verify_answer(coordinator, table, query)(reply.answer).await;
+                    answer.map(|answer| PlanAnswer { charge, ..answer })
+                }
+            };
+            match result {
                 Ok(answer) => return Ok(answer),
                 Err(error) => {
-                    self.delivery.cancel_reservations();
+                    // The statement's other answers stay reserved.
+                    if self.purchases.lock().len() <= 1 {
+                        self.delivery.cancel_reservations();
+                    }
                     match error.get_class() {
                         ErrorClass::Forgery => self.session.failover().report_forgery(coordinator),
                         _ => self.session.failover().report_failure(coordinator),
@@ -240,9 +296,24 @@ impl<'a> RemoteSource<'a> {
             }
         }
         let max_faulty = self.session.genesis().max_faulty_clusters();
+        let is_refused = (errors.iter())
+            .any(|x| matches!(x.get_class(), ErrorClass::Benign | ErrorClass::Refusal));
         let error = ClientError::from_attempts(errors, max_faulty);
         if error.get_class() == ErrorClass::Failure {
             self.caches.coordinators.invalidate(&table_id);
+        }
+        if is_refused
+            && table
+                .get_aggregate_terms()
+                .is_some_and(|terms| terms.price > 0)
+        {
+            self.wallet.invalidate_funds(table_id);
+            // Over `f` clusters have refused, so a liar alone gets nothing for discarded answers.
+            let min_count = u64::from(error.sqlstate == NODE_OVERLOADED_SQLSTATE);
+            for coordinator in funded_coordinators {
+                self.wallet
+                    .restore_credit(table_id, coordinator, min_count)?;
+            }
         }
         Err(error)
     }
@@ -294,71 +365,6 @@ impl<'a> RemoteSource<'a> {
             ticket: reply.ticket,
             charge,
         })
-    }
-
-    /// Fails if an answer from `table` could not be delivered. Otherwise keeps this client's other
-    /// statements from overtaking it.
-    async fn reserve_delivery(&self, table: &TableSnapshot) -> Result<(), ClientError> {
-        let (session, header) = (self.session, table.header());
-        check_not_overtaken(self.delivery.reserve_table(table).await?)?;
-        let delivery_time_ms = session.clock().now_ms() + DELIVERY_MARGIN.as_millis() as u64;
-        check_freshness(session.genesis().parameters(), header, delivery_time_ms)
-            .map_err(ClientError::unavailable)
-    }
-
-    async fn fetch_answer(
-        &self,
-        coordinator: NodeId,
-        ticket: AnswerTicket,
-    ) -> Result<Bytes, ClientError> {
-        let (request, deadline) = (FetchAnswer(ticket), Instant::now() + CALL_TIMEOUT);
-        // A statement that has run for long may have a large answer.
-        let timeout = CALL_TIMEOUT + self.start.elapsed();
-        loop {
-            match self
-                .session
-                .pool()
-                .call(coordinator, &request, timeout)
-                .await
-            {
-                // The credit window is full until the vouchers of concurrent statements arrive.
-                Err(error)
-                    if error.kind == RpcErrorKind::Overloaded && Instant::now() < deadline =>
-                {
-                    tokio::time::sleep(FETCH_RETRY_DELAY).await
-                }
-                result => return Ok(result?),
-            }
-        }
-    }
-
-    /// Fetches the answer if `reply` has a ticket, and verifies it.
-    async fn complete_reply(
-        &self,
-        Reply {
-            coordinator,
-            mut answer,
-            ticket,
-            mut charge,
-        }: Reply,
-        table: &TableSnapshot,
-        query: &Arc<PlanRequest>,
-    ) -> Result<PlanAnswer, ClientError> {
-        let mut owed_charge = charge.as_mut().filter(|_| ticket.is_some());
-        if let Some(ticket) = ticket {
-            owed_charge.iter_mut().for_each(|x| x.record_fetch());
-            answer = self.fetch_answer(coordinator, ticket).await?;
-        }
-        let estimate = Duration::from_nanos(answer.len() as u64 * VERIFY_NANOSECONDS_PER_BYTE);
-        let (header, query, caches) = (*table.header(), query.clone(), self.caches.clone());
-        let verify = move || caches.verify_reply(&header, &query, &answer);
-        let answer = (self.session.work_queue.run_job(estimate, verify).await)
-            .map_err(|_| ClientError::verification("the verifier panicked"))?
-            .inspect_err(|error| tracing::warn!(%coordinator, %error, "rejected an answer"))?;
-        owed_charge
-            .into_iter()
-            .for_each(Charge::record_verification);
-        Ok(PlanAnswer { charge, ..answer })
     }
 }
 

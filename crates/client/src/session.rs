@@ -15,14 +15,13 @@ use tallyhouse_ledger::{
     CertifiedHeader, Genesis, Header, Lane, LaneId, ProvenState, StateQuery, StateReader,
     TableHead, TableId,
 };
-use tallyhouse_primitives::{Identity, NodeId, Signable, Signed, SigningKey};
+use tallyhouse_primitives::{Digest, Identity, NodeId, Signable, Signed, SigningKey};
 use tallyhouse_rpc::{
     Clock, Failover, Pool,
     messages::{
         chain::SubmitRecord,
         state::{HeaderChoice, ReadState, StateEvidence},
     },
-    state_file::StateFile,
 };
 use tokio::{sync::MutexGuard, time::Instant};
 
@@ -31,6 +30,7 @@ use crate::{
     error::NETWORK_OVERLOADED_SQLSTATE,
     high_water::{Advance, HighWaterMarks},
     holds::{Hold, HoldStrength, Holds},
+    state_cell::StateCell,
     tables::DictionaryCache,
     work_queue::WorkQueue,
 };
@@ -66,6 +66,7 @@ pub struct Session {
     holds: Arc<Holds>,
     /// Held from a change of the marks until its answer is returned.
     report_lock: tokio::sync::Mutex<()>,
+    poll_locks: moka::sync::Cache<Digest, Arc<tokio::sync::Mutex<()>>>,
     /// Specific to this network.
     pub(crate) state_directory: PathBuf,
     pub(crate) dictionaries: DictionaryCache,
@@ -91,6 +92,11 @@ impl Session {
             holds: Arc::new(Holds::new(key_directory.join("holds"))),
             marks: Arc::new(HighWaterMarks::new(key_directory)),
             report_lock: Default::default(),
+            poll_locks: moka::sync::Cache::builder()
+                .time_to_idle(Duration::from_millis(
+                    genesis.parameters().max_header_age_ms,
+                ))
+                .build(),
             state_directory,
             dictionaries: DictionaryCache::default(),
             work_queue: WorkQueue::default(),
@@ -265,18 +271,42 @@ impl Session {
         deadline: Instant,
     ) -> Result<(Advance, MutexGuard<'_, ()>), ClientError> {
         loop {
-            let guard = self.report_lock.lock().await;
             let min_strength = [
                 (weak_deadline, HoldStrength::Weak),
                 (deadline, HoldStrength::Strong),
             ]
             .into_iter()
             .find_map(|(end, strength)| (Instant::now() < end).then_some(strength));
+            // One of equal reports polls for all. Otherwise the polls delay the answers that they wait for.
+            let report = Digest::hash_value(
+                "tallyhouse/report/v1",
+                &(&heads, min_strength.map(|x| x as u8)),
+            );
+            let poll_lock = self.poll_locks.get_with(report, Arc::default);
+            let poll = match min_strength {
+                Some(HoldStrength::Weak) => {
+                    tokio::time::timeout_at(weak_deadline, poll_lock.lock()).await
+                }
+                Some(HoldStrength::Strong) => {
+                    tokio::time::timeout_at(deadline, poll_lock.lock()).await
+                }
+                None => Ok(poll_lock.lock().await),
+            };
+            let Ok(_poll) = poll else {
+                continue;
+            };
+            let guard = self.report_lock.lock().await;
+            // A report that changes no mark overtakes nothing and syncs nothing. Waiting for a thread
+            // with the lock held would let verified answers queue up until they are stale.
+            if self.marks.covers_heads(&heads)? {
+                return Ok((self.marks.advance_marks(height, &heads, ())?, guard));
+            }
             let (marks, holds, heads) = (self.marks.clone(), self.holds.clone(), heads.clone());
             let now_ms = self.clock.now_ms();
             let task = tokio::task::spawn_blocking(move || {
-                let lock = holds.try_pass(&heads, min_strength, now_ms)?;
-                lock.map(|_lock| marks.advance_marks(height, &heads))
+                let catalog_height = marks.has_new_table(&heads)?.then_some(height);
+                let lock = holds.try_pass(&heads, catalog_height, min_strength, now_ms)?;
+                lock.map(|lock| marks.advance_marks(height, &heads, lock))
                     .transpose()
             });
             if let Some(advance) = task.await.map_err(ClientError::unavailable)?? {
@@ -287,23 +317,60 @@ impl Session {
         }
     }
 
+    /// Waits until no strong hold is on a version before `head`.
+    pub(crate) async fn wait_for_older_holds(&self, head: &TableHead) -> Result<(), ClientError> {
+        let poll_lock = self
+            .poll_locks
+            .get_with(head.compute_digest(), Arc::default);
+        let _poll = poll_lock.lock().await;
+        let (heads, strength) = (std::slice::from_ref(head), Some(HoldStrength::Strong));
+        while !self.marks.covers_heads(heads)?
+            && (self
+                .holds
+                .try_pass(heads, None, strength, self.clock.now_ms())?)
+            .is_none()
+        {
+            tokio::time::sleep(HOLD_POLL_INTERVAL).await;
+        }
+        Ok(())
+    }
+
     /// Returns the height of the newest write that any key has reported in this state directory.
     pub(crate) fn get_write_height(&self) -> Result<u64, ClientError> {
-        let file = StateFile::lock(&self.state_directory, WRITE_HEIGHT_FILE)?;
-        Ok(file.value.unwrap_or(0))
+        let cell = StateCell::new(&self.state_directory, WRITE_HEIGHT_FILE);
+        Ok(cell.read_value()?.unwrap_or(0))
     }
 
-    /// The file is not synced: after a power loss, every fresh header is newer than it.
+    /// The height is not synced: after a power loss, every fresh header is newer than it.
     pub(crate) fn advance_write_height(&self, height: u64) -> Result<(), ClientError> {
-        let mut file = StateFile::lock(&self.state_directory, WRITE_HEIGHT_FILE)?;
-        Ok(file.write_value(&height.max(file.value.unwrap_or(0)))?)
+        let cell = StateCell::new(&self.state_directory, WRITE_HEIGHT_FILE);
+        cell.update_value(|stored| {
+            *stored = Some(height).max(*stored);
+            Ok(())
+        })
     }
 
-    /// Keeps later queries from reading the definitions as they were before `height`.
-    pub(crate) async fn advance_catalog_mark(&self, height: u64) -> Result<(), ClientError> {
-        let marks = self.marks.clone();
-        let task = tokio::task::spawn_blocking(move || marks.advance_catalog_mark(height));
-        task.await.map_err(ClientError::unavailable)?
+    /// Keeps later queries from reading the definitions as they were before `height`. It first waits
+    /// for the queries that are being repeated, whose holds expire with their headers.
+    pub(crate) async fn advance_catalog_mark(
+        &self,
+        height: u64,
+        deadline: Instant,
+    ) -> Result<(), ClientError> {
+        loop {
+            let (marks, holds, now_ms) =
+                (self.marks.clone(), self.holds.clone(), self.clock.now_ms());
+            let min_strength = (Instant::now() < deadline).then_some(HoldStrength::Strong);
+            let task = tokio::task::spawn_blocking(move || {
+                let lock = holds.try_pass(&[], Some(height), min_strength, now_ms)?;
+                lock.map(|_lock| marks.advance_catalog_mark(height))
+                    .transpose()
+            });
+            if task.await.map_err(ClientError::unavailable)??.is_some() {
+                return Ok(());
+            }
+            tokio::time::sleep(HOLD_POLL_INTERVAL).await;
+        }
     }
 
     /// Returns the height of a reported state that is newer than `head` at `height`.
@@ -327,7 +394,7 @@ impl Session {
     ) -> Result<(Hold, Option<u64>), ClientError> {
         let (marks, holds) = (self.marks.clone(), self.holds.clone());
         let task = tokio::task::spawn_blocking(move || {
-            let hold = holds.add_hold(&head, strength, expiry_ms)?;
+            let hold = holds.add_hold(height, &head, strength, expiry_ms)?;
             Ok((hold, marks.find_newer_height(height, &head)?))
         });
         task.await.map_err(ClientError::unavailable)?

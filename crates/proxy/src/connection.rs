@@ -432,7 +432,12 @@ impl Connection {
         options: &StatementOptions,
     ) -> Result<(Outcome, Option<String>), ClientError> {
         self.state.lock().is_writing = *effect != Effect::Nothing;
-        let result = self.client.execute(sql, options).await;
+        let settings = self.state.lock().transaction.get_settings().clone();
+        let check_output = |output: &QueryOutput| settings.check_partial_result(output);
+        let result = self
+            .client
+            .execute_with_check(sql, options, &check_output)
+            .await;
         let mut state = self.state.lock();
         state.is_writing = false;
         let may_have_written = match (effect, &result) {
@@ -444,10 +449,6 @@ impl Connection {
         state.transaction.record_writes(may_have_written.into());
         match result? {
             Response::Rows(mut response) => {
-                state
-                    .transaction
-                    .get_settings()
-                    .check_partial_result(&response.output)?;
                 let warnings = response
                     .describe_withheld_data()
                     .map(String::from)

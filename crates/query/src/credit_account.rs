@@ -15,6 +15,8 @@ pub(crate) struct CreditAccount {
     applied_amount: u64,
     /// The day of the latest delivery, or `NO_EXPIRY`.
     day: u64,
+    /// How much less than `unpaid_price` the unpaid answers cost in total. It is not stored.
+    discount: u64,
 }
 
 /// The day of unpaid answers under a query budget, where every answer counts.
@@ -38,6 +40,7 @@ impl From<StoredAccount> for CreditAccount {
             applied_count,
             applied_amount,
             day,
+            discount: 0,
         }
     }
 }
@@ -58,11 +61,18 @@ impl From<CreditAccount> for StoredAccount {
 impl CreditAccount {
     /// Deducts the answers that the growth of the buyer's totals pays for.
     pub fn apply_payments(&mut self, paid: &Voucher) {
-        let funded_count = (paid.amount.saturating_sub(self.applied_amount))
+        let amount = paid.amount.saturating_sub(self.applied_amount);
+        let funded_count = amount
+            .saturating_add(self.discount)
             .checked_div(self.unpaid_price)
             .unwrap_or(u64::MAX);
         let paid_count = (paid.answer_count.saturating_sub(self.applied_count)).min(funded_count);
         self.unpaid_count = self.unpaid_count.saturating_sub(paid_count);
+        let shortfall = self
+            .unpaid_price
+            .saturating_mul(paid_count)
+            .saturating_sub(amount);
+        self.discount = self.discount.saturating_sub(shortfall);
         self.applied_count = self.applied_count.max(paid.answer_count);
         self.applied_amount = self.applied_amount.max(paid.amount);
     }
@@ -82,6 +92,11 @@ impl CreditAccount {
     }
 
     pub fn record_delivery(&mut self, price: u64, today: u64, has_budget: bool) {
+        let increase = price
+            .saturating_sub(self.unpaid_price)
+            .saturating_mul(self.unpaid_count);
+        self.discount =
+            (self.discount.saturating_add(increase)).min(price.saturating_mul(self.unpaid_count));
         self.unpaid_price = price;
         self.unpaid_count += 1;
         self.day = if has_budget {
@@ -125,6 +140,26 @@ mod tests {
         assert_eq!(deliver_answers(1_001, 5, false).unpaid_count, 0);
         assert_eq!(deliver_answers(5, 5, false).unpaid_count, 200);
         assert_eq!(deliver_answers(1_001, 4, false).unpaid_count, 1_000);
+    }
+
+    #[test]
+    fn an_answer_is_paid_at_its_own_price_after_an_increase() {
+        // The last payment is too low, because the cheaper answers are paid already.
+        for amounts in [[1, 1, 50, 1], [50, 1, 1, 1], [1, 50, 1, 49]] {
+            let mut account = CreditAccount::default();
+            for price in [1, 1, 50, 50] {
+                account.record_delivery(price, 7, false);
+            }
+            for count in 1..=amounts.len() {
+                account.apply_payments(&Voucher {
+                    table: TableId(0),
+                    cluster: ClusterId(0),
+                    answer_count: count as u64,
+                    amount: amounts[..count].iter().sum(),
+                });
+            }
+            assert_eq!(account.unpaid_count, 1, "{amounts:?}");
+        }
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! Charges for answers.
 
-use std::time::Duration;
+use std::{future::poll_fn, path::Path, task::Poll, time::Duration};
 
 use futures::future::join_all;
 use tallyhouse_client::{Client, ErrorKind, Profile, parse_table_name, retry_until};
@@ -16,6 +16,14 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::{fixture::*, sharing::build_allowed_plan};
 
 const COUNT_ROWS: &str = "SELECT count(*) FROM calls";
+
+fn open_machine(fixture: &Fixture, state_directory: &Path) -> Client {
+    let profile = Profile {
+        state_dir: state_directory.into(),
+        ..fixture.load_profile("buyer")
+    };
+    Client::from_profile(&profile).unwrap()
+}
 
 async fn read_account(client: &Client) -> Account {
     let (session, key) = (client.session(), client.session().identity());
@@ -89,13 +97,9 @@ async fn machines_that_share_a_key_pay_for_all_their_answers() {
     let fixture = Fixture::start_with_rows().await;
     fixture.grant_aggregate("price = 5").await;
     let directories = [(); 3].map(|()| tempfile::tempdir().unwrap());
-    let clients = directories.each_ref().map(|directory| {
-        let profile = Profile {
-            state_dir: directory.path().into(),
-            ..fixture.load_profile("buyer")
-        };
-        Client::from_profile(&profile).unwrap()
-    });
+    let clients = directories
+        .each_ref()
+        .map(|x| open_machine(&fixture, x.path()));
     let (round_count, concurrency) = (10, 4 * clients.len());
     for _ in 0..round_count {
         let queries = (clients.iter().cycle().take(concurrency)).map(|x| run_sql(x, COUNT_ROWS));
@@ -108,6 +112,76 @@ async fn machines_that_share_a_key_pay_for_all_their_answers() {
         wait_until_spent(&clients[0], expected).await.spent,
         expected
     );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn machines_that_share_a_key_refill_an_escrow_that_none_would_empty_alone() {
+    let fixture = Fixture::start_with_rows().await;
+    fixture.grant_aggregate("price = 5").await;
+    let directories = [(); 9].map(|()| tempfile::tempdir().unwrap());
+    let clients = directories
+        .each_ref()
+        .map(|x| open_machine(&fixture, x.path()));
+    // The 4 escrows cover 200 answers each. No machine takes half of one, and together they take more
+    // than all, so a refill is needed however the answers are spread over the coordinators.
+    let (round_count, concurrency) = (32, 3 * clients.len());
+    for _ in 0..round_count {
+        let queries = (clients.iter().cycle().take(concurrency)).map(|x| run_sql(x, COUNT_ROWS));
+        for response in join_all(queries).await {
+            assert_eq!(response.unwrap().price, 5);
+        }
+    }
+    let expected = 5 * round_count * concurrency as u64;
+    let account = wait_until_spent(&clients[0], expected).await;
+    assert_eq!(account.spent, expected);
+    assert!(account.spent + account.escrowed > 5 * 800, "{account:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_ticket_delivers_its_answer_again_after_a_lost_reply() {
+    let fixture = Fixture::start_with_rows().await;
+    fixture.grant_aggregate("price = 5").await;
+    run_sql(&fixture.buyer, COUNT_ROWS).await.unwrap();
+    wait_until_spent(&fixture.buyer, 5).await;
+    let (_, call, reply) = fixture
+        .send_plan(&fixture.buyer, &build_allowed_plan())
+        .await
+        .unwrap();
+    let (pool, request) = (
+        fixture.buyer.session().pool(),
+        FetchAnswer(reply.ticket.unwrap()),
+    );
+    let window = fixture.network.genesis().parameters().credit_window_answers;
+    for _ in 0..2 * window {
+        let encoded = pool
+            .call(call.request.message.coordinator, &request, TIMEOUT)
+            .await;
+        codec::decode::<Answer>(&encoded.unwrap()).unwrap();
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelled_queries_do_not_fill_the_credit_windows() {
+    let fixture = Fixture::start_with_rows().await;
+    fixture.grant_aggregate("price = 5").await;
+    // Each query is dropped after one of its last steps, which fetch and verify the answer.
+    let run_steps = async |step_limit: u32| {
+        let (mut query, mut step_count) = (Box::pin(run_sql(&fixture.buyer, COUNT_ROWS)), 0);
+        poll_fn(|context| {
+            step_count += 1;
+            match query.as_mut().poll(context) {
+                Poll::Pending if step_count == step_limit => Poll::Ready(None),
+                poll => poll.map(|result| result.map(|_| Some(step_count)).unwrap()),
+            }
+        })
+        .await
+    };
+    for _ in 0..200 {
+        let step_count = run_steps(u32::MAX).await.unwrap();
+        for omitted_count in 1..3 {
+            run_steps(step_count.saturating_sub(omitted_count)).await;
+        }
+    }
 }
 
 /// Fetches an encoded answer from the first coordinator. Returns `None` if the credit window is full.

@@ -102,3 +102,15 @@ async fn an_audit_fails_only_if_no_holder_proves_a_unit() {
         );
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_audit_takes_part_in_the_order_of_versions() {
+    let fixture = Fixture::start().await;
+    let older = fixture.read_table(&fixture.owner).await;
+    fixture.append_rows(0..10).await;
+    fixture.grant_aggregate("min_group_size = 10").await;
+    query_lines(&fixture.buyer, "AUDIT VIEW calls_port_default_idx").await;
+    let newer_height =
+        (fixture.buyer.session()).find_newer_height(u64::MAX, older.table.head.clone());
+    assert!(newer_height.await.unwrap() > Some(older.header().height));
+}

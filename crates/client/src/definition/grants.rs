@@ -69,7 +69,7 @@ impl Client {
             (header, result) = session.commit_transaction(operations, deadline).await?;
             if !matches!(result, Err(Rejection::GrantChanged(_))) {
                 result?;
-                self.record_statement(header.height).await?;
+                self.record_statement(header.height, deadline).await?;
                 return Ok(Response::Command {
                     tag: "GRANT",
                     row_count: None,

@@ -14,14 +14,15 @@ use tallyhouse_rpc::{
         state::ReadManifest,
     },
 };
-use tallyhouse_verifier::{UnitAudit, count_auditable_keys};
+use tallyhouse_verifier::{UnitAudit, check_freshness, count_auditable_keys};
 use tallyhouse_views::{PartTree, ViewLayout};
 use tokio::time::Instant;
 
 use super::format_keys;
 use crate::{
-    Client, ClientError, ErrorKind, QueryResponse, TableSnapshot,
+    Advance, Client, ClientError, ErrorKind, QueryResponse, TableSnapshot,
     catalog::resolve_name,
+    delivery::Delivery,
     error::NODE_OVERLOADED_SQLSTATE,
     listing::{Listing, to_integer, to_text},
     retry_until,
@@ -93,11 +94,14 @@ impl Client {
         })?;
         let max_age =
             Duration::from_millis(self.session().genesis().parameters().max_header_age_ms / 2);
-        let mut proved_units = BTreeSet::new();
+        let (mut proved_units, delivery) = (
+            BTreeSet::new(),
+            Delivery::new(self.session(), &self.delivery_gate),
+        );
         // An audit can outlast a header. It then continues at a new one, with the units that remain.
         'headers: loop {
             let state = retry_until(deadline, || {
-                self.read_audited_state(&table, &view, deadline)
+                self.read_audited_state(&table, &view, &delivery, deadline)
             })
             .await?;
             let (start, empty_root) = (
@@ -141,7 +145,18 @@ impl Client {
                     }
                 }
             }
-            return Ok(state.build_report(&proved_units));
+            let (session, header) = (self.session(), state.snapshot.header());
+            let heads = vec![state.snapshot.table.head.clone()];
+            let (advance, _guard) = delivery
+                .advance_marks(header.height, heads, deadline)
+                .await?;
+            let now_ms = session.clock().now_ms();
+            if matches!(advance, Advance::Current { .. })
+                && check_freshness(session.genesis().parameters(), header, now_ms).is_ok()
+            {
+                return Ok(state.build_report(&proved_units));
+            }
+            delivery.begin_retry();
         }
     }
 
@@ -149,11 +164,14 @@ impl Client {
         &self,
         name: &TableName,
         view: &'a View,
+        delivery: &Delivery,
         deadline: Instant,
     ) -> Result<AuditedState<'a>, ClientError> {
         let session = self.session();
+        delivery.end_attempt();
         let header = session.choose_current_header(true, deadline).await;
         let snapshot = session.read_table(name, header).await?;
+        delivery.hold_table(&snapshot).await?;
         let TableSnapshot { table, access, .. } = &snapshot;
         if !access.can_select && access.aggregate.is_none() {
             let message = format!(

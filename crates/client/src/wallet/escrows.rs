@@ -2,8 +2,10 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use tallyhouse_ledger::{Operation, StateQuery, StateReader, TableId};
 use tallyhouse_primitives::{ClusterId, NodeId};
+use tallyhouse_rpc::messages::chain::GetHeader;
 use tokio::time::Instant;
 
 use super::{Funds, Surplus, Wallet};
@@ -14,12 +16,15 @@ use crate::{ClientError, ErrorKind, retry_until};
 const FUNDED_ANSWER_COUNT: u64 = 800;
 /// The age at which escrows are read again, which also spaces out background refills.
 const ESCROW_REFRESH_INTERVAL: Duration = Duration::from_secs(2);
+/// The same after a coordinator's refusal.
+pub(super) const REFUSAL_REFRESH_INTERVAL: Duration = Duration::from_millis(250);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const REFILL_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Wallet {
     /// Returns the answers for which one escrow is filled. Half of them cover a credit window.
     fn count_funded_answers(&self, coordinators: &[NodeId]) -> u64 {
-        let window = self.session.genesis().parameters().credit_window_answers;
+        let window = self.get_window_answers();
         (FUNDED_ANSWER_COUNT / coordinators.len() as u64).max(window.saturating_mul(2))
     }
 
@@ -30,12 +35,9 @@ impl Wallet {
         cluster: ClusterId,
         price: u64,
     ) -> Result<u64, ClientError> {
-        let (payments, _lock) = self.lock_payments(table, cluster)?;
-        let (debt, _) = self.lock_debt(table, cluster)?;
-        let unpaid_amount = price.saturating_mul(payments.unpaid_count.into());
-        Ok((payments.voucher.amount)
-            .saturating_add(debt.amount)
-            .saturating_add(unpaid_amount))
+        Ok(self
+            .read_account(table, cluster)?
+            .get_committed_amount(price))
     }
 
     /// Returns for each coordinator the credits in its escrow that are not committed.
@@ -58,7 +60,7 @@ impl Wallet {
         coordinators.iter().map(compute_available).collect()
     }
 
-    /// Takes `price` from a recent surplus, which spares the query two file locks for each coordinator.
+    /// Takes `price` from a recent surplus, which spares the query a file read for each coordinator.
     /// The credits below the refill threshold cover what other processes spend meanwhile.
     fn try_spend_surplus(&self, table: TableId, price: u64, coordinators: &[NodeId]) -> bool {
         let mut surpluses = self.surpluses.lock();
@@ -81,16 +83,27 @@ impl Wallet {
         if self.try_spend_surplus(table, price, &coordinators) {
             return Ok(coordinators);
         }
+        (self.refill_targets.lock()).insert(table, (price, coordinators.clone()));
         let mut available = self.list_available(table, price, &coordinators)?;
+        let needs_refill = |available: &[u64]| {
+            available.iter().all(|credits| *credits < price)
+                || self
+                    .funds
+                    .lock()
+                    .get(&table)
+                    .is_some_and(|funds| funds.is_outdated)
+        };
         let threshold = price.saturating_mul(self.count_funded_answers(&coordinators) / 2);
         let surplus = available
             .iter()
             .min()
             .and_then(|x| x.checked_sub(threshold));
-        if available.iter().all(|credits| *credits < price) {
+        if needs_refill(&available) {
             let _refill = self.refill_lock.lock().await;
-            self.refill_escrows(table, price, &coordinators, deadline)
-                .await?;
+            if needs_refill(&self.list_available(table, price, &coordinators)?) {
+                self.refill_escrows(table, price, &coordinators, deadline)
+                    .await?;
+            }
             available = self.list_available(table, price, &coordinators)?;
         } else if let Some(credits) = surplus {
             let surplus = Surplus {
@@ -100,27 +113,7 @@ impl Wallet {
             };
             self.surpluses.lock().insert(table, surplus);
         } else {
-            let (wallet, coordinators) = (self.clone(), coordinators.clone());
-            self.spawn_task(async move {
-                let is_recent = wallet
-                    .funds
-                    .lock()
-                    .get(&table)
-                    .is_some_and(|funds| funds.read_at.elapsed() < ESCROW_REFRESH_INTERVAL);
-                match wallet.refill_lock.try_lock() {
-                    Ok(_refill) if !is_recent => {
-                        wallet
-                            .refill_escrows(
-                                table,
-                                price,
-                                &coordinators,
-                                Instant::now() + REFILL_TIMEOUT,
-                            )
-                            .await
-                    }
-                    _ => Ok(()),
-                }
-            });
+            self.start_refill(table, ESCROW_REFRESH_INTERVAL);
         }
         let funded = Vec::from_iter(
             coordinators
@@ -149,6 +142,45 @@ impl Wallet {
             ));
         }
         Ok(funded)
+    }
+
+    /// Refills the escrows in the background, unless they were read within `min_age`.
+    pub(super) fn start_refill(self: &Arc<Self>, table: TableId, min_age: Duration) {
+        let is_recent =
+            (self.funds.lock().get(&table)).is_some_and(|x| x.read_at.elapsed() < min_age);
+        let target = self.refill_targets.lock().get(&table).cloned();
+        let (wallet, Some((price, coordinators))) = (self.clone(), target.filter(|_| !is_recent))
+        else {
+            return;
+        };
+        self.spawn_task(async move {
+            let Ok(_refill) = wallet.refill_lock.try_lock() else {
+                return Ok(());
+            };
+            let deadline = Instant::now() + REFILL_TIMEOUT;
+            wallet
+                .refill_escrows(table, price, &coordinators, deadline)
+                .await
+        });
+    }
+
+    /// Makes the next query read the escrows again. Another machine or `credits close` can empty them.
+    pub fn invalidate_funds(&self, table: TableId) {
+        (self.funds.lock().entry(table)).and_modify(|funds| funds.is_outdated = true);
+        self.surpluses.lock().remove(&table);
+    }
+
+    /// Returns `coordinators` with those first that answer a probe.
+    async fn sort_by_liveness(&self, coordinators: &[NodeId]) -> Vec<NodeId> {
+        let (session, request) = (&self.session, &GetHeader::default());
+        let probe = |node: NodeId| async move {
+            let reply = session.pool().call(node, request, PROBE_TIMEOUT).await;
+            let choice = session.choose_recent_header(false, 0);
+            (node, reply.is_ok_and(|x| choice.accepts_header(&x.header)))
+        };
+        let mut probes = join_all(coordinators.iter().copied().map(probe)).await;
+        probes.sort_by_key(|(_, is_live)| !is_live);
+        probes.into_iter().map(|(node, _)| node).collect()
     }
 
     pub(super) async fn read_funds(
@@ -181,6 +213,7 @@ impl Wallet {
                 balance,
                 escrows: escrows.into_iter().collect(),
                 read_at: Instant::now(),
+                is_outdated: false,
             },
         );
         self.surpluses.lock().remove(&table);
@@ -196,6 +229,10 @@ impl Wallet {
         deadline: Instant,
     ) -> Result<(), ClientError> {
         let mut balance = self.read_funds(table, 0, deadline).await?;
+        let coordinators = &match (1..coordinators.len() as u64).contains(&(balance / price)) {
+            true => self.sort_by_liveness(coordinators).await,
+            false => coordinators.to_vec(),
+        };
         let available = self.list_available(table, price, coordinators)?;
         let total = available
             .iter()

@@ -3,35 +3,23 @@
 //! A voucher's totals are the largest that this key has signed, plus answers that no voucher has
 //! counted. So no response of a node can make the buyer pay for more than it has verified.
 
+mod account;
 mod escrows;
+mod storage;
 mod vouchers;
 
-use std::{
-    collections::{HashMap, HashSet},
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashMap, fs::File, sync::Arc, time::Duration};
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tallyhouse_ledger::{Escrow, Parameters, TableId, Voucher};
+use tallyhouse_ledger::{Escrow, TableId};
 use tallyhouse_primitives::{ClusterId, NodeId};
-use tallyhouse_rpc::state_file::StateFile;
-use tokio::{task::JoinSet, time::Instant};
+use tokio::time::Instant;
+use tokio_util::task::TaskTracker;
 
-use crate::{ClientError, Session, charge::Charge};
+use crate::{ClientError, Session};
 
 /// A voucher that is not sent by then goes with the next query.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
-
-/// This key's account with one cluster for one table.
-#[derive(Clone, Copy, Serialize, Deserialize)]
-struct Payments {
-    voucher: Voucher,
-    /// The answers of `unpaid_day` whose key was requested and that were not paid for.
-    unpaid_count: u8,
-    unpaid_day: u64,
-}
 
 /// A table's escrows in a verified state.
 #[derive(Clone)]
@@ -39,6 +27,8 @@ struct Funds {
     balance: u64,
     escrows: HashMap<ClusterId, Escrow>,
     read_at: Instant,
+    /// Whether a coordinator has refused this key since, so that the escrows may have changed.
+    is_outdated: bool,
 }
 
 /// The credits that each escrow of `coordinators` has beyond its refill threshold.
@@ -53,17 +43,11 @@ pub(crate) struct Wallet {
     funds: Mutex<HashMap<TableId, Funds>>,
     surpluses: Mutex<HashMap<TableId, Surplus>>,
     refill_lock: tokio::sync::Mutex<()>,
-    /// The accounts for which a task waits for the coordinator's lock.
-    pending_payments: Mutex<HashSet<(TableId, NodeId)>>,
-    tasks: Mutex<JoinSet<()>>,
-}
-
-fn merge_vouchers(left: Voucher, right: Voucher) -> Voucher {
-    Voucher {
-        answer_count: left.answer_count.max(right.answer_count),
-        amount: left.amount.max(right.amount),
-        ..left
-    }
+    /// The price and the coordinators of each table's latest priced query.
+    refill_targets: Mutex<HashMap<TableId, (u64, Vec<NodeId>)>>,
+    /// The accounts for which a task waits for the coordinator's lock, with their payer locks.
+    pending_payments: Mutex<HashMap<(TableId, NodeId), File>>,
+    tasks: TaskTracker,
 }
 
 impl Wallet {
@@ -74,59 +58,25 @@ impl Wallet {
             surpluses: Mutex::default(),
             refill_lock: Default::default(),
             pending_payments: Mutex::default(),
-            tasks: Mutex::default(),
+            refill_targets: Mutex::default(),
+            tasks: TaskTracker::new(),
         }
     }
 
-    fn lock_file<T: Serialize + DeserializeOwned>(
-        &self,
+    pub fn get_window_answers(&self) -> u64 {
+        self.session.genesis().parameters().credit_window_answers
+    }
+
+    /// Reacts to a refusal that may mean a full credit window or an empty escrow. `min_count` is that
+    /// of [`account::Account::pay_in_advance`].
+    pub fn restore_credit(
+        self: &Arc<Self>,
         table: TableId,
-        cluster: ClusterId,
-        extension: &str,
-    ) -> Result<StateFile<T>, ClientError> {
-        let identity = self.session.identity();
-        let name = format!("{identity}-table-{table}-cluster-{cluster}.{extension}");
-        Ok(StateFile::lock(&self.session.state_directory, &name)?)
-    }
-
-    /// Returns the largest totals that are stored locally or settled, and the locked file.
-    fn lock_payments(
-        &self,
-        table: TableId,
-        cluster: ClusterId,
-    ) -> Result<(Payments, StateFile<Payments>), ClientError> {
-        let file = self.lock_file::<Payments>(table, cluster, "payments")?;
-        let escrow = self.get_escrow(table, cluster);
-        let settled = Voucher {
-            table,
-            cluster,
-            answer_count: escrow.settled_answer_count,
-            amount: escrow.settled_amount,
-        };
-        let today = Parameters::get_credit_day(self.session.clock().now_ms());
-        let current = file.value.filter(|stored| stored.unpaid_day >= today);
-        let payments = Payments {
-            voucher: file
-                .value
-                .map_or(settled, |stored| merge_vouchers(settled, stored.voucher)),
-            unpaid_count: current.map_or(0, |stored| stored.unpaid_count),
-            unpaid_day: current.map_or(today, |stored| stored.unpaid_day),
-        };
-        Ok((payments, file))
-    }
-
-    /// Returns whether today's unpaid answers fill less than half of the coordinator's credit window.
-    pub fn has_spare_credit(&self, charge: &Charge) -> Result<bool, ClientError> {
-        let (payments, _) = self.lock_payments(charge.table, charge.coordinator.cluster)?;
-        let window = self.session.genesis().parameters().credit_window_answers;
-        Ok(u64::from(payments.unpaid_count) < (window / 2).min(u8::MAX.into()))
-    }
-
-    pub fn record_unpaid(&self, charge: &Charge) -> Result<(), ClientError> {
-        let (mut payments, mut file) =
-            self.lock_payments(charge.table, charge.coordinator.cluster)?;
-        payments.unpaid_count = payments.unpaid_count.saturating_add(1);
-        Ok(file.write_value(&payments)?)
+        coordinator: NodeId,
+        min_count: u64,
+    ) -> Result<(), ClientError> {
+        self.start_refill(table, escrows::REFUSAL_REFRESH_INTERVAL);
+        self.update_and_pay(table, coordinator, |x| x.pay_in_advance(min_count))
     }
 
     fn get_escrow(&self, table: TableId, cluster: ClusterId) -> Escrow {
@@ -137,9 +87,7 @@ impl Wallet {
             .unwrap_or_default()
     }
 
-    fn spawn_task(&self, task: impl Future<Output = Result<(), ClientError>> + Send + 'static) {
-        let mut tasks = self.tasks.lock();
-        while tasks.try_join_next().is_some() {}
+    pub fn spawn_task(&self, task: impl Future<Output = Result<(), ClientError>> + Send + 'static) {
         let run_task = async {
             if let Err(error) = task.await {
                 tracing::debug!(%error, "a payment step failed, and the next query repeats it");
@@ -147,12 +95,13 @@ impl Wallet {
         };
         // A charge can be dropped after its runtime has shut down.
         if let Ok(runtime) = tokio::runtime::Handle::try_current() {
-            tasks.spawn_on(run_task, &runtime);
+            self.tasks.spawn_on(run_task, &runtime);
         }
     }
 
     pub async fn flush_tasks(&self) {
-        let tasks = std::mem::take(&mut *self.tasks.lock());
-        let _ = tokio::time::timeout(FLUSH_TIMEOUT, tasks.join_all()).await;
+        // A closed tracker still accepts tasks. Closing lets `wait` return once there is none.
+        self.tasks.close();
+        let _ = tokio::time::timeout(FLUSH_TIMEOUT, self.tasks.wait()).await;
     }
 }

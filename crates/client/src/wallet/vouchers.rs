@@ -4,97 +4,93 @@ use std::{sync::Arc, time::Duration};
 
 use tallyhouse_ledger::{Record, TableId, Voucher};
 use tallyhouse_primitives::{ClusterId, NodeId, Signed};
-use tallyhouse_rpc::{
-    messages::{
-        chain::SubmitRecord,
-        payment::{ACCOUNT_LOCK_TIMEOUT, AccountLock, AccountLockRequest, LockAccount, PayVoucher},
-    },
-    state_file::StateFile,
+use tallyhouse_rpc::messages::{
+    chain::SubmitRecord,
+    payment::{ACCOUNT_LOCK_TIMEOUT, AccountLock, AccountLockRequest, LockAccount, PayVoucher},
 };
-use tokio::{task::spawn_blocking, time::Instant};
+use tokio::time::Instant;
 
-use super::{Payments, Wallet, merge_vouchers};
-use crate::{ClientError, charge::Charge, retry_until, session::CALL_TIMEOUT};
+use super::{
+    Wallet,
+    account::{Account, Totals},
+};
+use crate::{ClientError, retry_until, session::CALL_TIMEOUT};
 
 const PAYMENT_TIMEOUT: Duration = Duration::from_secs(300);
 
-/// Verified answers that no voucher counts yet.
-pub(super) struct Debt {
-    pub answer_count: u64,
-    pub amount: u64,
-}
-
-/// An encoding of constant length, which can be overwritten in place.
-type StoredDebt = [[u8; 8]; 2];
-
 impl Wallet {
-    pub(super) fn lock_debt(
-        &self,
-        table: TableId,
-        cluster: ClusterId,
-    ) -> Result<(Debt, StateFile<StoredDebt>), ClientError> {
-        let file = self.lock_file::<StoredDebt>(table, cluster, "debt")?;
-        let [answer_count, amount] = file.value.unwrap_or_default().map(u64::from_le_bytes);
-        Ok((
-            Debt {
-                answer_count,
-                amount,
-            },
-            file,
-        ))
+    fn sign_totals(&self, table: TableId, cluster: ClusterId, totals: Totals) -> Signed<Voucher> {
+        self.session.sign(Voucher {
+            table,
+            cluster,
+            answer_count: totals.answer_count,
+            amount: totals.amount,
+        })
     }
 
-    /// Returns the voucher to send with a query, and resumes the payment of any debt that an earlier
-    /// process left.
+    /// Returns the voucher to send with a query. It includes any debt that an earlier process left.
     pub fn sign_latest_voucher(
-        self: &Arc<Self>,
+        &self,
         table: TableId,
         coordinator: NodeId,
     ) -> Result<Signed<Voucher>, ClientError> {
-        let (debt, _) = self.lock_debt(table, coordinator.cluster)?;
-        if debt.answer_count > 0 {
-            self.start_payment(table, coordinator, None);
+        let account = self.read_account(table, coordinator.cluster)?;
+        Ok(self.sign_totals(table, coordinator.cluster, account.signed))
+    }
+
+    /// Raises the totals of `account` to a node's copy of a voucher, if this key signed that.
+    pub fn merge_voucher(
+        &self,
+        account: &mut Account,
+        table: TableId,
+        cluster: ClusterId,
+        voucher: Option<&Signed<Voucher>>,
+    ) {
+        if let Some(
+            signed @ Signed {
+                message, signer, ..
+            },
+        ) = voucher
+            && (message.answer_count > account.signed.answer_count
+                || message.amount > account.signed.amount)
+            && (*signer, message.table, message.cluster)
+                == (self.session.identity(), table, cluster)
+            && (signed.verify_signature(self.session.genesis().network_id())).is_ok()
+        {
+            account.merge_signed(Totals::new(message.answer_count, message.amount));
         }
-        let (payments, _) = self.lock_payments(table, coordinator.cluster)?;
-        Ok(self.session.sign(payments.voucher))
     }
 
-    /// Records the debt, and pays it in the background.
-    pub fn pay_charge(self: &Arc<Self>, charge: &Charge) -> Result<(), ClientError> {
-        let (debt, mut file) = self.lock_debt(charge.table, charge.coordinator.cluster)?;
-        let totals = [
-            debt.answer_count.saturating_add(1),
-            debt.amount.saturating_add(charge.price),
-        ];
-        file.write_value(&totals.map(u64::to_le_bytes))?;
-        self.start_payment(
-            charge.table,
-            charge.coordinator,
-            charge.coordinator_voucher.clone(),
-        );
-        Ok(())
-    }
-
-    /// Sends a voucher for the debt to the coordinator, or to the validators if the coordinator is
-    /// down. The voucher then extends `known_voucher`, which is unverified.
-    fn start_payment(
+    /// Applies `update` to the account, and pays its debt in the background.
+    pub fn update_and_pay(
         self: &Arc<Self>,
         table: TableId,
         coordinator: NodeId,
-        known_voucher: Option<Signed<Voucher>>,
-    ) {
-        if !self.pending_payments.lock().insert((table, coordinator)) {
-            return;
+        update: impl Fn(&mut Account),
+    ) -> Result<(), ClientError> {
+        let payer_lock = self.open_payer_lock(table, coordinator.cluster)?;
+        // This fails only while another process takes over a debt. It then takes this one too.
+        _ = payer_lock.try_lock_shared();
+        let account = self.update_account(table, coordinator.cluster, update)?;
+        if account.debt != Totals::default()
+            && (self.pending_payments.lock())
+                .insert((table, coordinator), payer_lock)
+                .is_none()
+        {
+            self.start_payment(table, coordinator);
         }
+        Ok(())
+    }
+
+    /// Sends a voucher for the debt to the coordinator, or to the validators if the coordinator is down.
+    fn start_payment(self: &Arc<Self>, table: TableId, coordinator: NodeId) {
         let wallet = self.clone();
         self.spawn_task(async move {
             let lock = wallet.lock_account(table, coordinator).await.ok();
-            wallet.pending_payments.lock().remove(&(table, coordinator));
+            let payer_lock = wallet.pending_payments.lock().remove(&(table, coordinator));
             let (lock, latest) = lock.map(|lock| (lock.id, lock.voucher)).unzip();
-            let latest = latest.flatten().or(known_voucher);
-            let signer = wallet.clone();
-            let sign = move || signer.sign_debt(table, coordinator.cluster, latest);
-            let voucher = (spawn_blocking(sign).await).map_err(ClientError::unavailable)??;
+            let voucher = wallet.sign_debt(table, coordinator.cluster, latest.flatten())?;
+            drop(payer_lock);
             let settlement = SubmitRecord(Record::Settlement(voucher.clone()));
             let (session, payment) = (&wallet.session, PayVoucher { voucher, lock });
             let pay_or_settle = || async {
@@ -117,7 +113,7 @@ impl Wallet {
         let request = LockAccount(session.sign(AccountLockRequest { table, cluster }));
         let timeout = ACCOUNT_LOCK_TIMEOUT + CALL_TIMEOUT;
         let lock = session.pool().call(coordinator, &request, timeout).await?;
-        let local_count = self.lock_payments(table, cluster)?.0.voucher.answer_count;
+        let local_count = self.read_account(table, cluster)?.signed.answer_count;
         let remote_count = (lock.voucher.as_ref()).map_or(0, |signed| signed.message.answer_count);
         if lock.settled_answer_count > local_count.max(remote_count) {
             (self.read_funds(table, lock.height, Instant::now() + CALL_TIMEOUT)).await?;
@@ -126,39 +122,17 @@ impl Wallet {
     }
 
     /// Adds the debt to the largest known totals. `latest` counts only if this key signed it.
-    /// Blocks on a sync.
     fn sign_debt(
         &self,
         table: TableId,
         cluster: ClusterId,
         latest: Option<Signed<Voucher>>,
     ) -> Result<Signed<Voucher>, ClientError> {
-        let session = &self.session;
-        let is_own = |signed: &Signed<Voucher>| {
-            signed.signer == session.identity()
-                && (signed.message.table, signed.message.cluster) == (table, cluster)
-                && (signed.verify_signature(session.genesis().network_id())).is_ok()
-        };
-        let latest = latest.filter(is_own).map(|signed| signed.message);
-        let (payments, mut file) = self.lock_payments(table, cluster)?;
-        let (debt, mut debt_file) = self.lock_debt(table, cluster)?;
-        let paid = latest.into_iter().fold(payments.voucher, merge_vouchers);
-        let voucher = Voucher {
-            answer_count: paid.answer_count.saturating_add(debt.answer_count),
-            amount: paid.amount.saturating_add(debt.amount),
-            ..paid
-        };
-        // A debt that survived a power loss would be paid twice, so its removal is synced before the
-        // voucher exists. Lost totals are restored from the coordinator's copy.
-        if debt.answer_count > 0 {
-            debt_file.write_value(&StoredDebt::default())?;
-            debt_file.sync_value()?;
-        }
-        file.write_value(&Payments {
-            voucher,
-            ..payments
+        let account = self.update_account(table, cluster, |account| {
+            self.merge_voucher(account, table, cluster, latest.as_ref());
+            account.sign_debt();
         })?;
-        Ok(session.sign(voucher))
+        Ok(self.sign_totals(table, cluster, account.signed))
     }
 
     /// Submits each voucher of `table` that is ahead of its escrow, until the state has them all.

@@ -9,7 +9,13 @@
 
 mod account_locks;
 
-use std::{collections::HashMap, fs, io, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, VecDeque},
+    fs, io,
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -23,7 +29,7 @@ use tallyhouse_rpc::{
     Chain, RpcError, ServiceContext,
     messages::{
         payment::{AccountLock, AccountLockRequest, LockAccount, PayVoucher},
-        query::{AnswerTicket, FetchAnswer, MAX_REPLY_BYTES, QueryReply},
+        query::{AnswerTicket, FetchAnswer, MAX_REPLY_BYTES, QueryReply, TICKET_LIFETIME},
     },
     state_file::{StateFile, StateFileError},
 };
@@ -33,6 +39,7 @@ use self::account_locks::AccountLocks;
 use crate::{admission::AdmittedQuery, credit_account::CreditAccount};
 
 const SETTLEMENT_INTERVAL: Duration = Duration::from_secs(3);
+const MAX_DELIVERED_TICKETS: usize = 256;
 const MAX_TRACKED_BUYERS: usize = 1 << 20;
 /// A client fetches its answer within a round trip, so the oldest ones are abandoned.
 const MAX_PENDING_BYTES: u64 = MAX_REPLY_BYTES as u64 / 4 * 5;
@@ -53,6 +60,9 @@ struct BuyerState {
     /// The voucher is kept until the end of this day, for a buyer that has lost its totals.
     #[serde(skip)]
     last_query_day: u64,
+    /// The latest deliveries, whose replies may have been lost while any answer is unpaid.
+    #[serde(skip)]
+    delivered_tickets: VecDeque<AnswerTicket>,
 }
 
 /// The terms of an answer under an aggregate grant.
@@ -88,7 +98,7 @@ impl Billing {
                 Ok(file) => buyers.extend(file.value),
                 Err(error) => {
                     tracing::warn!(%error, "discarded the account of a buyer");
-                    fs::remove_file(entry.path())?;
+                    _ = fs::remove_file(entry.path());
                 }
             }
         }
@@ -103,7 +113,7 @@ impl Billing {
                 .max_capacity(MAX_PENDING_BYTES)
                 .weigher(|_, answer: &Arc<PendingAnswer>| answer.encoded.len() as u32)
                 .eviction_policy(moka::policy::EvictionPolicy::lru())
-                .time_to_live(Duration::from_millis(ticket_lifetime_ms))
+                .time_to_live(TICKET_LIFETIME.max(Duration::from_millis(ticket_lifetime_ms)))
                 .build(),
         });
         context.router.register_method(&billing, Self::lock_account);
@@ -226,9 +236,18 @@ impl Billing {
         let id = self.authenticate_buyer(&signed, voucher.table, voucher.cluster)?;
         self.update_buyer(id, |buyer| {
             let paid = self.get_paid_totals(id, buyer);
-            if voucher.answer_count > paid.answer_count && voucher.amount >= paid.amount {
+            if voucher != paid
+                && voucher.answer_count >= paid.answer_count
+                && voucher.amount >= paid.amount
+            {
                 buyer.voucher = Some(signed);
                 buyer.account.apply_payments(&voucher);
+                if buyer.account.unpaid_count == 0 {
+                    let tickets = std::mem::take(&mut buyer.delivered_tickets);
+                    tickets
+                        .iter()
+                        .for_each(|ticket| self.tickets.invalidate(ticket));
+                }
                 if let Err(error) = self.store_buyer(id, buyer) {
                     tracing::warn!(%error, "a voucher is held in memory only until it is settled");
                 }
@@ -322,14 +341,14 @@ impl Billing {
         }
     }
 
+    /// No refusal has the kind `Unavailable`, which to the buyer means that a reply may have been lost.
     async fn deliver_answer(
         self: Arc<Self>,
         _peer: Option<NodeId>,
         FetchAnswer(ticket): FetchAnswer,
     ) -> Result<Bytes, RpcError> {
-        let answer = (self.tickets.get(&ticket)).ok_or_else(|| {
-            RpcError::unavailable("the answer's ticket is unknown or has expired")
-        })?;
+        let answer = (self.tickets.get(&ticket))
+            .ok_or_else(|| RpcError::not_found("the answer's ticket is unknown or has expired"))?;
         let Sale {
             escrow: id,
             ref terms,
@@ -339,10 +358,10 @@ impl Billing {
         // The ticket must not outlast a revocation.
         let (latest, now_ms) = (self.chain.get_latest(), self.chain.clock().now_ms());
         check_freshness(self.chain.genesis().parameters(), latest.header(), now_ms)
-            .map_err(RpcError::unavailable)?;
+            .map_err(RpcError::not_found)?;
         let access = latest.state.get_access(id.table, id.buyer);
         if access.and_then(|access| access.aggregate).as_ref() != Some(terms) {
-            return Err(RpcError::unavailable(
+            return Err(RpcError::not_found(
                 "the grant has changed since the query was admitted",
             ));
         }
@@ -357,11 +376,16 @@ impl Billing {
                 );
                 self.store_buyer(id, &updated).map_err(RpcError::internal)?;
                 *buyer = updated;
+                buyer.delivered_tickets.push_back(ticket);
+                if buyer.delivered_tickets.len() > MAX_DELIVERED_TICKETS
+                    && let Some(oldest) = buyer.delivered_tickets.pop_front()
+                {
+                    self.tickets.invalidate(&oldest);
+                }
                 Ok(())
             })?;
             *is_delivered = true;
         }
-        self.tickets.invalidate(&ticket);
         Ok(answer.encoded.clone())
     }
 

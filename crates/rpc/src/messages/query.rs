@@ -71,6 +71,9 @@ impl Rpc for AnswerQuery {
     type Response = QueryReply;
 }
 
+/// How long a ticket can be fetched, also again after a lost reply.
+pub const TICKET_LIFETIME: Duration = Duration::from_secs(30);
+
 /// A random name of an answer that awaits its delivery.
 pub type AnswerTicket = [u8; 16];
 

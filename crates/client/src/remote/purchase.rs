@@ -1,0 +1,235 @@
+//! Exchanging a ticket for a verified answer. See `journal/payment-states.md`.
+//!
+//! A delivered answer takes a slot of the credit window until it is paid for, which it can be only
+//! once it is verified. So a purchase runs to its end even if its attempt fails, and later attempts of
+//! the statement use its answer.
+
+use std::{collections::HashMap, sync::Arc, time::Duration};
+
+use bytes::Bytes;
+use futures::{
+    FutureExt,
+    future::{BoxFuture, Shared},
+};
+use parking_lot::Mutex;
+use tallyhouse_primitives::{Digest, NodeId};
+use tallyhouse_rpc::{
+    ErrorKind as RpcErrorKind,
+    messages::query::{AnswerTicket, FetchAnswer, TICKET_LIFETIME},
+};
+use tallyhouse_verifier::check_freshness;
+use tokio::{
+    sync::{Semaphore, mpsc, oneshot},
+    time::{Instant, sleep, timeout},
+};
+
+use super::{RemoteSource, check_not_overtaken};
+use crate::{
+    ClientError, Session, TableSnapshot, caches::PlanRequest, catalog::PlanAnswer, charge::Charge,
+    session::CALL_TIMEOUT,
+};
+
+/// No answer is fetched that would be stale after this time.
+const DELIVERY_MARGIN: Duration = Duration::from_millis(500);
+/// A statement's first purchase also leaves this multiple of the duration of a recent one.
+const DURATION_FACTOR: u32 = 3;
+/// Further tickets of one coordinator wait, since an answer that goes stale is free only before it
+/// is fetched.
+const MAX_CONCURRENT_PURCHASES: usize = 8;
+const VERIFY_NANOSECONDS_PER_BYTE: u64 = 100;
+const FETCH_RETRY_DELAY: Duration = Duration::from_millis(20);
+/// The delays before a ticket is fetched again after a call that may have delivered it.
+const REFETCH_DELAYS_MS: [u64; 4] = [0, 250, 1_000, 3_000];
+
+type Purchase = Shared<BoxFuture<'static, Result<PlanAnswer, ClientError>>>;
+
+/// One statement's purchases, by the digests of the table's head and of the plan.
+pub(crate) type Purchases = Mutex<HashMap<(Digest, Digest), Purchase>>;
+
+/// The purchases of one client from one coordinator.
+pub(crate) struct PurchaseQueue {
+    permits: Arc<Semaphore>,
+    /// The end of the latest purchase, and its duration.
+    latest: Mutex<Option<(Instant, Duration)>>,
+}
+
+impl Default for PurchaseQueue {
+    fn default() -> Self {
+        Self {
+            permits: Arc::new(Semaphore::new(MAX_CONCURRENT_PURCHASES)),
+            latest: Mutex::default(),
+        }
+    }
+}
+
+/// Sends an error to `progress` once the statement should turn to another coordinator, and goes on.
+async fn fetch_answer(
+    session: &Session,
+    charge: &Charge,
+    ticket: AnswerTicket,
+    progress: &mpsc::UnboundedSender<Result<(), ClientError>>,
+) -> Result<Bytes, ClientError> {
+    let (request, start) = (FetchAnswer(ticket), Instant::now());
+    let mut delays_ms = REFETCH_DELAYS_MS.into_iter();
+    loop {
+        let timeout = TICKET_LIFETIME.saturating_sub(start.elapsed());
+        let error = match session
+            .pool()
+            .call(charge.coordinator, &request, timeout)
+            .await
+        {
+            Ok(answer) => {
+                charge.record_fetch();
+                return Ok(answer);
+            }
+            Err(error) => error,
+        };
+        match error.kind {
+            // The credit window is full or the escrow is empty.
+            RpcErrorKind::Overloaded if start.elapsed() < CALL_TIMEOUT => {
+                (charge.wallet).restore_credit(charge.table, charge.coordinator, 0)?;
+                sleep(FETCH_RETRY_DELAY).await;
+            }
+            RpcErrorKind::Unavailable | RpcErrorKind::Internal => {
+                charge.record_fetch();
+                let delay_ms = delays_ms.next().ok_or_else(|| error.clone())?;
+                if delay_ms > 0 {
+                    _ = progress.send(Err(error.into()));
+                }
+                sleep(Duration::from_millis(delay_ms)).await;
+            }
+            _ => return Err(error.into()),
+        }
+    }
+}
+
+impl RemoteSource<'_> {
+    pub(super) fn verify_answer(
+        &self,
+        coordinator: NodeId,
+        table: &TableSnapshot,
+        query: &Arc<PlanRequest>,
+    ) -> impl FnOnce(Bytes) -> BoxFuture<'static, Result<PlanAnswer, ClientError>> + use<> {
+        let (header, query, caches) = (*table.header(), query.clone(), self.caches.clone());
+        let work_queue = self.session.work_queue.clone();
+        move |answer| {
+            Box::pin(async move {
+                let estimate =
+                    Duration::from_nanos(answer.len() as u64 * VERIFY_NANOSECONDS_PER_BYTE);
+                let verify = move || caches.verify_reply(&header, &query, &answer);
+                (work_queue.run_job(estimate, verify).await)
+                    .map_err(|_| ClientError::verification("the verifier panicked"))?
+                    .inspect_err(|error| tracing::warn!(%coordinator, %error, "rejected an answer"))
+            })
+        }
+    }
+
+    /// Returns the answer that an earlier attempt bought from the same version of `table`.
+    pub(super) async fn find_purchase(
+        &self,
+        table: &TableSnapshot,
+        plan_id: Digest,
+    ) -> Option<PlanAnswer> {
+        let key = (table.table.head.compute_digest(), plan_id);
+        let purchase = self.purchases.lock().get(&key)?.clone();
+        purchase.await.ok()
+    }
+
+    pub(super) fn has_purchases(&self, table: &TableSnapshot) -> bool {
+        let head = table.table.head.compute_digest();
+        self.purchases
+            .lock()
+            .keys()
+            .any(|(other, _)| *other == head)
+    }
+
+    /// Fails if an answer from `table` that takes `duration` could not be returned.
+    pub(super) fn check_remaining_time(
+        &self,
+        table: &TableSnapshot,
+        duration: Duration,
+    ) -> Result<(), ClientError> {
+        if Instant::now() + duration > self.deadline {
+            return Err(ClientError::unavailable(format!(
+                "fetching and verifying the answer can take {duration:?}, which exceeds the timeout"
+            )));
+        }
+        let end_ms =
+            self.session.clock().now_ms() + (DELIVERY_MARGIN + duration).as_millis() as u64;
+        check_freshness(self.session.genesis().parameters(), table.header(), end_ms)
+            .map_err(ClientError::unavailable)
+    }
+
+    /// Fetches and verifies the answer of `ticket`, and keeps this client's other statements from
+    /// overtaking it. The outer error ends the attempt, and the inner one is the coordinator's.
+    pub(super) async fn purchase_answer(
+        &self,
+        ticket: AnswerTicket,
+        charge: Charge,
+        table: &TableSnapshot,
+        plan_id: Digest,
+        query: &Arc<PlanRequest>,
+    ) -> Result<Result<PlanAnswer, ClientError>, ClientError> {
+        // The answer could not be returned before those, and would go stale after it is owed.
+        if !self.has_purchases(table) {
+            self.session.wait_for_older_holds(&table.table.head).await?;
+        }
+        let queue = (self.caches.purchase_queues.lock())
+            .entry(charge.coordinator)
+            .or_default()
+            .clone();
+        let Ok(permit) = timeout(CALL_TIMEOUT, queue.permits.clone().acquire_owned()).await else {
+            let message = format!(
+                "earlier answers of node {} are still being fetched",
+                charge.coordinator
+            );
+            return Ok(Err(ClientError::unavailable(message)));
+        };
+        check_not_overtaken(self.delivery.reserve_table(table).await?)?;
+        let max_age = Duration::from_millis(self.session.genesis().parameters().max_header_age_ms);
+        let latest = (queue.latest.lock())
+            .filter(|(end, _)| end.elapsed() < max_age && !self.has_purchases(table));
+        let duration = latest.map_or(Duration::ZERO, |(_, duration)| DURATION_FACTOR * duration);
+        self.check_remaining_time(
+            table,
+            duration.min(max_age.min(self.deadline - self.start) / 3),
+        )?;
+
+        let verify = self.verify_answer(charge.coordinator, table, query);
+        let (session, charge) = (self.session.clone(), Arc::new(charge));
+        let (progress, mut fetches) = mpsc::unbounded_channel();
+        let run_purchase = async move {
+            let (_permit, start) = (permit, Instant::now());
+            let encoded = fetch_answer(&session, &charge, ticket, &progress).await?;
+            _ = progress.send(Ok(()));
+            let answer = verify(encoded).await?;
+            *queue.latest.lock() = Some((Instant::now(), start.elapsed()));
+            charge.record_verification()?;
+            Ok(PlanAnswer {
+                charge: Some(charge),
+                ..answer
+            })
+        };
+        let (sender, receiver) = oneshot::channel();
+        self.wallet.spawn_task(async move {
+            _ = sender.send(run_purchase.await);
+            Ok(())
+        });
+        let purchase = receiver.map(|x| x.map_err(ClientError::unavailable).flatten());
+        let key = (table.table.head.compute_digest(), plan_id);
+        // A statement that has run for long may have a large answer.
+        let fetch = timeout(CALL_TIMEOUT + self.start.elapsed(), async move {
+            fetches.recv().await
+        });
+        let purchase = async move {
+            let fetch = fetch
+                .await
+                .map_err(|_| ClientError::unavailable("FetchAnswer timed out"));
+            fetch?.transpose()?;
+            purchase.await
+        };
+        let purchase = purchase.boxed().shared();
+        self.purchases.lock().insert(key, purchase.clone());
+        Ok(purchase.await)
+    }
+}

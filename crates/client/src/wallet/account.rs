@@ -1,0 +1,172 @@
+//! What the processes of one key and `state_dir` have received from one cluster for one table, and
+//! what they have paid. See `journal/payment-states.md`.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Totals {
+    pub answer_count: u64,
+    pub amount: u64,
+}
+
+impl Totals {
+    pub fn new(answer_count: u64, amount: u64) -> Self {
+        Self {
+            answer_count,
+            amount,
+        }
+    }
+
+    fn combine_fields(self, other: Self, combine: fn(u64, u64) -> u64) -> Self {
+        Self::new(
+            combine(self.answer_count, other.answer_count),
+            combine(self.amount, other.amount),
+        )
+    }
+
+    fn add_totals(&mut self, other: Self) {
+        *self = self.combine_fields(other, u64::saturating_add);
+    }
+
+    fn subtract_totals(&mut self, other: Self) {
+        *self = self.combine_fields(other, u64::saturating_sub);
+    }
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Account {
+    /// The largest totals that this key is known to have signed.
+    pub signed: Totals,
+    /// Payments that no voucher counts yet.
+    pub debt: Totals,
+    /// Payments for verified answers that have not been returned. Later answers use them up.
+    advance: Totals,
+    /// The UTC day of the fields below, after which the coordinator forgets unpaid answers.
+    day: u64,
+    /// Verified answers minus payments.
+    payable: Totals,
+    /// The discarded answers that are free: those that were verified, and the others.
+    discarded_count: u8,
+    lost_count: u8,
+}
+
+impl Account {
+    /// Earlier releases did not record which unpaid answers were verified, so none is payable.
+    pub fn from_unpaid_count(lost_count: u8, day: u64) -> Self {
+        Self {
+            lost_count,
+            day,
+            ..Self::default()
+        }
+    }
+
+    pub fn start_day(&mut self, day: u64) {
+        if day > self.day {
+            (self.day, self.payable) = (day, Totals::default());
+            (self.discarded_count, self.lost_count) = (0, 0);
+        }
+    }
+
+    /// Records totals that this key has signed, here or elsewhere.
+    pub fn merge_signed(&mut self, totals: Totals) {
+        self.signed = self.signed.combine_fields(totals, u64::max);
+    }
+
+    pub fn sign_debt(&mut self) {
+        self.signed.add_totals(std::mem::take(&mut self.debt));
+    }
+
+    pub fn record_verification(&mut self, price: u64) {
+        self.payable.add_totals(Totals::new(1, price));
+    }
+
+    /// Records an answer that may have been delivered, and was not verified.
+    pub fn record_loss(&mut self) {
+        self.lost_count = self.lost_count.saturating_add(1);
+    }
+
+    fn record_payment(&mut self, payment: Totals) {
+        self.debt.add_totals(payment);
+        self.payable.subtract_totals(payment);
+    }
+
+    pub fn pay_answer(&mut self, price: u64) {
+        let mut payment = Totals::new(1, price);
+        payment.subtract_totals(self.advance);
+        self.advance.subtract_totals(Totals::new(1, price));
+        self.record_payment(payment);
+    }
+
+    /// Pays for a verified answer only once free answers fill half of the credit window.
+    pub fn discard_answer(&mut self, price: u64, window_answers: u64) {
+        let free_count = u64::from(self.discarded_count) + u64::from(self.lost_count);
+        match free_count < (window_answers / 2).min(u8::MAX.into()) {
+            true => self.discarded_count += 1,
+            false => self.pay_answer(price),
+        }
+    }
+
+    /// Pays ahead for the verified answers of statements in progress. Without any, it pays ahead for up
+    /// to `min_count` discarded ones.
+    pub fn pay_in_advance(&mut self, min_count: u64) {
+        let Totals {
+            answer_count,
+            amount,
+        } = self.payable;
+        let held_count = answer_count.saturating_sub(self.discarded_count.into());
+        let count = held_count.max(min_count).min(answer_count);
+        let amount = u128::from(amount) * u128::from(count) / u128::from(answer_count.max(1));
+        let payment = Totals::new(count, amount as u64);
+        self.advance.add_totals(payment);
+        self.record_payment(payment);
+    }
+
+    /// Returns the total that the coordinator expects the escrow to have covered.
+    pub fn get_committed_amount(&self, price: u64) -> u64 {
+        let lost_amount = price.saturating_mul(self.lost_count.into());
+        let amounts = [self.signed.amount, self.debt.amount, self.payable.amount];
+        amounts.into_iter().fold(lost_amount, u64::saturating_add)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn payments_never_exceed_the_verified_answers_and_end_at_the_returned_ones() {
+        for seed in 0..200 {
+            let (mut rng, mut account) = (StdRng::seed_from_u64(seed), Account::default());
+            let (mut verified, mut returned) = (Totals::default(), Totals::default());
+            let (mut held_prices, mut discarded_count) = (Vec::new(), 0);
+            for step in 0..2_000 {
+                // In the second half every answer is returned, which uses up the advance.
+                match rng.random_range(0..if step < 1_000 { 7 } else { 5 }) {
+                    0..2 => {
+                        let price = rng.random_range(1..5);
+                        account.record_verification(price);
+                        verified.add_totals(Totals::new(1, price));
+                        held_prices.push(price);
+                    }
+                    2..5 => held_prices.drain(..).for_each(|price| {
+                        account.pay_answer(price);
+                        returned.add_totals(Totals::new(1, price));
+                    }),
+                    5 if discarded_count < 16 && !held_prices.is_empty() => {
+                        account.discard_answer(held_prices.remove(0), 32);
+                        discarded_count += 1;
+                    }
+                    _ => account.pay_in_advance(rng.random_range(0..2)),
+                }
+                let paid = account.debt;
+                assert!(
+                    (returned.answer_count..=verified.answer_count).contains(&paid.answer_count)
+                );
+                assert!((returned.amount..=verified.amount).contains(&paid.amount));
+            }
+            assert_eq!(account.debt, returned, "seed {seed}");
+        }
+    }
+}

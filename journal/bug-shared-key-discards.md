@@ -1,0 +1,13 @@
+# X16: Two machines with one key lock it out by their free discards
+
+**Found by** an independent tester of grants and payment (a model).
+
+**Symptom.** Each machine left 16 answers unpaid at each coordinator, and then neither got an answer.
+
+**Cause.** Free discards are counted for each `state_dir`, and nothing paid a window off.
+
+**Fix.** When over `f` clusters refuse the key, a machine pays ahead for one of its discards. A third machine without discards of its own is still locked out. See [the states of a payment](payment-states.md).
+
+**Test.** `test_discards_of_two_machines_do_not_lock_their_key_out`, which fails on 0.2.0. `test_discards_of_other_machines_do_not_lock_out_a_new_one` is an expected failure.
+
+**Cost.** While the windows stay full, each query takes one more attempt.

@@ -1,0 +1,36 @@
+# The states of a payment
+
+## Problem
+
+The client and the coordinator each counted deliveries, and nothing reconciled the counts. The coordinator's count is `delivered - paid`, and stops deliveries at 32. The client paid only when a whole statement returned, counted refused fetches as deliveries, and abandoned answers between the fetch and their verification, which it could then never pay for. Thirteen bugs came from that.
+
+## States
+
+| State | The coordinator counts it | Next |
+|---|---|---|
+| Ticket | No | Fetched, or dropped for free |
+| Fetched | Yes, or possibly if the reply was lost | Verified or lost. A refusal returns it to "ticket" |
+| Verified | Yes | Paid, advanced or discarded |
+| Advanced | No | Paid, which uses the advance up, or discarded, which leaves it to the next answer |
+| Discarded | Until the day ends | Free for the first 16. Advanced if over `f` clusters refuse the key |
+| Lost | Until the day ends | Never paid |
+
+Two rules follow. **Payments never exceed verified answers**, whatever a node says. And they equal the returned answers, plus discards beyond the free ones, plus the advance. A full window is therefore opened by paying for something verified, and that costs nothing once another answer is returned.
+
+Everything else keeps answers out of the last two states: a purchase runs in its own task to the end, a ticket can be fetched again, a repeated statement keeps its answers, and nothing is fetched that would have to wait.
+
+## Options
+
+They were reasoned, not measured.
+
+| Option | Why not |
+|---|---|
+| Pay for each answer when it is verified | Breaks the promise of 16 free discards |
+| The coordinator reports its count, and the client pays it off | A liar would be paid for nothing |
+| Pay ahead for one unverified answer when all windows are full | Ends every lockout, but a liar keeps that price |
+| Free replacements of stale answers | A modified client takes several versions for one price |
+
+## What remains
+
+- A machine can pay only for answers that it verified itself. Answers that other machines of the key discarded, or that a process lost by being killed, stay in the window until the day ends. 32 of them at every coordinator lock out a machine that has no discard of its own.
+- An advance is not returned if the key never buys from that cluster again.

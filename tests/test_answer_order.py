@@ -1,0 +1,47 @@
+"""Freshness and order of the answers of processes that share a `state_dir`."""
+
+import fcntl
+import os
+import subprocess
+from contextlib import ExitStack
+from pathlib import Path
+
+from network import EXECUTABLE, Network, User, run_network
+
+
+def test_locks_of_a_paused_process_block_no_statement(network: Network, buyer: User) -> None:
+    def run_statements() -> None:
+        for user, sql in [
+            (network.owner, "INSERT INTO locked VALUES (1); SELECT count(*) FROM locked"),
+            (buyer, "SELECT count(*) FROM shipments"),
+        ]:
+            command = [str(EXECUTABLE), "sql", "--profile", str(user.profile), sql]
+            subprocess.run(command, check=True, timeout=90)
+
+    network.owner.run_sql("CREATE TABLE locked (id INT)")
+    run_statements()
+    with ExitStack() as stack:
+        paths = list((network.directory / "profiles/state").rglob("*"))
+        assert paths
+        for path in paths:
+            descriptor = os.open(path, os.O_RDONLY)
+            stack.callback(os.close, descriptor)
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        run_statements()
+
+
+def test_stale_node_does_not_decide_that_a_table_is_missing(tmp_path: Path) -> None:
+    with run_network(tmp_path / "network", "--small-geometry", "--nodes-per-cluster=1") as network:
+        network.owner.run_sql("CREATE TABLE first (id INT)")
+        network.partition_cluster(0)
+        network.owner.run_sql("CREATE TABLE second (id INT); GRANT SELECT ON first TO PUBLIC")
+        network.kill_clusters([1, 2, 3])
+        # Another machine, which does not know the height of those statements.
+        (network.directory / "profiles/state").rename(tmp_path / "state")
+        queries = [
+            network.buyer.start_command("sql", "--timeout=5", f"SELECT count(*) FROM {table}")
+            for table in ("first", "second")
+        ]
+        for query in queries:
+            _, error = query.communicate()
+            assert query.returncode == 4, error

@@ -1,0 +1,209 @@
+"""A buyer pays once for each returned answer, and is not locked out."""
+
+import json
+import os
+import re
+import shutil
+import signal
+import time
+import uuid
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager, suppress
+
+import psycopg
+import pytest
+
+from network import TIMEOUT_SECONDS, Network, User, run_command, run_network, wait_until
+
+COUNT_ROWS = "SELECT count(*) FROM cargo"
+ROW_COUNT = 81
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    directory = tmp_path_factory.mktemp("payments") / "network"
+    with run_network(directory, "--small-geometry", "--nodes-per-cluster=1") as network:
+        rows = [f"('{'ABC'[index // 40]}', 'f{index % 2}', {index})" for index in range(ROW_COUNT)]
+        network.owner.run_sql(f"""
+            CREATE TABLE cargo (port VARCHAR, firm VARCHAR, weight INTEGER)
+                WITH (dimensions = 'port, firm', measures = 'weight');
+            INSERT INTO cargo VALUES {", ".join(rows)}""")
+        yield network
+    shutil.rmtree(directory)
+
+
+def copy_profile(user: User, **settings: str) -> User:
+    """Return a profile with a new `state_dir`, and with `settings`."""
+    name, text = uuid.uuid4().hex, user.profile.read_text()
+    for key, value in (settings | {"state_dir": name}).items():
+        text = re.sub(rf"(?m)^{key} = .*\n", "", text) + f'{key} = "{value}"\n'
+    path = user.profile.with_name(f"{name}.toml")
+    path.write_text(text)
+    return User(path)
+
+
+def create_buyer(network: Network, grant_options: str, balance: int = 1_000_000) -> User:
+    key_path = network.directory / f"profiles/{uuid.uuid4().hex}.key"
+    run_command("keygen", "--output", key_path)
+    buyer = copy_profile(network.buyer, key=str(key_path))
+    identity = buyer.get_identity()
+    network.owner.run_command("credits", "transfer", identity, balance)
+    network.owner.run_sql(f"GRANT AGGREGATE ON cargo TO '{identity}' WITH ({grant_options})")
+    return buyer
+
+
+def check_spent_credits(buyer: User, expected: int) -> None:
+    def read_spent_credits() -> int:
+        account = json.loads(buyer.run_command("credits", "show", "--format=json").stdout)
+        return int(account["rows"][0][account["columns"].index("spent")])
+
+    wait_until(lambda: read_spent_credits() >= expected)
+    assert read_spent_credits() == expected
+
+
+@contextmanager
+def connect_to_proxy(buyer: User) -> Iterator[psycopg.Connection]:
+    with (
+        buyer.run_proxy("--timeout", TIMEOUT_SECONDS // 3) as uri,
+        psycopg.connect(uri, autocommit=True) as connection,
+    ):
+        yield connection
+
+
+def build_union(plan_count: int) -> str:
+    return " UNION ALL ".join(f"SELECT sum(weight % {x + 2}) FROM cargo" for x in range(plan_count))
+
+
+def test_statements_with_more_plans_than_the_credit_windows_pay_once(network: Network) -> None:
+    buyer = create_buyer(network, "price = 1, all_options = true")
+    plan_count, statement_count = 64, 4
+    with ThreadPoolExecutor(statement_count) as executor:
+        results = executor.map(buyer.query_rows, [build_union(plan_count)] * statement_count)
+        assert [len(rows) for rows in results] == [plan_count] * statement_count
+    check_spent_credits(buyer, plan_count * statement_count)
+
+
+def test_client_that_is_short_of_cpu_pays_only_for_returned_answers(network: Network) -> None:
+    buyer = create_buyer(network, "price = 1")
+    network.owner.run_sql(f"""
+        CREATE TABLE stream (port VARCHAR, weight INTEGER)
+            WITH (dimensions = 'port', measures = 'weight');
+        GRANT AGGREGATE ON stream TO '{buyer.get_identity()}'
+            WITH (price = 1, all_options = true)""")
+    sql = "SELECT port, count(*), sum(weight), var_pop(weight) FROM stream GROUP BY port"
+    connection_count, deadline = 96, time.monotonic() + 25
+
+    def append_rows() -> None:
+        while time.monotonic() < deadline:
+            network.owner.run_sql("INSERT INTO stream VALUES ('A', 5), ('B', 7)")
+
+    def run_queries(uri: str) -> int:
+        returned_count = 0
+        with psycopg.connect(uri, autocommit=True) as connection:
+            while time.monotonic() < deadline or returned_count == 0:
+                assert not connection.closed
+                # Timeouts and overloads are expected.
+                with suppress(psycopg.OperationalError):
+                    connection.execute(sql)
+                    returned_count += 1
+        return returned_count
+
+    with (
+        buyer.start_command("proxy", "--listen", "127.0.0.1:0") as proxy,
+        ThreadPoolExecutor(connection_count + 1) as executor,
+    ):
+        try:
+            assert proxy.stdout is not None
+            uri = proxy.stdout.readline().strip()
+            for thread_id in os.listdir(f"/proc/{proxy.pid}/task"):
+                os.sched_setaffinity(int(thread_id), {max(os.sched_getaffinity(0))})
+            writer = executor.submit(append_rows)
+            counts = executor.map(run_queries, [uri] * connection_count)
+            # The proxy gets a seventh of one core.
+            while time.monotonic() < deadline:
+                proxy.send_signal(signal.SIGSTOP)
+                time.sleep(0.086)
+                proxy.send_signal(signal.SIGCONT)
+                time.sleep(0.014)
+            writer.result()
+            check_spent_credits(buyer, sum(counts))
+        finally:
+            proxy.kill()
+
+
+def test_small_balance_buys_every_answer_that_it_covers(network: Network) -> None:
+    buyer = create_buyer(network, "price = 10, all_options = true", balance=70)
+    assert len(buyer.query_rows(build_union(5))) == 5
+    assert buyer.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
+    check_spent_credits(buyer, 60)
+
+
+def fill_credit_windows(network: Network) -> list[User]:
+    """Return two machines of one key, which have each left half of every window unpaid."""
+    buyer = create_buyer(network, "price = 1")
+    machines = [buyer, copy_profile(buyer)]
+    # A machine goes on to the next coordinator only once a window is full.
+    for machine in machines * 3:
+        with connect_to_proxy(machine) as connection:
+            for _ in range(34):
+                with pytest.raises(psycopg.errors.DivisionByZero):
+                    connection.execute("SELECT 1 / (count(*) - count(*)) FROM cargo")
+    return machines
+
+
+def test_discards_of_two_machines_do_not_lock_their_key_out(network: Network) -> None:
+    for machine in fill_credit_windows(network):
+        assert machine.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
+
+
+@pytest.mark.xfail(reason="a machine pays only for answers that it verified", strict=False)
+def test_discards_of_other_machines_do_not_lock_out_a_new_one(network: Network) -> None:
+    copy_profile(fill_credit_windows(network)[0]).run_command("sql", "--timeout=5", COUNT_ROWS)
+
+
+def test_proxy_does_not_pay_for_a_partial_result_that_it_refuses(network: Network) -> None:
+    buyer = create_buyer(network, "price = 100")
+    with connect_to_proxy(buyer) as connection:
+        sql = "SELECT port FROM cargo GROUP BY port ORDER BY avg(weight) DESC LIMIT 1"
+        for _ in range(5):
+            with pytest.raises(psycopg.errors.InsufficientPrivilege, match="partial_results"):
+                connection.execute(sql)
+        connection.execute("SET partial_results = on")
+        assert connection.execute(sql).fetchall() == [("B",)]
+    check_spent_credits(buyer, 100)
+
+
+def test_running_proxy_obeys_a_lowered_price_limit(network: Network) -> None:
+    buyer = create_buyer(network, "price = 900")
+    with connect_to_proxy(buyer) as connection:
+        connection.execute(COUNT_ROWS)
+        buyer.run_command("credits", "accept", "cargo", 5)
+        with pytest.raises(psycopg.errors.InsufficientPrivilege, match="the accepted price is 5"):
+            connection.execute(COUNT_ROWS)
+
+
+def test_running_proxy_funds_closed_escrows_again(network: Network) -> None:
+    buyer = create_buyer(network, "price = 1")
+    with connect_to_proxy(buyer) as connection:
+        connection.execute(COUNT_ROWS)
+        buyer.run_command("credits", "close", "cargo")
+        for _ in range(5):
+            assert connection.execute(COUNT_ROWS).fetchall() == [(ROW_COUNT,)]
+
+
+def test_default_grant_allows_the_total_of_filtered_groups(network: Network) -> None:
+    sql = "SELECT port, count(*) FROM cargo WHERE port IN ('A', 'B') GROUP BY ROLLUP (port)"
+    rows = create_buyer(network, "price = 0").query_rows(f"{sql} ORDER BY 1")
+    assert rows == [["A", 40], ["B", 40], [None, 80]]
+
+
+def test_last_credits_fund_a_live_coordinator(network: Network) -> None:
+    buyers = [create_buyer(network, "price = 100", balance=150) for _ in range(4)]
+    # The plan has the same first coordinator for every buyer, so one round kills that.
+    for cluster, buyer in enumerate(buyers):
+        network.kill_clusters([cluster])
+        try:
+            assert buyer.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
+        finally:
+            network.start_nodes()
