@@ -139,27 +139,33 @@ def test_small_balance_buys_every_answer_that_it_covers(network: Network) -> Non
     check_spent_credits(buyer, 60)
 
 
-def fill_credit_windows(network: Network) -> list[User]:
-    """Return two machines of one key, which have each left half of every window unpaid."""
-    buyer = create_buyer(network, "price = 1")
-    machines = [buyer, copy_profile(buyer)]
-    # A machine goes on to the next coordinator only once a window is full.
-    for machine in machines * 3:
+def discard_answers(machines: list[User], answer_count: int) -> None:
+    for machine in machines:
         with connect_to_proxy(machine) as connection:
-            for _ in range(34):
+            for _ in range(answer_count):
                 with pytest.raises(psycopg.errors.DivisionByZero):
                     connection.execute("SELECT 1 / (count(*) - count(*)) FROM cargo")
-    return machines
 
 
 def test_discards_of_two_machines_do_not_lock_their_key_out(network: Network) -> None:
-    for machine in fill_credit_windows(network):
+    buyer = create_buyer(network, "price = 1")
+    machines = [buyer, copy_profile(buyer)]
+    # A machine goes on to the next coordinator only once a window is full.
+    discard_answers(machines * 3, 34)
+    for machine in machines:
         assert machine.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
 
 
-@pytest.mark.xfail(reason="a machine pays only for answers that it verified", strict=False)
+@pytest.mark.xfail(
+    reason="a machine pays only for answers that it verified",
+    raises=psycopg.errors.CannotConnectNow,
+    strict=False,
+)
 def test_discards_of_other_machines_do_not_lock_out_a_new_one(network: Network) -> None:
-    copy_profile(fill_credit_windows(network)[0]).run_command("sql", "--timeout=5", COUNT_ROWS)
+    buyer = create_buyer(network, "price = 1")
+    discard_answers([copy_profile(buyer) for _ in range(8)], 16)
+    with buyer.run_proxy("--timeout=5") as uri, psycopg.connect(uri) as connection:
+        connection.execute(COUNT_ROWS)
 
 
 def test_proxy_does_not_pay_for_a_partial_result_that_it_refuses(network: Network) -> None:

@@ -332,7 +332,7 @@ impl<'a> RemoteSource<'a> {
             coordinator,
             nonce: rand::random(),
             height: table.header().height,
-            claim_height,
+            claim_height: claim_height.max(self.wallet.get_funds_height(table_id)),
             table: table_id,
             plan: plan.clone(),
             source_plan: query.source_plan.clone(),

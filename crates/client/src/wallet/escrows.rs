@@ -206,12 +206,14 @@ impl Wallet {
                 },
             )
         });
-        let (balance, escrows) = read.await?.value;
+        let read = read.await?;
+        let (height, (balance, escrows)) = (read.header().height, read.value);
         self.funds.lock().insert(
             table,
             Funds {
                 balance,
                 escrows: escrows.into_iter().collect(),
+                height,
                 read_at: Instant::now(),
                 is_outdated: false,
             },

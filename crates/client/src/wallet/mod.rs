@@ -26,6 +26,7 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
 struct Funds {
     balance: u64,
     escrows: HashMap<ClusterId, Escrow>,
+    height: u64,
     read_at: Instant,
     /// Whether a coordinator has refused this key since, so that the escrows may have changed.
     is_outdated: bool,
@@ -77,6 +78,14 @@ impl Wallet {
     ) -> Result<(), ClientError> {
         self.start_refill(table, escrows::REFUSAL_REFRESH_INTERVAL);
         self.update_and_pay(table, coordinator, |x| x.pay_in_advance(min_count))
+    }
+
+    /// Returns the height from which nodes know the escrows that this wallet counts on.
+    pub fn get_funds_height(&self, table: TableId) -> u64 {
+        self.funds
+            .lock()
+            .get(&table)
+            .map_or(0, |funds| funds.height)
     }
 
     fn get_escrow(&self, table: TableId, cluster: ClusterId) -> Escrow {

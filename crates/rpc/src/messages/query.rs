@@ -28,8 +28,8 @@ pub struct QueryRequest {
     /// A random value. The coordinator accepts it once, so a captured request cannot be replayed.
     pub nonce: [u8; 16],
     pub height: u64,
-    /// The height of the block that recorded the plan's use of a dimension, or 0. Nodes wait for it
-    /// before they check the grant.
+    /// A height whose state has the plan's use of a dimension and the buyer's escrows, or 0. Nodes wait
+    /// for it before they check the grant.
     pub claim_height: u64,
     pub table: TableId,
     pub plan: QueryPlan,
