@@ -1,5 +1,6 @@
-"""One network of 4 clusters of 2 nodes, which the tests share."""
+"""A network of 4 clusters of 2 nodes for each test file, so that files can run in any order."""
 
+import os
 import shutil
 from collections.abc import Iterator
 
@@ -7,8 +8,14 @@ import pytest
 
 from network import Network, User, run_network
 
+CORES_PER_WORKER = 8
 
-@pytest.fixture(scope="session")
+
+def pytest_xdist_auto_num_workers() -> int:
+    return max(1, len(os.sched_getaffinity(0)) // CORES_PER_WORKER)
+
+
+@pytest.fixture(scope="module")
 def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
     directory = tmp_path_factory.mktemp("network") / "network"
     with run_network(directory, "--clusters=4", "--nodes-per-cluster=2") as running_network:
@@ -16,12 +23,12 @@ def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
     shutil.rmtree(directory)
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def owner(network: Network) -> User:
     return network.owner
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def buyer(network: Network) -> User:
     """The holder of a priced aggregate grant on `shipments`, in which ISREY is too rare to show."""
     ports = ["NLRTM"] * 20 + ["SGSIN"] * 12 + ["ISREY"] * 2
