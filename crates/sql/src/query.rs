@@ -94,10 +94,16 @@ impl Query {
         let mut execution = self.bind(catalog, &bindings.parameter_types).await?;
         execution.prepare(Some(bindings))?;
         let (tables, mut with_totals) = (execution.tables.clone(), execution.clone());
-        let (relation, mut plans) = execution.list_plans(catalog).await??;
+        let has_totals = rewrite_totals(&mut with_totals.relation, &mut with_totals.allocator);
+        let (relation, mut plans) = match execution.list_plans(catalog).await? {
+            Err(error) if error.state == SqlState::Denied && has_totals => {
+                with_totals.clone().list_plans(catalog).await??
+            }
+            result => result?,
+        };
         let required_count = plans.len();
-        if bindings.window_scope == WindowScope::AllRows
-            && rewrite_totals(&mut with_totals.relation, &mut with_totals.allocator)
+        if has_totals
+            && bindings.window_scope == WindowScope::AllRows
             && let Ok((_, totals)) = with_totals.list_plans(catalog).await?
         {
             let identify = |(name, plan): &(TableName, QueryPlan)| {
