@@ -2,13 +2,16 @@
 
 import multiprocessing
 import pickle
+import sys
 from collections.abc import Iterator
 from datetime import date, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
+from types import ModuleType
 
 import pandas as pd
 import polars as pl
+import pyarrow as pa
 import pytest
 
 import tallyhouse
@@ -52,6 +55,15 @@ def test_append_keeps_values(connection: tallyhouse.Connection, tmp_path: Path) 
     frame = pickle.loads(pickle.dumps(answer.to_pandas().head()))
     assert frame.attrs["commitments"] == answer.commitments
     frame.to_parquet(tmp_path / "answer.parquet")
+
+
+def test_append_during_the_import_of_pandas(
+    connection: tallyhouse.Connection, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    rows = pa.table({"id": [1]})
+    monkeypatch.setitem(sys.modules, "pandas", ModuleType("pandas"))
+    with pytest.raises(tallyhouse.InvalidRequestError, match="does not exist"):
+        connection.append("missing", rows)
 
 
 def append_and_query(profile: Path) -> None:

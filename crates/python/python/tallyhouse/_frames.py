@@ -12,8 +12,8 @@ import pyarrow as pa
 
 def convert_to_arrow(data: Any) -> pa.Table:
     """Return the pandas, Polars or Arrow table `data` in types that Parquet can hold."""
-    pandas = sys.modules.get("pandas")
-    if pandas is not None and isinstance(data, pandas.DataFrame):
+    # Another thread may be importing pandas, which then lacks its attributes.
+    if isinstance(data, getattr(sys.modules.get("pandas"), "DataFrame", ())):
         table = pa.Table.from_pandas(data, preserve_index=any(data.index.names))
         sources = [data.iloc[:, index] for index in range(data.shape[1])]
         sources += [data.index.get_level_values(level) for level in range(data.index.nlevels)]
