@@ -231,7 +231,7 @@ impl Client {
         options: &StatementOptions,
     ) -> Result<Description, ClientError> {
         let (deadline, types) = (Instant::now() + options.timeout, &options.parameter_types);
-        let (parameter_types, columns) = match &parse_statement(sql)? {
+        let columns = match &parse_statement(sql)? {
             Statement::Query(query) => {
                 let describe = |catalog: Arc<RemoteCatalog<'a>>| async move {
                     query.describe(catalog.as_ref(), types).await
@@ -243,23 +243,20 @@ impl Client {
             }
             Statement::Insert(insert) => {
                 let table = self.find_table(&insert.table, deadline).await?;
-                (
-                    insert.infer_parameter_types(&table.definition.schema, types)?,
-                    Vec::new(),
-                )
+                return Ok(insert.describe(&table.definition.schema, types)?);
             }
-            Statement::Explain(_) => (Vec::new(), Listing::Plan.list_columns()),
-            Statement::ShowTables => (Vec::new(), Listing::Tables.list_columns()),
-            Statement::Describe(_) => (Vec::new(), Listing::Columns.list_columns()),
-            Statement::ShowViews(_) => (Vec::new(), Listing::Views.list_columns()),
-            Statement::AuditView(_) => (Vec::new(), Listing::ViewAudit.list_columns()),
-            Statement::ShowUsage(_) => (Vec::new(), Listing::Usage.list_columns()),
-            Statement::ShowGrants(_) => (Vec::new(), Listing::Grants.list_columns()),
+            Statement::Explain(_) => Listing::Plan.list_columns(),
+            Statement::ShowTables => Listing::Tables.list_columns(),
+            Statement::Describe(_) => Listing::Columns.list_columns(),
+            Statement::ShowViews(_) => Listing::Views.list_columns(),
+            Statement::AuditView(_) => Listing::ViewAudit.list_columns(),
+            Statement::ShowUsage(_) => Listing::Usage.list_columns(),
+            Statement::ShowGrants(_) => Listing::Grants.list_columns(),
             _ => Default::default(),
         };
         Ok(Description {
-            parameter_types,
             columns,
+            ..Description::default()
         })
     }
 }

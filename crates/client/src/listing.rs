@@ -97,6 +97,7 @@ impl Listing {
             .iter()
             .map(|(name, sql_type)| OutputColumn {
                 name: (*name).into(),
+                numeric_modifier: None,
                 sql_type: *sql_type,
             })
             .collect()

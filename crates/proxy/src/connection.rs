@@ -161,6 +161,7 @@ pub(crate) fn get_token_text(token: &Token) -> String {
 fn describe_setting(name: &str) -> Vec<OutputColumn> {
     vec![OutputColumn {
         name: name.to_owned(),
+        numeric_modifier: None,
         sql_type: SqlType::Text,
     }]
 }
@@ -237,9 +238,35 @@ impl Connection {
             _ => Vec::new(),
         };
         Ok(Description {
-            parameter_types: Vec::new(),
             columns,
+            ..Description::default()
         })
+    }
+
+    /// Fails if the result of `request` depends on a time zone other than UTC in the connection
+    /// options. `prepared` is its description, if it has one.
+    pub async fn check_time_zone(
+        &self,
+        request: &Request,
+        prepared: Option<&Description>,
+        parameters: &[Datum],
+    ) -> Result<(), ClientError> {
+        let settings = self.get_settings();
+        let Some(zone) = settings.get_unsupported_zone() else {
+            return Ok(());
+        };
+        let description = match (request, prepared) {
+            (Request::Copy(query, _), _) => &self.describe_request(query, Vec::new()).await?,
+            (_, Some(description)) => description,
+            (_, None) => &self.describe_request(request, Vec::new()).await?,
+        };
+        if !description.depends_on_time_zone(parameters) {
+            return Ok(());
+        }
+        let message = format!(
+            "the statement depends on the time zone, which is always UTC, but the connection asked for {zone:?}; name the zone in the SQL, as in AT TIME ZONE, or accept UTC with SET TIME ZONE 'UTC'"
+        );
+        Err(SqlState::Unsupported.with_message(message).into())
     }
 
     pub fn set_buffering(&self, is_buffering: bool) {

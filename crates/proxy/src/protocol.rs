@@ -80,7 +80,12 @@ fn list_formats(format: &Format, count: usize) -> PgWireResult<Vec<FieldFormat>>
 fn describe_columns(columns: &[OutputColumn], format: &Format) -> PgWireResult<Vec<FieldInfo>> {
     let describe_column = |(column, format): (&OutputColumn, _)| {
         let (wire_type, size) = to_wire_type(column.sql_type);
-        FieldInfo::new(column.name.clone(), None, None, wire_type, format).with_type_size(size)
+        let modifier = column.numeric_modifier.map_or(-1, |(precision, scale)| {
+            (precision << 16 | scale) as i32 + 4
+        });
+        FieldInfo::new(column.name.clone(), None, None, wire_type, format)
+            .with_type_size(size)
+            .with_type_modifier(modifier)
     };
     Ok(columns
         .iter()
@@ -142,6 +147,10 @@ impl QueryHandler {
     {
         let types = prepared.map_or(&[][..], |description| &description.parameter_types);
         self.0.set_process_id(socket.pid_and_secret_key().0);
+        self.0
+            .check_time_zone(request, prepared, &parameters)
+            .await
+            .map_err(convert_error)?;
         let (outcome, warning) = self
             .0
             .execute_request(request, parameters, types)

@@ -34,7 +34,25 @@ const FIXED_SETTINGS: [(&str, &str, &[&str]); 15] = [
     ("server_version", SERVER_VERSION, &[]),
     ("server_version_num", "180000", &[]),
     ("standard_conforming_strings", "on", &["true"]),
-    ("timezone", "UTC", &["etc/utc", "gmt", "0", "+00:00"]),
+    (
+        "timezone",
+        "UTC",
+        &[
+            "etc/utc",
+            "gmt",
+            "0",
+            "+00:00",
+            "etc/gmt",
+            "gmt+00:00",
+            "gmt-00:00",
+            "etc/uct",
+            "uct",
+            "etc/universal",
+            "universal",
+            "zulu",
+            "utc0",
+        ],
+    ),
     ("transaction_isolation", "read committed", &[]),
 ];
 
@@ -44,6 +62,9 @@ pub(crate) struct Settings {
     /// The values of the connection options, which `RESET` restores.
     startup_values: Arc<BTreeMap<String, String>>,
     values: Arc<BTreeMap<String, String>>,
+    /// A time zone other than UTC in the connection options.
+    startup_zone: Option<Arc<str>>,
+    has_accepted_utc: bool,
 }
 
 /// Parses milliseconds, or a number with the unit `ms`, `s`, `min` or `h`.
@@ -86,6 +107,8 @@ impl Settings {
             default_timeout,
             startup_values: Arc::default(),
             values: Arc::default(),
+            startup_zone: None,
+            has_accepted_utc: false,
         }
     }
 
@@ -96,8 +119,15 @@ impl Settings {
         parameters: &BTreeMap<String, String>,
     ) -> Result<(), ClientError> {
         let options = parse_options(parameters.get("options").map_or("", String::as_str));
-        for (name, value) in options.into_iter().chain(parameters.clone()) {
+        for (name, value) in parameters.clone().into_iter().chain(options) {
             let name = name.to_ascii_lowercase();
+            if name == "timezone" {
+                self.startup_zone = self
+                    .set_value(&name, Some(&value))
+                    .is_err()
+                    .then(|| value.as_str().into());
+                self.has_accepted_utc = false;
+            }
             let is_fixed = FIXED_SETTINGS.iter().any(|(fixed, ..)| *fixed == name);
             if !is_fixed && !["user", "database", "options"].contains(&name.as_str()) {
                 self.set_value(&name, Some(&value))?;
@@ -105,6 +135,13 @@ impl Settings {
         }
         self.startup_values = self.values.clone();
         Ok(())
+    }
+
+    /// Returns the time zone that the client expects, unless that is UTC.
+    pub fn get_unsupported_zone(&self) -> Option<&str> {
+        self.startup_zone
+            .as_deref()
+            .filter(|_| !self.has_accepted_utc)
     }
 
     fn get_flag(&self, name: &str) -> Option<bool> {
@@ -189,6 +226,7 @@ impl Settings {
         let name = name.to_ascii_lowercase();
         let Some(value) = value else {
             let is_reset = |key: &str| key == name || name == "all" && key != READ_ONLY;
+            self.has_accepted_utc &= !is_reset("timezone");
             let values = Arc::make_mut(&mut self.values);
             values.retain(|key, _| !is_reset(key));
             let defaults = self.startup_values.iter().filter(|(key, _)| is_reset(key));
@@ -208,7 +246,10 @@ impl Settings {
             return match normalize(value) == normalize(fixed)
                 || spellings.contains(&normalize(value).as_str())
             {
-                true => Ok(()),
+                true => {
+                    self.has_accepted_utc |= name == "timezone";
+                    Ok(())
+                }
                 false => Err(ClientError::invalid(format!(
                     "{name} cannot be {value:?}; it is always {fixed:?}"
                 ))

@@ -18,13 +18,26 @@ use crate::{
 pub struct OutputColumn {
     pub name: String,
     pub sql_type: SqlType,
+    /// The declared precision and scale of a `numeric`.
+    pub numeric_modifier: Option<(u32, u32)>,
 }
 
 /// The types of a statement's parameters and result columns.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Description {
     pub parameter_types: Vec<SqlType>,
     pub columns: Vec<OutputColumn>,
+    /// Whether an expression or a literal is evaluated in the session's time zone, which is UTC.
+    pub uses_time_zone: bool,
+}
+
+impl Description {
+    /// Returns whether the statement can have another result for `parameters` in another time zone.
+    pub fn depends_on_time_zone(&self, parameters: &[Datum]) -> bool {
+        self.uses_time_zone
+            || (parameters.iter().zip(&self.parameter_types))
+                .any(|(value, target)| crate::value::calendar::lacks_zone(value, *target))
+    }
 }
 
 #[derive(Debug, Clone, Default, PartialEq, Eq)]

@@ -17,6 +17,7 @@ use crate::{
     logical::{
         ColumnId, Relation, empty::remove_empty_relations, fold,
         interval_fields::mark_interval_fields, limit::narrow_limits, prune::prune_columns,
+        session_zone::relation_uses_zone,
     },
     lower::{Planner, Request, rewrite_totals},
 };
@@ -175,6 +176,7 @@ impl Query {
             let description = Description {
                 parameter_types,
                 columns,
+                uses_time_zone: binder.has_local_literal || relation_uses_zone(&relation),
             };
             return Ok(Binding::Complete(Box::new(Execution {
                 relation,

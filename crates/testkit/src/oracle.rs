@@ -125,6 +125,10 @@ impl SqlSystem for Postgres {
         };
         let describe = |column: &postgres::Column| OutputColumn {
             name: column.name().into(),
+            numeric_modifier: u32::try_from(column.type_modifier() - 4)
+                .ok()
+                .filter(|_| *column.type_() == postgres::types::Type::NUMERIC)
+                .map(|modifier| (modifier >> 16, modifier & 0xffff)),
             sql_type: convert_type(column.type_()),
         };
         let columns = self

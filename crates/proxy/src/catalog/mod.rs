@@ -113,6 +113,7 @@ impl CatalogQuery {
             description: Description {
                 parameter_types: vec![SqlType::Text; parameter_numbers.max().unwrap_or(0).into()],
                 columns: infer_columns(&syntax)?,
+                uses_time_zone: false,
             },
             reads_tables: words
                 .iter()
@@ -159,6 +160,7 @@ fn infer_columns(syntax: &ast::Query) -> Result<Vec<OutputColumn>> {
     let frame = run_statement(syntax, &state, true)?;
     let describe_column = |(index, column): (usize, &from::Column)| OutputColumn {
         name: column.name.clone(),
+        numeric_modifier: None,
         sql_type: match frame.rows.first().map(|row| &row[index]) {
             Some(Datum::Boolean(_)) => SqlType::Boolean,
             Some(Datum::Integer(_)) => SqlType::BigInt,

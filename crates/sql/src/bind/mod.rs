@@ -27,7 +27,11 @@ pub use type_name::{TypeName, bind_type};
 use crate::{
     OutputColumn, SqlType, TableInfo, TableName,
     error::{Result, bail},
-    logical::{AggregateCall, ColumnId, MAX_SCALAR_DEPTH, Operator, Relation, Scalar, WindowCall},
+    logical::{
+        AggregateCall, ColumnId, MAX_SCALAR_DEPTH, Operator, Relation, Scalar, WindowCall,
+        modifiers::infer_modifiers,
+    },
+    value::calendar::lacks_zone,
 };
 
 /// Bounds the depth of the operator tree, and the expansion of common table expressions.
@@ -47,6 +51,8 @@ pub struct Binder<'a> {
     /// Set when binding fails because this table is not in `tables`.
     pub missing_table: Option<TableName>,
     pub allocator: ColumnId,
+    /// Set when a literal without a zone becomes a `timestamptz`.
+    pub has_local_literal: bool,
     parameter_types: Vec<SqlType>,
     /// The enclosing `SELECT`s, innermost last.
     scopes: Vec<Scope<'a>>,
@@ -114,6 +120,7 @@ impl<'a> Binder<'a> {
             views: None,
             current_view: None,
             missing_table: None,
+            has_local_literal: false,
             allocator: ColumnId::default(),
             parameter_types: declared_types
                 .iter()
@@ -135,9 +142,14 @@ impl<'a> Binder<'a> {
     ) -> Result<(Relation, Vec<OutputColumn>)> {
         let table = self.bind_query(query)?;
         let Table { relation, columns } = self.materialize(table)?;
+        let modifiers = infer_modifiers(&relation);
         let describe = |column: ScopeColumn| OutputColumn {
             name: column.name[..column.name.floor_char_boundary(MAX_NAME_BYTES)].into(),
             sql_type: column.value.sql_type,
+            numeric_modifier: column
+                .value
+                .as_column()
+                .and_then(|id| modifiers.get(&id).copied()),
         };
         Ok((relation, columns.into_iter().map(describe).collect()))
     }
@@ -239,6 +251,7 @@ impl<'a> Binder<'a> {
         if value.sql_type == SqlType::Unknown {
             match &mut value.operator {
                 Operator::Literal(datum) => {
+                    self.has_local_literal |= lacks_zone(datum, target);
                     (*datum, value.sql_type) = (datum.cast(target)?, target)
                 }
                 Operator::Parameter(index) => {

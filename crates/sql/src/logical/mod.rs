@@ -4,10 +4,12 @@ pub mod empty;
 pub mod fold;
 pub mod interval_fields;
 pub mod limit;
+pub mod modifiers;
 pub mod predicate;
 pub mod prune;
 mod relation;
 mod scalar;
+pub mod session_zone;
 mod shared;
 
 pub use relation::*;

@@ -9,11 +9,11 @@ use tallyhouse_schema::{MAX_BATCH_ROWS, RowBatch, TableSchema, Value};
 
 use super::{normalize_identifier, parser::parse_name};
 use crate::{
-    Bindings, SqlState, SqlType, TableName,
+    Bindings, Description, SqlState, SqlType, TableName,
     bind::{Binder, Tables},
     error::{Result, bail},
     local::Evaluator,
-    logical::{Scalar, fold::substitute_bindings},
+    logical::{Scalar, fold::substitute_bindings, session_zone::scalar_uses_zone},
 };
 
 /// `INSERT INTO table [(columns)] VALUES rows`.
@@ -54,10 +54,26 @@ impl Insert {
         schema: &TableSchema,
         declared_types: &[Option<SqlType>],
     ) -> Result<Vec<SqlType>> {
+        Ok(self.describe(schema, declared_types)?.parameter_types)
+    }
+
+    pub fn describe(
+        &self,
+        schema: &TableSchema,
+        declared_types: &[Option<SqlType>],
+    ) -> Result<Description> {
         let tables = Tables::new();
         let mut binder = Binder::new(&tables, declared_types);
-        self.visit_values(schema, &mut binder, |_, _, _| Ok(()))?;
-        Ok(binder.list_parameter_types())
+        let mut uses_time_zone = false;
+        self.visit_values(schema, &mut binder, |_, _, value| {
+            uses_time_zone |= scalar_uses_zone(&value);
+            Ok(())
+        })?;
+        Ok(Description {
+            parameter_types: binder.list_parameter_types(),
+            columns: Vec::new(),
+            uses_time_zone: uses_time_zone || binder.has_local_literal,
+        })
     }
 
     /// Evaluates the rows, and validates them against `schema`. Omitted columns are NULL.

@@ -166,6 +166,16 @@ pub fn parse_timestamp(text: &str, target: SqlType) -> Option<i64> {
     })
 }
 
+/// Returns whether `value` is a text without the zone that a value of the type `target` needs.
+pub fn lacks_zone(value: &Datum, target: SqlType) -> bool {
+    let (Datum::Text(text), SqlType::TimestampTz) = (value, target) else {
+        return false;
+    };
+    TIMESTAMP
+        .captures(text.trim_ascii())
+        .is_some_and(|fields| fields.name("sign").or(fields.name("zone")).is_none())
+}
+
 /// Rounds the fraction of a second, such as `.25`, to microseconds.
 pub fn parse_fraction(text: &str) -> Option<i64> {
     Some((text.parse::<f64>().ok()? * 1e6).round_ties_even() as i64)

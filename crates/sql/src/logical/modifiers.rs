@@ -1,0 +1,76 @@
+//! The declared precision and scale of result columns. As in PostgreSQL, a table's column and a
+//! cast have them, and a computed number has none.
+
+use std::collections::BTreeMap;
+
+use tallyhouse_schema::DataType;
+
+use super::{ColumnId, Function, Grouping, Node, Operator, Relation, Scalar, SubqueryKind};
+
+type Modifier = (u32, u32);
+type Modifiers = BTreeMap<ColumnId, Modifier>;
+
+/// Returns the precision and the scale of each column of `relation` that has them.
+pub fn infer_modifiers(relation: &Relation) -> Modifiers {
+    let mut inputs = relation.inputs.iter().map(infer_modifiers);
+    let mut inherited = inputs.next().unwrap_or_default();
+    for input in inputs {
+        match relation.node {
+            Node::SetOperation { .. } => {
+                inherited.retain(|id, modifier| input.get(id) == Some(modifier))
+            }
+            _ => inherited.extend(input),
+        }
+    }
+    match &relation.node {
+        Node::Scan(scan) => (scan.columns.iter().zip(scan.table.schema.columns()))
+            .filter_map(|(id, column)| match column.data_type {
+                DataType::Decimal { precision, scale } => {
+                    Some((*id, (precision.into(), scale.into())))
+                }
+                _ => None,
+            })
+            .collect(),
+        Node::Project(outputs) | Node::Aggregate(Grouping { keys: outputs, .. }) => (outputs
+            .iter())
+        .filter_map(|(id, scalar)| Some((*id, find_modifier(scalar, &inherited)?)))
+        .collect(),
+        Node::Values { columns, rows } => (columns.iter().enumerate())
+            .filter_map(|(index, id)| {
+                Some((
+                    *id,
+                    find_common_modifier(rows.iter().map(|row| &row[index]), &inherited)?,
+                ))
+            })
+            .collect(),
+        _ => inherited,
+    }
+}
+
+fn find_modifier(scalar: &Scalar, columns: &Modifiers) -> Option<Modifier> {
+    match &scalar.operator {
+        Operator::Column(id) => columns.get(id).copied(),
+        Operator::Call(Function::FitNumeric { precision, scale }) => Some((*precision, *scale)),
+        Operator::Subquery(SubqueryKind::Value, relation) => {
+            infer_modifiers(relation).remove(relation.list_columns().first()?)
+        }
+        Operator::Coalesce | Operator::Extreme(_) => {
+            find_common_modifier(scalar.operands.iter(), columns)
+        }
+        Operator::Case => {
+            find_common_modifier(scalar.operands.chunks(2).filter_map(<[_]>::last), columns)
+        }
+        _ => None,
+    }
+}
+
+fn find_common_modifier<'a>(
+    scalars: impl Iterator<Item = &'a Scalar>,
+    columns: &Modifiers,
+) -> Option<Modifier> {
+    let mut modifiers = scalars
+        .filter(|scalar| !scalar.as_literal().is_some_and(|datum| datum.is_null()))
+        .map(|scalar| find_modifier(scalar, columns));
+    let first = modifiers.next()??;
+    modifiers.all(|other| other == Some(first)).then_some(first)
+}

@@ -1,0 +1,56 @@
+//! Finds the expressions that PostgreSQL evaluates in the session's time zone, which is UTC here.
+
+use super::{Function, Operator, Relation, Scalar};
+use crate::{Datum, SqlType, value::calendar::Field};
+
+pub fn relation_uses_zone(relation: &Relation) -> bool {
+    relation
+        .node
+        .list_scalars()
+        .into_iter()
+        .any(scalar_uses_zone)
+        || relation.inputs.iter().any(relation_uses_zone)
+}
+
+pub fn scalar_uses_zone(scalar: &Scalar) -> bool {
+    use Function::*;
+    if let Operator::Subquery(_, relation) = &scalar.operator
+        && relation_uses_zone(relation)
+    {
+        return true;
+    }
+    let is_instant = |scalar: &Scalar| scalar.sql_type == SqlType::TimestampTz;
+    let is_epoch = |name: &Scalar| matches!(name.as_literal(), Some(Datum::Text(name)) if matches!(Field::parse(name), Ok(Field::Epoch)));
+    let has_fixed_length = |interval: &Scalar| matches!(interval.as_literal(), Some(Datum::Interval(interval)) if interval.months == 0 && interval.days == 0);
+    match scalar.as_call() {
+        Some((Cast, [time])) if is_instant(time) => {
+            scalar.sql_type == SqlType::Text || local_time_uses_zone(time)
+        }
+        Some((FormatTime, [time, text]) | (ExtractByName, [text, time]))
+            if is_instant(time) && !is_epoch(text) =>
+        {
+            local_time_uses_zone(time) || scalar_uses_zone(text)
+        }
+        Some((Cast | TruncateByName | ParseTime, _)) if is_instant(scalar) => true,
+        // A day has 23 or 25 hours when daylight saving time changes.
+        Some((Add | Subtract, operands))
+            if is_instant(scalar) && !operands.iter().any(has_fixed_length) =>
+        {
+            true
+        }
+        _ => scalar.operands.iter().any(scalar_uses_zone),
+    }
+}
+
+/// Returns whether the local time of `instant` depends on the zone. It does not if `instant` was
+/// itself made from a local time.
+fn local_time_uses_zone(instant: &Scalar) -> bool {
+    match instant.as_call() {
+        Some((Function::Cast, [time])) if time.sql_type.is_datetime() => scalar_uses_zone(time),
+        Some((Function::ParseTime, operands)) => operands.iter().any(scalar_uses_zone),
+        Some((Function::TruncateByName, [unit, time])) => {
+            scalar_uses_zone(unit) || local_time_uses_zone(time)
+        }
+        _ => true,
+    }
+}

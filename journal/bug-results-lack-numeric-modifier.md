@@ -1,0 +1,15 @@
+# A18: results had no precision or scale
+
+**Found by.** An independent tester of the clients and connectors (a model).
+
+**How it showed.** DuckDB's `postgres_query` read every decimal as a double, and JDBC reported the
+scale 0.
+
+**Cause.** The binder did not record the modifiers of result columns.
+
+**Fix.** It infers them for a table's columns and for casts, through the operators that keep them in
+PostgreSQL, and the proxy sends them.
+
+**Test.** `test_numeric_columns_have_modifiers` in `tests/test_proxy_types.py`.
+
+**Cost.** None.

@@ -1,0 +1,72 @@
+"""What the proxy's results depend on besides their SQL: type modifiers and the time zone."""
+
+from collections.abc import Iterator
+
+import psycopg
+import pytest
+
+from network import TIMEOUT_SECONDS, User
+
+AMSTERDAM = "-c TimeZone=Europe/Amsterdam"
+
+
+@pytest.fixture(scope="module")
+def uri(owner: User) -> Iterator[str]:
+    owner.run_sql("CREATE TABLE invoices (amount DECIMAL(18, 2), day DATE, sent TIMESTAMPTZ)")
+    with owner.run_proxy("--timeout", TIMEOUT_SECONDS) as proxy_uri:
+        yield proxy_uri
+
+
+@pytest.mark.parametrize("is_prepared", [False, True])
+@pytest.mark.parametrize(
+    ("sql", "expected"),
+    [
+        ("SELECT amount FROM invoices", (18, 2)),
+        ("SELECT amount FROM (SELECT * FROM invoices) i GROUP BY 1 ORDER BY 1", (18, 2)),
+        ("SELECT sum(amount)::decimal(38, 3) FROM invoices", (38, 3)),
+        ("SELECT sum(amount) FROM invoices", (None, None)),
+        ("SELECT amount FROM invoices UNION ALL SELECT 0.001", (None, None)),
+    ],
+)
+def test_numeric_columns_have_modifiers(
+    uri: str, sql: str, expected: object, is_prepared: bool
+) -> None:
+    with psycopg.connect(uri) as connection:
+        [column] = connection.execute(sql, prepare=is_prepared).description or []
+    assert (column.precision, column.scale) == expected
+
+
+@pytest.mark.parametrize(
+    ("sql", "parameters"),
+    [
+        ("SELECT current_date", None),
+        ("SELECT date_trunc('day', sent) FROM invoices GROUP BY 1", None),
+        ("SELECT (SELECT max(extract(hour FROM sent)) FROM invoices)", None),
+        ("SELECT count(*) FROM invoices WHERE sent > '2024-01-01'", None),
+        ("SELECT count(*) FROM invoices WHERE sent > day", None),
+        ("SELECT now() - interval '1 day'", None),
+        ("COPY (SELECT now()::text) TO STDOUT", None),
+        ("INSERT INTO invoices (sent) VALUES ('2024-01-01 10:00')", None),
+        ("INSERT INTO invoices (sent) VALUES (%s)", ["2024-01-01 10:00"]),
+        ("INSERT INTO invoices (day) VALUES (now())", None),
+    ],
+)
+def test_time_zone_of_the_options_is_not_ignored(
+    uri: str, sql: str, parameters: list[str] | None
+) -> None:
+    with (
+        psycopg.connect(uri, options=AMSTERDAM) as connection,
+        pytest.raises(psycopg.NotSupportedError, match="Europe/Amsterdam"),
+    ):
+        connection.execute(sql, parameters)
+
+
+def test_statements_that_need_no_time_zone_run(uri: str) -> None:
+    sql = """SELECT now() - interval '1 hour', now() AT TIME ZONE 'Asia/Tokyo', max(sent),
+        extract(epoch FROM now()), to_char(max(day), 'YYYY'), date_trunc('month', max(day))::date,
+        to_date('2024-01-01', 'YYYY-MM-DD') FROM invoices
+        WHERE sent BETWEEN '2024-01-01 00:00Z' AND %s AND day > '2024-01-01'"""
+    with psycopg.connect(uri, options=AMSTERDAM) as connection:
+        connection.execute(sql, ["2025-01-01 00:00+01"])
+        connection.execute("SET TIME ZONE 'UTC'")
+        connection.execute("SELECT current_date")
