@@ -1,4 +1,4 @@
-# D16: repeating `load --create` from a pipe duplicated rows
+# D16, N9: repeating `load --create` from a pipe duplicated rows
 
 **Found by.** An independent tester of the clients and connectors (a model).
 

@@ -14,8 +14,7 @@ doubles, computed in doubles. The other rules ignored the header's quoting and t
 **Fix.** Rows must have as many extra fields as the first. The check of totals takes each column's
 last number, allows half a unit for each row, sees skipped CSV and JSON columns, and holds back such
 a row of a stream. Decoding is strict, and JSON noise is measured exactly. `""` under `FORCE_QUOTE
-*` is an error that names its flag. Still undetected: a shift in every row, or in a stream's first
-row before the second arrives, and a label in a skipped Parquet column.
+*` is an error that names its flag. Still undetected: a shift in every row, and a label in a skipped Parquet column.
 
 **Test.** The tests in `crates/loader/tests/misreads.rs`.
 `test_stream_saves_the_rows_before_another_writer_or_a_total` in `tests/test_load_advice.py`.

@@ -10,6 +10,7 @@ scale 0.
 **Fix.** It infers them for a table's columns and for casts, through the operators that keep them in
 PostgreSQL, and the proxy sends them.
 
-**Test.** `test_numeric_columns_have_modifiers` in `tests/test_proxy_types.py`.
+**Test.** `test_numeric_columns_have_modifiers` in `tests/test_proxy_types.py`. The differential tests
+require every modifier that PostgreSQL reports.
 
 **Cost.** None.

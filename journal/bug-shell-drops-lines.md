@@ -1,4 +1,4 @@
-# The shell dropped lines that arrived together
+# N10: the shell dropped lines that arrived together
 
 **Found by.** An independent tester of the clients and connectors (a model).
 

@@ -2,7 +2,10 @@
 
 import signal
 import time
+import tomllib
 from pathlib import Path
+
+import pytest
 
 from format_corpus import extract_archive, format_moves
 from network import TIMEOUT_SECONDS, User, wait_until
@@ -84,3 +87,31 @@ def test_file_that_release_0_1_read_differently_is_skipped(tmp_path: Path) -> No
     path.write_text(format_moves(range(9_500, 10_600), 12_300).replace(",,F", ',"",F'))
     with run_stored_network(tmp_path) as network:
         assert "1100 skipped" in network.owner.run_command("load", "moves", path).stderr
+
+
+def test_damaged_state_file_fails_a_definition_before_it_takes_effect(
+    owner: User, tmp_path: Path
+) -> None:
+    profile = tomllib.loads(owner.profile.read_text())
+    paths = [f'{name} = "{owner.profile.parent / profile[name]}"' for name in ("genesis", "key")]
+    user = User(tmp_path / "profile.toml")
+    user.profile.write_text("\n".join(paths))
+    user.run_sql("CREATE TABLE undropped (id INTEGER)")
+    [mark_path] = tmp_path.rglob("catalog.mark")
+    mark_path.write_bytes(b"\xff" * mark_path.stat().st_size)
+    user.run_sql("DROP TABLE undropped", expected_code=2)
+    owner.run_sql("DROP TABLE undropped")
+
+
+@pytest.mark.xfail(strict=True, reason="an empty line is skipped, although it may be a NULL")
+def test_empty_line_of_one_column_is_null_or_an_error(owner: User) -> None:
+    with owner.start_command("load", "--create", "--dry-run", "proposed", "-") as process:
+        assert "2 rows checked" not in process.communicate("id\n1\n\n2\n")[1]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a date that was saved as a serial number looks like a number"
+)
+def test_serial_dates_do_not_become_a_measure(owner: User) -> None:
+    with owner.start_command("load", "--create", "--dry-run", "proposed", "-") as process:
+        assert '"date" INTEGER' not in process.communicate("id,date\n1,45306\n2,45307\n")[0]

@@ -8,7 +8,9 @@ from datetime import date, datetime, timedelta
 from decimal import Decimal
 from pathlib import Path
 from types import ModuleType
+from typing import Any
 
+import numpy as np
 import pandas as pd
 import polars as pl
 import pyarrow as pa
@@ -64,6 +66,19 @@ def test_append_during_the_import_of_pandas(
     monkeypatch.setitem(sys.modules, "pandas", ModuleType("pandas"))
     with pytest.raises(tallyhouse.InvalidRequestError, match="does not exist"):
         connection.append("missing", rows)
+
+
+def test_unusual_arguments_raise_the_errors_of_the_package(
+    connection: tallyhouse.Connection,
+) -> None:
+    values: list[Any] = [pd.NaT, np.int32(7), np.timedelta64(5, "ns")]
+    assert connection.query("SELECT $1::timestamp, $2", values[:2]).rows == [(None, 7)]
+    with pytest.raises(tallyhouse.InvalidRequestError, match="timedelta64"):
+        connection.query("SELECT $1", values[2:])
+    with pytest.raises(tallyhouse.InvalidRequestError):
+        connection.append("missing", pd.DataFrame({"bin": pd.cut([1, 5], 2)}))
+    with pytest.raises(tallyhouse.InvalidRequestError, match="price is -1"):
+        connection.accept_price("missing", -1)
 
 
 def append_and_query(profile: Path) -> None:

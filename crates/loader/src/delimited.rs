@@ -22,7 +22,7 @@ pub(crate) struct CsvParser {
     targets: Vec<Option<usize>>,
     /// The fields of a record, without unnamed ones at the end.
     min_field_count: usize,
-    /// The first row's blank fields beyond `targets`. Every row must have as many, because an
+    /// The first two rows' blank fields beyond `targets`. Every row must have as many, because an
     /// unquoted delimiter in a value also pushes a blank last field there.
     extra_field_count: Option<usize>,
     /// Whether spaces around a field are removed although `dialect` has no padding.
@@ -58,7 +58,7 @@ impl CsvParser {
         if options.is_headerless {
             let parser = find_row_delimiter(reader, column_count, options)?.map(build_headerless);
             return parser
-                .map(|parser| parser.measure_first_row(reader))
+                .map(|parser| parser.measure_first_rows(reader))
                 .transpose();
         }
         let Some((header, titles)) = read_header(reader, schema, options)? else {
@@ -82,20 +82,24 @@ impl CsvParser {
             parser.check_titles(&titles, &header, schema)?;
         }
         parser.header = Some(header);
-        parser.measure_first_row(reader).map(Some)
+        parser.measure_first_rows(reader).map(Some)
     }
 
-    fn measure_first_row(mut self, reader: &mut BlockReader) -> Result<Self, InputError> {
+    fn measure_first_rows(mut self, reader: &mut BlockReader) -> Result<Self, InputError> {
         let mut position = Position { offset: 0, line: 1 };
-        self.extra_field_count = Some(0);
         while position.offset <= MAX_SAMPLE_BYTES
             && let Some(row) = Record::peek(reader, position, self.dialect.delimiter)?
         {
             let is_header =
                 (self.header.as_ref()).is_some_and(|header| header.is_repeated_by(&row.fields));
             if !is_header && !self.is_blank_record(&row.fields, self.options.version) {
-                self.extra_field_count = Some(row.fields.len().saturating_sub(self.targets.len()));
-                break;
+                let count = row.fields.len().saturating_sub(self.targets.len());
+                let first_count = self.extra_field_count;
+                self.extra_field_count = Some(count.min(first_count.unwrap_or(count)));
+                // A stream would save a shifted first row before it reaches the second.
+                if count == 0 || first_count.is_some() {
+                    break;
+                }
             }
             position = row.end;
         }
@@ -238,7 +242,7 @@ impl CsvParser {
             .filter(|count| *count != extra_fields.len())
         {
             return Err(InputError::new(format!(
-                "the row has {} fields, expected {} like the first row; a value that has the delimiter needs quotes",
+                "the row has {} fields, expected {} like the other rows; a value that has the delimiter needs quotes",
                 fields.len(),
                 self.targets.len() + count
             )));

@@ -77,7 +77,7 @@ fn a_delimiter_in_a_value_does_not_shift_fields() {
     );
     assert_error(
         count("2,1,234.50,\n1,980.00,5.00\n"),
-        "line 3: the row has 3 fields",
+        "line 2: the row has 4 fields",
     );
     assert_eq!(count("\n,,\n1,980.00,5.00,\n2,70.00,,\n"), Ok(2));
 }

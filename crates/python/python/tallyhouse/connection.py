@@ -49,12 +49,16 @@ def _encode_parameter(value: object) -> tuple[str | None, str]:
             return value, "unknown"
         case bool():
             return str(value), "boolean"
-        case Integral():
+        # pandas' NaT is a datetime that differs from itself.
+        case datetime() if value != value:
+            return None, "unknown"
+        # NumPy's timedelta64 claims to be an integer.
+        case Integral() if hasattr(value, "__index__"):
             bit_count = int(value).bit_length()
             return str(
                 value
             ), "integer" if bit_count < 32 else "bigint" if bit_count < 64 else "numeric"
-        case Decimal() | Real():
+        case Decimal() | Real() if not isinstance(value, Integral):
             return str(value), "numeric"
         case datetime():
             zone = "without" if value.utcoffset() is None else "with"
@@ -141,6 +145,8 @@ class Connection:
 
     def accept_price(self, table: str, price: int) -> None:
         """Agree to pay up to `price` credits for each answer from `table`."""
+        if not 0 <= price < 1 << 64:
+            raise InvalidRequestError(f"price is {price}, expected 0 to 2^64 - 1")
         self._get_open_native().accept_price(table, price)
 
     def close(self) -> None:
