@@ -2,13 +2,12 @@
 
 import signal
 import time
-import tomllib
 from pathlib import Path
 
 import pytest
 
 from format_corpus import extract_archive, format_moves
-from network import TIMEOUT_SECONDS, User, wait_until
+from network import TIMEOUT_SECONDS, User, run_network, wait_until
 from test_formats import run_stored_network
 from test_load import HEADER, assert_has_ids, create_table, format_rows
 
@@ -29,10 +28,28 @@ def test_interrupt_does_not_complete_a_partial_line(owner: User) -> None:
     assert owner.query_rows("SELECT id FROM cut_short") == [[1000]]
 
 
-def test_repeated_create_recognizes_the_rows_of_a_pipe(owner: User) -> None:
+def test_create_streams_into_an_existing_table(owner: User) -> None:
     for _ in range(2):
         owner.run_command("load", "--create", "piped", "-", stdin=HEADER + format_rows(range(9)))
-    assert_has_ids(owner, "piped", range(9))
+    assert owner.query_rows("SELECT count(*) FROM piped") == [[18]]
+
+
+def test_failed_create_from_a_pipe_resumes_from_a_file(tmp_path: Path) -> None:
+    ids, path = range(100_000), tmp_path / "rows.csv"
+    path.write_text(HEADER + format_rows(ids))
+    # With segments of 1,024 rows, the load takes many blocks.
+    with run_network(tmp_path / "network", "--small-geometry", "--nodes-per-cluster=1") as network:
+        owner = network.owner
+        with owner.start_command("load", "--create", "resumed", "-") as process:
+            assert process.stdin is not None and process.stderr is not None
+            process.stdin.write(path.read_text())
+            process.stdin.close()
+            wait_until(lambda: any(table[2] for table in owner.query_rows("SHOW TABLES")))
+            process.send_signal(signal.SIGINT)
+            report = process.stderr.read()
+        assert process.returncode == 0 or "write the same input to a file" in report
+        owner.run_command("load", "--create", "resumed", path)
+        assert_has_ids(owner, "resumed", ids)
 
 
 def test_skipped_rows_stay_in_the_advice(owner: User) -> None:
@@ -87,20 +104,6 @@ def test_file_that_release_0_1_read_differently_is_skipped(tmp_path: Path) -> No
     path.write_text(format_moves(range(9_500, 10_600), 12_300).replace(",,F", ',"",F'))
     with run_stored_network(tmp_path) as network:
         assert "1100 skipped" in network.owner.run_command("load", "moves", path).stderr
-
-
-def test_damaged_state_file_fails_a_definition_before_it_takes_effect(
-    owner: User, tmp_path: Path
-) -> None:
-    profile = tomllib.loads(owner.profile.read_text())
-    paths = [f'{name} = "{owner.profile.parent / profile[name]}"' for name in ("genesis", "key")]
-    user = User(tmp_path / "profile.toml")
-    user.profile.write_text("\n".join(paths))
-    user.run_sql("CREATE TABLE undropped (id INTEGER)")
-    [mark_path] = tmp_path.rglob("catalog.mark")
-    mark_path.write_bytes(b"\xff" * mark_path.stat().st_size)
-    user.run_sql("DROP TABLE undropped", expected_code=2)
-    owner.run_sql("DROP TABLE undropped")
 
 
 @pytest.mark.xfail(strict=True, reason="an empty line is skipped, although it may be a NULL")

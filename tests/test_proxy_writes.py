@@ -57,6 +57,14 @@ def test_failed_executemany_saves_and_lists_the_earlier_rows(connection: Connect
     assert connection.execute("SELECT count(*) FROM signed_rows").fetchall() == [(30,)]
 
 
+def test_error_counts_the_earlier_pipelines_of_a_batch(uri: str, owner: User) -> None:
+    owner.run_sql("CREATE TABLE split_batch (id INTEGER NOT NULL)")
+    valid, invalid = (build_execution(f"INSERT INTO split_batch VALUES ({x})") for x in (1, "NULL"))
+    replies = exchange_messages(uri, *valid * 5, SYNC, *valid * 2, *invalid, SYNC)
+    assert b"2 rows (1-2) were saved" in replies[-2][1]
+    assert b"5 more rows, 7 in total" in replies[-2][1]
+
+
 @pytest.mark.parametrize(
     "prefix",
     [

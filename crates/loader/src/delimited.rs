@@ -7,6 +7,7 @@ use crate::{
     blocks::{Block, BlockReader},
     columns::map_columns,
     header::{MAX_SAMPLE_BYTES, Position, Record, count_matches, find_row_delimiter, read_header},
+    inference::is_typed_value,
     pipeline::ParsedRows,
     records::{Dialect, Field, RecordError},
     source::Pass,
@@ -116,10 +117,23 @@ impl CsvParser {
         let mut earlier_header = None::<&Record>;
         for (index, title) in titles.iter().enumerate() {
             let is_separated = (titles[index..].iter()).any(|line| line.count_filled_fields() == 0);
+            // A single name may be a title itself, unless a number or a date is below it.
             let fits_earlier_header = title.count_filled_fields() > 0
-                && earlier_header
-                    .is_some_and(|earlier| title.fields.len() >= earlier.measure_width());
-            if fits_earlier_header || self.may_be_row(title, header, is_separated) {
+                && earlier_header.is_some_and(|earlier| match earlier.count_filled_fields() {
+                    1 => {
+                        title.fields.len() == 1
+                            && !is_separated
+                            && is_typed_value(title.text.trim(), &self.options)
+                    }
+                    _ => title.fields.len() >= earlier.measure_width(),
+                });
+            let continues_table = titles[..index].last().is_some_and(|previous| {
+                count_matches(previous, schema) > 0 || self.resembles_row(previous, header)
+            });
+            if fits_earlier_header
+                || self.may_be_row(title, header, is_separated)
+                || self.resembles_row(title, header) && (continues_table || !is_separated)
+            {
                 let line = header.start.line;
                 return Err(title.build_error(&format!(
                 "may be a row, but is above the header on line {line}; load the parts separately, or use --header-line {line} to skip it"
@@ -136,26 +150,43 @@ impl CsvParser {
 
     /// `is_separated` says whether a blank line is between `title` and `header`.
     fn may_be_row(&self, title: &Record, header: &Record, is_separated: bool) -> bool {
-        let mut fields = Vec::new();
-        if self.dialect.split_record(&title.text, &mut fields).is_err() {
+        let (mut fields, mut rows) = (Vec::new(), ParsedRows::new(self.parsers.len()));
+        if self.dialect.split_record(&title.text, &mut fields).is_err()
+            || self.parse_row(&fields, &mut rows).is_err()
+        {
             return false;
         }
         let filled = || (0..fields.len()).filter(|index| !fields[*index].is_blank());
         let is_full = 2 * filled().count() > header.count_filled_fields();
-        let has_typed_value = filled()
-            .filter(|index| self.is_typed_field(*index))
-            .any(|index| {
-                self.targets[index].is_some_and(|target| {
-                    self.parsers[target]
-                        .parse_text(&fields[index].text, &self.options)
-                        .is_ok()
-                })
-            });
-        match self.parse_row(&fields, &mut ParsedRows::new(self.parsers.len())) {
-            Ok(()) => is_full && has_typed_value || !is_separated && (is_full || has_typed_value),
-            // It may have other columns, or an invalid value.
-            Err(_) => is_full && has_typed_value && !is_separated,
-        }
+        let has_typed_value = filled().any(|index| self.is_typed_field(index));
+        is_full && has_typed_value || !is_separated && (is_full || has_typed_value)
+    }
+
+    /// Returns whether `title` may be a row with other columns, another delimiter or an invalid value:
+    /// it fills most fields of `header`, one of them with a valid number, date or boolean.
+    fn resembles_row(&self, title: &Record, header: &Record) -> bool {
+        list_delimiters(&self.options).iter().any(|&delimiter| {
+            let (dialect, mut fields) = (
+                Dialect {
+                    delimiter,
+                    ..self.dialect
+                },
+                Vec::new(),
+            );
+            let is_split = dialect.split_record(&title.text, &mut fields).is_ok();
+            let mut filled = (0..fields.len()).filter(|index| !fields[*index].is_blank());
+            let has_typed_value = |index: usize| {
+                self.is_typed_field(index)
+                    && self.targets[index].is_some_and(|target| {
+                        self.parsers[target]
+                            .parse_text(&fields[index].text, &self.options)
+                            .is_ok()
+                    })
+            };
+            is_split
+                && 2 * filled.clone().count() > header.count_filled_fields()
+                && filled.any(has_typed_value)
+        })
     }
 
     /// Returns whether field `index` belongs to a column that is not a `VARCHAR`.
@@ -218,7 +249,11 @@ impl CsvParser {
             Some(meaning) => meaning == QuotedEmpty::Text,
             None => self.options.keeps_empty_text || self.has_unquoted_header(),
         };
-        let has_text = quotes_text || fields.iter().any(|field| !field.text.is_empty());
+        // A writer that quotes a blank number quotes NULLs too.
+        let has_only_texts = fields.len() == self.min_field_count
+            && !(0..fields.len()).any(|index| self.is_typed_field(index));
+        let has_text =
+            has_only_texts && (quotes_text || fields.iter().any(|field| !field.text.is_empty()));
         fields.iter().all(|field| field.is_quoted)
             && !(has_text && version == ReaderVersion::Current)
     }

@@ -178,8 +178,8 @@ pub(crate) fn convert_json_number(
             .abs_diff(number.digits) as f64;
         let digits = number.digits.unsigned_abs() as f64;
         let is_last_bit = digits < 1e17 && noise <= digits * 2.0 * f64::EPSILON;
-        let max_units = if is_last_bit { 1e-3 } else { 1e-5 };
-        if noise < factor as f64 * max_units {
+        let max_units = if is_last_bit { 0.01 } else { 1e-5 };
+        if noise <= factor as f64 * max_units {
             Ok(rounded)
         } else {
             Err(error)

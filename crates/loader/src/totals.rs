@@ -29,6 +29,7 @@ pub(crate) struct ColumnTotals {
 #[derive(Default)]
 struct ColumnTotal {
     wrapping_sum: i128,
+    nonzero_count: usize,
     /// The last number, the index of its row, and that row's label if it has one.
     last_number: Option<(i128, u64, Option<String>)>,
 }
@@ -53,6 +54,7 @@ impl ColumnTotals {
                 wrapping_sum: numbers
                     .clone()
                     .fold(0, |sum, (number, _)| number.wrapping_add(sum)),
+                nonzero_count: numbers.clone().filter(|(number, _)| *number != 0).count(),
                 last_number: numbers
                     .next_back()
                     .map(|(number, row)| (number, row as u64, find_label(row))),
@@ -70,6 +72,7 @@ impl ColumnTotals {
             .resize_with(later.columns.len(), ColumnTotal::default);
         for (total, later_total) in self.columns.iter_mut().zip(later.columns) {
             total.wrapping_sum = total.wrapping_sum.wrapping_add(later_total.wrapping_sum);
+            total.nonzero_count += later_total.nonzero_count;
             if let Some((number, row, label)) = later_total.last_number {
                 let skipped = notes
                     .total_labels
@@ -94,15 +97,16 @@ impl ColumnTotals {
                 return None;
             };
             // Rounding, by the load or by the spreadsheet, moves each number by up to half a unit.
+// A tenth of the total limits that for a column of very small numbers.
             let is_rounded = options.rounds_numbers || matches!(column.data_type, DataType::Decimal { scale: 1.., .. });
-            let tolerance = if is_rounded { row.div_ceil(2) } else { 0 };
+            let tolerance = if is_rounded { (total.nonzero_count as u128 / 2).min(number.unsigned_abs().div_ceil(10)) } else { 0 };
             let difference = number.wrapping_mul(2).wrapping_sub(total.wrapping_sum);
             let is_total = options.rejects_total_row
                 && column.data_type.is_numeric()
                 && *number != 0
                 && *row >= 2
                 && self.row_count - row <= MAX_FOOTNOTE_ROWS + 1
-                && difference.unsigned_abs() <= u128::from(tolerance);
+                && difference.unsigned_abs() <= tolerance;
             is_total.then(|| {
                 let error = InputError::new(format!(
                     "the row {} has the sum of the rows above it; remove it, or use --keep-total-row",

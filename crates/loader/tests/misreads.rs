@@ -50,6 +50,10 @@ fn rows_above_a_wider_header_are_not_titles() {
         "port,id\nA,1\n\n",
         "port,firm\nA,x\n",
         "1,A\n",
+        "1;A\n",
+        "1,A\n2,B\n\n",
+        "id,harbor\n1,A\n\n",
+        "id\n1\n",
         "1,A,x,y\n",
     ] {
         let content = format!("{first_part}id,port,firm\n2,B,y\n");
@@ -131,6 +135,39 @@ fn an_empty_text_under_force_quote_is_not_taken_for_null() {
         &ReadOptions::default(),
     );
     assert_error(result, "--quoted-empty");
+}
+
+#[test]
+fn ordinary_titles_spacers_and_numbers_need_no_option() {
+    let sparse = format!(
+        "firm,fee\n{}Total SA,4.50\n",
+        "Shell,\nEni,0\n".repeat(1_000)
+    );
+    for (columns, content, expected) in [
+        (
+            "port TEXT, revenue INT",
+            "Revenue,\nAll ports,\n,\nport,revenue\nOslo,5\n",
+            1,
+        ),
+        (
+            "a INT, b TEXT",
+            "a,b\n\"1\",\"2\"\n\"\",\"\"\n\" \",\" \"\n",
+            1,
+        ),
+        ("a TEXT, b TEXT", "a,b\nx,y\n\"\"\n", 1),
+        ("firm TEXT, fee DECIMAL(9, 2)", &sparse, 2_001),
+        ("x DECIMAL(38, 9)", "{\"x\":12345.300000000001}", 1),
+    ] {
+        let options = ReadOptions {
+            rejects_total_row: true,
+            ..ReadOptions::default()
+        };
+        assert_eq!(
+            count_rows(columns, content, &options),
+            Ok(expected),
+            "{columns}"
+        );
+    }
 }
 
 #[test]

@@ -32,7 +32,6 @@ use crate::{
     transaction::Transaction,
 };
 
-const PIPELINE_SCOPE: &str = ", counted from the start of the pipeline or script";
 const MAX_STATEMENT_NAMES: usize = 10_000;
 
 #[derive(Clone)]
@@ -98,7 +97,24 @@ struct State {
     is_writing: bool,
     /// The rows that the current pipeline or script has saved.
     saved_row_count: u64,
+    /// The rows of the pipelines directly before it that had only successful `INSERT`s, since the last
+    /// other statement. JDBC splits one batch into such pipelines.
+    earlier_row_count: u64,
     statement_names: BTreeSet<String>,
+}
+
+impl State {
+    /// Returns the end of an error that lists rows, of which the pipeline saved `saved_row_count`.
+    fn describe_row_scope(&self, saved_row_count: u64) -> String {
+        let mut text = ", counted from the start of the pipeline or script".to_owned();
+        if let count @ 1.. = self.earlier_row_count {
+            text += &format!(
+                ". A driver may split one batch into pipelines: the INSERTs directly before this pipeline saved {count} more rows, {} in total",
+                count + saved_row_count
+            );
+        }
+        text
+    }
 }
 
 impl Effect {
@@ -175,6 +191,7 @@ impl Connection {
             is_buffering: false,
             is_writing: false,
             saved_row_count: 0,
+            earlier_row_count: 0,
             statement_names: BTreeSet::new(),
         };
         Self {
@@ -305,8 +322,16 @@ impl Connection {
         }
         let prefix = error.saved_rows.first().filter(|range| range.start == 0);
         let saved_count = prefix.map_or(0, |range| range.end as usize);
-        let mut error = ClientError::from(error.prepend_saved_rows(state.saved_row_count));
-        error.message += PIPELINE_SCOPE;
+        let error = error.prepend_saved_rows(state.saved_row_count);
+        let scope = state.describe_row_scope(
+            error
+                .saved_rows
+                .iter()
+                .map(|range| range.end - range.start)
+                .sum(),
+        );
+        let mut error = ClientError::from(error);
+        error.message += &scope;
         (saved_count, Err(error))
     }
 
@@ -317,23 +342,35 @@ impl Connection {
             state.transaction.record_writes(1);
             info.message += "; the write may or may not be saved";
         }
-        if let count @ 1.. = state.saved_row_count {
+        if state.saved_row_count + state.earlier_row_count > 0 {
+            let rows = match state.saved_row_count {
+                0 => "0 rows".to_owned(),
+                count => format!("{count} rows (1-{count})"),
+            };
             info.message = format!(
-                "in this statement: {}. Before it, {count} rows (1-{count}) were saved{PIPELINE_SCOPE}",
-                info.message
+                "in this statement: {}. Before it, {rows} were saved{}",
+                info.message,
+                state.describe_row_scope(state.saved_row_count)
             );
         }
         PgWireError::UserError(Box::new(info))
     }
 
     pub fn record_error(&self) {
-        self.state.lock().transaction.record_error();
+        let mut state = self.state.lock();
+        (state.saved_row_count, state.earlier_row_count) = (0, 0);
+        state.transaction.record_error();
+    }
+
+    /// Records that no batch of `INSERT`s continues past this point.
+    pub fn end_batch(&self) {
+        self.state.lock().earlier_row_count = 0;
     }
 
     /// Ends a pipeline or a script, whose buffer is empty.
     pub fn end_pipeline(&self) {
         let mut state = self.state.lock();
-        state.saved_row_count = 0;
+        state.earlier_row_count += std::mem::take(&mut state.saved_row_count);
         state.transaction.end_implicit_transaction();
     }
 
@@ -351,6 +388,9 @@ impl Connection {
             parameter_types: types.iter().copied().map(Some).collect(),
             window_scope: settings.get_window_scope(),
         };
+        if !matches!(request, Request::Statement(_, Effect::Rows { .. })) {
+            self.end_batch();
+        }
         let outcome = match request {
             Request::Statement(sql, effect) => {
                 if *effect != Effect::Nothing {

@@ -155,6 +155,7 @@ impl MessageLoop {
         let is_execution = matches!(message, Message::Execute(_));
         let ends_pipeline = matches!(message, Message::Query(_) | Message::Sync(_));
         let is_extended = message.is_extended_query();
+        let has_sql = matches!(message, Message::Query(_) | Message::Parse(_));
         let result = match encoding_error.filter(|_| self.is_ready()) {
             Some(error) => Err(convert_error(error)),
             None => self.dispatch_message(message).await,
@@ -162,6 +163,9 @@ impl MessageLoop {
         if let Err(error) = result {
             // The failure of an earlier `INSERT` comes first, and skips this message.
             let save_error = self.save_buffered_rows().await?.err();
+            if has_sql && save_error.is_none() {
+                connection.end_batch();
+            }
             let error = save_error.unwrap_or_else(|| connection.describe_failure(error));
             self.send_error(error, is_extended).await?;
         }
@@ -170,6 +174,9 @@ impl MessageLoop {
         }
         if ends_pipeline {
             connection.end_pipeline();
+            if has_sql {
+                connection.end_batch();
+            }
             if connection.get_transaction_status() == TransactionStatus::Idle {
                 self.socket.portal_store().clear_portals();
             }

@@ -1,8 +1,10 @@
 //! `tallyhouse load`.
 
 use std::{
+    fs::File,
     io::{self, Write},
     ops::Range,
+    os::fd::AsRawFd,
     path::PathBuf,
     time::Duration,
 };
@@ -15,7 +17,6 @@ use tallyhouse_client::{
 };
 use tallyhouse_loader::{CheckedFile, Loader, ReadOptions, Source};
 use tallyhouse_schema::TableSchema;
-use tempfile::NamedTempFile;
 use tokio::{task::block_in_place, time::Instant};
 use tokio_util::sync::CancellationToken;
 
@@ -73,8 +74,8 @@ pub struct Arguments {
 struct Input {
     name: String,
     source: Source,
-    /// The copy of a stream that has to be read more than once.
-    _copy: Option<NamedTempFile>,
+    /// The copy of a stream that has to be read more than once. It has no name, so no exit leaves it.
+    copy: Option<File>,
 }
 
 /// Returns a bar that is drawn only if standard error is a terminal.
@@ -147,9 +148,7 @@ impl Arguments {
             table => Some(table?.definition.schema.clone()),
         };
         let is_new_table = existing_schema.is_none();
-        // A repeated `--create` finds the table, and must still recognize the rows of the first run.
-        let identifies_streams = self.create && self.list_skipped_rows().is_empty();
-        let inputs = self.open_inputs(is_new_table || identifies_streams || self.dry_run)?;
+        let inputs = self.open_inputs(is_new_table || self.dry_run)?;
         let schema = match existing_schema {
             Some(schema) => schema,
             None => {
@@ -222,15 +221,15 @@ impl Arguments {
                 return Ok(Input {
                     name,
                     source,
-                    _copy: None,
+                    copy: None,
                 });
             }
-            let mut copy = NamedTempFile::new()?;
-            source.copy_to(copy.as_file_mut()).context(name.clone())?;
+            let mut copy = tempfile::tempfile()?;
+            source.copy_to(&mut copy).context(name.clone())?;
             Ok(Input {
                 name,
-                source: Source::from_path(copy.path())?,
-                _copy: Some(copy),
+                source: Source::from_path(format!("/dev/fd/{}", copy.as_raw_fd()).as_ref())?,
+                copy: Some(copy),
             })
         };
         self.files.iter().map(open_input).collect()
@@ -346,6 +345,7 @@ impl Arguments {
             source if self.allow_duplicates || source.has_changed_length() => {
                 InputKind::UnidentifiedFile
             }
+            _ if input.copy.is_some() => InputKind::CopiedStream,
             _ => InputKind::ResumableFile,
         }));
         let advice = build_advice(&error, &kinds, failed_index);

@@ -17,6 +17,8 @@ pub enum InputKind {
     ResumableFile,
     /// It adds all rows, because the file has changed or `--allow-duplicates` is given.
     UnidentifiedFile,
+    /// `--create` loaded it as a file, but would stream it into the table that now exists.
+    CopiedStream,
     Stream,
 }
 
@@ -67,6 +69,7 @@ pub fn build_advice(error: &WriteError, kinds: &[InputKind], failed_index: usize
                 "Loading this input"
             }
         ),
+InputKind::CopiedStream => ". Sending this input through a pipe again duplicates them. To add only the missing rows, write the same input to a file and load that".to_owned(),
         _ if error.unconfirmed_rows.is_empty() => {
             format!(
                 ". To continue, {resend} with {}",
@@ -106,7 +109,7 @@ mod tests {
                 .filter_map(|word| parse_row_range(word).ok());
             assert_eq!(Vec::from_iter(ranges), error.saved_rows);
         }
-        for kind in [ResumableFile, UnidentifiedFile, Stream] {
+        for kind in [ResumableFile, UnidentifiedFile, CopiedStream, Stream] {
             let advice = build_advice(&error, &[kind, ResumableFile], 1);
             assert_eq!(advice.contains("the same command"), kind == ResumableFile);
         }

@@ -13,7 +13,8 @@ import pyarrow as pa
 def convert_to_arrow(data: Any) -> pa.Table:
     """Return the pandas, Polars or Arrow table `data` in types that Parquet can hold."""
     # Another thread may be importing pandas, which then lacks its attributes.
-    if isinstance(data, getattr(sys.modules.get("pandas"), "DataFrame", ())):
+    frame_type: Any = getattr(sys.modules.get("pandas"), "DataFrame", ())
+    if isinstance(data, frame_type):
         table = pa.Table.from_pandas(data, preserve_index=any(data.index.names))
         sources = [data.iloc[:, index] for index in range(data.shape[1])]
         sources += [data.index.get_level_values(level) for level in range(data.index.nlevels)]
