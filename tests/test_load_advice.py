@@ -58,6 +58,7 @@ def test_skipped_rows_stay_in_the_advice(owner: User) -> None:
         for ending in ("", "x\n"):
             rows = HEADER + format_rows(range(3)) + ending
             result = owner.run_command("load", *flags, "skipping", "-", stdin=rows, expected_code=2)
+            assert "no rows were saved. This run skipped rows (1-" in result.stderr
             assert result.stderr.endswith(f"with {' '.join(flags)}\n")
     for ranges in ("1-5,11-20", "21-30,6-10"):
         rows = HEADER + format_rows(range(30))

@@ -6,7 +6,10 @@ use crate::{
     InputError, QuotedEmpty, ReadOptions, ReaderVersion,
     blocks::{Block, BlockReader},
     columns::map_columns,
-    header::{MAX_SAMPLE_BYTES, Position, Record, count_matches, find_row_delimiter, read_header},
+    header::{
+        MAX_SAMPLE_BYTES, Position, Record, count_matches, find_row_delimiter, list_delimiters,
+        read_header,
+    },
     inference::is_typed_value,
     pipeline::ParsedRows,
     records::{Dialect, Field, RecordError},

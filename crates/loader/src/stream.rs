@@ -126,8 +126,7 @@ fn record_rows(
 
 impl Loader {
     /// Saves the rows of `source` whose indexes are not in `skipped_rows`, until it ends. After an
-    /// error in the input, all rows before that line are saved. All of `skipped_rows` count as
-    /// saved, also those that the load did not reach.
+    /// error in the input, all rows before that line are saved. An error lists no skipped row.
     pub async fn load_stream(
         &self,
         source: &Source,
@@ -136,25 +135,17 @@ impl Loader {
         report_progress: impl Fn(u64),
     ) -> Result<LoadReport, WriteError> {
         let (mut saved_rows, mut unconfirmed_rows) = (Vec::new(), Vec::new());
+        let mut merged_ranges = Vec::new();
         for range in skipped_rows.iter().filter(|range| !range.is_empty()) {
-            insert_range(&mut saved_rows, range.clone());
+            insert_range(&mut merged_ranges, range.clone());
         }
-        let skipped_rows = saved_rows.clone();
+        let skipped_rows = merged_ranges;
         let open = self.interrupt.run_until_cancelled(TableWriter::open(
             &self.session,
             &self.table,
             self.timeout,
         ));
-        let writer = match open.await.unwrap_or_else(|| Err(report_interrupt())) {
-            Ok(writer) => writer,
-            Err(cause) => {
-                return Err(WriteError {
-                    cause,
-                    saved_rows,
-                    unconfirmed_rows,
-                });
-            }
-        };
+        let writer = open.await.ok_or_else(report_interrupt)??;
         let schema = &writer.table().definition.schema;
         let mut collector = RowCollector {
             batches: source.read_batches(schema, options, |rows| rows),

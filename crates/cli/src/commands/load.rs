@@ -348,7 +348,7 @@ impl Arguments {
             _ if input.copy.is_some() => InputKind::CopiedStream,
             _ => InputKind::ResumableFile,
         }));
-        let advice = build_advice(&error, &kinds, failed_index);
+        let advice = build_advice(&error, &self.list_skipped_rows(), &kinds, failed_index);
         let error = ClientError::from(error);
         ClientError {
             message: error.message + &advice,

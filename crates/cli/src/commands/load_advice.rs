@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use anyhow::Context;
-use tallyhouse_client::WriteError;
+use tallyhouse_client::{WriteError, insert_range};
 
 use crate::output::format_count;
 
@@ -32,28 +32,52 @@ pub fn parse_row_range(text: &str) -> anyhow::Result<Range<u64>> {
         .context("expected FIRST-LAST, with 1 <= FIRST <= LAST")
 }
 
-fn format_skip_flags(saved_rows: &[Range<u64>]) -> String {
-    let format_flag = |ranges: &[Range<u64>]| {
-        let ranges = ranges
+fn merge_ranges(lists: &[&[Range<u64>]]) -> Vec<Range<u64>> {
+    let mut merged = Vec::new();
+    for range in lists.concat() {
+        insert_range(&mut merged, range);
+    }
+    merged
+}
+
+fn format_ranges(ranges: &[Range<u64>]) -> String {
+    Vec::from_iter(
+        ranges
             .iter()
-            .map(|range| format!("{}-{}", range.start + 1, range.end));
-        format!("--skip-ranges {}", Vec::from_iter(ranges).join(","))
-    };
-    match saved_rows {
+            .map(|range| format!("{}-{}", range.start + 1, range.end)),
+    )
+    .join(",")
+}
+
+fn format_skip_flags(ranges: &[Range<u64>]) -> String {
+    let format_flag = |ranges| format!("--skip-ranges {}", format_ranges(ranges));
+    match ranges {
         [Range { start: 0, end }] => format!("--skip-rows {end}"),
-        _ => Vec::from_iter(saved_rows.chunks(MAX_RANGES_PER_ARGUMENT).map(format_flag)).join(" "),
+        _ => Vec::from_iter(ranges.chunks(MAX_RANGES_PER_ARGUMENT).map(format_flag)).join(" "),
     }
 }
 
 /// Returns the sentences to append to the `error` of the input with the index `failed_index`.
-pub fn build_advice(error: &WriteError, kinds: &[InputKind], failed_index: usize) -> String {
+pub fn build_advice(
+    error: &WriteError,
+    skipped_rows: &[Range<u64>],
+    kinds: &[InputKind],
+    failed_index: usize,
+) -> String {
     let is_resumable = |kind: &InputKind| *kind == InputKind::ResumableFile;
-    let has_rows = !error.saved_rows.is_empty() || !error.unconfirmed_rows.is_empty();
+    let finished_rows = merge_ranges(&[&error.saved_rows, skipped_rows]);
+    let has_rows = !finished_rows.is_empty() || !error.unconfirmed_rows.is_empty();
     let resend = match (kinds[failed_index], kinds.len()) {
         (InputKind::Stream, 1) => "send the same input",
         _ => "send this input alone, through a pipe,",
     };
     let mut advice = String::new();
+    if !skipped_rows.is_empty() {
+        advice += &format!(
+            ". This run skipped rows ({})",
+            format_ranges(&merge_ranges(&[skipped_rows]))
+        );
+    }
     let can_repeat = kinds[..failed_index].iter().all(is_resumable);
     if !can_repeat {
         let inputs = format_count(failed_index as u64, "earlier input");
@@ -73,7 +97,7 @@ InputKind::CopiedStream => ". Sending this input through a pipe again duplicates
         _ if error.unconfirmed_rows.is_empty() => {
             format!(
                 ". To continue, {resend} with {}",
-                format_skip_flags(&error.saved_rows)
+                format_skip_flags(&finished_rows)
             )
         }
         _ => format!(
@@ -103,14 +127,14 @@ mod tests {
         };
         assert!(error.to_string().contains("8998-8999"));
         for kinds in [[ResumableFile, Stream], [ResumableFile, UnidentifiedFile]] {
-            let advice = build_advice(&error, &kinds, 1);
+            let advice = build_advice(&error, &[], &kinds, 1);
             let ranges = advice
                 .split([' ', ','])
                 .filter_map(|word| parse_row_range(word).ok());
             assert_eq!(Vec::from_iter(ranges), error.saved_rows);
         }
         for kind in [ResumableFile, UnidentifiedFile, CopiedStream, Stream] {
-            let advice = build_advice(&error, &[kind, ResumableFile], 1);
+            let advice = build_advice(&error, &[], &[kind, ResumableFile], 1);
             assert_eq!(advice.contains("the same command"), kind == ResumableFile);
         }
     }
