@@ -42,6 +42,8 @@ use crate::{
 };
 
 const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// The wait for coordinators that may all be faulty, before a statement is repeated at a new header.
+const MAX_FIRST_STALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// PostgreSQL's serialization failure. The statement is repeated at once, at a newer header.
 pub(crate) const OVERTAKEN_SQLSTATE: &str = "40001";
 
@@ -251,8 +253,17 @@ impl<'a> RemoteSource<'a> {
                     .await
                     .inspect_err(|_| _ = pending_count.fetch_sub(1, Ordering::Relaxed))
             };
+            // The timeout grows with each repetition, since the pending coordinator may be honest.
+            let stall_timeout = MAX_FIRST_STALL_TIMEOUT
+                .min((self.deadline - start) / 3)
+                .max(3 * (start - self.start));
             let result = (self.session.failover())
-                .call_hedged(coordinators.clone(), CLIENT_HEDGE_DELAY, attempt)
+                .call_with_retries(
+                    coordinators.clone(),
+                    CLIENT_HEDGE_DELAY,
+                    Some(start + stall_timeout),
+                    attempt,
+                )
                 .await;
             let reply = match result {
                 Ok(reply) => reply,

@@ -246,9 +246,18 @@ async fn dispatch_job<J: Job, T>(
         &scheduler.failover,
         compute_hedge_delay(placement.expected_seconds),
     );
-    let result = failover
-        .call_hedged_or(nodes, delay, attempt, alternative)
-        .await;
+    let result = match alternative {
+        Some(_) => {
+            failover
+                .call_hedged_or(nodes, delay, attempt, alternative)
+                .await
+        }
+        None => {
+            failover
+                .call_with_retries(nodes, delay, None, attempt)
+                .await
+        }
+    };
     result.map_err(|errors| match failover.find_confirmed_refusal(&errors) {
         Some(refusal) => refusal.clone(),
         None => RpcError::unavailable(format!("no node ran a {:?} job: {errors:?}", J::KIND)),

@@ -2,6 +2,7 @@
 
 mod outcomes;
 mod penalties;
+mod stalls;
 #[cfg(test)]
 mod tests;
 
@@ -42,6 +43,10 @@ const HEDGE_COST: u32 = 10;
 const MAX_HEDGE_CREDITS: u32 = 16 * HEDGE_COST;
 /// The hedge delay is this many times longer without credits, or if the node completes other calls.
 const UNFUNDED_FACTOR: u32 = 6;
+
+/// Once the hedge delay has grown by this factor, the rest of `f + 1` clusters are tried at once. With
+/// further doublings, the request could expire before it reaches an honest one.
+const MAX_DELAY_FACTOR: u32 = 8;
 
 /// What an error says about its node, and about the other nodes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -191,6 +196,7 @@ impl Failover {
         attempt: impl Fn(NodeId) -> F,
         mut alternative: Option<impl Future<Output = Result<T, E>>>,
     ) -> Result<T, Vec<E>> {
+        let max_hedge_delay = MAX_DELAY_FACTOR * hedge_delay;
         // `None` stands for the alternative.
         let mut targets = Vec::from_iter(nodes.into_iter().map(Some));
         targets.extend(alternative.is_some().then_some(None));
@@ -212,6 +218,9 @@ impl Failover {
                 outcomes.attempts.push((node, Instant::now(), None));
             }
             let started_count = outcomes.attempts.len();
+            if hedge_delay >= max_hedge_delay {
+                hedge_delay = Duration::ZERO;
+            }
             // One of `f + 1` working clusters is honest, so further copies would only add load.
             let may_be_late = outcomes.count_working_clusters() <= self.max_faulty_clusters;
             let hedge = async {

@@ -63,6 +63,16 @@ impl Failover {
         self.access_peer(node, |peer| peer.add_failure(peer.failing_since.is_some()));
     }
 
+    /// Penalizes a node for which a call has waited in vain, for longer than a repeated call takes.
+    pub(super) fn report_stall(&self, node: NodeId) {
+        self.access_peer(node, |peer| {
+            peer.failing_since.get_or_insert_with(Instant::now);
+            if !peer.is_forger() {
+                peer.set_penalty(PENALTY_RANGE.1);
+            }
+        });
+    }
+
     pub fn report_forgery(&self, node: NodeId) {
         self.access_peer(node, |peer| peer.set_penalty(FORGERY_PENALTY));
     }
