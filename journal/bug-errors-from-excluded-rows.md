@@ -3,6 +3,15 @@
 - **Found by:** an independent tester of SQL results (a model).
 - **Symptom:** `max(valid_to + 1)` failed on a 9999-12-31 that `WHERE` excluded. So did a division in a `CASE` branch that no row took, a cast of an unmatched row, and a buyer's `40 / teu` under `WHERE teu <> 0`.
 - **Cause:** Dates were range-checked when decoded, subqueries were evaluated while planning, aggregates moved below a left join, and look-up tables covered every dictionary value.
-- **Fix:** The range is checked, and a subquery's error raised, where the value is used. An expression that can fail stays above the join. For a buyer, a failing function is NULL in its look-up table, and one more key separates the rows that would raise its error (`lower/guard.rs`).
+- **Fix:** The range is checked, and a subquery's error raised, where the value is used. An expression that can fail stays above the join. For a buyer, a failing function is NULL in its look-up table, and one more count detects the rows that would raise its error (`lower/guard.rs`).
 - **Test:** `crates/testkit/cases/rewrites.txt` and `REWRITTEN_QUERIES` of the random generator, both against PostgreSQL; `crates/sql/tests/slt/product/rewrites.slt`.
-- **Cost:** From format 3, such an aggregate over the nullable side of a left join needs finer groups. If a buyer's failing rows are fewer than `min_group_size`, they are reported as a withheld group and raise no error.
+- **Cost:** From format 3, such an aggregate over the nullable side of a left join needs finer groups. A failing row of a withheld group raises no error for a buyer.
+
+## Regression: a buyer's groups lost rows
+
+- **Found by:** an independent tester of the SQL fixes (a model).
+- **Symptom:** `count(*)` with `WHERE teu = 0 OR weight > 4 / teu` was 12 instead of 21, and not partial. With more rows of `teu = 0`, it raised a division by zero.
+- **Cause:** The first fix made the failure test a hidden group key, so suppression removed the failing part of a shown group. It also ignored that `AND`, `OR` and `coalesce` skip operands.
+- **Fix:** The plan keeps the query's groups, and counts the rows that do not fail. If that count is withheld or below `count(*)` in a shown group, the client raises the error. The three operators pass their conditions on, as `CASE` does.
+- **Test:** `a_division_that_fails_for_some_rows_does_not_split_groups` in `crates/sql/tests/withheld.rs`; `rewrites.slt`.
+- **Cost:** A filtered count, which the grant must allow, instead of a key. No plan of a released format changes.

@@ -47,17 +47,32 @@ fn is_consistent(actual: &QueryOutput, expected: &QueryOutput) -> bool {
 
 #[test]
 fn results_that_are_not_partial_match_those_of_the_owner() {
+    compare_results(0..40, Workload::generate_query_over_groups);
+}
+
+#[test]
+fn a_division_that_fails_for_some_rows_does_not_split_groups() {
+    compare_results(0..10, Workload::generate_query_with_division);
+}
+
+fn compare_results(seeds: std::ops::Range<u64>, generate_query: fn(&mut Workload) -> String) {
     let (mut query_count, mut compared_count, mut mismatches) = (0, 0, Vec::new());
-    for seed in read_seeds(0..40) {
+    for seed in read_seeds(seeds) {
         let (mut workload, mut database) = (Workload::new(seed), ReferenceDatabase::default());
         for sql in workload.generate_suppressed_table() {
             database.run_statement(User::Owner, &sql).expect(&sql);
         }
         for _ in 0..QUERIES_PER_SEED {
             query_count += 1;
-            let sql = workload.generate_query_over_groups();
-            let expected = database.run_statement(User::Owner, &sql).expect(&sql);
+            let sql = generate_query(&mut workload);
+            // A row of a withheld group raises no error for the buyer.
+            let total_sql = sql.replace("strpos(firm, 'x')", "nullif(strpos(firm, 'x'), 0)");
+            let expected = database.run_statement(User::Owner, &total_sql).expect(&sql);
+            let guard_count =
+                sql.matches("'y' OR amount").count() + sql.matches("'y' AND amount").count();
+            let can_fail = sql.matches("strpos").count() > guard_count;
             match database.run_statement(User::Buyer, &sql) {
+                Err(failure) if can_fail && failure.sqlstate == "22012" => {}
                 Err(failure) => assert_eq!(failure.sqlstate, "42501", "{sql}: {failure}"),
                 Ok(actual) if actual.partial_operation.is_some() => {}
                 Ok(actual) if is_consistent(&actual, &expected) => compared_count += 1,

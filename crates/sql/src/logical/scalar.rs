@@ -53,6 +53,8 @@ pub enum Operator {
     IsTrue,
     /// Whether a value makes the operand fail.
     IsFailure,
+    /// Whether an aggregate grant withholds the operand's value.
+    IsWithheld,
     /// The operands are pairs of a condition and a result, and then the default result.
     Case,
     Coalesce,

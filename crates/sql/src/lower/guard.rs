@@ -2,12 +2,16 @@
 //!
 //! A look-up table covers all values of its key, but only a row that the query evaluates may raise
 //! an error. With `SELECT` access, a plan groups by the key. Under an aggregate grant, the function
-//! becomes NULL where it fails, and one more key separates the rows that would raise its error.
+//! becomes NULL where it fails, and one more aggregate counts the rows that raise no error. In a
+//! group without a failing row, that count excludes no row, so it is shown and equals `count(*)`.
+//! A group key cannot do this: suppression would remove a part of the query's group.
 
 use super::Lowerer;
 use crate::{
     SqlError, SqlType,
-    logical::{ColumnId, Grouping, Node, Operator, Scalar},
+    logical::{
+        AggregateCall, AggregateKind, ColumnId, Comparison, Grouping, Node, Operator, Scalar,
+    },
 };
 
 struct Guard<'a> {
@@ -49,12 +53,25 @@ impl Lowerer<'_> {
                 &call.filter.clone().into_conjuncts(),
             );
         }
-        let add_check = |(error, test)| {
+        let mut add_count = |filter| {
             let column = allocator.allocate();
-            grouping.keys.push((column, test));
-            grouping.sets.iter_mut().for_each(|set| set.push(false));
+            let call = AggregateCall {
+                filter,
+                ..AggregateCall::new(AggregateKind::Count, Scalar::from_boolean(true))
+            };
+            grouping.calls.push((column, call));
+            Scalar::from_column(column, SqlType::BigInt)
+        };
+        let add_check = |(error, test): (SqlError, Scalar)| {
+            let row_count = add_count(Scalar::from_boolean(true));
+            let success_count = add_count(test.test(Operator::IsTrue).negate());
             let operands = [
-                Scalar::from_column(column, SqlType::Boolean),
+                row_count.clone().test(Operator::IsWithheld),
+                Scalar::from_boolean(true),
+                Scalar::any([
+                    success_count.clone().test(Operator::IsWithheld),
+                    row_count.compare(Comparison::GREATER, success_count),
+                ]),
                 Scalar::new(Operator::Failure(error), [], SqlType::Boolean),
                 Scalar::from_boolean(true),
             ];
@@ -96,8 +113,16 @@ impl Guard<'_> {
                 }
             }
         } else {
+            let mut conditions = conditions.to_vec();
             for operand in &mut scalar.operands {
-                self.guard_scalar(operand, filter, conditions);
+                self.guard_scalar(operand, filter, &conditions);
+                // The condition under which the next operand is evaluated.
+                conditions.push(match scalar.operator {
+                    Operator::And => operand.clone().negate().test(Operator::IsTrue).negate(),
+                    Operator::Or => operand.clone().test(Operator::IsTrue).negate(),
+                    Operator::Coalesce => operand.clone().test(Operator::IsNull),
+                    _ => continue,
+                });
             }
         }
     }

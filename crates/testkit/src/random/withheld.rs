@@ -9,6 +9,10 @@ const AGGREGATIONS: &[&str] = &[
      <|||HAVING count(*) NOT BETWEEN 0 AND <1|2> <|AND port != 'a'|OR port = 'f'>>",
     "SELECT 'all' AS k, count(*) AS n, <sum|min>(amount) AS v FROM sales FILTER",
 ];
+/// Replaces `amount` as an argument. The divisor is 0 for the firm `y`.
+const DIVIDING_ARGUMENTS: &str = "(CASE WHEN <firm = 'y' OR|firm != 'y' AND|port = 'a' OR|> amount <cmp> 4 / strpos(firm, 'x') THEN 1 ELSE 0 END)";
+const DIVIDING_FILTERS: &str =
+    "WHERE <firm = 'y' OR|firm = 'y' OR|port = 'a' OR|> amount <cmp> 4 / strpos(firm, 'x')";
 const FILTERS: &str =
     "<|||WHERE firm = 'x'|WHERE port = '<a|f|none>'|WHERE port IN ('a', 'b')|WHERE false>";
 /// Each keeps the columns of `INPUT`, and has only one right result.
@@ -44,12 +48,34 @@ impl Workload {
 
     /// Returns a query over the groups of `sales`. Its rows have no order.
     pub fn generate_query_over_groups(&mut self) -> String {
-        let mut definitions = self.repeat(2, 2, |workload| {
-            let filter = workload.expand_template(FILTERS, Kind::Integer, 0);
-            workload
-                .pick_and_expand(AGGREGATIONS, Kind::Integer, 0)
-                .replace("FILTER", &filter)
+        let aggregations = self.repeat(2, 2, |workload| {
+            workload.generate_sales_aggregation(FILTERS)
         });
+        self.add_operators(aggregations)
+    }
+
+    /// Returns such a query whose aggregations have `/ strpos(firm, 'x')`, which is a division by
+    /// zero in some rows.
+    pub fn generate_query_with_division(&mut self) -> String {
+        let aggregations = self.repeat(2, 2, |workload| {
+            if workload.pick(&[false, true]) {
+                return workload.generate_sales_aggregation(DIVIDING_FILTERS);
+            }
+            let argument = workload.expand_template(DIVIDING_ARGUMENTS, Kind::Integer, 0);
+            workload
+                .generate_sales_aggregation(FILTERS)
+                .replace("(amount)", &argument)
+        });
+        self.add_operators(aggregations)
+    }
+
+    fn generate_sales_aggregation(&mut self, filter_template: &str) -> String {
+        let filter = self.expand_template(filter_template, Kind::Integer, 0);
+        self.pick_and_expand(AGGREGATIONS, Kind::Integer, 0)
+            .replace("FILTER", &filter)
+    }
+
+    fn add_operators(&mut self, mut definitions: Vec<String>) -> String {
         for index in 1..=self.pick(&[0, 1, 1, 2, 2, 3]) {
             let other_index = self.pick(&[0, index - 1, index]);
             let operator = self.pick_and_expand(OPERATORS, Kind::Integer, 0);
