@@ -11,3 +11,5 @@ No fixtures of format 3 are stored yet, because it is not final.
 | The metadata quota counts the memory of grants and views, and one grant has limits. The migration recounts each table | The block's version |
 | Empty transactions may fill only half of `max_unfunded_outcomes` | The block's version |
 | `DroppedTables` and its `StateQuery`. The migration adds the tables that are already dropped | The block's version |
+| Heartbeats (repeated `VersionReport`s) and `NodeLiveness`: the ledger replaces inactive candidates in every lane | The block's version |
+| Any node of a cluster can replace a lost candidate or replica | The block's version |

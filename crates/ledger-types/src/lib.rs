@@ -40,6 +40,7 @@ pub use state::{
     accounts::{Account, Contribution, Escrow, Purchases, Revenue, Totals},
     dictionary_quota::DictionaryQuota,
     lanes::{Lane, SESSION_RETENTION_MS, SegmentHolders, Session, Vote},
+    liveness::Liveness,
     reader::{Outcome, StateReader},
     runs::Reservation,
     tables::{

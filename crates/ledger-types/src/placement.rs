@@ -125,6 +125,24 @@ impl Genesis {
         self.list_nodes_from(self.locate_candidates(table, lane))
     }
 
+    /// Returns `order`, which has one node of every cluster, followed by all other nodes. They
+    /// replace a lost node when no other cluster can.
+    pub fn extend_order(&self, mut order: Vec<NodeId>, format_version: u16) -> Vec<NodeId> {
+        if format_version < 3 {
+            return order;
+        }
+        for NodeId { cluster, index } in order.clone() {
+            let node_count = self
+                .get_cluster(cluster)
+                .map_or(0, |x| x.nodes.len() as u16);
+            order.extend((1..node_count).map(|offset| NodeId {
+                cluster,
+                index: (index + offset) % node_count,
+            }));
+        }
+        order
+    }
+
     /// Returns the read replicas of a table of `row_count` rows whose first stream lane has
     /// `candidates`: one for each segment of rows, in other clusters.
     ///

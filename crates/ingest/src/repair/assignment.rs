@@ -34,11 +34,14 @@ impl Assignment {
         }
         let lane = state.get_lane(segment.table, segment.lane).ok()?;
         let units = state.list_segment_units(segment);
-        // A bulk lane that was filled without incident needs no candidates until it is reused.
-        if matches!(lane.id, LaneId::Bulk(_))
-            && units.is_empty()
-            && (lane.epoch, lane.complaints.len()) == (0, 0)
-        {
+        // Heartbeats keep the candidates of an unused lane alive, so it needs no audits.
+        let has_heartbeats = state.header().version >= 3;
+        let is_unused = match lane.id {
+            LaneId::Stream(0) => false,
+            LaneId::Bulk(_) => has_heartbeats || lane.epoch == 0,
+            _ => has_heartbeats && lane.row_count == 0,
+        };
+        if is_unused && units.is_empty() && lane.complaints.is_empty() {
             return None;
         }
         let required_count = if units.is_empty() {

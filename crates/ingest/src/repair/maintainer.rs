@@ -172,6 +172,7 @@ impl Maintainer {
         if has_skipped_blocks
             || old_silent_peers != self.silent_peers
             || old_header.version != new_header.version
+            || self.previous.get_liveness() != state.get_liveness()
             || !old_tables.is_subset(&new_tables)
         {
             self.full_scan_at_ms = self.earliest_full_scan_ms;

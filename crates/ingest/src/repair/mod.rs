@@ -6,6 +6,7 @@ mod audit;
 mod downloads;
 mod duties;
 mod garbage;
+mod heartbeat;
 mod maintainer;
 mod read_replica;
 mod transfer;
@@ -54,6 +55,7 @@ pub(crate) fn start_tasks(node: &Arc<Node>) {
     node.spawn_task(garbage::scrub_objects(node.clone()));
     node.spawn_task(verification::verify_segments(node.clone()));
     node.spawn_task(audit::audit_peers(node.clone()));
+    node.spawn_task(heartbeat::send_heartbeats(node.clone()));
     node.spawn_task(read_replica::copy_newest_rows(node.clone()));
 }
 

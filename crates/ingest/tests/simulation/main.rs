@@ -1,5 +1,6 @@
 //! Deterministic simulations of the ledger, ingest, storage and repair together.
 
+mod candidates;
 mod fixture;
 mod growth;
 mod random;

@@ -12,8 +12,8 @@ use tallyhouse_primitives::{ClusterId, Digest, Identity, NodeId};
 
 use super::{runs::RunAllocator, tables::DictionaryUsage};
 use crate::{
-    Account, Contribution, Escrow, Grant, Grantee, Lane, LaneId, Outcome, Privilege, Purchases,
-    Rejection, Replication, Reservation, Revenue, SegmentHolders, Session, SessionId,
+    Account, Contribution, Escrow, Grant, Grantee, Lane, LaneId, Liveness, Outcome, Privilege,
+    Purchases, Rejection, Replication, Reservation, Revenue, SegmentHolders, Session, SessionId,
     TableDefinition, TableHead, TableId, TableUsage, Totals, TransactionId, VersionReport, View,
 };
 
@@ -120,6 +120,8 @@ define_collections! {
     Replications: (), TableId => Replication;
     /// Grouped by namespace. From format 3 on.
     DroppedTables: Identity, TableId => ();
+    /// From format 3 on.
+    NodeLiveness: (), () => Liveness;
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

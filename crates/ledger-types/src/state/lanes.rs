@@ -1,5 +1,7 @@
 //! The state of lanes, sessions and segment holders.
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{ClusterId, Digest, Geometry, Level, NodeId, codec::Extension};
 
@@ -150,12 +152,13 @@ impl Session {
 
 impl SegmentHolders {
     /// Returns the `2f + 2` nodes that are assigned `segment`: the lane's candidates while it is
-    /// open, and then the first nodes of its repair order that are not lost.
+    /// open, and then the first nodes of its repair order that are not lost, in distinct clusters.
     pub fn select_replica_set(
         &self,
         genesis: &Genesis,
         lane: &Lane,
         segment: SegmentId,
+        format_version: u16,
     ) -> Vec<NodeId> {
         if lane.get_open_segment(genesis.geometry()) == segment {
             return lane.candidates.clone();
@@ -164,9 +167,13 @@ impl SegmentHolders {
             Some(number) => genesis.list_run_order(segment.table, number),
             None => genesis.list_repair_order(segment),
         };
+        if !self.lost.is_empty() {
+            order = genesis.extend_order(order, format_version);
+        }
         // Nodes that are not lost come first, then lost nodes by the age of their report.
         order.sort_by_key(|node| self.lost.iter().position(|lost| lost == node));
-        order.truncate(genesis.candidate_count());
-        order
+        let mut clusters = BTreeSet::new();
+        let nodes = order.into_iter().filter(|x| clusters.insert(x.cluster));
+        nodes.take(genesis.candidate_count()).collect()
     }
 }

@@ -5,6 +5,7 @@ pub mod accounts;
 pub mod dictionary_quota;
 pub mod entry;
 pub mod lanes;
+pub mod liveness;
 pub mod manifest;
 pub mod reader;
 pub mod runs;

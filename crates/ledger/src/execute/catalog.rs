@@ -126,6 +126,7 @@ impl Executor {
         self.state
             .put::<TableDefinitions>((), table, Arc::new(definition));
         self.state.put::<Revenues>((), table, Revenue::new(owner));
+        self.scan_lanes(table);
         self.add_deposit(owner, table, deposit)
     }
 

@@ -2,6 +2,7 @@
 
 mod append;
 mod catalog;
+mod liveness;
 mod metadata_size;
 mod payments;
 mod repair;
@@ -162,6 +163,9 @@ impl Executor {
             executor.migrate_state();
         }
         executor.delete_expired_entries();
+        if version >= 3 {
+            executor.update_liveness();
+        }
         Ok(executor)
     }
 

@@ -100,7 +100,8 @@ impl Executor {
         holders.nodes.push(node);
         holders.nodes.sort_unstable();
         // Holders outside the replica set are released once the set has enough copies by itself.
-        let replica_set = holders.select_replica_set(&self.genesis, &lane, segment);
+        let replica_set =
+            holders.select_replica_set(&self.genesis, &lane, segment, self.state.header.version);
         let assigned_count = holders
             .nodes
             .iter()
@@ -145,9 +146,9 @@ impl Executor {
             }
             holders.lost.retain(|lost| *lost != node);
             holders.lost.push(node);
-            let lane = self.state.get_lane(segment.table, segment.lane)?;
+            let mut lane = self.state.get_lane(segment.table, segment.lane)?;
             if lane.get_open_segment(self.genesis.geometry()) == segment {
-                self.replace_candidate(lane, node, &holders.lost);
+                self.replace_candidate(&mut lane, node, &holders.lost);
             }
         }
         self.state
@@ -155,27 +156,40 @@ impl Executor {
         Ok(())
     }
 
-    /// Replaces the candidate `lost` by the next node of the lane's order that is not a candidate,
-    /// and if possible not among `all_lost`.
-    fn replace_candidate(&mut self, mut lane: Lane, lost: NodeId, all_lost: &[NodeId]) {
-        let order = self.genesis.list_lane_order(lane.table, lane.id);
-        let replacement = (0..order.len())
-            .map(|offset| (usize::from(lane.replacement_index) + offset) % order.len())
-            .filter(|index| !lane.candidates.contains(&order[*index]))
-            .min_by_key(|index| all_lost.contains(&order[*index]));
+    /// Replaces the candidate `lost` by the next active node of the lane's order whose cluster has
+    /// no other candidate, and if possible not among `all_lost`.
+    pub(super) fn replace_candidate(&mut self, lane: &mut Lane, lost: NodeId, all_lost: &[NodeId]) {
+        let mut order = self.genesis.list_lane_order(lane.table, lane.id);
+        let cluster_count = order.len();
+        order.rotate_left(usize::from(lane.replacement_index) % cluster_count);
+        let is_eligible = |node: &NodeId| {
+            *node != lost
+                && !self.state.is_node_inactive(*node)
+                && (lane.candidates.iter()).all(|x| *x == lost || x.cluster != node.cluster)
+        };
+        let replacement = (self
+            .genesis
+            .extend_order(order, self.version)
+            .into_iter()
+            .enumerate())
+        .filter(|(_, node)| is_eligible(node))
+        .min_by_key(|(_, node)| all_lost.contains(node));
         // A working sequencer stays, since the next one may be faulty.
         let is_sequencer_lost = lane.get_sequencer() == lost;
         let candidate = lane
             .candidates
             .iter_mut()
             .find(|candidate| **candidate == lost);
-        if let (Some(index), Some(candidate)) = (replacement, candidate) {
-            *candidate = order[index];
-            lane.replacement_index = index as u16 + 1;
+        if let (Some((offset, node)), Some(candidate)) = (replacement, candidate) {
+            *candidate = node;
+            if offset < cluster_count {
+                let index = (usize::from(lane.replacement_index) + offset) % cluster_count;
+                lane.replacement_index = index as u16 + 1;
+            }
             lane.rotation_count += u64::from(is_sequencer_lost);
             lane.epoch += 1;
             lane.complaints.clear();
-            self.state.put::<Lanes>(lane.table, lane.id, lane);
+            self.state.put::<Lanes>(lane.table, lane.id, lane.clone());
         }
     }
 }

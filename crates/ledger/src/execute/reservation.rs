@@ -53,7 +53,11 @@ impl Executor {
         state.update::<RunAllocators>((), table, |allocator| {
             parts = runs::reserve_rows(allocator, genesis, row_count, days);
         });
-        state.put::<Reservations>(table, (writer, id), Reservation { parts, grantee });
+        for (lane, _) in &parts {
+            self.replace_inactive_candidates(table, *lane);
+        }
+        self.state
+            .put::<Reservations>(table, (writer, id), Reservation { parts, grantee });
         Ok(())
     }
 }

@@ -45,11 +45,16 @@ impl Executor {
     ) -> Result<(), Rejection> {
         check_limit("the report's height", report.height, self.height)?;
         let stored = self.state.get::<NodeVersions>(&(), &node);
-        if stored.is_some_and(|x| x.height >= report.height || x.version == report.version) {
+        let is_repeated = stored.is_some_and(|x| x.version == report.version);
+        if stored.is_some_and(|x| x.height >= report.height)
+            || is_repeated && !self.state.is_heartbeat_due(node, report.height)
+        {
             return Err(Rejection::NoEffect);
         }
         self.state.put::<NodeVersions>((), node, report);
-        self.schedule_upgrade();
+        if !is_repeated {
+            self.schedule_upgrade();
+        }
         Ok(())
     }
 

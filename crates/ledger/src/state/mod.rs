@@ -244,7 +244,7 @@ impl State {
         }
         let no_holders = SegmentHolders::default();
         let holders = self.get_holders(segment).unwrap_or(&no_holders);
-        Ok(holders.select_replica_set(&self.genesis, &lane, segment))
+        Ok(holders.select_replica_set(&self.genesis, &lane, segment, self.header.version))
     }
 
     /// Returns the holders of `segment`, followed by the other nodes of its replica set.
@@ -268,7 +268,8 @@ impl State {
         if candidates.clone().next().is_none() {
             return false;
         }
-        let replica_set = holders.select_replica_set(&self.genesis, &lane, segment);
+        let replica_set =
+            holders.select_replica_set(&self.genesis, &lane, segment, self.header.version);
         let assigned = (holders.nodes.iter()).filter(|node| replica_set.contains(node));
         assigned.count() < self.genesis.append_quorum()
             && candidates.any(|node| !replica_set.contains(node))

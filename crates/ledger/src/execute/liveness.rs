@@ -1,0 +1,124 @@
+//! Replacing candidates whose heartbeats have stopped.
+//!
+//! Loss reports come from a lane's other candidates, and only for lanes in use. Heartbeats also
+//! cover lanes that are idle, that are created later, or that have no live candidate left.
+
+use std::collections::BTreeSet;
+
+use tallyhouse_primitives::NodeId;
+
+use super::Executor;
+use crate::{
+    LaneId, Liveness, State, StateReader, TableId,
+    state::entry::{NodeLiveness, NodeVersions, RunAllocators},
+};
+
+/// A node is inactive this many heartbeat intervals after its last one, which outlasts a restart.
+const TIMEOUT_INTERVALS: u64 = 4;
+const CHECK_INTERVAL_BLOCKS: u64 = 10;
+/// A block starts to scan no further table once it has scanned this many lanes.
+const SCANNED_LANES_PER_BLOCK: usize = 1_024;
+
+impl State {
+    pub fn get_liveness(&self) -> Option<&Liveness> {
+        self.get::<NodeLiveness>(&(), &())
+    }
+
+    pub fn is_node_inactive(&self, node: NodeId) -> bool {
+        (self.get_liveness()).is_some_and(|liveness| liveness.inactive_nodes.contains(&node))
+    }
+
+    /// Returns whether a heartbeat that `node` signs at `height` would be accepted.
+    pub fn is_heartbeat_due(&self, node: NodeId, height: u64) -> bool {
+        self.header.version >= 3
+            && height >= self.get_heartbeat_height(node) + self.genesis.compute_heartbeat_interval()
+    }
+
+    /// Returns the height of the last heartbeat of `node`, or else that at which heartbeats began.
+    fn get_heartbeat_height(&self, node: NodeId) -> u64 {
+        let reported = self.get::<NodeVersions>(&(), &node).map(|x| x.height);
+        reported.max(self.get_upgrade_height(3)).unwrap_or(0)
+    }
+}
+
+impl Executor {
+    pub(super) fn update_liveness(&mut self) {
+        let previous = self.state.get_liveness().cloned().unwrap_or_default();
+        let mut liveness = previous.clone();
+        self.scan_tables(&mut liveness);
+        if self.height.is_multiple_of(CHECK_INTERVAL_BLOCKS) {
+            liveness.inactive_nodes = self.list_inactive_nodes();
+            if liveness.inactive_nodes != previous.inactive_nodes {
+                liveness.remaining_id_count = 1 << u64::BITS;
+            }
+        }
+        if liveness != previous {
+            self.state.put::<NodeLiveness>((), (), liveness);
+        }
+    }
+
+    fn list_inactive_nodes(&self) -> BTreeSet<NodeId> {
+        let timeout = TIMEOUT_INTERVALS * self.genesis.compute_heartbeat_interval();
+        let nodes = self.genesis.list_nodes().map(|(node, _)| node);
+        nodes
+            .filter(|node| self.state.get_heartbeat_height(*node) + timeout < self.height)
+            .collect()
+    }
+
+    /// Continues one cycle through all table ids. It starts where the previous one stopped, so that
+    /// frequent changes of the inactive nodes starve no table.
+    fn scan_tables(&mut self, liveness: &mut Liveness) {
+        let mut lane_count = 0;
+        while liveness.remaining_id_count > 0 && lane_count < SCANNED_LANES_PER_BLOCK {
+            let tables = &self.state.tables;
+            let mut cycle = tables
+                .range(TableId(liveness.next_table_id)..)
+                .chain(tables);
+            let Some((&table, _)) = cycle.next().filter(|_| !liveness.inactive_nodes.is_empty())
+            else {
+                liveness.remaining_id_count = 0;
+                return;
+            };
+            let id_count = u128::from(table.0.wrapping_sub(liveness.next_table_id)) + 1;
+            liveness.remaining_id_count = liveness.remaining_id_count.saturating_sub(id_count);
+            liveness.next_table_id = table.0 + 1;
+            lane_count += self.scan_lanes(table);
+        }
+    }
+
+    /// Replaces inactive candidates in each lane of `table` that a write can use without a new
+    /// reservation. Returns the number of those lanes.
+    pub(super) fn scan_lanes(&mut self, table: TableId) -> usize {
+        let parameters = self.genesis.parameters();
+        let run_count = (self.state.get::<RunAllocators>(&(), &table)).map_or(0, |x| x.run_count);
+        let number_count = run_count.saturating_mul(parameters.run_length.into());
+        let bulk_count = number_count.min(parameters.bulk_lane_count.into()) as u16;
+        let streams = (0..parameters.stream_lane_count).map(LaneId::Stream);
+        let lanes = Vec::from_iter(
+            streams
+                .chain([LaneId::Late])
+                .chain((0..bulk_count).map(LaneId::Bulk)),
+        );
+        for lane in &lanes {
+            self.replace_inactive_candidates(table, *lane);
+        }
+        lanes.len()
+    }
+
+    /// Holders of the open segment are left to loss reports, which also start its repair.
+    pub(super) fn replace_inactive_candidates(&mut self, table: TableId, id: LaneId) {
+        if (self.state.get_liveness()).is_none_or(|liveness| liveness.inactive_nodes.is_empty()) {
+            return;
+        }
+        let Ok(mut lane) = self.state.get_lane(table, id) else {
+            return;
+        };
+        let holders =
+            (self.state).get_reported_holders(lane.get_open_segment(self.genesis.geometry()));
+        for node in lane.candidates.clone() {
+            if self.state.is_node_inactive(node) && !holders.nodes.contains(&node) {
+                self.replace_candidate(&mut lane, node, &holders.lost);
+            }
+        }
+    }
+}
