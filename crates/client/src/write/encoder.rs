@@ -5,8 +5,8 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyhouse_ledger::{
-    LaneId, MAX_OPERATIONS, MAX_TRANSACTION_BYTES, Operation, Privilege, Rejection, SessionId,
-    Table, TableName,
+    LaneId, MAX_OPERATIONS, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_VALUES, Operation, Privilege,
+    Rejection, SessionId, Table, TableName,
 };
 use tallyhouse_primitives::codec;
 use tallyhouse_schema::{
@@ -202,11 +202,16 @@ impl TableEncoder {
     /// Returns the operations of each transaction that it takes to register `values`.
     fn build_registrations(&self, values: &DimensionValues) -> Vec<Vec<Operation>> {
         const _: () = assert!(MAX_COLUMNS <= MAX_OPERATIONS);
-        let (mut transactions, mut byte_count) = (Vec::<BTreeMap<_, Vec<_>>>::new(), 0);
+        let mut transactions = Vec::<BTreeMap<_, Vec<_>>>::new();
+        let (mut index, mut byte_count, mut value_count) = (0, 0, 0);
         for (column, values) in &values.0 {
             for value in values {
+                if byte_count >= MAX_TRANSACTION_BYTES / 2 || value_count == MAX_TRANSACTION_VALUES
+                {
+                    (index, byte_count, value_count) = (index + 1, 0, 0);
+                }
                 byte_count += codec::encode(value).len();
-                let index = byte_count / (MAX_TRANSACTION_BYTES / 2);
+                value_count += 1;
                 transactions.resize_with(index + 1, BTreeMap::new);
                 transactions[index]
                     .entry(*column)

@@ -4,3 +4,4 @@ mod dropped_tables;
 mod fixture;
 mod grants;
 mod outages;
+mod registrations;

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::Digest;
 
-use crate::{Genesis, Record, Rejection};
+use crate::{Genesis, MAX_BLOCK_WORK, Record, Rejection};
 
 /// The limit on the sum of [`Record::compute_charged_bytes`] over a block's records.
 pub const MAX_BLOCK_BYTES: usize = 2 << 20;
@@ -55,6 +55,8 @@ pub enum BlockError {
         record_count: usize,
         byte_count: usize,
     },
+    #[error("the block needs {0} units of work, expected at most {MAX_BLOCK_WORK}")]
+    TooMuchWork(usize),
     #[error("record {index} of the block is invalid: {rejection}")]
     InvalidRecord { index: usize, rejection: Rejection },
     #[error("the block's header is {actual:?}, expected {expected:?}")]
@@ -104,6 +106,10 @@ impl Block {
                 record_count,
                 byte_count,
             });
+        }
+        let work = self.records.iter().map(|x| x.estimate_work(genesis)).sum();
+        if work > MAX_BLOCK_WORK && self.header.version >= 3 {
+            return Err(BlockError::TooMuchWork(work));
         }
         for (index, record) in self.records.iter().enumerate() {
             if !is_checked(record) {

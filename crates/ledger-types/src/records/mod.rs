@@ -6,6 +6,7 @@ mod repair;
 mod transaction;
 mod version;
 mod voucher;
+mod work;
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{Digest, Identity, Signed, codec};
@@ -23,6 +24,7 @@ pub use transaction::{
 };
 pub use version::VersionReport;
 pub use voucher::{EscrowId, Voucher};
+pub use work::{MAX_BLOCK_WORK, MAX_TRANSACTION_VALUES};
 
 use crate::{Genesis, LaneId, MAX_BLOCK_BYTES, Rejection, TableId, rejection::check_limit};
 

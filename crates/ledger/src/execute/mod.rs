@@ -17,8 +17,8 @@ use std::sync::Arc;
 use tallyhouse_primitives::codec;
 
 use crate::{
-    Block, BlockContext, BlockError, Genesis, Header, MAX_BLOCK_BYTES, MAX_BLOCK_RECORDS, Record,
-    Rejection, Reservation, State, StateReader, TableId,
+    Block, BlockContext, BlockError, Genesis, Header, MAX_BLOCK_BYTES, MAX_BLOCK_RECORDS,
+    MAX_BLOCK_WORK, Record, Rejection, Reservation, State, StateReader, TableId,
     state::{
         content::TableContent,
         entry::{Contributions, Entry, NetworkTotals, ReservationCounts, TableHeads},
@@ -72,18 +72,19 @@ impl State {
             _ => u64::MAX,
         });
         let (mut records, mut rejected) = (Vec::new(), Vec::new());
-        let mut free_bytes = MAX_BLOCK_BYTES;
+        let (mut free_bytes, mut free_work) = (MAX_BLOCK_BYTES, MAX_BLOCK_WORK);
         for (index, record) in offered {
             if records.len() == MAX_BLOCK_RECORDS {
                 break;
             }
-            let Some(remaining_bytes) = free_bytes.checked_sub(record.compute_charged_bytes())
-            else {
+            let remaining_bytes = free_bytes.checked_sub(record.compute_charged_bytes());
+            let remaining_work = free_work.checked_sub(record.estimate_work(&self.genesis));
+            let Some(remaining) = remaining_bytes.zip(remaining_work) else {
                 continue;
             };
             match executor.apply_record(record) {
                 Ok(()) => {
-                    free_bytes = remaining_bytes;
+                    (free_bytes, free_work) = remaining;
                     records.push(record.clone());
                 }
                 Err(rejection) => rejected.push((index, rejection)),
@@ -131,7 +132,15 @@ impl State {
     /// refuse and evict records; see [`Rejection::is_retryable`].
     pub fn simulate_record(&self, record: &Record) -> Result<(), Rejection> {
         let timestamp_ms = self.header.timestamp_ms.saturating_add(1);
-        Executor::new(self, self.choose_next_version(), timestamp_ms).apply_record(record)
+        let mut executor = Executor::new(self, self.choose_next_version(), timestamp_ms);
+        match record {
+            // A transaction applies even if its operations fail, so they need not run.
+            Record::Transaction(signed) => {
+                executor.check_record_format(record)?;
+                executor.admit_transaction(signed).map(drop)
+            }
+            _ => executor.apply_record(record),
+        }
     }
 }
 
@@ -204,11 +213,16 @@ impl Executor {
         change(self).inspect_err(|_| *self = checkpoint)
     }
 
-    fn apply_record(&mut self, record: &Record) -> Result<(), Rejection> {
+    fn check_record_format(&self, record: &Record) -> Result<(), Rejection> {
         let (required, current) = (codec::find_format_version(record), self.version);
         if required > current {
             return Err(Rejection::UnsupportedFormat { required, current });
         }
+        Ok(())
+    }
+
+    fn apply_record(&mut self, record: &Record) -> Result<(), Rejection> {
+        self.check_record_format(record)?;
         self.run_atomically(|executor| match record {
             Record::Transaction(signed) => executor.apply_transaction(signed),
             Record::Append(certificate) => executor.apply_chunk(certificate),

@@ -4,8 +4,8 @@ use tallyhouse_primitives::{Identity, Signed};
 
 use super::Executor;
 use crate::{
-    MAX_TRANSACTION_LIFETIME_MS, Operation, Outcome, Rejection, Replication, StateReader, TableId,
-    Transaction, TransactionId,
+    MAX_TRANSACTION_LIFETIME_MS, MAX_TRANSACTION_VALUES, Operation, Outcome, Rejection,
+    Replication, StateReader, TableId, Transaction, TransactionId,
     internal::check_limit,
     state::{
         check_expiry,
@@ -26,6 +26,16 @@ impl Executor {
         } = signed.message;
         let id = self.admit_transaction(signed)?;
         let result = self.run_atomically(|executor| {
+            if executor.version >= 3 {
+                check_limit(
+                    "the transaction's dictionary values",
+                    operations
+                        .iter()
+                        .map(Operation::count_values)
+                        .sum::<usize>(),
+                    MAX_TRANSACTION_VALUES,
+                )?;
+            }
             operations
                 .iter()
                 .try_for_each(|operation| executor.apply_operation(signed.signer, operation))

@@ -1,0 +1,51 @@
+//! The work of executing a record, in units of one new dictionary value: about 2 µs.
+
+use crate::{Genesis, Operation, Record};
+
+/// The limit on the work of one block. It leaves most of a proposal's timeout to a busy machine.
+pub const MAX_BLOCK_WORK: usize = 49_152;
+/// The limit on the dictionary values of one transaction, from format 3 on.
+pub const MAX_TRANSACTION_VALUES: usize = 16_384;
+
+const OPERATION_WORK: usize = 32;
+/// A new table has an entry for each default index, and possibly for each stream lane.
+const TABLE_WORK: usize = 128;
+const ESCROW_WORK: usize = 8;
+const BATCH_WORK: usize = 4;
+
+impl Operation {
+    pub fn count_values(&self) -> usize {
+        match self {
+            Self::RegisterValues { values, .. } => values.len(),
+            _ => 0,
+        }
+    }
+
+    fn estimate_work(&self, genesis: &Genesis) -> usize {
+        let variable_work = match self {
+            Self::CreateTable { .. } | Self::CreateIndexedTable { .. } | Self::DropTable { .. } => {
+                TABLE_WORK
+            }
+            Self::FundEscrows { clusters, .. } => clusters.len() * ESCROW_WORK,
+            Self::CloseEscrows { .. } | Self::WithdrawEscrows { .. } => {
+                genesis.cluster_count() * ESCROW_WORK
+            }
+            _ => self.count_values(),
+        };
+        OPERATION_WORK + variable_work
+    }
+}
+
+impl Record {
+    /// Returns what the record counts toward [`MAX_BLOCK_WORK`]. Every record fits in an empty block.
+    pub fn estimate_work(&self, genesis: &Genesis) -> usize {
+        let work = match self {
+            Self::Transaction(signed) => (signed.message.operations.iter())
+                .map(|operation| operation.estimate_work(genesis))
+                .sum(),
+            Self::Append(certificate) => certificate.message.batches.len() * BATCH_WORK,
+            _ => 0,
+        };
+        work.min(MAX_BLOCK_WORK)
+    }
+}

@@ -1,0 +1,15 @@
+# H1: concurrent registrations of dimension values stalled the chain
+
+**Found by** an independent tester of resource limits (a model).
+
+**How it showed.** Twelve concurrent loads of 250,000 distinct integers left the chain without a header for 10 to 105 s.
+
+**Cause.** A block was bounded by bytes, so it held 600,000 values, which took longer to execute than a proposal's timeout. Every leader built the same block. Validators also executed each resubmitted transaction to admit it.
+
+**Fix.** Each record has an estimate of its work, and a block has a limit on the sum. A transaction registers at most 16,384 values. Admission no longer runs a transaction's operations.
+
+The estimate depends only on the record. `DROP TABLE` counts a constant, although its work grows with the table's sessions.
+
+**Test.** `crates/client/tests/statements/registrations.rs`.
+
+**Cost.** Format 3. A load with many new values needs more transactions: 16 instead of 4 for 250,000 integers.
