@@ -250,7 +250,12 @@ impl TestNetwork {
         let mut digests = std::collections::BTreeSet::new();
         records.retain(|record| digests.insert(record.compute_digest()));
         records.truncate(tallyhouse_ledger::MAX_BLOCK_RECORDS);
-        let ledger = &mut self.ledger;
+        let (ledger, mut work) = (&mut self.ledger, 0);
+        let deferred = records.extract_if(.., |record| {
+            work += record.estimate_work(&ledger.genesis);
+            work > tallyhouse_ledger::MAX_BLOCK_WORK
+        });
+        self.links.lock().records.extend(deferred);
         ledger.next_timestamp_ms = self
             .clock
             .now_ms()

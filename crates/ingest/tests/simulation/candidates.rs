@@ -19,7 +19,7 @@ fn assert_replaced(fixture: &Fixture, lane: LaneId, destroyed: &[NodeId]) {
     );
 }
 
-fn reserve_segment(fixture: &mut Fixture, nonce: u8) -> LaneId {
+pub fn reserve_segment(fixture: &mut Fixture, nonce: u8) -> LaneId {
     let (table, owner) = (fixture.table, derive_user_key(0));
     let id = SessionId {
         expires_at_ms: SessionId::NEVER_EXPIRES,
@@ -55,13 +55,13 @@ fn idle_bulk_and_new_lanes_lose_their_destroyed_candidates() {
             fixture.wait_for_seconds(REPLACEMENT_SECONDS).await;
         }
         lanes.extend((10..20).map(|nonce| reserve_segment(fixture, nonce)));
-        for (id, lane) in (0..).zip(&lanes) {
+        for (id, lane) in (1..).zip(&lanes) {
             assert_replaced(fixture, *lane, &destroyed);
             fixture
                 .save_batch(&Writer::new(0, *lane, 0), id..id + 1)
                 .await;
         }
-        assert_eq!(fixture.read_ids(), Vec::from_iter(0..lanes.len() as i64));
+        assert_eq!(fixture.read_ids(), Vec::from_iter(1..=lanes.len() as i64));
 
         let definition = fixture
             .get_state()

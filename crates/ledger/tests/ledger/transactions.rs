@@ -399,8 +399,8 @@ fn public_writers_share_one_dictionary_quota() {
 fn dictionary_fills_to_its_capacity() {
     let mut fixture = Fixture::new();
     let table = fixture.table;
-    for first in (0..MAX_DICTIONARY_VALUES).step_by(50_000) {
-        let values = first..MAX_DICTIONARY_VALUES.min(first + 50_000);
+    for first in (0..MAX_DICTIONARY_VALUES).step_by(MAX_TRANSACTION_VALUES) {
+        let values = first..MAX_DICTIONARY_VALUES.min(first + MAX_TRANSACTION_VALUES as u32);
         fixture
             .execute_as_owner(build_registration(table, values))
             .unwrap();
