@@ -213,6 +213,16 @@ fn ceremony_and_public_keys_give_a_genesis_file() {
     )
     .unwrap();
     shell.expect_failure(command, 2, "more than once");
+    for parameters in [
+        "max_header_age_ms = 1000\nmax_clock_skew_ms = 500\nrelease_interval_ms = 200",
+        "max_clock_skew_ms = 1",
+        "max_header_age_ms = 600000\nrelease_interval_ms = 120000",
+        "table_deposit = 0",
+    ] {
+        let text = format!("{spec}[parameters]\n{parameters}");
+        fs::write(shell.0.path().join("spec.toml"), text).unwrap();
+        shell.expect_failure(command, 2, ", expected ");
+    }
     fs::write(shell.0.path().join("spec.toml"), spec).unwrap();
     let network_id = shell.expect_success(command);
     let genesis = read_genesis_file(&shell.0.path().join("genesis.json")).unwrap();

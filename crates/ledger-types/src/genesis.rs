@@ -7,6 +7,13 @@ use tallyhouse_primitives::{ClusterId, Digest, Geometry, Identity, NodeId};
 
 use crate::{FORMAT_VERSION, ValidatorPublicKey};
 
+/// The time in which a header becomes final, and an answer at it is proved, fetched and verified.
+const MIN_ANSWER_TIME_MS: u64 = 2_000;
+/// The skew also has to cover the delay of a proposal.
+const MIN_CLOCK_SKEW_MS: u64 = 250;
+/// A buyer's first query can wait for two release points, within a default timeout of 30 s.
+const MAX_RELEASE_INTERVAL_MS: u64 = 10_000;
+
 /// The content of a genesis file. [`Genesis::new`] validates it.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct GenesisConfig {
@@ -91,6 +98,53 @@ impl Parameters {
     pub fn get_credit_day(timestamp_ms: u64) -> u64 {
         timestamp_ms / 86_400_000
     }
+
+    /// Checks that a new network can serve tables with these parameters. [`Genesis::new`] accepts
+    /// more, because the files of existing networks must stay readable.
+    pub fn check_new_network(&self) -> Result<(), GenesisError> {
+        if self.release_interval_ms > MAX_RELEASE_INTERVAL_MS {
+            return Err(GenesisError::OutOfRange {
+                name: "release_interval_ms",
+                actual: self.release_interval_ms,
+                min: 1,
+                max: MAX_RELEASE_INTERVAL_MS,
+            });
+        }
+        let (skew_ms, age_ms) = (self.max_clock_skew_ms, self.max_header_age_ms);
+        let min_age_ms =
+            (skew_ms.saturating_add(self.release_interval_ms)).saturating_add(MIN_ANSWER_TIME_MS);
+        let minimums = [
+            ("max_clock_skew_ms", skew_ms, MIN_CLOCK_SKEW_MS),
+            ("max_header_age_ms", age_ms, min_age_ms),
+            ("table_deposit", self.table_deposit, 1),
+            ("rows_per_deposit_credit", self.rows_per_deposit_credit, 1),
+            (
+                "metadata_bytes_per_deposit_credit",
+                self.metadata_bytes_per_deposit_credit,
+                1,
+            ),
+            (
+                "max_tables_per_namespace",
+                self.max_tables_per_namespace.into(),
+                1,
+            ),
+            // Loads may use nine tenths of the sessions, rounded down.
+            (
+                "max_sessions_per_writer",
+                self.max_sessions_per_writer.into(),
+                2,
+            ),
+            (
+                "max_unfunded_outcomes",
+                self.max_unfunded_outcomes.into(),
+                1,
+            ),
+        ];
+        match minimums.into_iter().find(|(_, actual, min)| actual < min) {
+            Some((name, actual, min)) => Err(GenesisError::TooSmall { name, actual, min }),
+            None => Ok(()),
+        }
+    }
 }
 
 impl Default for Parameters {
@@ -126,6 +180,12 @@ pub enum GenesisError {
         actual: u64,
         min: u64,
         max: u64,
+    },
+    #[error("genesis {name} is {actual}, expected at least {min} for a usable network")]
+    TooSmall {
+        name: &'static str,
+        actual: u64,
+        min: u64,
     },
     #[error("genesis geometry {0:?} is not supported")]
     UnsupportedGeometry(Geometry),

@@ -29,6 +29,7 @@ impl Arguments {
             read_key().with_context(|| format!("cannot read {}", self.verifier_key.display()))?;
         let genesis =
             GenesisSpec::load(&self.spec)?.build_genesis(&self.spec.with_file_name(""), &key)?;
+        genesis.parameters().check_new_network()?;
         write_genesis_file(&self.output, &genesis)?;
         println!("{}", genesis.network_id());
         Ok(())

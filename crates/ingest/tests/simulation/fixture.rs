@@ -4,7 +4,8 @@ use std::{ops::Range, sync::Arc, time::Duration};
 
 use tallyhouse_ingest::testing::TestNetwork;
 use tallyhouse_ledger::{
-    BatchInfo, Lane, LaneId, SegmentId, SessionId, State, StateReader, TableId, Unit,
+    BatchInfo, GenesisConfig, Lane, LaneId, SegmentId, SessionId, State, StateReader, TableId,
+    Unit,
     testing::{build_genesis_config, derive_user_key},
 };
 use tallyhouse_primitives::{IntVector, NodeId, SigningKey};
@@ -65,6 +66,10 @@ impl Fixture {
         let mut config = build_genesis_config(cluster_count, nodes_per_cluster);
         config.max_faulty_clusters = max_faulty;
         config.parameters.run_length = 2;
+        Self::from_config(config, seed).await
+    }
+
+    pub async fn from_config(config: GenesisConfig, seed: u64) -> Self {
         let mut network = TestNetwork::start(config, seed);
         network.is_certifying = false;
         let column = Column {

@@ -3,7 +3,9 @@
 mod candidates;
 mod fixture;
 mod growth;
+mod old_loads;
 mod random;
 mod read_replicas;
 mod scenarios;
+mod surplus_copies;
 mod verification;

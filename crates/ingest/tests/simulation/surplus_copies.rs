@@ -1,0 +1,44 @@
+//! A full segment returns to `f + 2` copies after a holder's outage.
+
+use tallyhouse_ledger::{LaneId, Operation, testing::derive_user_key};
+
+use crate::fixture::*;
+
+#[test]
+fn a_returning_holder_leaves_no_surplus_copy() {
+    run_simulated(async {
+        let fixture = &mut Fixture::start(4, 1, 1, 0).await;
+        let operation = Operation::SetReplication {
+            table: fixture.table,
+            max_read_replicas: Some(0),
+            replicated_segments: Some(0),
+        };
+        fixture
+            .network
+            .ledger
+            .execute_operation(&derive_user_key(0), operation)
+            .unwrap();
+        let writer = Writer::new(0, LaneId::Bulk(0), 0);
+        for index in 0..8 {
+            fixture
+                .save_batch(&writer, index * 128..(index + 1) * 128)
+                .await;
+        }
+        let [(segment, unit)] = &fixture.list_units()[..] else {
+            panic!("the rows fill exactly one segment");
+        };
+        let holder = fixture.list_copies(*segment, unit)[0];
+        fixture.network.crash_node(holder);
+        fixture.wait_for_seconds(60).await;
+        fixture.network.start_node(holder);
+        fixture.wait_for_seconds(150).await;
+        let nodes = fixture.network.nodes.values();
+        assert_eq!(
+            nodes
+                .filter(|x| x.store.has_synced_unit(unit.content))
+                .count(),
+            3
+        );
+        assert!(fixture.is_repaired());
+    });
+}
