@@ -1,6 +1,8 @@
 //! The checks of a writer's batch that need no lane history.
 
-use tallyhouse_ledger::{LaneId, MAX_CHUNK_BATCHES, Rejection, State, StateReader, TableId};
+use tallyhouse_ledger::{
+    BatchInfo, LaneId, MAX_CHUNK_BATCHES, Rejection, SessionId, State, StateReader, TableId,
+};
 use tallyhouse_primitives::{I256, Identity};
 use tallyhouse_rpc::{
     RpcError,
@@ -14,6 +16,35 @@ const BATCH_OVERHEAD_BYTES: usize = 1 << 10;
 
 pub(crate) fn count_buffered_bytes(batch: &Batch) -> usize {
     batch.rows.len() + BATCH_OVERHEAD_BYTES
+}
+
+/// Refuses a new session of a file load of format 1, which reserves no lane. The same load, run by a
+/// newer client, finds no such session and sends the rows to a reserved lane instead.
+fn check_reservation(
+    state: &State,
+    table: TableId,
+    lane: LaneId,
+    info: &BatchInfo,
+) -> Result<(), RpcError> {
+    let needs_reservation = state.genesis().config().version == 1
+        && matches!(lane, LaneId::Bulk(_))
+        && info.session.expires_at_ms == SessionId::NEVER_EXPIRES
+        && state
+            .get_session(table, info.writer, info.session)
+            .is_none();
+    let has_session =
+        |id: SessionId| build_session_id(lane, id.expires_at_ms, id.nonce) == info.session;
+    if needs_reservation
+        && !state
+            .list_reservation_ids(table, info.writer, lane)
+            .any(has_session)
+    {
+        // The reservation may be in a block that this node has yet to receive.
+        return Err(RpcError::unavailable(format!(
+            "the load has no reservation of lane {lane}; a client of release 0.1.0 must be upgraded"
+        )));
+    }
+    Ok(())
 }
 
 /// The room that is left in one chunk or request.
@@ -91,6 +122,7 @@ pub(crate) fn verify_batch(
     batch
         .verify_signature(state.genesis().network_id(), table)
         .map_err(RpcError::invalid)?;
+    check_reservation(state, table, lane, info)?;
     let found = state.get_table(table).zip(state.get_dictionaries(table));
     let (table, dictionaries) = found.ok_or(Rejection::UnknownTable(table))?;
     let schema = &table.definition.schema;

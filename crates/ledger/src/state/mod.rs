@@ -6,12 +6,12 @@ pub(crate) mod trie;
 
 use std::{fmt, sync::Arc};
 
-use tallyhouse_primitives::{Digest, Level, NodeId};
+use tallyhouse_primitives::{Digest, Identity, Level, NodeId};
 use tallyhouse_schema::{ColumnIndex, Dictionaries, Value};
 
 use self::{
     content::TableContent,
-    entry::{Accounts, Collection, Entry, Holders, Lanes, NetworkTotals, Path},
+    entry::{Accounts, Collection, Entry, Holders, Lanes, NetworkTotals, Path, Reservations},
     reader::EntrySource,
     trie::{Item, Trie},
 };
@@ -190,6 +190,23 @@ impl State {
             .into_iter()
             .map(|(_, lane)| lane)
             .collect()
+    }
+
+    /// Returns the ids of the reservations of `writer` that include `lane`.
+    pub fn list_reservation_ids(
+        &self,
+        table: TableId,
+        writer: Identity,
+        lane: LaneId,
+    ) -> impl Iterator<Item = SessionId> {
+        let leaves = self
+            .entries
+            .list_items(&Reservations::compute_prefix(&table));
+        (leaves.filter_map(|leaf| Reservations::match_entry(&leaf.entry)))
+            .filter(move |((key, _), reservation)| {
+                *key == writer && reservation.parts.iter().any(|(id, _)| *id == lane)
+            })
+            .map(|((_, id), _)| *id)
     }
 
     pub fn get_unit(&self, table: TableId, id: UnitId) -> Option<&Arc<Unit>> {
