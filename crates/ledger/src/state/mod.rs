@@ -293,7 +293,8 @@ impl State {
     }
 
     /// Returns whether `node` may delete its copy of saved rows of `segment`: the table was
-    /// dropped, or the node is neither holder nor replica and `f + 2` others hold the segment.
+    /// dropped, or the node is no holder and `f + 2` others are. For a replica, those must be
+    /// replicas too, and the segment must be full.
     ///
     /// # Soundness
     ///
@@ -302,9 +303,14 @@ impl State {
         match (self.list_replica_set(segment), self.get_holders(segment)) {
             (Err(Rejection::UnknownTable(table)), _) => self.is_table_dropped(table),
             (Ok(replica_set), Some(holders)) => {
+                let assigned = holders.nodes.iter().filter(|x| replica_set.contains(x));
+                let is_surplus = self.header.version >= 3
+                    && assigned.count() >= self.genesis.append_quorum()
+                    && (self.find_lane(segment.table, segment.lane))
+                        .is_some_and(|x| x.get_open_segment(self.genesis.geometry()) != segment);
                 holders.nodes.len() >= self.genesis.append_quorum()
                     && !holders.nodes.contains(&node)
-                    && !replica_set.contains(&node)
+                    && (is_surplus || !replica_set.contains(&node))
             }
             _ => false,
         }
