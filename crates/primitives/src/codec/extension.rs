@@ -24,7 +24,7 @@ thread_local! {
 ///
 /// The next field must be older than `VERSION` and start with a varint: an integer of 16 bits or
 /// more, a `bool`, an `Option`, an enum or a collection. Raw bytes, such as those of a digest, could
-/// equal the marker.
+/// equal the marker. A debug build panics when it decodes a default value that breaks this rule.
 pub struct Extension<const VERSION: u8>;
 
 pub(super) fn build_marker(version: u8) -> [u8; 2] {
@@ -148,6 +148,23 @@ mod tests {
             assert_eq!(find_format_version(&messages), version);
             assert_eq!(decode(&encode(&messages)), Ok(messages));
         }
+    }
+
+    #[derive(Serialize, Deserialize)]
+    struct Extended(#[serde(with = "Extension::<2>")] u64);
+
+    #[test]
+    #[cfg(debug_assertions)]
+    #[should_panic(expected = "raw bytes follow an extension")]
+    fn an_extension_before_raw_bytes_is_detected_for_any_value() {
+        _ = decode::<(Extended, [u8; 32])>(&encode(&(Extended(0), [7u8; 32])));
+    }
+
+    #[test]
+    #[cfg(debug_assertions)]
+    #[should_panic(expected = "two extensions of version 2 are adjacent")]
+    fn adjacent_extensions_of_one_version_are_detected() {
+        _ = decode::<(Extended, Extended, u64)>(&encode(&(Extended(0), Extended(0), 7u64)));
     }
 
     #[test]

@@ -20,6 +20,8 @@ pub(super) struct Meter<'de> {
     pub bytes: &'de [u8],
     /// The number of `bytes` that have been read.
     pub offset: Cell<usize>,
+    /// The offset and the version of the latest extension that had no marker.
+    pub absent_extension: Cell<Option<(usize, usize)>>,
 }
 
 /// The input of the postcard decoder, which shares its offset with the meter.
@@ -140,6 +142,21 @@ macro_rules! forward_scalars {
     )*};
 }
 
+/// The bytes of these types could equal the marker of an extension.
+macro_rules! forward_raw_scalars {
+    ($($method:ident)*) => {$(
+        #[inline]
+        fn $method<V: Visitor<'de>>(self, visitor: V) -> Result<V::Value, D::Error> {
+            debug_assert_ne!(
+                self.meter.absent_extension.get().map(|(offset, _)| offset),
+                Some(self.meter.offset.get()),
+                "raw bytes follow an extension, expected a varint"
+            );
+            self.inner.$method(visitor)
+        }
+    )*};
+}
+
 macro_rules! meter_containers {
     ($($method:ident($($name:ident: $type:ty),*) => $heap_copies:expr;)*) => {$(
         #[inline]
@@ -157,10 +174,12 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Metered<'_, D> {
 
     forward_scalars! {
         deserialize_any deserialize_ignored_any deserialize_identifier deserialize_unit
-        deserialize_bool deserialize_char deserialize_f32 deserialize_f64
-        deserialize_i8 deserialize_i16 deserialize_i32 deserialize_i64 deserialize_i128
-        deserialize_u8 deserialize_u16 deserialize_u32 deserialize_u64 deserialize_u128
+        deserialize_bool deserialize_char
+        deserialize_i16 deserialize_i32 deserialize_i64 deserialize_i128
+        deserialize_u16 deserialize_u32 deserialize_u64 deserialize_u128
     }
+
+    forward_raw_scalars! { deserialize_i8 deserialize_u8 deserialize_f32 deserialize_f64 }
 
     meter_containers! {
         deserialize_str() => 0;
@@ -191,6 +210,12 @@ impl<'de, D: Deserializer<'de>> Deserializer<'de> for Metered<'_, D> {
         // An extension passes its version as `length`.
         let marker = extension::build_marker(length as u8);
         if !self.meter.get_unread_bytes().starts_with(&marker) {
+            let extension = Some((self.meter.offset.get(), length));
+            let previous = self.meter.absent_extension.replace(extension);
+            debug_assert_ne!(
+                previous, extension,
+                "two extensions of version {length} are adjacent"
+            );
             return visitor.visit_none();
         }
         self.meter.offset.update(|offset| offset + marker.len());

@@ -50,6 +50,7 @@ pub fn decode_with_limit<T: DeserializeOwned>(
         max_heap_bytes,
         bytes,
         offset: 0.into(),
+        absent_extension: None.into(),
     };
     let mut source = postcard::Deserializer::from_flavor(Source(&meter));
     let value = T::deserialize(meter.wrap(&mut source, size_of::<T>()));

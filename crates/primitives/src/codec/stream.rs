@@ -43,6 +43,7 @@ impl<R: Read + Seek> StreamDecoder<R> {
                 max_heap_bytes: MAX_VALUE_HEAP_BYTES,
                 bytes,
                 offset: 0.into(),
+                absent_extension: None.into(),
             };
             let mut source = postcard::Deserializer::from_flavor(Source(&meter));
             let result = T::deserialize(meter.wrap(&mut source, size_of::<T>()));
