@@ -1,5 +1,7 @@
 """What grants and their denials tell the owner and the buyer."""
 
+import pytest
+
 from network import User
 
 
@@ -39,3 +41,24 @@ def test_counts_reveal_no_pattern_of_nulls_and_no_hidden_value(owner: User, buye
     ]:
         assert reason in buyer.run_sql(sql, expected_code=3).stderr
     owner.run_sql("DROP TABLE counted")
+
+
+@pytest.mark.xfail(strict=True, reason="the counts of a breakdown locate a column's only NULL")
+def test_breakdowns_do_not_give_every_dimension_of_the_only_row_with_a_null(
+    owner: User, buyer: User
+) -> None:
+    rows = ", ".join(f"({index % 2}, {index % 3}, 1)" for index in range(60))
+    owner.run_sql(f"""
+        CREATE TABLE one_null (port INT, firm INT, weight INT)
+          WITH (dimensions = 'port, firm', measures = 'weight');
+        INSERT INTO one_null VALUES {rows}, (1, 2, NULL);
+        GRANT AGGREGATE ON one_null TO '{buyer.get_identity()}'""")
+    located = [
+        value
+        for dimension in ("port", "firm")
+        for value, null_count in buyer.query_rows(
+            f"SELECT {dimension}, count(*) - count(weight) FROM one_null GROUP BY 1"
+        )
+        if null_count == 1
+    ]
+    assert located != [1, 2]
