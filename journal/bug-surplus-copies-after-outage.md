@@ -6,8 +6,10 @@
 
 **Cause.** Only holders outside the replica set were released, and a member of the set never deleted its copy.
 
-**Fix.** A replica that is not a holder deletes a full segment once `f + 2` other replicas hold it. If attestations cross, the ledger keeps the first `f + 2` in the replica set's order. Surplus holders from before format 3 stay until the segment's next attestation.
+**Fix.** A reported holder that returns deletes a full segment, instead of attesting it, if `f + 2` other replicas hold it.
+
+A segment whose download is in progress at that moment still gets a surplus copy, and existing ones stay. A first version had the ledger keep only `f + 2` holders. `corrupt_and_withheld_copies_are_replaced` then found too few honest copies, because the ledger cannot tell a holder that has returned from one that withholds its copy.
 
 **Test.** `crates/ingest/tests/simulation/surplus_copies.rs`.
 
-**Cost.** Format 3.
+**Cost.** None.

@@ -108,13 +108,7 @@ impl Executor {
             .filter(|holder| replica_set.contains(holder))
             .count();
         if assigned_count >= self.genesis.append_quorum() {
-            let mut retained = replica_set;
-            let is_sealed = segment != lane.get_open_segment(self.genesis.geometry());
-            if is_sealed && self.version >= 3 {
-                retained.retain(|replica| holders.nodes.contains(replica));
-                retained.truncate(self.genesis.append_quorum());
-            }
-            holders.nodes.retain(|holder| retained.contains(holder));
+            holders.nodes.retain(|holder| replica_set.contains(holder));
         }
         self.state
             .put::<Holders>(segment.table, (segment.lane, segment.index), holders);

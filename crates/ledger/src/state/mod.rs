@@ -293,8 +293,8 @@ impl State {
     }
 
     /// Returns whether `node` may delete its copy of saved rows of `segment`: the table was
-    /// dropped, or the node is no holder and `f + 2` others are. For a replica, those must be
-    /// replicas too, and the segment must be full.
+    /// dropped, or the node is no holder and `f + 2` others are. A replica deletes only a full
+    /// segment for which it was reported and replaced.
     ///
     /// # Soundness
     ///
@@ -304,7 +304,7 @@ impl State {
             (Err(Rejection::UnknownTable(table)), _) => self.is_table_dropped(table),
             (Ok(replica_set), Some(holders)) => {
                 let assigned = holders.nodes.iter().filter(|x| replica_set.contains(x));
-                let is_surplus = self.header.version >= 3
+                let is_surplus = holders.lost.contains(&node)
                     && assigned.count() >= self.genesis.append_quorum()
                     && (self.find_lane(segment.table, segment.lane))
                         .is_some_and(|x| x.get_open_segment(self.genesis.geometry()) != segment);
