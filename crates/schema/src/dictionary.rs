@@ -2,6 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
+    hash::BuildHasher,
     sync::Arc,
 };
 
@@ -11,6 +12,9 @@ use tallyhouse_primitives::Digest;
 use crate::{ColumnIndex, Value};
 
 pub const MAX_DICTIONARY_TEXT_BYTES: usize = 256;
+/// Each retained state keeps its own copy of the changed nodes of a persistent map, and many
+/// insertions change nearly all of them. So that map is merged into a compact index at this length.
+const MAX_LATER_CODES: usize = 4_096;
 
 /// The dictionaries of a table. A missing entry is an empty dictionary.
 pub type Dictionaries = BTreeMap<ColumnIndex, Dictionary>;
@@ -24,6 +28,8 @@ pub struct Dictionary {
     values: imbl::Vector<Value>,
     /// The entries from before the first clone. A flat table is far smaller than a persistent one.
     initial_codes: Arc<HashMap<Value, u32>>,
+    /// The hash and the code of each entry that has left `later_codes`, in ascending order.
+    merged_codes: Arc<[(u32, u32)]>,
     later_codes: imbl::HashMap<Value, u32>,
     digest: Digest,
 }
@@ -53,8 +59,31 @@ impl Dictionary {
             Some(0)
         } else {
             let code = self.initial_codes.get(value);
-            code.or_else(|| self.later_codes.get(value)).copied()
+            let code = code.or_else(|| self.later_codes.get(value)).copied();
+            code.or_else(|| self.find_merged_code(value))
         }
+    }
+
+    fn compute_hash(&self, value: &Value) -> u32 {
+        self.later_codes.hasher().hash_one(value) as u32
+    }
+
+    fn find_merged_code(&self, value: &Value) -> Option<u32> {
+        let hash = self.compute_hash(value);
+        let start = self.merged_codes.partition_point(|entry| entry.0 < hash);
+        (self.merged_codes[start..].iter())
+            .map_while(|&(other_hash, code)| (other_hash == hash).then_some(code))
+            .find(|code| self.get_value(*code) == Some(value))
+    }
+
+    fn merge_later_codes(&mut self) {
+        let later =
+            (self.later_codes.iter()).map(|(value, code)| (self.compute_hash(value), *code));
+        let mut entries = Vec::from_iter(self.merged_codes.iter().copied().chain(later));
+        // The stable sort takes advantage of the sorted prefix.
+        entries.sort();
+        self.merged_codes = entries.into();
+        self.later_codes.clear();
     }
 
     pub fn get_value(&self, code: u32) -> Option<&Value> {
@@ -81,6 +110,9 @@ impl Dictionary {
             true => Arc::make_mut(&mut self.initial_codes).insert(value, code),
             false => self.later_codes.insert(value, code),
         };
+        if self.later_codes.len() == MAX_LATER_CODES {
+            self.merge_later_codes();
+        }
         code
     }
 }
@@ -118,5 +150,26 @@ mod tests {
         drop(original);
         assert_eq!([&c, &b, &a].map(|x| clone.insert(x.clone())), [3, 2, 1]);
         assert_eq!(clone, Dictionary::from(vec![a, b, c]));
+    }
+
+    #[test]
+    fn every_retained_version_finds_exactly_its_own_entries() {
+        let values = Vec::from_iter((1..=15_000).map(Value::Integer));
+        let (mut dictionary, mut versions) = (Dictionary::default(), Vec::new());
+        for chunk in values.chunks(1_500) {
+            chunk
+                .iter()
+                .for_each(|value| _ = dictionary.insert(value.clone()));
+            versions.push(dictionary.clone());
+        }
+        for version in versions {
+            assert!(version.later_codes.len() < MAX_LATER_CODES);
+            for (code, value) in (1..).zip(&values) {
+                assert_eq!(
+                    version.get_code(value),
+                    (code <= version.len()).then_some(code)
+                );
+            }
+        }
     }
 }
