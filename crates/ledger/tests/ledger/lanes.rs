@@ -556,3 +556,25 @@ fn a_table_gains_a_read_replica_with_each_segment_up_to_a_limit() {
         fixture.append_rows(STREAM, SEGMENT_ROWS);
     }
 }
+
+/// A known issue: the ledger cannot tell a holder that has returned from one that withholds its copy.
+#[test]
+#[should_panic(expected = "a surplus holder remains")]
+fn a_holder_that_returns_during_its_repair_leaves_no_surplus_copy() {
+    let mut fixture = Fixture::new();
+    fixture.append_rows(STREAM, SEGMENT_ROWS);
+    let segment = SegmentId {
+        table: fixture.table,
+        lane: STREAM,
+        index: 0,
+    };
+    let order = fixture.chain.genesis.list_repair_order(segment);
+    for reporter in &order[1..3] {
+        report_loss(&mut fixture, segment, order[0], *reporter).unwrap();
+    }
+    for node in [order[0], order[3]] {
+        attest_segment(&mut fixture, segment, node, SEGMENT_ROWS).unwrap();
+    }
+    let holders = fixture.chain.state.get_holders(segment).unwrap();
+    assert_eq!(holders.nodes.len(), 3, "a surplus holder remains");
+}
