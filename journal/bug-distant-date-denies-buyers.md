@@ -6,12 +6,14 @@
 
 **Cause.** The shape of such a proof must not depend on the rows, so each table had room for the public bound on its groups: the ports times the days between the units' bounds, or else all rows.
 
-**Fix.** In format 3, a prover may lower a capacity above 65,536 groups. It takes the most groups whose final step fits its memory, and refuses the query only if there really are more.
+**Fix.** In format 3, a prover may lower a capacity above 65,536 groups. It takes the most groups whose final step fits its memory, and refuses the query only if there really are more. The limit is that of the widest result over the pieces. A first version took each plan's own, and a `ROLLUP` over six such segments was refused.
 
 | Other option | Why not |
 |---|---|
 | Add up the bounds of single units | The stray row ends up in a full segment, whose own bound is all its rows |
 | Name the class of the actual number of groups | The proof would reveal something about withheld groups |
+
+**What remains.** With a row of the year 9999 in a full segment, "by port and month" is still refused at 2 GiB: a calendar that wide is computed by divisions on every row. `test_distant_dates_do_not_deny_averages_by_port_and_month` is expected to fail.
 
 **Tests.** `test_distant_dates_do_not_deny_averages_by_port_and_day`, which fails on 0940dcd, and `the_shape_under_a_group_limit_does_not_depend_on_the_groups`.
 

@@ -10,6 +10,6 @@
 
 Failover hid this kind of bug. `sql` and `proxy` now print a warning for each rejected answer. The Rust warehouse tests and the Python tests fail if their clients or nodes reject a reply while no node misbehaves.
 
-**Tests.** `test_a_piece_is_reused_only_for_its_own_statement` and `the_error_of_a_shared_computation_reaches_only_its_own_caller`.
+**Tests.** `test_a_piece_is_reused_only_for_its_own_statement`, which fails without the comparison, and `the_error_of_a_shared_computation_reaches_only_its_own_caller`.
 
 **Cost.** A statement is built once more for each piece outside the plan's last answer, at the coordinator, and at the worker if it reads a view. This was not measured.

@@ -8,7 +8,7 @@
 
 **Fix.** In format 3, up to 20 constants share one inverse, of the product of the differences.
 
-**What remains.** Each further 20 constants need one more full-width column, so a long enough list still exceeds a job's memory and is refused.
+**What remains.** Each further 20 constants need one more full-width column, so a long list is slow or refused. On one segment with 2 GiB and a heavily loaded machine, 20 constants took 9 s, 60 took 58 s, 100 exceeded a timeout of 60 s, and 200 were refused for memory.
 
 **Tests.** `test_texts_of_a_full_segment_are_matched_and_counted`, which fails on 0940dcd, `a_function_of_many_texts_matches_the_reference` and `membership_in_a_set_has_one_provable_bit`.
 

@@ -7,7 +7,7 @@ from network import run_network, wait_until
 
 SEGMENT_ROWS = 1_024
 FIRST_DAY = date(2026, 1, 1)
-NETWORK_FLAGS = ("--small-geometry", "--nodes-per-cluster=1", "--threads-per-node=1")
+NETWORK_FLAGS = ("--nodes-per-cluster=1", "--threads-per-node=1")
 
 
 def test_a_piece_is_reused_only_for_its_own_statement(tmp_path: Path) -> None:
@@ -19,7 +19,7 @@ def test_a_piece_is_reused_only_for_its_own_statement(tmp_path: Path) -> None:
             "WITH (dimensions = 'port', time_column = 'arrived', measures = 'weight'); "
             "GRANT AGGREGATE ON t TO PUBLIC"
         )
-        rows = [(ports[index % 8], index % 1_000) for index in range(32 * SEGMENT_ROWS)]
+        rows = [(ports[index % 8], index % 1_000) for index in range(1 << 20)]
         lines = "".join(f"{port},{FIRST_DAY},{weight}\n" for port, weight in rows)
         (path := tmp_path / "rows.csv").write_text(f"port,arrived,weight\n{lines}")
         owner.run_command("load", "t", path)
@@ -35,7 +35,8 @@ def test_a_piece_is_reused_only_for_its_own_statement(tmp_path: Path) -> None:
 
 
 def test_a_merge_of_empty_pieces_is_not_reused_for_other_aggregates(tmp_path: Path) -> None:
-    with run_network(tmp_path / "network", *NETWORK_FLAGS, "--memory-budget-mib=256") as network:
+    flags = (*NETWORK_FLAGS, "--small-geometry", "--memory-budget-mib=256")
+    with run_network(tmp_path / "network", *flags) as network:
         owner = network.owner
         owner.run_sql(
             "CREATE TABLE t (departed DATE NOT NULL, arrived DATE NOT NULL, a BIGINT NOT NULL, "

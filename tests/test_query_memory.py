@@ -24,23 +24,36 @@ def load_lines(owner: User, path: Path, header: str, lines: Iterable[str]) -> No
     path.unlink()
 
 
-def test_distant_dates_do_not_deny_averages_by_port_and_day(
-    small_nodes: Network, tmp_path: Path
-) -> None:
-    owner, row_count = small_nodes.owner, 2 * SEGMENT_ROWS
+@pytest.fixture(scope="module")
+def calls_buyer(small_nodes: Network, tmp_path_factory: pytest.TempPathFactory) -> User:
+    """The holder of the default grant on `calls`, which has 16 days and seven distant dates."""
+    owner, row_count = small_nodes.owner, 6 * SEGMENT_ROWS
     owner.run_sql(
-        "CREATE TABLE calls (port VARCHAR, arrived DATE NOT NULL, dwell INTEGER NOT NULL) "
+        "CREATE TABLE calls (port VARCHAR, arrived DATE NOT NULL, dwell INTEGER) "
         "WITH (dimensions = 'port', time_column = 'arrived', measures = 'dwell'); "
         "GRANT AGGREGATE ON calls TO PUBLIC"
     )
     lines = [f"P{i % 100},2026-01-{1 + i * 16 // row_count:02},{i % 100}" for i in range(row_count)]
     # Each full segment has a distant date, and so has the partial page of the INSERT.
-    lines[0], lines[-1] = "P0,1970-01-01,1", "P0,9999-12-31,1"
-    load_lines(owner, tmp_path / "calls.csv", "port,arrived,dwell", lines)
+    lines[::SEGMENT_ROWS] = ["P0,1970-01-01,1", "P0,9999-12-31,1"] * 3
+    load_lines(owner, tmp_path_factory.mktemp("calls") / "calls.csv", "port,arrived,dwell", lines)
     owner.run_sql("INSERT INTO calls VALUES ('P1', '1970-01-01', 1)")
+    return small_nodes.buyer
+
+
+def test_distant_dates_do_not_deny_averages_by_port_and_day(calls_buyer: User) -> None:
+    # The levels share their pieces, although only the finest has a large final step.
+    sql = "SELECT port, arrived, sum(dwell) FROM calls GROUP BY ROLLUP (1, 2)"
+    assert len(calls_buyer.query_rows(sql)) == 100 * 16 + 100 + 1
     sql = "SELECT port, arrived, avg(dwell)::int FROM calls GROUP BY 1, 2"
     expected = [[f"P{x}", f"2026-01-{day:02}", x] for x in range(100) for day in range(1, 17)]
-    assert sorted(small_nodes.buyer.query_rows(sql)) == sorted(expected)
+    assert sorted(calls_buyer.query_rows(sql)) == sorted(expected)
+
+
+@pytest.mark.xfail(reason="a calendar up to the year 9999 takes a segment past a job's memory")
+def test_distant_dates_do_not_deny_averages_by_port_and_month(calls_buyer: User) -> None:
+    sql = "SELECT port, date_trunc('month', arrived), avg(dwell) FROM calls GROUP BY 1, 2"
+    assert len(calls_buyer.query_rows(sql)) == 100
 
 
 def test_texts_of_a_full_segment_are_matched_and_counted(

@@ -185,6 +185,34 @@ impl QueryCircuit {
         })
     }
 
+    /// Returns a circuit with the same pieces, whose result has all their keys and sums. It serves
+    /// only to estimate the largest final step of the plans that share those pieces.
+    pub fn widen_result(&self) -> Self {
+        let mut circuit = self.clone();
+        circuit.key_indexes = None;
+        circuit.plan.group_keys = self.keys[..self.partials.group_key_count].to_vec();
+        let describe_sum = |(source, sum): (usize, &Expr)| {
+            let is_count = self
+                .bounds
+                .bound_expression(sum)
+                .is_ok_and(|x| x.is_boolean());
+            let parts = AggregateParts {
+                included_count: 0,
+                contributing_count: if is_count { source } else { 0 },
+                source,
+            };
+            let aggregate = Aggregate {
+                function: AggregateFunction::Sum,
+                argument: sum.clone(),
+                ..Aggregate::COUNT_ROWS
+            };
+            (aggregate, parts)
+        };
+        (circuit.plan.aggregates, circuit.aggregates) =
+            self.sums.iter().enumerate().map(describe_sum).unzip();
+        circuit
+    }
+
     pub fn geometry(&self) -> Geometry {
         self.geometry
     }

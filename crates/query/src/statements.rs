@@ -2,12 +2,14 @@
 
 use std::collections::BTreeSet;
 
-use tallyhouse_circuit::{Cost, FinalStatement, MIN_GROUP_LIMIT, MergeStatement, PieceStatement};
+use tallyhouse_circuit::{
+    CircuitError, Cost, FinalStatement, MIN_GROUP_LIMIT, MergeStatement, PieceStatement,
+};
 use tallyhouse_ledger::ManifestUnit;
 use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::RpcError;
 use tallyhouse_schema::VectorIndex;
-use tallyhouse_verifier::{AnswerError, Source};
+use tallyhouse_verifier::{AnswerError, Source, count_result_row_bytes};
 use tallyhouse_views::Cover;
 
 use crate::{admission::AdmittedQuery, scheduler::JobCost, units::PieceUnits};
@@ -82,15 +84,23 @@ impl AdmittedQuery {
     /// Returns the limit on the groups of a piece or a merge with fixed classes, whose public bound is
     /// `group_count`: the most whose final step fits in `max_job_bytes`. One distant date can raise the
     /// bound to the number of rows. The limit depends on no row, and so neither does a proof's shape.
+    /// It is the same for all plans that share their pieces, such as the levels of a `ROLLUP`.
     /// Returns `None` if no limit applies.
     pub fn find_public_group_limit(&self, group_count: usize, max_job_bytes: u64) -> Option<usize> {
         let circuit = Some(self.compiled.circuit()).filter(|x| x.allows_public_group_limit())?;
         let fits_job = |count| {
-            circuit.estimate_outputs(count).is_ok_and(|outputs| {
+            let query = &circuit.widen_result();
+            let estimate = query.estimate_outputs(count).and_then(|outputs| {
                 let merged = MergeStatement::new(vec![outputs.into()]);
-                let (cost, _) = self.estimate_final_cost(&merged, None, usize::MAX);
-                cost.memory_bytes <= max_job_bytes
-            })
+                estimate_final_step(
+                    FinalStatement {
+                        query,
+                        ..self.build_final_statement(&merged, None)
+                    },
+                    usize::MAX,
+                )
+            });
+            estimate.is_ok_and(|(cost, _)| cost.memory_bytes <= max_job_bytes)
         };
         let limits = std::iter::successors(Some(MIN_GROUP_LIMIT), |limit| limit.checked_mul(2));
         limits
@@ -107,17 +117,22 @@ impl AdmittedQuery {
         max_group_count: usize,
     ) -> (JobCost, u64) {
         let statement = self.build_final_statement(merged, scan);
-        let Ok(mut cost) = statement.estimate_cost(max_group_count) else {
-            let cost = JobCost {
-                memory_bytes: u64::MAX,
-                ..JobCost::default()
-            };
-            return (cost, 0);
+        let unbounded = JobCost {
+            memory_bytes: u64::MAX,
+            ..JobCost::default()
         };
-        let result_bytes = (statement.count_max_rows() as u64)
-            .saturating_mul(self.compiled.count_result_row_bytes() as u64);
-        let copied_bytes = result_bytes.saturating_mul(RESULT_COPY_COUNT);
-        cost.memory_bytes = cost.memory_bytes.saturating_add(copied_bytes);
-        (cost.into(), result_bytes)
+        estimate_final_step(statement, max_group_count).unwrap_or((unbounded, 0))
     }
+}
+
+fn estimate_final_step(
+    statement: FinalStatement,
+    max_group_count: usize,
+) -> Result<(JobCost, u64), CircuitError> {
+    let mut cost = statement.estimate_cost(max_group_count)?;
+    let row_bytes = count_result_row_bytes(statement.query.plan());
+    let result_bytes = (statement.count_max_rows() as u64).saturating_mul(row_bytes as u64);
+    let copied_bytes = result_bytes.saturating_mul(RESULT_COPY_COUNT);
+    cost.memory_bytes = cost.memory_bytes.saturating_add(copied_bytes);
+    Ok((cost.into(), result_bytes))
 }

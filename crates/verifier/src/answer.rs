@@ -111,6 +111,13 @@ impl Answer {
     }
 }
 
+/// Returns the memory of one row of the result of `plan`.
+pub fn count_result_row_bytes(plan: &QueryPlan) -> usize {
+    size_of::<ResultRow>()
+        + plan.group_keys.len() * size_of::<I256>()
+        + plan.aggregates.len() * size_of::<Cell>()
+}
+
 impl CompiledQuery {
     /// Returns the number of keys and cells in a row of the result.
     pub fn count_result_columns(&self) -> usize {
@@ -125,10 +132,7 @@ impl CompiledQuery {
 
     /// Returns the memory of one row of the result.
     pub fn count_result_row_bytes(&self) -> usize {
-        let plan = self.circuit().plan();
-        size_of::<ResultRow>()
-            + plan.group_keys.len() * size_of::<I256>()
-            + plan.aggregates.len() * size_of::<Cell>()
+        count_result_row_bytes(self.circuit().plan())
     }
 
     /// Decodes proofs and one result, within the memory that the largest valid result needs.

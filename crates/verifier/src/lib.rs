@@ -28,7 +28,9 @@ mod sources;
 mod tree;
 mod verify;
 
-pub use answer::{ANSWER_FORMAT_VERSION, Answer, FinalStep, Merge, Piece, RangeStep};
+pub use answer::{
+    ANSWER_FORMAT_VERSION, Answer, FinalStep, Merge, Piece, RangeStep, count_result_row_bytes,
+};
 pub use audit::{AuditEvidence, UnitAudit, count_auditable_keys};
 pub use delta::{KnownPieces, encode_answer};
 pub use error::AnswerError;

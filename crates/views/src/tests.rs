@@ -401,3 +401,55 @@ fn a_disclosure_has_exactly_the_parts_and_trees_of_its_root() {
         assert_eq!(verdict, Err(CoverError::Malformed), "change {index}");
     }
 }
+
+#[test]
+fn a_cover_has_only_the_nodes_of_its_format_and_a_bounded_number_of_parts() {
+    let (tree, filter) = (build_tree(1, 0, 1), build_filter([0, 9], [0, 99]));
+    let filter = filter.for_view(&KEYS, &NO_DAYS);
+    let page_proof = prove_parts(&tree, &filter, 2);
+    let attestations = [ViewId(0), ViewId(0).to_inherited()].map(|view| ViewAttestation {
+        view,
+        root: tree.compute_root(LAYOUT),
+        page_count: 1,
+    });
+    // The last field is a list of nodes of format 1, in which 2 is a branch.
+    let mut bytes = codec::encode(&Cover::new(ViewId(0), page_proof.clone()));
+    bytes.splice(bytes.len() - 1.., [1, 2]);
+    let double_nodes = |nodes: Vec<Node>, _| {
+        [
+            vec![Node::Branch(Separator::default())],
+            nodes.clone(),
+            nodes,
+        ]
+        .concat()
+    };
+    let many_pages = TreeProof {
+        nodes: (0..13).fold(page_proof.nodes.clone(), double_nodes),
+        ..page_proof
+    };
+    let many_blocks = InheritedProof {
+        trees: Vec::new(),
+        chain: LAYOUT,
+        other_blocks: vec![Vec::new(); 1 << 13],
+    };
+    let table = create_table();
+    let format1_filter = format1::PartFilter::new(
+        &table,
+        &tallyhouse_plan::ViewDefinition::for_index(String::new(), Vec::new()).plan,
+        None,
+    );
+    for cover in [
+        codec::decode(&bytes).unwrap(),
+        Cover::new(ViewId(0), many_pages),
+        Cover::from_blocks(ViewId(0), many_blocks),
+    ] {
+        assert_eq!(
+            cover.verify(&attestations, LAYOUT, &filter),
+            Err(CoverError::Malformed)
+        );
+        assert_eq!(
+            cover.verify_format1(&[], LAYOUT, &format1_filter),
+            Err(CoverError::Malformed)
+        );
+    }
+}

@@ -1,6 +1,8 @@
 //! Audits: proofs that the parts of a view hold exactly the rows, or the groups, of one unit.
 
 mod groups;
+#[cfg(test)]
+mod tests;
 
 use std::{
     collections::{BTreeMap, BTreeSet},

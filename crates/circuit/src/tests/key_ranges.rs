@@ -5,7 +5,7 @@ use std::sync::Arc;
 use rayon::prelude::*;
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_plan::{AggregateFunction::*, Expr, Fraction, QueryPlan, QueryResult};
-use tallyhouse_primitives::IntVector;
+use tallyhouse_primitives::{I256, IntVector};
 
 use super::{fixture::*, generator::Generator, shipments::*};
 use crate::{
@@ -26,6 +26,16 @@ fn check_ranges(
     plan: &QueryPlan,
     range_count: usize,
     change_cuts: impl FnOnce(&mut Vec<CutPosition>),
+) -> Result<Vec<QueryResult>, String> {
+    check_cheating_ranges(table, plan, range_count, change_cuts, Cheat::default())
+}
+
+fn check_cheating_ranges(
+    table: &TestTable,
+    plan: &QueryPlan,
+    range_count: usize,
+    change_cuts: impl FnOnce(&mut Vec<CutPosition>),
+    cheat: Cheat,
 ) -> Result<Vec<QueryResult>, String> {
     // The most ranges read the pieces of a finer plan.
     let mut query = table.compile_query(plan).unwrap();
@@ -55,7 +65,7 @@ fn check_ranges(
         let secret = ranges.select_secret(GEOMETRY, &secrets, index).unwrap();
         let pages = secret.pad_pages(GEOMETRY, statement);
         let parts = Vec::from_iter(pages.iter().map(IntVector::as_slice));
-        check_final(&query, statement, None, &parts, Cheat::default())
+        check_final(&query, statement, None, &parts, cheat)
     };
     ranges
         .statements
@@ -198,4 +208,30 @@ fn a_cut_cannot_shift_the_ranks_of_a_percentile() {
     );
     let error = check_ranges(&table, &plan, 2, |cuts| cuts[0].row_counts[1] -= 1).unwrap_err();
     assert!(error.contains("on bus"), "{error}");
+}
+
+#[test]
+fn the_keys_around_a_cut_that_divides_a_group_cannot_be_forged() {
+    let (table, plan) = (
+        build_wide_table(),
+        require_size(build_plan(PORT_ID, &[]), 2),
+    );
+    for (target, row, change) in [
+        ("adjacent key", 0, -1),
+        ("adjacent key", 1, 1),
+        ("is_active", 1, -1),
+    ] {
+        let tamper = |label: &'static str, values: &mut Vec<I256>| {
+            if label == target && values.len() == 2 {
+                values[row] += change;
+            }
+        };
+        let cheat = Cheat {
+            final_step: Some(&tamper),
+            ..Cheat::default()
+        };
+        let outcome =
+            check_cheating_ranges(&table, &plan, 2, |cuts| cuts[0].row_counts[0] -= 1, cheat);
+        assert!(outcome.is_err(), "row {row} of {target}");
+    }
 }

@@ -3,7 +3,7 @@
 mod cheating;
 pub(crate) mod claims;
 mod completeness;
-mod fixture;
+pub(crate) mod fixture;
 mod format3;
 mod generator;
 mod key_ranges;
@@ -12,6 +12,6 @@ mod merges;
 mod protocol;
 mod range_aliases;
 mod secrets;
-mod shipments;
+pub(crate) mod shipments;
 mod statements;
 mod strategies;
