@@ -55,6 +55,7 @@ impl<'a> Binder<'a> {
                 })
                 .collect();
         }
+        self.reorder_repeated_keys(&mut sets, outputs);
         let scope = self.get_scope();
         let ids = scope
             .aggregates
@@ -74,6 +75,37 @@ impl<'a> Binder<'a> {
             );
         }
         Ok((!items.is_empty()).then_some(sets))
+    }
+
+    /// Of several select items that are equal keys, makes the first one keep its value, so that other
+    /// expressions read it, as in PostgreSQL.
+    fn reorder_repeated_keys(&mut self, sets: &mut GroupingSets, outputs: &mut [ScopeColumn]) {
+        let scope = self.get_scope();
+        let Some(constants) = &scope.constant_keys else {
+            return;
+        };
+        for &index in &scope.key_outputs {
+            let alias = outputs[index].value.clone();
+            let Some(value) =
+                find_definition(&alias, constants).filter(|value| !is_constant(value))
+            else {
+                continue;
+            };
+            let mut later_indexes = scope.key_outputs.range(index + 1..);
+            if let Some(&later_index) = later_indexes.find(|other| outputs[**other].value == *value)
+            {
+                outputs[index].value =
+                    std::mem::replace(&mut outputs[later_index].value, alias.clone());
+                for key in sets.iter_mut().flatten() {
+                    if key == value {
+                        *key = alias.clone();
+                    } else if *key == alias {
+                        *key = value.clone();
+                    }
+                }
+                scope.grouping_aliases.push((value.clone(), alias));
+            }
+        }
     }
 
     fn bind_grouping_item(
@@ -148,7 +180,18 @@ impl<'a> Binder<'a> {
             Some(index) => outputs[index].value.clone(),
             None => self.bind_expression(key)?,
         };
-        let index = index.or_else(|| outputs.iter().position(|output| output.value == value));
+        let constants = self.get_scope().constant_keys.as_ref();
+        let is_alias = |output: &ScopeColumn| {
+            !is_constant(&value)
+                && constants.and_then(|constants| find_definition(&output.value, constants))
+                    == Some(&value)
+        };
+        let index = index.or_else(|| {
+            (outputs.iter()).position(|output| output.value == value || is_alias(output))
+        });
+        if let Some(index) = index.filter(|index| is_alias(&outputs[*index])) {
+            return Ok(outputs[index].value.clone());
+        }
         let value = self.resolve_type(value)?;
         let scope = self.scopes.last_mut().expect("a scope exists");
         let is_repeated = index.is_some_and(|index| {
@@ -194,11 +237,12 @@ impl<'a> Binder<'a> {
         let set_column = self.allocator.allocate();
         let scope = self.get_scope();
         let define_call = |(column, arguments): &(ColumnId, Vec<Scalar>)| {
-            let arguments = Vec::from_iter(
-                arguments
-                    .iter()
-                    .map(|argument| refer_to_constant(argument, &constants)),
-            );
+            let arguments = Vec::from_iter(arguments.iter().map(|argument| {
+                match (scope.grouping_aliases.iter()).find(|(value, _)| value == argument) {
+                    Some((_, alias)) => alias.clone(),
+                    None => refer_to_constant(argument, &constants),
+                }
+            }));
             Ok((
                 *column,
                 define_grouping_call(&arguments, &sets, set_column)?,
@@ -258,6 +302,14 @@ fn check_set_count(count: usize) -> Result<()> {
 
 fn is_constant(value: &Scalar) -> bool {
     value.list_columns().is_empty()
+}
+
+/// Returns the value for which `key` stands if it is a column of `constants`.
+fn find_definition<'a>(
+    key: &Scalar,
+    constants: &'a BTreeMap<ColumnId, Scalar>,
+) -> Option<&'a Scalar> {
+    constants.get(&key.as_column()?)
 }
 
 /// Returns the column that stands for `value` if it is one of `constants`, or else `value`.

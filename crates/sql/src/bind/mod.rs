@@ -81,6 +81,9 @@ struct Scope<'a> {
     constant_keys: Option<BTreeMap<ColumnId, Scalar>>,
     /// The indexes of the select items that are keys.
     key_outputs: BTreeSet<usize>,
+    /// Each repeated expression whose first key in `GROUP BY` is not its first select item, and that
+    /// key, to which `GROUPING` refers.
+    grouping_aliases: Vec<(Scalar, Scalar)>,
     group_key_count: usize,
     named_windows: &'a [ast::NamedWindowDefinition],
     /// The windows that the inference of parameter types binds after all other clauses.
