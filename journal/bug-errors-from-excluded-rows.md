@@ -15,3 +15,12 @@
 - **Fix:** The plan keeps the query's groups, and counts the rows that do not fail. If that count is withheld or below `count(*)` in a shown group, the client raises the error. The three operators pass their conditions on, as `CASE` does.
 - **Test:** `a_division_that_fails_for_some_rows_does_not_split_groups` in `crates/sql/tests/withheld.rs`; `rewrites.slt`.
 - **Cost:** A filtered count, which the grant must allow, instead of a key. No plan of a released format changes.
+
+## Regression: a left join with time arithmetic was refused
+
+- **Found by:** an independent tester of the SQL fixes (a model).
+- **Symptom:** `ports LEFT JOIN calls` with `FILTER (WHERE left_at > arrived_at + interval '3 days')` exceeded the limit on groups at 4.3 million rows.
+- **Cause:** `can_fail` held for every sum of a time and an interval, so the plan grouped by both timestamps.
+- **Fix:** Such a sum counts as failing only if it is decoded or adds months. A constant in a minimum or maximum is added above the join.
+- **Test:** `time_arithmetic_is_aggregated_below_a_left_join` in `crates/sql/tests/plans.rs`.
+- **Cost:** Only plans of format 3 change. Adding months, or formatting the sum as text, still needs finer groups.

@@ -244,3 +244,33 @@ fn explain_separates_proofs_from_local_operators() {
         assert!(text.contains(expected), "{expected:?} is not in:\n{text}");
     }
 }
+
+#[test]
+fn time_arithmetic_is_aggregated_below_a_left_join() {
+    let mut database = ReferenceDatabase::default();
+    for sql in [
+        "CREATE TABLE calls (port VARCHAR, a TIMESTAMP, b TIMESTAMP) WITH (dimensions = 'port')",
+        "INSERT INTO calls VALUES ('x', '2026-01-01', '2026-01-09'), ('x', '2026-01-01', '2026-01-02'), ('y', '9999-12-31', '9999-12-31')",
+    ] {
+        database.run_statement(User::Owner, sql).unwrap();
+    }
+    for (call, expected) in [
+        ("count(b) FILTER (WHERE b > a + interval '3 days')", "1"),
+        ("count(b) FILTER (WHERE b::date > a::date + 3)", "1"),
+        (
+            "count(b) FILTER (WHERE extract(hour FROM a + interval '2 hours') = 2)",
+            "2",
+        ),
+        ("count(a + interval '3 days')", "2"),
+        ("max(b - (a + interval '3 days'))", "5 days"),
+        ("max(b + interval '3 days')", "2026-01-12 00:00:00"),
+        ("min(b::date + 3)", "2026-01-05"),
+    ] {
+        let sql =
+            format!("SELECT {call} FROM (VALUES ('x')) p (port) LEFT JOIN calls USING (port)");
+        let output = database.run_statement(User::Owner, &sql).expect(call);
+        assert_eq!(output.rows[0][0].to_string(), expected, "{call}");
+        let keys = database.executed_plans.lock().pop().unwrap().group_keys;
+        assert_eq!(keys, [Value(0)], "{call}");
+    }
+}

@@ -5,7 +5,7 @@ use super::{
     source::{find_main_input, is_source},
 };
 use crate::{
-    SqlType,
+    Datum, SqlType,
     logical::{
         AggregateCall, AggregateKind, ColumnId, ColumnSet, Function, Grouping, JoinKind, Node,
         Operator, Relation, Scalar,
@@ -46,18 +46,30 @@ pub fn aggregate_nullable_side(relation: &mut Relation, allocator: &mut ColumnId
     let row_count = Scalar::from_column(calls[0].0, SqlType::BigInt);
     for (_, call) in &mut grouping.calls {
         let column = allocator.allocate();
+        let mut pushed = call.clone();
+        let is_extreme = matches!(call.kind, AggregateKind::Min | AggregateKind::Max);
+        // The range of a minimum or maximum is checked above the join.
+        let partial = if defers_errors
+            && is_extreme
+            && is_time_shift(&call.argument)
+            && call.argument.operands[0].sql_type.is_datetime()
+            && call.argument.operands[1].as_literal().is_some()
+        {
+            let mut shifted = call.argument.clone();
+            let extreme = Scalar::from_column(column, shifted.operands[0].sql_type);
+            pushed.argument = std::mem::replace(&mut shifted.operands[0], extreme);
+            shifted
+        } else {
+            if defers_errors && is_extreme && call.get_type().is_integer() {
+                pushed.argument = pushed.argument.cast(SqlType::Numeric);
+            }
+            Scalar::from_column(column, pushed.get_type()).cast(call.get_type())
+        };
+        let is_decoded = call.kind != AggregateKind::Count;
         let is_pushed = is_null_without_match(&call.argument, &columns)
             && call.filter.list_columns().is_subset(&columns)
-            && !(defers_errors && (can_fail(&call.argument) || can_fail(&call.filter)));
-        let mut pushed = call.clone();
-        if defers_errors
-            && matches!(call.kind, AggregateKind::Min | AggregateKind::Max)
-            && call.get_type().is_integer()
-        {
-            // The range is checked above the join.
-            pushed.argument = pushed.argument.cast(SqlType::Numeric);
-        }
-        let partial = Scalar::from_column(column, pushed.get_type()).cast(call.get_type());
+            && !(defers_errors
+                && (can_fail(&pushed.argument, is_decoded) || can_fail(&call.filter, false)));
         match merge_call(call, partial).filter(|_| is_pushed) {
             Some(merged) => {
                 *call = merged;
@@ -110,8 +122,20 @@ fn has_format_3_plans(relation: &Relation) -> bool {
     }
 }
 
-/// Returns whether `scalar` can raise an error for some row. A plan computes numbers exactly.
-fn can_fail(scalar: &Scalar) -> bool {
+/// Returns whether `scalar` moves a date or timestamp by a duration, which a plan computes exactly.
+/// Months are no duration.
+fn is_time_shift(scalar: &Scalar) -> bool {
+    let has_months = |operand: &Scalar| matches!(operand.as_literal(), Some(Datum::Interval(interval)) if interval.months != 0);
+    matches!(
+        scalar.operator,
+        Operator::Call(Function::Add | Function::Subtract)
+    ) && scalar.sql_type.is_datetime()
+        && !scalar.operands.iter().any(has_months)
+}
+
+/// Returns whether `scalar` can raise an error for some row. A plan computes numbers and times
+/// exactly, and the range of a time is checked only if it `is_decoded`.
+fn can_fail(scalar: &Scalar, is_decoded: bool) -> bool {
     use Function::*;
     let has_constant_arguments = || {
         scalar.operands[1..]
@@ -125,7 +149,9 @@ fn can_fail(scalar: &Scalar) -> bool {
         }
         None => true,
         Some((Cast, [operand])) => !matches!(operand.sql_type, SqlType::Text | SqlType::Double),
-        Some((Add | Subtract | Multiply, _)) => !scalar.sql_type.is_datetime(),
+        Some((Add | Subtract | Multiply, _)) => {
+            !scalar.sql_type.is_datetime() || !is_decoded && is_time_shift(scalar)
+        }
         Some((
             Not
             | Compare(_)
@@ -160,5 +186,7 @@ fn can_fail(scalar: &Scalar) -> bool {
         }
         Some(_) => false,
     };
-    !is_safe || scalar.operands.iter().any(can_fail)
+    let decodes_operands =
+        scalar.sql_type == SqlType::Text || is_decoded && scalar.sql_type.is_datetime();
+    !is_safe || (scalar.operands.iter()).any(|operand| can_fail(operand, decodes_operands))
 }
