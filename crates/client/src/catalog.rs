@@ -34,6 +34,9 @@ pub(crate) struct PlanAnswer {
 
 /// Supplies verified tables and answers, all at one header.
 pub(crate) trait AnswerSource: Sync {
+    /// Whether the source is a saved answer, whose views cannot be created again.
+    const IS_SAVED: bool = false;
+
     fn read_table(
         &self,
         name: &TableName,
@@ -233,6 +236,23 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
         }
     }
 
+    fn accept_ambiguous_view(
+        &self,
+        name: &tallyhouse_sql::TableName,
+        definition: &ViewDefinition,
+    ) -> bool {
+        if S::IS_SAVED {
+            let notice = format!(
+                "a release before 0.3.0 stored the view {name}, and may have dropped one of two adjacent quotes; the rows are those of the stored text: {}",
+                definition.sql
+            );
+            let mut record = self.record.lock();
+            let notices = Vec::from_iter(record.notice.take().into_iter().chain([notice]));
+            record.notice = Some(notices.join("; "));
+        }
+        S::IS_SAVED
+    }
+
     fn can_execute_plan(&self, name: &tallyhouse_sql::TableName, plan: &QueryPlan) -> bool {
         let record = self.record.lock();
         let table = record
@@ -252,7 +272,9 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
             return Ok(answer.output.clone());
         }
         let answer = self.source.answer_plan(&table, plan).await?;
-        if let Some(notice) = table.describe_dimension_choice(plan) {
+        if !S::IS_SAVED
+            && let Some(notice) = table.describe_dimension_choice(plan)
+        {
             self.record.lock().notice = Some(notice);
         }
         Ok(self

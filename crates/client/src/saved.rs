@@ -208,6 +208,8 @@ fn compute_checksum(body: &[u8]) -> Digest {
 }
 
 impl AnswerSource for SavedSource<'_> {
+    const IS_SAVED: bool = true;
+
     async fn read_table(&self, name: &TableName) -> Result<TableSnapshot, ClientError> {
         let (proof, saved_dictionaries) = self
             .saved

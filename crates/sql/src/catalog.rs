@@ -43,6 +43,12 @@ pub trait Catalog: Sync {
         true
     }
 
+    /// Returns whether to run the stored text of the view `name`, which gives its stored plan but may
+    /// lack quotes of the original text. An answer that an earlier release saved ran that text.
+    fn accept_ambiguous_view(&self, _name: &TableName, _definition: &ViewDefinition) -> bool {
+        false
+    }
+
     /// Runs planning or local evaluation, which can take seconds of CPU time. By default it runs on
     /// the calling task.
     fn run_blocking<T: Send + 'static>(

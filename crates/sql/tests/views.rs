@@ -80,3 +80,23 @@ fn a_view_over_a_view_is_refused() {
     );
     assert_eq!(result.unwrap_err().sqlstate, "0A000");
 }
+
+#[test]
+fn a_saved_answer_reads_a_printed_view_only_if_it_gives_the_stored_plan() {
+    for (sql, is_accepted) in [
+        (
+            "SELECT port || ''' box', count(*) FROM pipes GROUP BY port",
+            true,
+        ),
+        (r#"SELECT count(*) AS "a""b" FROM pipes"#, true),
+        (DEFINITIONS[2].0, false),
+    ] {
+        let mut database = create_database(sql);
+        database.accepts_ambiguous_views = true;
+        database.views.get_mut("totals").unwrap().sql =
+            parse_query_syntax(sql).unwrap().to_string();
+        let expected = is_accepted.then(|| database.run_statement(User::Owner, sql).unwrap());
+        let actual = database.run_statement(User::Owner, "SELECT * FROM totals");
+        assert_eq!(actual.ok(), expected, "{sql}");
+    }
+}

@@ -22,6 +22,8 @@ use crate::{Failure, SqlSystem, User};
 pub struct ReferenceDatabase {
     tables: HashMap<String, Table>,
     pub views: HashMap<String, ViewDefinition>,
+    /// The result of [`Catalog::accept_ambiguous_view`].
+    pub accepts_ambiguous_views: bool,
     pub bindings: Bindings,
     /// The format of the tables that are created, if it is not the current one.
     pub format_version: Option<u16>,
@@ -188,6 +190,10 @@ impl Catalog for UserCatalog<'_> {
             Some(definition) => Ok(NamedRelation::View(definition.clone())),
             None => self.get_table(name).await.map(NamedRelation::Table),
         }
+    }
+
+    fn accept_ambiguous_view(&self, _name: &TableName, _definition: &ViewDefinition) -> bool {
+        self.database.accepts_ambiguous_views
     }
 
     /// There is one namespace.

@@ -116,6 +116,7 @@ impl Arguments {
                 self.output.print_response(&response)?;
             }
         }
+        response.notice.iter().for_each(print_note);
         print_note(format!(
             "{} verified offline",
             format_count(response.output.rows.len() as u64, "row")

@@ -76,26 +76,29 @@ pub(super) async fn parse_view<C: Catalog>(
         };
         tables.insert(table_name, table.into());
     }
-    let definition = definition.clone();
-    let is_unambiguous = move || {
+    let stored = definition.clone();
+    // Returns `None` if the stored text does not give the stored plan.
+    let check_unambiguous = move || {
         let has_stored_plan = |sql: &str| match Query::parse_text(sql)
             .and_then(|query| query.try_bind(&tables, &views, &[]))
         {
             Ok(Binding::Complete(execution)) => {
-                plan_view(*execution).is_ok_and(|(_, plan)| plan == definition.plan)
+                plan_view(*execution).is_ok_and(|(_, plan)| plan == stored.plan)
             }
             _ => false,
         };
-        has_stored_plan(&definition.sql)
-            && alternatives.into_iter().all(|(offset, quotes)| {
-                let mut sql = definition.sql.clone();
+        has_stored_plan(&stored.sql).then(|| {
+            alternatives.into_iter().all(|(offset, quotes)| {
+                let mut sql = stored.sql.clone();
                 sql.insert_str(offset, &quotes);
                 crate::check_cancellation().is_ok() && !has_stored_plan(&sql)
             })
+        })
     };
-    match catalog.run_blocking(is_unambiguous).await? {
-        true => Ok(query),
-        false => Err(error.into()),
+    match catalog.run_blocking(check_unambiguous).await? {
+        Some(true) => Ok(query),
+        Some(false) if catalog.accept_ambiguous_view(name, definition) => Ok(query),
+        _ => Err(error.into()),
     }
 }
 
