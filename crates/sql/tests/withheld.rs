@@ -94,3 +94,23 @@ fn compare_results(seeds: std::ops::Range<u64>, generate_query: fn(&mut Workload
         "{compared_count} of {query_count} results were compared"
     );
 }
+
+#[test]
+fn a_limit_is_exact_if_it_exceeds_the_number_of_time_buckets() {
+    let mut database = ReferenceDatabase::default();
+    let rows = "('2026-01-01 10:00'), ".repeat(100);
+    for sql in [
+        "CREATE TABLE calls (arrived_at TIMESTAMP) WITH (time_column = 'arrived_at')",
+        &format!("INSERT INTO calls VALUES {rows} ('2026-01-02'), ('2026-01-03'), (NULL)"),
+        "GRANT AGGREGATE ON calls TO PUBLIC WITH (all_options = true)",
+    ] {
+        database.run_statement(User::Owner, sql).expect(sql);
+    }
+    for (limit, is_partial) in [(3, true), (20, false)] {
+        let sql = format!(
+            "SELECT date_trunc('day', arrived_at), count(*) FROM calls GROUP BY 1 ORDER BY 1 DESC LIMIT {limit}"
+        );
+        let output = database.run_statement(User::Buyer, &sql).unwrap();
+        assert_eq!(output.partial_operation.is_some(), is_partial, "{sql}");
+    }
+}

@@ -91,7 +91,10 @@ impl Evaluator<'_> {
             Node::Limit { offset, limit } => {
                 let range = self.evaluate_range(offset, limit, outer)?;
                 let is_full = input.rows.len() >= range.end;
-                let may_be_full = is_full || missing.is_some() && range.end < usize::MAX;
+                let max_missing_count = (missing.as_ref())
+                    .map_or(0, |missing| missing.max_row_count.unwrap_or(usize::MAX));
+                let may_be_full =
+                    is_full || input.rows.len().saturating_add(max_missing_count) > range.end;
                 if !range.is_empty() && (range.start > 0 || may_be_full && !input.rows.is_empty()) {
                     self.check_truncation(&relation.inputs[0], &input);
                 }

@@ -22,6 +22,8 @@ pub struct MissingRows {
     /// The columns whose value is in `1..min_group_size` in every missing row.
     pub count_columns: Vec<ColumnId>,
     pub min_group_size: u32,
+    /// An upper bound on the number of missing rows, if one is known.
+    pub max_row_count: Option<usize>,
 }
 
 /// An operation that was evaluated over only the groups and values that a grant shows.
@@ -56,6 +58,8 @@ impl MissingRows {
         self.count_columns
             .retain(|column| other.count_columns.contains(column));
         self.min_group_size = self.min_group_size.max(other.min_group_size);
+        self.max_row_count = (self.max_row_count.zip(other.max_row_count))
+            .and_then(|(left, right)| left.checked_add(right));
         self
     }
 

@@ -23,6 +23,8 @@ pub struct Request {
     pub(super) has_default_row: bool,
     /// Set for an aggregate without `GROUP BY`, which has a row even if its group is suppressed.
     pub(super) has_withheld_row: bool,
+    /// An upper bound on the number of groups, suppressed ones included, if one is known.
+    pub(super) max_group_count: Option<usize>,
 }
 
 pub(super) struct ProvedColumn {
@@ -194,7 +196,11 @@ impl Request {
             rows.push(self.columns.iter().map(get_default).collect());
         }
         Ok(Rows {
-            missing: lacks_rows.then(|| self.describe_suppressed_groups()),
+            missing: lacks_rows.then(|| MissingRows {
+                max_row_count: (self.max_group_count)
+                    .and_then(|count| count.checked_sub(rows.len())),
+                ..self.describe_suppressed_groups()
+            }),
             ..Rows::new(self.columns.iter().map(|column| column.id).collect(), rows)
         })
     }
@@ -215,6 +221,7 @@ impl Request {
         MissingRows {
             count_columns: counts.map(|column| column.id).collect(),
             min_group_size: rule.min_group_size,
+            max_row_count: None,
         }
     }
 }

@@ -103,7 +103,7 @@ impl SourcePlanner<'_> {
                 Err(error) => failure = Some(error),
             }
         }
-        let (request, nodes) = match (planned, failure) {
+        let (mut request, nodes) = match (planned, failure) {
             (Some(planned), _) => planned,
             (None, Some(error)) if self.is_view || lowerer.get_policy().is_some() => {
                 return Err(self.explain_failure(error));
@@ -123,6 +123,7 @@ impl SourcePlanner<'_> {
                 .map_err(|violation| {
                     violation.with_statement(&scan.name.name, &scan.table.grantee)
                 })?;
+            request.max_group_count = lowerer.bound_group_count(&request.plan.group_keys);
         }
         let columns = request.columns.iter().map(|column| column.id).collect();
         let mut relation = Relation::new(

@@ -10,6 +10,7 @@ mod algebra;
 mod calendar;
 mod decode;
 mod domain;
+mod group_count;
 mod grouping;
 mod guard;
 mod interval_sum;

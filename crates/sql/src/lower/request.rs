@@ -50,6 +50,7 @@ impl<'a> RequestBuilder<'a> {
                 columns: Vec::new(),
                 has_default_row: false,
                 has_withheld_row: false,
+                max_group_count: None,
             },
         }
     }
