@@ -301,7 +301,7 @@ impl Lowerer<'_> {
             (Function::Extract(Field::Day), [operand])
                 if let Some((Function::Subtract, [_, start])) = operand.as_call()
                     && start.sql_type.is_timestamp()
-                    && self.has_format_2_forms() =>
+                    && (self.has_format_2_forms() || self.table.has_format_3_plans()) =>
             {
                 let duration = lower(operand)?;
                 Number {

@@ -17,6 +17,9 @@ use crate::{
     value::numeric,
 };
 
+/// The largest exponent for which the power of a 38-digit number is a finite double.
+const MAX_TOTAL_EXPONENT: i64 = 8;
+
 impl Lowerer<'_> {
     /// Returns the predicate `scalar IS TRUE` or `scalar IS FALSE`.
     pub(super) fn lower_predicate(&self, scalar: &Scalar, expected: bool) -> Result<Expr> {
@@ -106,6 +109,12 @@ impl Lowerer<'_> {
         use Function::*;
         // The other operands are lengths, patterns, units or zones, which can be invalid.
         let value_index = match call.operator {
+            Operator::Call(Power) if let Some(exponent) = call.operands[1].as_literal() => {
+                let sql_type = call.operands[1].sql_type;
+                return (0..=MAX_TOTAL_EXPONENT).any(|integer| {
+                    Datum::Integer(integer).cast(sql_type).as_ref() == Ok(exponent)
+                });
+            }
             Operator::Call(
                 SquareRoot | Power | Exponential | NaturalLogarithm | DecimalLogarithm,
             ) => return false,
@@ -121,6 +130,11 @@ impl Lowerer<'_> {
         let (mut sample, sql_type) = (call.clone(), call.operands[value_index].sql_type);
         Datum::from_scaled(I256::ZERO, 0, sql_type).is_ok_and(|value| {
             sample.operands[value_index] = Scalar::from_datum(value, sql_type);
+            if call.operator == Operator::Call(AtTimeZone)
+                && let Some(table) = self.tabulate(&sample)
+            {
+                return table.is_ok();
+            }
             sample.list_columns().is_empty() && self.evaluator.evaluate_constant(&sample).is_ok()
         })
     }
