@@ -9,7 +9,11 @@ use tallyhouse_primitives::{NodeId, SigningKey, codec};
 use tokio::time::Instant;
 
 use crate::{
-    MisbehaviorSwitch, Rpc, RpcError, round_trips::RoundTrips, router::report_oversized_request,
+    BodyObserver, MisbehaviorSwitch, Rpc, RpcError,
+    progress::{ATTEMPT_METER, PeerMeters, TransferMeter, compute_max_transfer_time},
+    round_trips::RoundTrips,
+    router::report_oversized_request,
+    run_with_transfer_timeout,
     transport::TlsTransport,
 };
 
@@ -27,6 +31,18 @@ pub trait Transport: Send + Sync + 'static {
         body: Bytes,
         max_response_bytes: usize,
     ) -> BoxFuture<'_, Result<Bytes, RpcError>>;
+
+    /// As [`Self::send_request`]. A transport that receives a response in frames reports each one.
+    fn send_observed_request(
+        &self,
+        node: NodeId,
+        method: &'static str,
+        body: Bytes,
+        max_response_bytes: usize,
+        _observer: BodyObserver,
+    ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
+        self.send_request(node, method, body, max_response_bytes)
+    }
 }
 
 /// Connections to the nodes of a network: one per node, opened on first use and reopened after a
@@ -36,6 +52,7 @@ pub struct Pool {
     transport: Arc<dyn Transport>,
     faults: MisbehaviorSwitch,
     round_trips: Arc<RoundTrips>,
+    responses: Arc<PeerMeters>,
 }
 
 impl Pool {
@@ -49,6 +66,7 @@ impl Pool {
             transport,
             faults: MisbehaviorSwitch::default(),
             round_trips: Arc::default(),
+            responses: Arc::default(),
         }
     }
 
@@ -68,6 +86,7 @@ impl Pool {
 
     pub(crate) fn has_responded_since(&self, node: NodeId, time: Instant) -> bool {
         (self.round_trips.get_contact(node)).is_some_and(|contact| contact.responded_at > time)
+            || self.responses.get_meter(node).get_totals().updated_at > Some(time)
     }
 
     /// Sends `request` to `node` once. Dropping the future cancels the remote handler.
@@ -84,13 +103,25 @@ impl Pool {
         }
         let max_response_bytes = R::MAX_RESPONSE_BYTES.saturating_add(MAX_ERROR_BYTES);
         let (transport, start) = (&self.transport, Instant::now());
+        let meter = TransferMeter::default();
+        let meters = [meter.clone(), self.responses.get_meter(node)];
+        let attempt_meter = ATTEMPT_METER.try_with(TransferMeter::clone);
+        let observer = BodyObserver::new(meters.into_iter().chain(attempt_meter));
         let exchange = match self.faults.is_unreachable(node.cluster) {
             true => Box::pin(std::future::pending()),
-            false => transport.send_request(node, method, body.into(), max_response_bytes),
+            false => transport.send_observed_request(
+                node,
+                method,
+                body.into(),
+                max_response_bytes,
+                observer,
+            ),
         };
-        let response = tokio::time::timeout(timeout, exchange)
+        let max_extension = compute_max_transfer_time(request.get_download_bytes());
+        let get_extension = || meter.get_totals().duration.min(max_extension);
+        let response = run_with_transfer_timeout(timeout, get_extension, exchange)
             .await
-            .map_err(|_| {
+            .ok_or_else(|| {
                 RpcError::unavailable(format!(
                     "node {node} did not answer {method} within {timeout:?}"
                 ))

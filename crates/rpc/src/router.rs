@@ -1,6 +1,6 @@
 //! The definition of a call, and the table of a node's handlers.
 
-use std::{collections::HashMap, panic::AssertUnwindSafe, sync::Arc};
+use std::{collections::HashMap, panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
@@ -11,8 +11,9 @@ use tallyhouse_runtime::{Consumer, MemoryPool};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::{
-    RpcError,
+    BodyObserver, RpcError,
     budget::{MessageBudget, Reservation},
+    progress::PeerMeters,
 };
 
 /// A decoded request may take this much heap memory, plus twice its encoded size.
@@ -34,6 +35,11 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + Sync + 'static {
     const IS_IMMEDIATE: bool = false;
 
     type Response: Serialize + DeserializeOwned + Send + 'static;
+
+    /// Returns the size of response whose transfer does not count toward the caller's timeout.
+    fn get_download_bytes(&self) -> usize {
+        0
+    }
 }
 
 type Handler = Box<dyn Fn(AdmittedRequest, Bytes) -> BoxFuture<'static, Bytes> + Send + Sync>;
@@ -56,6 +62,7 @@ struct CallerLimits {
 pub struct Router {
     routes: Arc<RwLock<HashMap<&'static str, Arc<Route>>>>,
     memory: MemoryPool,
+    requests: Arc<PeerMeters>,
 }
 
 /// A request that is within the limits on concurrency and memory, and whose body has not been read.
@@ -76,8 +83,21 @@ impl Router {
     /// A request counts against `memory` from before its body is read until it is handled, and a
     /// response until it is sent.
     pub fn new(memory: MemoryPool) -> Self {
-        let routes = Arc::default();
-        Self { routes, memory }
+        Self {
+            routes: Arc::default(),
+            memory,
+            requests: Arc::default(),
+        }
+    }
+
+    /// Returns the observer to which a transport reports the body of one request of `peer`.
+    pub fn observe_request(&self, peer: Option<NodeId>) -> BodyObserver {
+        BodyObserver::new(peer.map(|peer| self.requests.get_meter(peer)))
+    }
+
+    /// Returns the total time for which requests of `peer` have been arriving.
+    pub fn get_receive_time(&self, peer: NodeId) -> Duration {
+        self.requests.get_meter(peer).get_totals().duration
     }
 
     pub fn memory(&self) -> &MemoryPool {

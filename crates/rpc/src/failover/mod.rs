@@ -1,5 +1,6 @@
 //! Hedged calls to a list of interchangeable nodes, some of which may be slow, down or lying.
 
+mod downloads;
 mod outcomes;
 mod penalties;
 mod stalls;
@@ -9,7 +10,7 @@ mod tests;
 use std::{collections::HashMap, future::Pending, pin::pin, time::Duration};
 
 use futures::{
-    StreamExt,
+    FutureExt, StreamExt,
     future::{Either, select},
     stream::FuturesUnordered,
 };
@@ -18,6 +19,7 @@ use tallyhouse_primitives::NodeId;
 use tokio::time::{Instant, sleep, timeout};
 
 use self::{
+    downloads::Downloads,
     outcomes::{Attempt, Outcomes},
     penalties::Peer,
 };
@@ -73,6 +75,7 @@ pub struct Failover {
     peers: Mutex<HashMap<NodeId, Peer>>,
     probe_pool: Option<Pool>,
     hedge_credits: Mutex<u32>,
+    max_download_time: Duration,
 }
 
 impl AttemptError for RpcError {
@@ -92,6 +95,7 @@ impl Failover {
             max_faulty_clusters,
             peers: Mutex::default(),
             probe_pool: None,
+            max_download_time: downloads::MAX_DURATION,
             hedge_credits: Mutex::new(MAX_HEDGE_CREDITS),
         }
     }
@@ -100,6 +104,15 @@ impl Failover {
     pub fn with_probes(self, pool: Pool) -> Self {
         Self {
             probe_pool: Some(pool),
+            ..self
+        }
+    }
+
+    /// Never lets copies of a response share the link. For calls that know the size of their response,
+    /// which bounds the delay that a useless one can cause.
+    pub fn with_bounded_responses(self) -> Self {
+        Self {
+            max_download_time: Duration::MAX,
             ..self
         }
     }
@@ -177,6 +190,7 @@ impl Failover {
     ///
     /// The next node is tried when an attempt fails, its node is silent, or `hedge_delay` passes
     /// without a result. That delay then doubles, and no longer applies once `f + 1` are at work.
+    /// No attempt is hedged while a response is arriving, and only one of several continues.
     /// The call fails once every node has, or once `f + 1`
     /// clusters agree on a refusal or on a lack of capacity. It then returns only their errors.
     pub async fn call_hedged<T, E: AttemptError, F: Future<Output = Result<T, E>>>(
@@ -206,14 +220,23 @@ impl Failover {
             *credits = MAX_HEDGE_CREDITS.min(*credits + 1);
         }
         let (mut attempts, mut outcomes) = (FuturesUnordered::new(), Outcomes::default());
-        let mut starts_next = true;
+        let (mut downloads, mut starts_next) = (Downloads::default(), true);
+        let mut latest_index = 0;
         loop {
             let index = outcomes.attempts.len();
             if let Some(node) = targets.get(index).copied().filter(|_| starts_next) {
                 let result = match node {
-                    Some(node) => Either::Left(self.fail_if_lost(node, attempt(node))),
-                    None => Either::Right(alternative.take().expect("there is one alternative")),
+                    Some(node) => Either::Left(
+                        downloads.add_attempt(index, self.fail_if_lost(node, attempt(node))),
+                    ),
+                    None => Either::Right(
+                        alternative
+                            .take()
+                            .expect("there is one alternative")
+                            .map(Some),
+                    ),
                 };
+                latest_index = index;
                 attempts.push(async move { (index, result.await) });
                 outcomes.attempts.push((node, Instant::now(), None));
             }
@@ -224,31 +247,47 @@ impl Failover {
             // One of `f + 1` working clusters is honest, so further copies would only add load.
             let may_be_late = outcomes.count_working_clusters() <= self.max_faulty_clusters;
             let hedge = async {
-                let node = targets[started_count - 1];
-                if may_be_late {
-                    return self.wait_for_hedge(node, hedge_delay).await;
-                }
-                self.wait_for_silence(node, PROBE_INTERVAL_RANGE, PROBE_MARGIN)
-                    .await;
-                false
+                let node = targets[latest_index];
+                let is_late = if may_be_late {
+                    self.wait_for_hedge(node, hedge_delay).await
+                } else {
+                    self.wait_for_silence(node, PROBE_INTERVAL_RANGE, PROBE_MARGIN)
+                        .await;
+                    false
+                };
+                downloads.wait_until_idle().await;
+                is_late
             };
             let finished = tokio::select! {
                 biased;
                 finished = attempts.next() => finished,
                 is_late = hedge, if started_count < targets.len() => {
                     hedge_delay *= if is_late { 2 } else { 1 };
-                    outcomes.silent_indexes.extend((!is_late).then_some(started_count - 1));
+                    outcomes.silent_indexes.extend((!is_late).then_some(latest_index));
                     starts_next = true;
                     continue;
                 }
+                never = downloads.cancel_duplicates(self.max_download_time) => never,
             };
-            match finished {
-                None => return Err(outcomes.errors),
-                Some((index, Ok(value))) => {
+            let Some((index, result)) = finished else {
+                return Err(outcomes.errors);
+            };
+            downloads.remove_attempt(index);
+            match result {
+                // The preferred response may be useless, so the node gets one more attempt.
+                None => {
+                    outcomes.attempts[index].2 = Some(ErrorClass::Benign);
+                    targets.push(targets[index]);
+                    let pending_index = outcomes.attempts.iter().rposition(|x| x.2.is_none());
+                    (latest_index, starts_next) =
+                        (pending_index.unwrap_or(0), pending_index.is_none());
+                    continue;
+                }
+                Some(Ok(value)) => {
                     self.judge_attempts(&outcomes.attempts, index);
                     return Ok(value);
                 }
-                Some((index, Err(error))) => {
+                Some(Err(error)) => {
                     if let (Some(node), ErrorClass::Forgery) = (targets[index], error.get_class()) {
                         self.report_forgery(node);
                     }

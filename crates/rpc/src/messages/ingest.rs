@@ -85,7 +85,8 @@ pub fn build_session_id(lane: LaneId, expires_at_ms: u64, mut nonce: [u8; 16]) -
 /// Queues batches at a candidate of their lane. Success is not a promise: see [`GetReceipt`].
 ///
 /// The batches of a session must follow those that are saved or queued, without a gap. A batch
-/// that is saved or queued already is ignored.
+/// that is saved or queued already is ignored, so a request without rows succeeds only if the node
+/// has all of its batches.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct SubmitBatches {
     pub table: TableId,
@@ -134,7 +135,8 @@ impl Rpc for GetReceipt {
 }
 
 /// A sequencer's request to check, store and sign a chunk. The replica builds the `ChunkHeader`
-/// from the rows, and returns its signature of that.
+/// from the rows, and returns its signature of that. If it has signed the same proposal at a lower
+/// `height`, it needs neither rows nor hints.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ProposeChunk {
     pub table: TableId,
@@ -175,4 +177,8 @@ impl Rpc for FetchObject {
     const MAX_CONCURRENT_REQUESTS: usize = 256;
     const REQUIRES_NODE_KEY: bool = true;
     type Response = Option<Bytes>;
+
+    fn get_download_bytes(&self) -> usize {
+        self.length
+    }
 }

@@ -72,6 +72,10 @@ impl Rpc for ReadState {
     const MAX_CONCURRENT_REQUESTS: usize = 8_192;
     const IS_IMMEDIATE: bool = true;
     type Response = StateEvidence;
+
+    fn get_download_bytes(&self) -> usize {
+        Self::MAX_RESPONSE_BYTES
+    }
 }
 
 /// Returns the next values of a dictionary after its first `prefix_length`, as of `min_height` or
@@ -88,6 +92,10 @@ impl Rpc for ReadDictionary {
     const METHOD: &'static str = "/tallyhouse.v1.State/ReadDictionary";
     const MAX_RESPONSE_BYTES: usize = 8 << 20;
     type Response = Vec<Value>;
+
+    fn get_download_bytes(&self) -> usize {
+        Self::MAX_RESPONSE_BYTES
+    }
 }
 
 /// Returns the proof of a table's units at exactly `height`.
@@ -102,6 +110,10 @@ impl Rpc for ReadManifest {
     const MAX_RESPONSE_BYTES: usize = 64 << 20;
     const MAX_CONCURRENT_REQUESTS: usize = 16;
     type Response = ManifestProof;
+
+    fn get_download_bytes(&self) -> usize {
+        Self::MAX_RESPONSE_BYTES
+    }
 }
 
 async fn read_state(chain: Chain, request: ReadState) -> Result<StateEvidence, RpcError> {

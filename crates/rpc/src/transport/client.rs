@@ -12,16 +12,18 @@ use tallyhouse_primitives::{NodeId, SigningKey};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tonic::{
+    body::Body,
     client::Grpc,
-    codegen::http::uri::PathAndQuery,
+    codegen::http::{Response, uri::PathAndQuery},
     transport::{Channel, Endpoint},
 };
+use tower::ServiceExt;
 
 use super::{
     BODY_BYTES_KEY, BytesCodec, CONNECT_TIMEOUT, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES,
-    STREAM_WINDOW_BYTES, tls,
+    STREAM_WINDOW_BYTES, configure_socket, observe_body, tls,
 };
-use crate::{AddressResolver, RpcError, Transport};
+use crate::{AddressResolver, BodyObserver, RpcError, Transport};
 
 /// A connection with requests in progress is replaced after this much silence and an unanswered
 /// ping. TCP's exponential backoff would otherwise prolong an outage after a partition heals.
@@ -63,7 +65,7 @@ impl TlsTransport {
             let (connector, resolver) = (connector.clone(), resolver.clone());
             async move {
                 let stream = TcpStream::connect(&*resolver.resolve_addresses().await?).await?;
-                stream.set_nodelay(true)?;
+                configure_socket(&stream)?;
                 let name = ServerName::from(stream.peer_addr()?.ip());
                 io::Result::Ok(TokioIo::new(connector.connect(name, stream).await?))
             }
@@ -88,6 +90,23 @@ impl Transport for TlsTransport {
         body: Bytes,
         max_response_bytes: usize,
     ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
+        self.send_observed_request(
+            node,
+            method,
+            body,
+            max_response_bytes,
+            BodyObserver::default(),
+        )
+    }
+
+    fn send_observed_request(
+        &self,
+        node: NodeId,
+        method: &'static str,
+        body: Bytes,
+        max_response_bytes: usize,
+        observer: BodyObserver,
+    ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
         let describe_failure = move |mut error: &dyn Error| {
             while let Some(source) = error.source() {
                 error = source;
@@ -95,8 +114,12 @@ impl Transport for TlsTransport {
             RpcError::unavailable(format!("{method} to node {node} failed: {error}"))
         };
         async move {
-            let mut client =
-                Grpc::new(self.get_channel(node)?).max_decoding_message_size(max_response_bytes);
+            let channel = self
+                .get_channel(node)?
+                .map_response(move |response: Response<Body>| {
+                    response.map(|body| observe_body(body, observer))
+                });
+            let mut client = Grpc::new(channel).max_decoding_message_size(max_response_bytes);
             let readiness = client.ready().await;
             readiness.map_err(|error| describe_failure(&error))?;
             let path = PathAndQuery::from_static(method);

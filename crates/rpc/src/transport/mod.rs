@@ -5,13 +5,18 @@ mod connection;
 mod server;
 mod tls;
 
-use std::time::Duration;
+use std::{io, time::Duration};
 
 use bytes::{Buf, BufMut, Bytes};
+use http_body_util::BodyExt;
+use tokio::net::TcpStream;
 use tonic::{
     Status,
+    body::Body,
     codec::{Codec, DecodeBuf, Decoder, EncodeBuf, Encoder},
 };
+
+use crate::BodyObserver;
 
 pub(crate) use client::TlsTransport;
 pub use server::serve_router;
@@ -21,10 +26,28 @@ const BODY_BYTES_KEY: &str = "tallyhouse-body-bytes";
 /// Covers the bandwidth-delay product of 1 Gbit/s at a round trip of 64 ms.
 const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
-/// A small message waits behind at most one frame of a bulk message.
-const MAX_FRAME_BYTES: u32 = 256 << 10;
+/// The unit in which a body's progress is observed, and in which messages share a connection.
+const MAX_FRAME_BYTES: u32 = 16 << 10;
 /// Covers the TCP and the TLS handshake.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+
+fn configure_socket(stream: &TcpStream) -> io::Result<()> {
+    // Pings and probes wait behind the kernel's unsent bytes, which can otherwise be megabytes.
+    #[cfg(target_os = "linux")]
+    socket2::SockRef::from(stream)
+        .set_tcp_notsent_lowat(8 * MAX_FRAME_BYTES)
+        .unwrap_or_else(|error| tracing::debug!(%error, "cannot set TCP_NOTSENT_LOWAT"));
+    stream.set_nodelay(true)
+}
+
+fn observe_body(body: Body, mut observer: BodyObserver) -> Body {
+    Body::new(body.map_frame(move |frame| {
+        if let Some(data) = frame.data_ref() {
+            observer.record_frame(data.len());
+        }
+        frame
+    }))
+}
 
 /// Passes message bodies through unchanged.
 struct BytesCodec;

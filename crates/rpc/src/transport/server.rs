@@ -24,13 +24,16 @@ use tonic::{Status, Streaming, body::Body, codegen::http, server::Grpc, transpor
 
 use super::{
     BODY_BYTES_KEY, BytesCodec, CONNECT_TIMEOUT, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES,
-    STREAM_WINDOW_BYTES, connection::Connection, tls,
+    STREAM_WINDOW_BYTES, configure_socket, connection::Connection, observe_body, tls,
 };
-use crate::{Router, RpcError, budget::Reservation, router::AdmittedRequest};
+use crate::{
+    BodyObserver, Router, RpcError, budget::Reservation, progress::TransferMeter,
+    router::AdmittedRequest, run_with_transfer_timeout,
+};
 
 const MAX_CONCURRENT_HANDSHAKES: usize = 512;
 const MAX_STREAMS_PER_CONNECTION: u32 = 2_048;
-/// The time in which a request's body must arrive, since it holds a concurrency permit.
+/// The time for which a request's body may make no progress, since it holds a concurrency permit.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
 /// The interval and the timeout of the pings that find connections of vanished callers.
 const PING_INTERVAL: Duration = Duration::from_secs(60);
@@ -111,6 +114,7 @@ pub async fn serve_router(
             .flatten();
         let body_bytes = parse_body_bytes(&request).unwrap_or(0);
         let admission = router.admit_request(peer, request.uri().path(), body_bytes);
+        let request = request.map(|body| observe_body(body, router.observe_request(peer)));
         async move { Ok::<_, Infallible>(answer_request(admission, body_bytes, request).await) }
     });
     Server::builder()
@@ -130,7 +134,7 @@ pub async fn serve_router(
 async fn accept_connection(listener: &TcpListener) -> TcpStream {
     loop {
         let connection = listener.accept().await;
-        match connection.and_then(|(stream, _)| stream.set_nodelay(true).map(|()| stream)) {
+        match connection.and_then(|(stream, _)| configure_socket(&stream).map(|()| stream)) {
             Ok(stream) => return stream,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
@@ -168,12 +172,14 @@ async fn answer_request(
     request: http::Request<Body>,
 ) -> http::Response<Body> {
     let reservation = Arc::new(OnceLock::new());
-    let mut state = Some((admission, reservation.clone()));
+    let meter = TransferMeter::default();
+    let request = request.map(|body| observe_body(body, BodyObserver::new([meter.clone()])));
+    let mut state = Some((admission, reservation.clone(), meter));
     // A client-streaming service is called before the body is read, unlike a unary one.
     let service = tower::service_fn(move |request: tonic::Request<Streaming<Bytes>>| {
-        let (admission, reservation) = state.take().expect("tonic calls the service once");
+        let (admission, reservation, meter) = state.take().expect("tonic calls the service once");
         async move {
-            let result = read_and_handle(admission, request.into_inner()).await;
+            let result = read_and_handle(admission, request.into_inner(), meter).await;
             let encode_error = |error| codec::encode(&Err::<(), _>(error)).into();
             let body = result.map_or_else(encode_error, |(body, reserved)| {
                 reservation.get_or_init(|| reserved);
@@ -197,13 +203,18 @@ async fn answer_request(
 async fn read_and_handle(
     admission: Result<AdmittedRequest, RpcError>,
     mut messages: Streaming<Bytes>,
+    meter: TransferMeter,
 ) -> Result<(Bytes, Reservation), RpcError> {
     let request = admission?;
-    let body = timeout(BODY_TIMEOUT, messages.message())
-        .await
-        .map_err(|_| RpcError::unavailable(format!("no request body within {BODY_TIMEOUT:?}")))?
-        .map_err(|status| RpcError::invalid(status.message()))?
-        .ok_or_else(|| RpcError::invalid("the request has no body"))?;
+    let body = run_with_transfer_timeout(
+        BODY_TIMEOUT,
+        || meter.get_totals().duration,
+        messages.message(),
+    )
+    .await
+    .ok_or_else(|| RpcError::unavailable(format!("no request body within {BODY_TIMEOUT:?}")))?
+    .map_err(|status| RpcError::invalid(status.message()))?
+    .ok_or_else(|| RpcError::invalid("the request has no body"))?;
     // The stream's buffer shares the body's allocation, and HTTP/2 would buffer further data for it.
     drop(messages);
     request.run_handler(body).await
