@@ -91,9 +91,19 @@ impl DayBounder<'_> {
     /// Bounds the non-NULL values of a unit, given all of its `vectors`. A unit that is not full
     /// can grow by one row at a time, so it gets a range of years.
     pub fn compute_bounds(&self, vectors: &[IntSlice<'_>], is_full: bool) -> ColumnDays {
+        self.compute_partial_bounds(0, vectors, is_full)
+    }
+
+    /// As [`Self::compute_bounds`], for consecutive whole columns that start at `first_vector`.
+    pub fn compute_partial_bounds(
+        &self,
+        first_vector: usize,
+        vectors: &[IntSlice<'_>],
+        is_full: bool,
+    ) -> ColumnDays {
         let layout = Layout::new(self.schema);
         let bound_column = |(index, column)| {
-            let days = self.read_days(&layout, index, column, vectors)?;
+            let days = self.read_days(&layout, index, column, first_vector, vectors)?;
             let range = match days.len() {
                 0 if is_full => return Some((index, DayRange::EMPTY)),
                 MIN_SHARING_ROWS.. if is_full => bound_many_days(days),
@@ -114,10 +124,16 @@ impl DayBounder<'_> {
         layout: &Layout,
         index: ColumnIndex,
         column: &Column,
+        first_vector: usize,
         vectors: &[IntSlice<'_>],
     ) -> Option<Vec<i32>> {
         let column_layout = layout.get_column(index)?;
-        let get_vector = |vector| vectors.get(usize::from(vector)).copied();
+        let get_vector = |vector| {
+            vectors
+                .get(usize::from(vector).checked_sub(first_vector)?)
+                .copied()
+        };
+        get_vector(*column_layout.list_vectors().first()?)?;
         match &column_layout.encoding {
             Encoding::Code(vector) => {
                 let dictionary = self.dictionaries.get(&index);

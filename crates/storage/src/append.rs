@@ -13,14 +13,15 @@ use tallyhouse_ledger::{
 };
 use tallyhouse_primitives::{Digest, I256, Identity, IntSlice, IntVector, Level, codec};
 use tallyhouse_schema::{
-    ColumnDays, DayBounder, DayRange, EncodedRows, Layout, UnitInfo, VectorIndex, encode_text,
+    ColumnDays, DayBounder, DayRange, EncodedRows, Encoding, Layout, UnitInfo, VectorIndex,
+    encode_text,
 };
 
 use crate::{
     Object, Origin, StorageError, Store, WriterRun,
     block_check::check_block,
     concatenate_vectors,
-    object::{Kind, Metadata},
+    object::{Kind, Metadata, ObjectWriter},
     packing::pack_vector,
     reader::VectorHints,
 };
@@ -29,6 +30,8 @@ use crate::{
 const MAX_INLINE_TEXT_BYTES: usize = 256 << 10;
 /// The smallest number of values that is worth a task on another thread.
 const MIN_TASK_VALUES: usize = 1 << 14;
+/// The limit on the unpacked values of the columns that are built at a time.
+const MAX_GROUP_BYTES: usize = 32 << 20;
 
 /// The rows of one chunk.
 pub struct Append<'a> {
@@ -287,31 +290,40 @@ impl<'a> Builder<'a> {
         let stored_row_count =
             row_count as usize - slices.iter().map(|x| x.rows.len()).sum::<usize>();
         let min_task_vectors = MIN_TASK_VALUES.div_ceil(row_count as usize);
-        let (vectors, mut hints): (Vec<_>, Vec<_>) = (0..self.append.layout.vector_count()
-            as VectorIndex)
-            .into_par_iter()
-            .with_min_len(min_task_vectors)
-            .map(|vector| join_vector(&pages, &slices, vector))
-            .collect::<Result<_, _>>()?;
-        let vectors = Vec::from_iter(vectors.iter().map(IntVector::as_slice));
         let is_full = row_count as usize == self.key.geometry().row_capacity(id.level);
-        let column_days = self.append.bounder.compute_bounds(&vectors, is_full);
-        match self.claimed_points.get(self.block_points.len()..) {
-            Some(claims @ [_, ..]) if id.level == Level::Block => {
-                hints = check_block(self.key, id, &vectors, claims)?;
+        let mut sections = ObjectWriter::new(self.store.create_spool());
+        let (mut column_days, mut packings, mut unblinded) = (Vec::new(), Vec::new(), Vec::new());
+        for group in group_vectors(self.append.layout, row_count as usize) {
+            let first_vector = usize::from(group.start);
+            let (vectors, mut hints): (Vec<_>, Vec<_>) = group
+                .into_par_iter()
+                .with_min_len(min_task_vectors)
+                .map(|vector| join_vector(&pages, &slices, vector))
+                .collect::<Result<_, _>>()?;
+            let vectors = Vec::from_iter(vectors.iter().map(IntVector::as_slice));
+            let bounder = self.append.bounder;
+            column_days.extend(
+                bounder
+                    .compute_partial_bounds(first_vector, &vectors, is_full)
+                    .iter(),
+            );
+            match self.claimed_points.get(self.block_points.len()..) {
+                Some(claims @ [_, ..]) if id.level == Level::Block => {
+                    hints = check_block(self.key, id, &vectors, claims)?;
+                }
+                _ => self.commit_vectors(id, stored_row_count, &vectors, &mut hints),
             }
-            _ => self.commit_vectors(id, stored_row_count, &vectors, &mut hints),
-        }
-        if id.level == Level::Block {
-            (self.block_points).extend(hints.iter().flat_map(VectorHints::iter_points));
-        }
-        let vectors = vectors.into_par_iter().with_min_len(min_task_vectors);
-        let packed: Vec<_> = vectors.map(pack_vector).collect();
-        let (mut sections, mut packings, mut unblinded) = (Vec::new(), Vec::new(), Vec::new());
-        for ((packing, bytes), hints) in packed.into_iter().zip(hints) {
-            packings.push(packing);
-            unblinded.push(hints.block.map_or(hints.pages[0], |[block, _]| block));
-            sections.extend([bytes, codec::encode(&hints)]);
+            if id.level == Level::Block {
+                (self.block_points).extend(hints.iter().flat_map(VectorHints::iter_points));
+            }
+            let vectors = vectors.into_par_iter().with_min_len(min_task_vectors);
+            let packed: Vec<_> = vectors.map(pack_vector).collect();
+            for ((packing, bytes), hints) in packed.into_iter().zip(hints) {
+                packings.push(packing);
+                unblinded.push(hints.block.map_or(hints.pages[0], |[block, _]| block));
+                sections.add_section(&bytes)?;
+                sections.add_section(&codec::encode(&hints))?;
+            }
         }
 
         let (mut days, mut writers) = (DayRange::EMPTY, Vec::new());
@@ -342,7 +354,8 @@ impl<'a> Builder<'a> {
             children.push(object.digest());
             self.objects.push(object);
         }
-        sections.extend([codec::encode(&writers), codec::encode(&texts)]);
+        sections.add_section(&codec::encode(&writers))?;
+        sections.add_section(&codec::encode(&texts))?;
 
         let info = UnitInfo {
             level: id.level,
@@ -351,7 +364,8 @@ impl<'a> Builder<'a> {
         };
         let mut metadata = self.build_metadata(id, row_count, Kind::Rows { info, packings });
         metadata.children = children;
-        Ok((Object::build(metadata, &sections), unblinded, column_days))
+        let object = sections.finish_object(metadata)?;
+        Ok((object, unblinded, ColumnDays::from_iter(column_days)))
     }
 
     fn collect_long_texts(
@@ -421,6 +435,26 @@ impl<'a> Builder<'a> {
         }
         runs
     }
+}
+
+/// Divides the vectors into groups of whole columns, each within [`MAX_GROUP_BYTES`] if possible.
+fn group_vectors(layout: &Layout, row_count: usize) -> Vec<Range<VectorIndex>> {
+    let (mut groups, mut group, mut group_bytes) = (Vec::new(), 0..0, 0);
+    for column in layout.columns() {
+        let vector_count = column.list_vectors().len();
+        let column_bytes = match column.encoding {
+            Encoding::Text(_) => row_count * size_of::<I256>(),
+            _ => row_count * vector_count * size_of::<i64>(),
+        };
+        if group_bytes > 0 && group_bytes + column_bytes > MAX_GROUP_BYTES {
+            groups.push(group.clone());
+            (group.start, group_bytes) = (group.end, 0);
+        }
+        group.end += vector_count as VectorIndex;
+        group_bytes += column_bytes;
+    }
+    groups.push(group);
+    groups
 }
 
 /// Returns the stored and new values of `vector`, and the hints of the stored ones.

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 
-use crate::mapping::Mapping;
+use crate::{Spool, mapping::Mapping};
 
 /// A file up to this size is copied to the heap, which costs less than a mapping.
 const MAX_COPIED_BYTES: u64 = 4 << 10;
@@ -35,6 +35,10 @@ pub trait Disk: Send + Sync {
     fn remove_file(&self, name: &str) -> io::Result<()>;
     fn sync_directory(&self) -> io::Result<()>;
 
+    fn create_spool(&self) -> Spool {
+        Spool::default()
+    }
+
     fn read_file(&self, name: &str) -> io::Result<Bytes> {
         Ok(self.open_file(name)?.bytes)
     }
@@ -55,6 +59,16 @@ impl From<Bytes> for FileContent {
     fn from(bytes: Bytes) -> Self {
         let mapping = None;
         Self { bytes, mapping }
+    }
+}
+
+impl FileContent {
+    pub(crate) fn map_file(file: &File) -> io::Result<Self> {
+        let mapping = Arc::new(Mapping::new(file)?);
+        Ok(Self {
+            bytes: Bytes::from_owner(MappedBytes(mapping.clone())),
+            mapping: Some(mapping),
+        })
     }
 }
 
@@ -96,6 +110,10 @@ impl LocalDisk {
 }
 
 impl Disk for LocalDisk {
+    fn create_spool(&self) -> Spool {
+        Spool::new(self.directory.clone())
+    }
+
     fn list_files(&self) -> io::Result<Vec<String>> {
         fs::read_dir(&self.directory)?
             .map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()))
@@ -106,12 +124,9 @@ impl Disk for LocalDisk {
         let file = File::open(self.directory.join(name))?;
         let byte_count = file.metadata()?.len();
         if byte_count > MAX_COPIED_BYTES
-            && let Ok(mapping) = Mapping::new(&file).map(Arc::new)
+            && let Ok(content) = FileContent::map_file(&file)
         {
-            return Ok(FileContent {
-                bytes: Bytes::from_owner(MappedBytes(mapping.clone())),
-                mapping: Some(mapping),
-            });
+            return Ok(content);
         }
         let mut bytes = vec![0; byte_count as usize];
         file.read_exact_at(&mut bytes, 0)?;

@@ -19,6 +19,7 @@ mod memory_disk;
 mod object;
 mod packing;
 mod reader;
+mod spool;
 mod store;
 #[cfg(test)]
 mod tests;
@@ -33,4 +34,5 @@ pub use memory_disk::MemoryDisk;
 pub use object::{Object, ObjectMap, Origin};
 pub use packing::{PackedVector, StoredVector, concatenate_vectors, find_bounds};
 pub use reader::{UnitReader, UnitVector, WriterRun};
+pub use spool::Spool;
 pub use store::Store;

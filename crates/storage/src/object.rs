@@ -5,6 +5,7 @@
 //! section, so the header's digest names the whole object and a read hashes only what it uses.
 
 use std::{
+    io::{self, Write},
     ops::Range,
     sync::{
         Arc,
@@ -18,7 +19,7 @@ use tallyhouse_ledger::{LaneId, SegmentId, TableId};
 use tallyhouse_primitives::{Digest, Geometry, Level, codec};
 use tallyhouse_schema::UnitInfo;
 
-use crate::{FileContent, StorageError, mapping::Mapping, packing::Packing};
+use crate::{FileContent, Spool, StorageError, mapping::Mapping, packing::Packing};
 
 const MAGIC: &[u8; 8] = b"TALLYOB1";
 const HEADER_START: usize = MAGIC.len() + size_of::<u32>();
@@ -100,34 +101,58 @@ pub struct Object {
     pub(crate) verified_sections: SectionFlags,
 }
 
+/// Builds an object one section at a time.
+pub(crate) struct ObjectWriter {
+    body: Spool,
+    byte_count: usize,
+    sections: Vec<(u64, Digest)>,
+}
+
+impl ObjectWriter {
+    pub fn new(body: Spool) -> Self {
+        Self {
+            body,
+            byte_count: 0,
+            sections: Vec::new(),
+        }
+    }
+
+    pub fn add_section(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let start = self.byte_count.next_multiple_of(SECTION_ALIGNMENT);
+        self.body
+            .write_all(&[0; SECTION_ALIGNMENT][..start - self.byte_count])?;
+        self.byte_count = start + bytes.len();
+        let digest = Digest::hash_bytes(SECTION_NAMESPACE, bytes);
+        self.sections.push((bytes.len() as u64, digest));
+        self.body.write_all(bytes)
+    }
+
+    pub fn finish_object(self, metadata: Metadata) -> Result<Object, StorageError> {
+        let (sections, body) = (self.sections, self.body);
+        let alignment = if sections.is_empty() {
+            1
+        } else {
+            SECTION_ALIGNMENT
+        };
+        let header = codec::encode(&Header { metadata, sections });
+        let mut prefix = [MAGIC, &(header.len() as u32).to_le_bytes()[..], &header].concat();
+        prefix.resize(prefix.len().next_multiple_of(alignment), 0);
+        let digest = Digest::hash_bytes(HEADER_NAMESPACE, &header);
+        let object = Object::parse(digest, body.prepend_bytes(&prefix)?.into_content()?)?;
+        (object.verified_sections.iter()).for_each(|flag| flag.store(true, Ordering::Relaxed));
+        Ok(object)
+    }
+}
+
 impl Object {
     pub(crate) fn build(metadata: Metadata, sections: &[Vec<u8>]) -> Self {
-        let describe = |bytes: &Vec<u8>| {
-            (
-                bytes.len() as u64,
-                Digest::hash_bytes(SECTION_NAMESPACE, bytes),
-            )
-        };
-        let header = codec::encode(&Header {
-            metadata,
-            sections: sections.iter().map(describe).collect(),
-        });
-        let mut bytes = [MAGIC, &(header.len() as u32).to_le_bytes()[..], &header].concat();
-        bytes.reserve(
-            sections
-                .iter()
-                .map(|bytes| bytes.len() + SECTION_ALIGNMENT)
-                .sum(),
-        );
+        let mut writer = ObjectWriter::new(Spool::default());
         for section in sections {
-            bytes.resize(bytes.len().next_multiple_of(SECTION_ALIGNMENT), 0);
-            bytes.extend_from_slice(section);
+            writer.add_section(section).expect("the spool has no file");
         }
-        let digest = Digest::hash_bytes(HEADER_NAMESPACE, &header);
-        let object =
-            Self::parse(digest, Bytes::from(bytes).into()).expect("a built object is well formed");
-        (object.verified_sections.iter()).for_each(|flag| flag.store(true, Ordering::Relaxed));
-        object
+        writer
+            .finish_object(metadata)
+            .expect("a built object is well formed")
     }
 
     pub(crate) fn parse(digest: Digest, content: FileContent) -> Result<Self, StorageError> {
@@ -149,7 +174,11 @@ impl Object {
 
     /// Checks all of the untrusted `bytes` against `digest`.
     pub fn verify_bytes(digest: Digest, bytes: Bytes) -> Result<Self, StorageError> {
-        let object = Self::parse(digest, bytes.into())?;
+        Self::verify_content(digest, bytes.into())
+    }
+
+    pub fn verify_content(digest: Digest, content: FileContent) -> Result<Self, StorageError> {
+        let object = Self::parse(digest, content)?;
         object.read_range(0, usize::MAX)?;
         Ok(object)
     }

@@ -18,7 +18,7 @@ use tallyhouse_primitives::{Digest, Geometry};
 use tallyhouse_runtime::{Consumer, MemoryPool};
 
 use crate::{
-    Disk, Durability, LocalDisk, Object, ObjectSummary, Origin, StorageError,
+    Disk, Durability, LocalDisk, Object, ObjectSummary, Origin, Spool, StorageError,
     index::{Entry, Index},
     mapping::MAX_MAPPING_COUNT,
 };
@@ -83,8 +83,17 @@ impl Store {
         memory: &MemoryPool,
     ) -> Result<Self, StorageError> {
         let names = disk.list_files()?;
-        let mut temporary_names = names.iter().filter(|name| name.ends_with(TEMPORARY_SUFFIX));
-        temporary_names.try_for_each(|name| disk.remove_file(name))?;
+        let mut temporary_file_count = 0;
+        for name in &names {
+            if let Some(stem) = name.strip_suffix(TEMPORARY_SUFFIX)
+                && let Err(error) = disk.remove_file(name)
+            {
+                tracing::warn!(%error, name, "cannot delete a temporary file");
+                // New temporary files must have other names.
+                let number = stem.parse::<u32>().unwrap_or(0);
+                temporary_file_count = temporary_file_count.max(u64::from(number) + 1);
+            }
+        }
         let load_entry = |digest| match load_object(&*disk, digest, Durability::Synced) {
             Ok(object) => Some(Ok((digest, Entry::new(&object, Durability::Synced)))),
             Err(error @ StorageError::Corrupt { .. }) => {
@@ -106,7 +115,7 @@ impl Store {
             index: RwLock::new(index),
             cache: build_cache(memory),
             pending_insertions: Mutex::default(),
-            temporary_file_count: AtomicU64::new(0),
+            temporary_file_count: AtomicU64::new(temporary_file_count),
             corruption_count: AtomicU64::new(0),
             listeners: RwLock::default(),
         })
@@ -190,6 +199,10 @@ impl Store {
         Ok(())
     }
 
+    pub fn create_spool(&self) -> Spool {
+        self.disk.create_spool()
+    }
+
     fn build_temporary_name(&self) -> String {
         let number = self.temporary_file_count.fetch_add(1, Ordering::Relaxed);
         format!("{number}{TEMPORARY_SUFFIX}")
@@ -211,6 +224,7 @@ impl Store {
                 .map(|(name, object)| (name.as_str(), &object.bytes()[..]));
             self.disk.create_files(&Vec::from_iter(files), durability)?;
             for (name, object) in pairs {
+                object.check_readable().map_err(io::Error::other)?;
                 self.disk
                     .rename_file(name, &build_file_name(object.digest(), durability))?;
             }

@@ -405,3 +405,10 @@ fn malformed_batches_and_objects_are_decoded_in_bounded_memory() {
         assert_eq!(result.is_ok(), bytes == &object.bytes()[..]);
     });
 }
+
+#[test]
+fn a_temporary_file_that_cannot_be_deleted_does_not_affect_the_store() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::create_dir(directory.path().join("0.tmp")).unwrap();
+    Store::open(directory.path()).unwrap().probe_disk().unwrap();
+}
