@@ -99,6 +99,14 @@ impl Consumer {
         Self::NodeMessages,
     ];
 
+    /// Returns whether queued batches keep their memory until this consumer has got some.
+    const fn drains_queues(self) -> bool {
+        matches!(
+            self,
+            Self::NodeMessages | Self::StreamProposals | Self::BulkProposals
+        )
+    }
+
     /// Returns the guaranteed and the largest percentage of the budget.
     const fn get_percentages(self) -> (u64, u64) {
         match self {
@@ -209,8 +217,15 @@ impl MemoryPool {
         let get_borrowed_bytes =
             |x: Consumer| requested_bytes[x as usize].saturating_sub(self.get_share(x).0);
         let borrowed_bytes: u64 = Consumer::ALL.map(get_borrowed_bytes).iter().sum();
+        let guaranteed_bytes = self.get_share(consumer).0;
+        // One proposal may overdraw the shared region, or nodes with full queues would deadlock.
+        let may_overdraw = consumer.drains_queues()
+            && byte_count > guaranteed_bytes
+            && reserved_bytes[consumer as usize] <= guaranteed_bytes;
+        let exceeds_shared_region = get_borrowed_bytes(consumer) > 0
+            && borrowed_bytes > self.0.budget_bytes / 100 * SHARED_PERCENT;
         if requested_bytes[consumer as usize] > limit_bytes
-            || borrowed_bytes > self.0.budget_bytes / 100 * SHARED_PERCENT
+            || exceeds_shared_region && !may_overdraw
         {
             return Err(MemoryError::Exhausted {
                 consumer,
@@ -326,6 +341,17 @@ mod tests {
             let expected = BUDGET_BYTES / 100 * (100 - BASELINE_PERCENT);
             assert_eq!(10 * reservations.len() as u64, expected);
         }
+    }
+
+    #[test]
+    fn full_queues_admit_one_large_proposal() {
+        let pool = MemoryPool::new(BUDGET_BYTES);
+        let consumers = [Consumer::BulkIngest, Consumer::StreamIngest];
+        let _queues = consumers.map(|x| pool.try_reserve(x, pool.get_limit(x)).unwrap());
+        let consumers = [Consumer::NodeMessages, Consumer::BulkProposals];
+        let _proposal = consumers.map(|x| pool.try_reserve(x, 800).unwrap());
+        assert!(pool.try_reserve(Consumer::NodeMessages, 800).is_err());
+        assert!(pool.try_reserve(Consumer::UserConnections, 100).is_ok());
     }
 
     #[tokio::test]

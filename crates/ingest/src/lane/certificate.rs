@@ -7,7 +7,10 @@ use tallyhouse_primitives::{NodeId, Signature};
 use tallyhouse_rpc::{ErrorKind, Misbehavior, RpcError, messages::ingest::ProposeChunk};
 use tokio::{sync::mpsc, time::Instant};
 
-use super::{ActiveLane, get_proposal_timeout, replica::SignedChunk, watchdog::check_responsive};
+use super::{
+    ActiveLane, clock::estimate_replication_time, get_proposal_timeout, replica::SignedChunk,
+    watchdog::check_responsive,
+};
 use crate::node::{Node, wait_until};
 
 const RETRY_DELAY: Duration = Duration::from_millis(200);
@@ -20,7 +23,7 @@ const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 const RESUBMIT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A replica's signature, or its final refusal.
-type Reply = (NodeId, Result<Signature, RpcError>);
+pub(super) type Reply = (NodeId, Result<Signature, RpcError>);
 
 impl ActiveLane {
     fn record_failure(&self, replica: NodeId) {
@@ -80,6 +83,8 @@ pub(super) fn request_signatures(
         LaneId::Bulk(_) => node.context.genesis.append_quorum() - 1,
         _ => replicas.len(),
     };
+    let row_bytes: usize = proposal.batches.iter().map(|batch| batch.rows.len()).sum();
+    let transfer_time = estimate_replication_time(lane, row_bytes + proposal.block_hints.len());
     let (sender, receiver) = mpsc::channel(replicas.len());
     let replicas = Arc::new(replicas);
     for &replica in replicas.iter() {
@@ -107,7 +112,7 @@ pub(super) fn request_signatures(
                 let start = *first_attempt.get_or_insert_with(Instant::now);
                 let reply = tokio::select! {
                     biased;
-                    reply = owner.context.pool.call(replica, &*proposal, timeout) => reply,
+                    reply = owner.context.pool.call(replica, &*proposal, timeout + transfer_time) => reply,
                     never = active.probe_replica(&owner, replica), if target_count < replicas.len() => never,
                 };
                 match reply {
@@ -182,6 +187,10 @@ pub(super) async fn certify_chunk(
         signatures,
     });
     loop {
+        if node.get_state().header().height >= chunk.header.expires_at_height {
+            active.shared.lock().expired_chunks.insert(chunk.digest);
+            return active.change.notify_waiters();
+        }
         if let Err(error) = node.context.chain.submit_record(record.clone()).await {
             tracing::debug!(%error, "cannot submit an append certificate");
         }

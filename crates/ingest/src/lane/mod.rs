@@ -1,23 +1,31 @@
 //! A candidate's work on one lane: queueing batches, and watching the sequencer.
 
 mod certificate;
+mod clock;
 mod queue;
 mod replica;
 mod sequencer;
 mod watchdog;
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use parking_lot::Mutex;
 pub(crate) use replica::handle_proposal;
 use tallyhouse_ledger::{Complaint, Lane, LaneId, Record, State, TableId};
 use tallyhouse_primitives::{Digest, NodeId};
-use tallyhouse_rpc::{ErrorKind, Misbehavior, RpcError, messages::ingest::SubmitBatches};
-use tallyhouse_runtime::Consumer;
+use tallyhouse_rpc::{
+    ErrorKind, Misbehavior, RpcError, compute_link_time, messages::ingest::SubmitBatches,
+};
+use tallyhouse_runtime::{Consumer, Reservation};
 use tokio::{sync::Notify, time::Instant};
 pub(crate) use watchdog::Observations;
 
 use self::{
+    clock::LaneClock,
     queue::{BatchQueue, count_saved_batches, get_session_key},
     replica::SignedChunk,
     sequencer::Sequencer,
@@ -31,9 +39,8 @@ use crate::{
 /// Short, so that complaints about different moments do not add up to a rotation.
 const COMPLAINT_LIFETIME_BLOCKS: u64 = 12;
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
-/// The lane's clock slows by this factor while this node builds a chunk. If the machines are
-/// overloaded, a rotation would only discard work.
-const BUSY_CLOCK_DIVISOR: u64 = 8;
+/// Before it forwards more than this, a candidate asks whether the sequencer has the batches.
+const MAX_UNCONDITIONAL_FORWARD_BYTES: usize = 64 << 10;
 /// The longest sleep of a lane's task.
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A lane that has stalled for this long probes its sequencer, and repeats that at this interval.
@@ -62,18 +69,20 @@ pub(crate) struct ActiveLane {
 
 #[derive(Default)]
 struct LaneState {
-    /// The clock of the lane's timeouts: the node's progress time, slowed while it builds chunks.
+    /// The clock of the lane's timeouts: see [`LaneClock`].
     clock_ms: u64,
     queue: BatchQueue,
     /// The chunks that this node has signed and that may still be saved, by digest.
     chunks: BTreeMap<Digest, Arc<SignedChunk>>,
+    /// The chunks of this sequencer whose certificate was complete only after they had expired.
+    expired_chunks: BTreeSet<Digest>,
     /// The replicas that failed to sign a chunk, from the earliest failure to the latest.
     failed_replicas: Vec<NodeId>,
     /// The last complaint's epoch and time.
     complaint: Option<(u64, Instant)>,
     /// The epoch whose sequencer is being sent batches.
     forwarding_epoch: Option<u64>,
-    /// The earliest `clock_ms` of the next probe of the sequencer. `u64::MAX` during a probe.
+    /// The earliest progress time of the next probe of the sequencer. `u64::MAX` during a probe.
     probe_at_ms: u64,
 }
 
@@ -102,7 +111,12 @@ fn activate_lane(node: &Arc<Node>, lane: &Lane) -> Arc<ActiveLane> {
             build_lock: tokio::sync::Mutex::new(()),
             shared: Mutex::default(),
         });
-        node.spawn_task(run_lane(node.clone(), active.clone(), Watchdog::new(lane)));
+        node.spawn_task(run_lane(
+            node.clone(),
+            active.clone(),
+            Watchdog::new(lane),
+            LaneClock::new(node, lane),
+        ));
         active
     };
     node.lanes
@@ -110,6 +124,45 @@ fn activate_lane(node: &Arc<Node>, lane: &Lane) -> Arc<ActiveLane> {
         .entry((lane.table, lane.id))
         .or_insert_with(start_lane)
         .clone()
+}
+
+fn get_queue_consumer(lane: LaneId) -> Consumer {
+    match lane {
+        LaneId::Bulk(_) => Consumer::BulkIngest,
+        _ => Consumer::StreamIngest,
+    }
+}
+
+/// Reserves the memory of a queued batch. A sequencer whose memory holds only batches that wait for
+/// other sequencers drops them, since those nodes may be waiting for this one in the same way.
+fn reserve_queue_memory(
+    node: &Node,
+    state: &State,
+    lane: &Lane,
+    byte_count: usize,
+) -> Result<Reservation, RpcError> {
+    let consumer = get_queue_consumer(lane.id);
+    let is_sequencer = |lane: &Lane| lane.get_sequencer() == node.context.node;
+    let result = node.reserve_memory(consumer, byte_count);
+    if result.is_ok() || !is_sequencer(lane) {
+        return result;
+    }
+    let mut lanes = Vec::from_iter(node.lanes.lock().values().cloned());
+    lanes.retain(|x| get_queue_consumer(x.id) == consumer && !x.shared.lock().queue.is_empty());
+    if (lanes.iter()).any(|x| {
+        state
+            .get_lane(x.table, x.id)
+            .as_ref()
+            .is_ok_and(is_sequencer)
+    }) {
+        return result;
+    }
+    lanes.iter().fold(result, |result, active| {
+        result.or_else(|_| {
+            active.shared.lock().queue = BatchQueue::default();
+            node.reserve_memory(consumer, byte_count)
+        })
+    })
 }
 
 pub(crate) async fn handle_submission(
@@ -130,20 +183,16 @@ pub(crate) async fn handle_submission(
     if node.is_misbehaving(Misbehavior::Censor) || node.is_misbehaving(Misbehavior::EarlyAck) {
         return Ok(());
     }
-    let lane = activate_lane(&node, &lane);
+    let (assigned_lane, lane) = (&lane, activate_lane(&node, &lane));
     batches.retain(|batch| {
         let key = get_session_key(batch);
         let saved_count = count_saved_batches(&state, table, key);
         batch.info.sequence >= lane.shared.lock().queue.get_next_sequence(key, saved_count)
     });
-    let consumer = match id {
-        LaneId::Bulk(_) => Consumer::BulkIngest,
-        _ => Consumer::StreamIngest,
-    };
     let mut reserved = Vec::new();
     for batch in batches {
         reserved.push((
-            node.reserve_memory(consumer, count_buffered_bytes(&batch))?,
+            reserve_queue_memory(&node, &state, assigned_lane, count_buffered_bytes(&batch))?,
             batch,
         ));
     }
@@ -164,11 +213,37 @@ pub(crate) async fn handle_submission(
             let LaneState {
                 queue, clock_ms, ..
             } = &mut *lane.shared.lock();
-            queue.insert_batch(batch, permit, saved_count, *clock_ms)
+            queue.insert_batch(
+                batch,
+                permit,
+                saved_count,
+                *clock_ms,
+                node.get_progress_ms(),
+            )
         }));
     }
     lane.change.notify_waiters();
     result
+}
+
+/// Sends the rows of `request` to `sequencer`, unless they are large and it has them already.
+async fn forward_request(
+    node: &Node,
+    sequencer: NodeId,
+    request: &SubmitBatches,
+) -> Result<(), RpcError> {
+    let (pool, timeout) = (&node.context.pool, get_proposal_timeout(request.lane));
+    let byte_count = request.batches.iter().map(|batch| batch.rows.len()).sum();
+    if byte_count > MAX_UNCONDITIONAL_FORWARD_BYTES {
+        let mut empty_request = request.clone();
+        (empty_request.batches.iter_mut()).for_each(|batch| batch.rows.clear());
+        match pool.call(sequencer, &empty_request, timeout).await {
+            Err(error) if error.kind != ErrorKind::Unavailable => {}
+            result => return result,
+        }
+    }
+    pool.call(sequencer, request, timeout + compute_link_time(byte_count))
+        .await
 }
 
 impl ActiveLane {
@@ -218,8 +293,11 @@ impl ActiveLane {
         let (sequencer, epoch) = (lane.get_sequencer(), lane.epoch);
         let (active, owner) = (self.clone(), node.clone());
         node.spawn_task(async move {
-            let (start, timeout) = (Instant::now(), get_proposal_timeout(active.id));
-            let result = owner.context.pool.call(sequencer, &request, timeout).await;
+            let start = Instant::now();
+            let result = forward_request(&owner, sequencer, &request).await;
+            if result.is_err() {
+                active.shared.lock().queue.record_forwarding_failure();
+            }
             // A late error may mean only that the sequencer is busy.
             if let Err(error) = result
                 && error.kind == ErrorKind::Unavailable
@@ -235,7 +313,7 @@ impl ActiveLane {
     /// Complains if the sequencer is down or partitioned.
     fn probe_sequencer(self: &Arc<Self>, node: &Arc<Node>, lane: &Lane) {
         let mut shared = self.shared.lock();
-        if shared.clock_ms < shared.probe_at_ms {
+        if node.get_progress_ms() < shared.probe_at_ms {
             return;
         }
         shared.probe_at_ms = u64::MAX;
@@ -245,42 +323,37 @@ impl ActiveLane {
             if let Err(error) = check_responsive(&owner, sequencer).await {
                 active.complain(&owner, epoch, &error.message);
             }
-            let mut shared = active.shared.lock();
-            shared.probe_at_ms = shared.clock_ms + PROBE_INTERVAL_MS;
+            active.shared.lock().probe_at_ms = owner.get_progress_ms() + PROBE_INTERVAL_MS;
         });
     }
 }
 
 /// Runs until the lane has no work and no other user.
-async fn run_lane(node: Arc<Node>, active: Arc<ActiveLane>, mut watchdog: Watchdog) {
+async fn run_lane(
+    node: Arc<Node>,
+    active: Arc<ActiveLane>,
+    mut watchdog: Watchdog,
+    mut clock: LaneClock,
+) {
     let mut sequencer = Sequencer::default();
-    let (mut pruned_height, mut progress_ms) = (0, node.get_progress_ms());
-    let mut advance_clock = |is_busy: bool| {
-        let step_ms = node.get_progress_ms() - progress_ms;
-        progress_ms += step_ms;
-        let mut shared = active.shared.lock();
-        shared.clock_ms += if is_busy {
-            step_ms / BUSY_CLOCK_DIVISOR
-        } else {
-            step_ms
-        };
-        shared.clock_ms
-    };
+    let mut pruned_height = 0;
     loop {
         let change = active.change.notified();
-        let (state, now_ms) = (
-            node.get_state(),
-            advance_clock(active.build_lock.try_lock().is_err()),
-        );
+        let state = node.get_state();
         let mut wake_time = Instant::now() + IDLE_INTERVAL;
         match get_assigned_lane(&node, &state, active.table, active.id) {
             Ok(lane) => {
                 let (complaint, stall_ms) = {
                     let mut shared = active.shared.lock();
+                    let is_busy = active.build_lock.try_lock().is_err();
+                    clock.advance_time(&node, &lane, &mut shared, is_busy);
+                    let now_ms = shared.clock_ms;
                     if std::mem::replace(&mut pruned_height, state.header().height)
                         != state.header().height
                     {
-                        shared.queue.prune(&state, active.table, now_ms);
+                        shared
+                            .queue
+                            .prune(&state, active.table, now_ms, node.get_progress_ms());
                     }
                     shared.chunks.retain(|_, chunk| chunk.is_undecided(&lane));
                     let complaint = watchdog.check_progress(&node, &lane, &mut shared);
@@ -294,19 +367,20 @@ async fn run_lane(node: Arc<Node>, active: Arc<ActiveLane>, mut watchdog: Watchd
                 }
                 if !is_sequencer {
                     active.forward_batches(&node, &state, &lane);
-                    if stall_ms >= PROBE_INTERVAL_MS {
+                    if stall_ms + clock.get_stopped_ms() >= PROBE_INTERVAL_MS {
                         active.probe_sequencer(&node, &lane);
                     }
                 } else if let Some(time) =
                     sequencer.propose_chunk(&node, &active, &state, &lane).await
                 {
-                    advance_clock(true);
+                    clock.advance_time(&node, &lane, &mut active.shared.lock(), true);
                     wake_time = time;
                 }
             }
             Err(_) => {
-                *active.shared.lock() = LaneState {
-                    clock_ms: now_ms,
+                let mut shared = active.shared.lock();
+                *shared = LaneState {
+                    clock_ms: shared.clock_ms,
                     ..LaneState::default()
                 }
             }

@@ -40,8 +40,12 @@ struct QueuedSession {
     batches: VecDeque<(Batch, Reservation)>,
     /// Since when the first batch has been the next one to save.
     waiting_since_ms: u64,
-    /// The epoch whose sequencer has received the first batch from this node.
-    forwarded_epoch: Option<u64>,
+    /// When the session is dropped, in progress time, which runs while the lane's clock has stopped.
+    expires_at_ms: u64,
+    /// The epoch and the sequence of the last batch that this node has sent to a sequencer.
+    last_forwarded: Option<(u64, u64)>,
+    /// Whether the remaining batches are forwarded again once one is saved.
+    has_forwarding_failed: bool,
     /// The value of `selection_count` when a chunk last took a batch of this session.
     last_selection: u64,
 }
@@ -62,6 +66,21 @@ struct WriterQueue {
 impl BatchQueue {
     pub fn is_empty(&self) -> bool {
         self.writers.is_empty()
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.iter_batches().map(|batch| batch.rows.len()).sum()
+    }
+
+    pub fn count_rows(&self) -> u64 {
+        self.iter_batches()
+            .map(|batch| u64::from(batch.info.row_count))
+            .sum()
+    }
+
+    fn iter_batches(&self) -> impl Iterator<Item = &Batch> {
+        let sessions = self.writers.values().flat_map(|x| x.sessions.values());
+        sessions.flat_map(|session| session.batches.iter().map(|(batch, _)| batch))
     }
 
     fn iter_sessions(&mut self) -> impl Iterator<Item = &mut QueuedSession> {
@@ -88,6 +107,7 @@ impl BatchQueue {
         permit: Reservation,
         saved_count: u64,
         now_ms: u64,
+        progress_ms: u64,
     ) -> Result<(), RpcError> {
         let expected = self.get_next_sequence(get_session_key(&batch), saved_count);
         let actual = batch.info.sequence;
@@ -113,7 +133,9 @@ impl BatchQueue {
         let session = session.or_insert_with(|| QueuedSession {
             batches: VecDeque::new(),
             waiting_since_ms: now_ms,
-            forwarded_epoch: None,
+            expires_at_ms: progress_ms + SESSION_TIMEOUT_MS,
+            last_forwarded: None,
+            has_forwarding_failed: false,
             last_selection: 0,
         });
         session.batches.push_back((batch, permit));
@@ -121,13 +143,17 @@ impl BatchQueue {
     }
 
     /// Removes the batches that are saved, and the sessions that can no longer proceed.
-    pub fn prune(&mut self, state: &State, table: TableId, now_ms: u64) {
+    pub fn prune(&mut self, state: &State, table: TableId, now_ms: u64, progress_ms: u64) {
         self.writers.retain(|identity, writer| {
             writer.sessions.retain(|id, session| {
                 let saved_count = count_saved_batches(state, table, (*identity, *id));
                 let is_saved = |(batch, _): &mut (Batch, _)| batch.info.sequence < saved_count;
                 while session.batches.pop_front_if(is_saved).is_some() {
-                    (session.waiting_since_ms, session.forwarded_epoch) = (now_ms, None);
+                    session.waiting_since_ms = now_ms;
+                    session.expires_at_ms = progress_ms + SESSION_TIMEOUT_MS;
+                    if std::mem::take(&mut session.has_forwarding_failed) {
+                        session.last_forwarded = None;
+                    }
                 }
                 let is_allowed =
                     |(batch, _): &(Batch, _)| state.check_batch(table, &batch.info).is_ok();
@@ -137,7 +163,7 @@ impl BatchQueue {
                     .take_while(|entry| is_allowed(entry))
                     .count();
                 session.batches.truncate(allowed_count);
-                allowed_count > 0 && now_ms < session.waiting_since_ms + SESSION_TIMEOUT_MS
+                allowed_count > 0 && progress_ms < session.expires_at_ms
             });
             let batches = writer
                 .sessions
@@ -188,16 +214,30 @@ impl BatchQueue {
         batches
     }
 
-    /// Returns first batches that the sequencer of `epoch` has not received from this node.
+    /// Returns batches that the sequencer of `epoch` has not received from this node, one from each
+    /// session in turn.
     pub fn take_unforwarded(&mut self, epoch: u64, mut capacity: ChunkCapacity) -> Vec<Batch> {
-        let mut batches = Vec::new();
-        for session in self.iter_sessions() {
-            let (batch, _) = &session.batches[0];
-            if session.forwarded_epoch != Some(epoch) && capacity.try_add(batch) {
-                batches.push(batch.clone());
-                session.forwarded_epoch = Some(epoch);
-            }
+        let (mut sessions, mut batches) = (Vec::from_iter(self.iter_sessions()), Vec::new());
+        while !sessions.is_empty() {
+            sessions.retain_mut(|session| {
+                let index = session.batches.partition_point(|(batch, _)| {
+                    Some((epoch, batch.info.sequence)) <= session.last_forwarded
+                });
+                match session.batches.get(index) {
+                    Some((batch, _)) if capacity.try_add(batch) => {
+                        batches.push(batch.clone());
+                        session.last_forwarded = Some((epoch, batch.info.sequence));
+                        true
+                    }
+                    _ => false,
+                }
+            });
         }
         batches
+    }
+
+    pub fn record_forwarding_failure(&mut self) {
+        self.iter_sessions()
+            .for_each(|session| session.has_forwarding_failed = true);
     }
 }

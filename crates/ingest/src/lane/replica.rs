@@ -5,7 +5,9 @@ use std::{sync::Arc, time::Duration};
 use bytes::Bytes;
 use tallyhouse_ledger::{ChunkHeader, Lane, LaneId, Rejection, State, StateReader, Unit};
 use tallyhouse_primitives::{Digest, Level, NodeId, Signature};
-use tallyhouse_rpc::{Misbehavior, RpcError, messages::ingest::ProposeChunk};
+use tallyhouse_rpc::{
+    Misbehavior, RpcError, messages::ingest::ProposeChunk, run_with_transfer_timeout,
+};
 use tallyhouse_runtime::Consumer;
 use tallyhouse_schema::{DayBounder, Layout, MICROSECONDS_PER_DAY};
 use tallyhouse_storage::{Append, BuiltUnits, Durability, build_units};
@@ -32,11 +34,15 @@ pub(super) const SLOW_DELAY: Duration = Duration::from_secs(3);
 ///
 /// A replica may sign several children of one parent. The ledger saves at most one of them, and
 /// the objects of all of them are kept until it has decided.
+#[derive(Clone)]
 pub(super) struct SignedChunk {
     pub header: ChunkHeader,
     pub digest: Digest,
     pub signature: Signature,
     pub signed_at_ms: u64,
+    /// The size of the packed rows.
+    pub byte_count: usize,
+    seed: [u8; 32],
     pub end: LanePrefix,
     /// For [`ProposeChunk::block_hints`].
     pub block_hints: Bytes,
@@ -55,6 +61,30 @@ impl SignedChunk {
     /// Returns whether a block after the state of `lane` could save the chunk.
     pub fn is_undecided(&self, lane: &Lane) -> bool {
         self.header.epoch == lane.epoch && self.header.first_row >= lane.row_count
+    }
+
+    /// Returns this chunk as proposed at the later `height`, if its batches are still allowed.
+    fn renew_signature(
+        &self,
+        node: &Node,
+        height: u64,
+        payload_digest: Digest,
+    ) -> Result<Self, RpcError> {
+        let state = &node.context.chain.get_fresh()?.state;
+        for info in &self.header.batches {
+            state.check_batch(self.header.table, info)?;
+        }
+        let header = ChunkHeader {
+            expires_at_height: height + CHUNK_LIFETIME_BLOCKS,
+            payload_digest,
+            ..self.header.clone()
+        };
+        Ok(Self {
+            digest: header.compute_digest(),
+            signature: (node.context.key).sign_detached(state.genesis().network_id(), &header),
+            header,
+            ..self.clone()
+        })
     }
 }
 
@@ -141,13 +171,18 @@ pub(super) async fn sign_chunk(
     proposal: Arc<ProposeChunk>,
 ) -> Result<Arc<SignedChunk>, RpcError> {
     let check_parent = || find_parent(node, active, &proposal).transpose();
-    let parent = wait_until(
-        &active.change,
+    // A small chunk overtakes a parent that is still arriving.
+    let sequencer = node
+        .get_state()
+        .get_lane(active.table, active.id)?
+        .get_sequencer();
+    let parent = run_with_transfer_timeout(
         get_proposal_timeout(active.id),
-        check_parent,
+        || node.context.router.get_receive_time(sequencer),
+        wait_until(&active.change, Duration::MAX, check_parent),
     )
     .await;
-    let parent = parent.ok_or_else(|| {
+    let parent = parent.flatten().ok_or_else(|| {
         RpcError::unavailable(format!(
             "the replica lacks the chunk's parent {:?}",
             proposal.parent
@@ -168,12 +203,20 @@ pub(super) async fn sign_chunk(
     let payload = (epoch, proposal.parent, height, seed, &infos);
     let payload_digest = Digest::hash_value("tallyhouse/chunk-payload/v1", &payload);
     {
-        let chunks = &active.shared.lock().chunks;
-        if let Some(chunk) = chunks
-            .values()
-            .find(|chunk| chunk.header.payload_digest == payload_digest)
-        {
-            return Ok(chunk.clone());
+        let chunks = &mut active.shared.lock().chunks;
+        let has_same_units = |chunk: &&Arc<SignedChunk>| {
+            let header = &chunk.header;
+            (header.epoch, header.parent, chunk.seed, &header.batches)
+                == (epoch, proposal.parent, seed, &infos)
+        };
+        if let Some(chunk) = chunks.values().find(has_same_units).cloned() {
+            if chunk.header.expires_at_height >= height + CHUNK_LIFETIME_BLOCKS {
+                return Ok(chunk);
+            }
+            let renewed = Arc::new(chunk.renew_signature(node, height, payload_digest)?);
+            chunks.remove(&chunk.digest);
+            chunks.insert(renewed.digest, renewed.clone());
+            return Ok(renewed);
         }
         if chunks.len() >= MAX_UNDECIDED_CHUNKS {
             return Err(RpcError::overloaded(format!(
@@ -196,6 +239,7 @@ pub(super) async fn sign_chunk(
     let (mut open_units, start) = (parent.open_units, Instant::now());
     let (owner, prefix) = (node.clone(), open_units.clone());
     let parent_digest = proposal.parent;
+    let byte_count = proposal.batches.iter().map(|batch| batch.rows.len()).sum();
     let build = move || build_chunk(&owner, &state, &proposal, &prefix);
     let BuiltUnits {
         mut units,
@@ -233,6 +277,8 @@ pub(super) async fn sign_chunk(
             .key
             .sign_detached(node.context.genesis.network_id(), &header),
         signed_at_ms: active.shared.lock().clock_ms,
+        byte_count,
+        seed,
         end: LanePrefix {
             row_count: first_row + row_count,
             open_units,

@@ -6,14 +6,14 @@ use bytes::Bytes;
 use tallyhouse_ledger::{Lane, LaneId, State};
 use tallyhouse_primitives::Level;
 use tallyhouse_rpc::{
-    Misbehavior,
+    Misbehavior, RpcError,
     messages::ingest::{MAX_BLOCK_HINT_BYTES, ProposeChunk},
 };
-use tokio::time::Instant;
+use tokio::{sync::mpsc, time::Instant};
 
 use super::{
     ActiveLane,
-    certificate::{certify_chunk, request_signatures},
+    certificate::{Reply, certify_chunk, request_signatures},
     queue::PendingSequences,
     replica::{SLOW_DELAY, SignedChunk, sign_chunk},
 };
@@ -24,11 +24,14 @@ use crate::{batch::ChunkCapacity, node::Node};
 const CHUNK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_STREAM_PIPELINE_DEPTH: usize = 16;
 const MAX_BULK_PIPELINE_DEPTH: usize = 2;
+/// A chunk is renewed before it is sent if its build has used more of its lifetime.
+const MAX_PROPOSAL_AGE_BLOCKS: u64 = 25;
 
 #[derive(Default)]
 pub(super) struct Sequencer {
-    /// The proposed chunks that are not saved yet, each the parent of the next.
-    pipeline: VecDeque<Arc<SignedChunk>>,
+    /// The proposed chunks that are not saved yet, each the parent of the next, and their proposals
+    /// without the rows.
+    pipeline: VecDeque<(Arc<SignedChunk>, ProposeChunk)>,
     next_chunk_time: Option<Instant>,
 }
 
@@ -42,14 +45,27 @@ impl Sequencer {
         state: &State,
         lane: &Lane,
     ) -> Option<Instant> {
-        self.pipeline.retain(|chunk| chunk.is_undecided(lane));
+        self.pipeline.retain(|(chunk, _)| chunk.is_undecided(lane));
         // A chunk that this node proposed before a restart may have been saved in their place.
         if self
             .pipeline
             .front()
-            .is_some_and(|chunk| chunk.header.parent != lane.head)
+            .is_some_and(|(chunk, _)| chunk.header.parent != lane.head)
         {
             self.pipeline.clear();
+        }
+        let expired = self
+            .pipeline
+            .pop_front_if(|(chunk, _)| active.shared.lock().expired_chunks.remove(&chunk.digest));
+        if let Some((_, proposal)) = expired {
+            // The signers have the units, so they need no rows. The children name the old digest.
+            self.pipeline.clear();
+            let mut proposal = Arc::new(proposal);
+            if let Ok(chunk) = renew_chunk(node, active, &mut proposal).await {
+                let signatures = request_signatures(node, active, lane, &proposal);
+                self.add_chunk(node, active, chunk, &proposal, signatures);
+                return None;
+            }
         }
         let (interval, max_depth) = match lane.id {
             LaneId::Bulk(_) => (Duration::ZERO, MAX_BULK_PIPELINE_DEPTH),
@@ -66,7 +82,7 @@ impl Sequencer {
         }
         let no_sequences = PendingSequences::new();
         let (parent, first_row, sequences) = match self.pipeline.back() {
-            Some(chunk) => (chunk.digest, chunk.end.row_count, &chunk.end.sequences),
+            Some((chunk, _)) => (chunk.digest, chunk.end.row_count, &chunk.end.sequences),
             None => (lane.head, lane.row_count, &no_sequences),
         };
         let capacity = ChunkCapacity::new(state, lane.table).ok()?;
@@ -101,7 +117,12 @@ impl Sequencer {
         let block_bits = state.genesis().geometry().row_bits(Level::Block);
         let signatures = (first_row >> block_bits == (first_row + row_count) >> block_bits)
             .then(|| request_signatures(node, active, lane, &proposal));
-        match sign_chunk(node, active, proposal.clone()).await {
+        let mut result = sign_chunk(node, active, proposal.clone()).await;
+        let is_old = node.get_state().header().height > proposal.height + MAX_PROPOSAL_AGE_BLOCKS;
+        if result.is_ok() && signatures.is_none() && is_old {
+            result = renew_chunk(node, active, &mut proposal).await;
+        }
+        match result {
             Ok(chunk) => {
                 let signatures = signatures.unwrap_or_else(|| {
                     if chunk.block_hints.len() <= MAX_BLOCK_HINT_BYTES {
@@ -109,13 +130,7 @@ impl Sequencer {
                     }
                     request_signatures(node, active, lane, &proposal)
                 });
-                self.pipeline.push_back(chunk.clone());
-                node.spawn_task(certify_chunk(
-                    node.clone(),
-                    active.clone(),
-                    chunk,
-                    signatures,
-                ));
+                self.add_chunk(node, active, chunk, &proposal, signatures);
             }
             Err(error) => {
                 active.complain(node, lane.epoch, &error.message);
@@ -124,4 +139,36 @@ impl Sequencer {
         }
         self.next_chunk_time
     }
+
+    fn add_chunk(
+        &mut self,
+        node: &Arc<Node>,
+        active: &Arc<ActiveLane>,
+        chunk: Arc<SignedChunk>,
+        proposal: &ProposeChunk,
+        signatures: mpsc::Receiver<Reply>,
+    ) {
+        let mut proposal = ProposeChunk {
+            block_hints: Bytes::new(),
+            ..proposal.clone()
+        };
+        (proposal.batches.iter_mut()).for_each(|batch| batch.rows = Bytes::new());
+        self.pipeline.push_back((chunk.clone(), proposal));
+        node.spawn_task(certify_chunk(
+            node.clone(),
+            active.clone(),
+            chunk,
+            signatures,
+        ));
+    }
+}
+
+/// Moves the signed `proposal` to the current height, which restarts its chunk's lifetime.
+async fn renew_chunk(
+    node: &Arc<Node>,
+    active: &ActiveLane,
+    proposal: &mut Arc<ProposeChunk>,
+) -> Result<Arc<SignedChunk>, RpcError> {
+    Arc::make_mut(proposal).height = node.get_state().header().height;
+    sign_chunk(node, active, proposal.clone()).await
 }

@@ -4,12 +4,12 @@
 //! timeouts therefore grow with the time that this node itself needs for a chunk, and probes find
 //! dead and partitioned nodes independently of them.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, future::pending, time::Duration};
 
 use parking_lot::Mutex;
 use tallyhouse_ledger::{Lane, LaneId};
 use tallyhouse_primitives::NodeId;
-use tallyhouse_rpc::RpcError;
+use tallyhouse_rpc::{RpcError, run_with_transfer_timeout};
 use tokio::time::Instant;
 
 use super::LaneState;
@@ -113,7 +113,9 @@ pub(super) async fn check_responsive(node: &Node, peer: NodeId) -> Result<(), Rp
     let get_height = || node.context.chain.get_latest().height();
     let end_height = get_height() + u64::from(PROBE_TIMEOUT_BLOCKS);
     let timeout = async {
-        tokio::time::sleep(MIN_PROBE_TIMEOUT).await;
+        // The response shares the peer's uplink with the requests that it is sending.
+        let get_receive_time = || node.context.router.get_receive_time(peer);
+        run_with_transfer_timeout(MIN_PROBE_TIMEOUT, get_receive_time, pending::<()>()).await;
         let check_height = || (get_height() >= end_height).then_some(());
         wait_until(&node.block_arrival, Duration::MAX, check_height).await
     };

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 use tallyhouse_ledger::{LaneId, Record, SegmentId, State, TableId, Unit};
 use tallyhouse_primitives::{Digest, Level};
 use tallyhouse_rpc::{Finalized, Misbehavior};
+use tokio::sync::Semaphore;
 
 use super::{Purpose, download_units};
 use crate::node::Node;
@@ -19,11 +20,16 @@ use crate::node::Node;
 /// During a load the newest segments change faster than it is useful to copy them.
 const LOAD_QUIET_PERIOD_MS: u64 = 5_000;
 const HISTORY_INTERVAL: Duration = Duration::from_secs(1);
+/// After a start all units of the tail are missing, and their downloads share one link.
+const MAX_CONCURRENT_PAGES: usize = 16;
+const MAX_CONCURRENT_BLOCKS: usize = 3;
 
 struct ReadReplica {
     node: Arc<Node>,
     /// The units of the tail whose download is in progress.
     downloads: Mutex<BTreeSet<Digest>>,
+    page_permits: Semaphore,
+    block_permits: Semaphore,
     /// The time of the latest bulk append of each table that is being loaded.
     loads: Mutex<BTreeMap<TableId, u64>>,
 }
@@ -32,6 +38,8 @@ pub(super) async fn copy_newest_rows(node: Arc<Node>) {
     let replica = Arc::new(ReadReplica {
         node: node.clone(),
         downloads: Mutex::default(),
+        page_permits: Semaphore::new(MAX_CONCURRENT_PAGES),
+        block_permits: Semaphore::new(MAX_CONCURRENT_BLOCKS),
         loads: Mutex::default(),
     });
     node.spawn_task(replica.clone().copy_history());
@@ -114,6 +122,10 @@ impl ReadReplica {
         }
         let replica = self.clone();
         self.node.spawn_task(async move {
+            let _permit = match unit.id.level {
+                Level::Page => replica.page_permits.acquire().await,
+                _ => replica.block_permits.acquire().await,
+            };
             replica.copy_units(table, &[unit], Purpose::QueryTail).await;
             replica.downloads.lock().remove(&content);
         });

@@ -1,6 +1,6 @@
 //! Serving and downloading objects. A download is checked against the digest in the signed state.
 
-use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io::Write, ops::Range, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -11,13 +11,19 @@ use tallyhouse_rpc::{
     messages::ingest::{FetchObject, MAX_FETCH_BYTES},
 };
 use tallyhouse_runtime::{Consumer, Reservation};
-use tallyhouse_storage::{Durability, Object, ObjectMap};
+use tallyhouse_storage::{Durability, Object, ObjectMap, Spool};
+use tokio::time::Instant;
 
 use crate::node::Node;
 
 const FETCH_TIMEOUT: Duration = Duration::from_secs(5);
 /// Holds the header of an object of up to about 100 vectors.
 const HEADER_FETCH_BYTES: usize = 16 << 10;
+const MIN_LARGE_SECTION_BYTES: usize = 256 << 10;
+const SLOW_AUDIT_DURATION: Duration = Duration::from_millis(500);
+const MAX_AUDIT_PAUSE: Duration = Duration::from_secs(30);
+/// Bounds the time for which a slow peer delays the audits of others.
+const AUDIT_LOCK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The reason for a download, which sets its urgency and its durability.
 #[derive(Clone, Copy)]
@@ -67,6 +73,7 @@ pub(crate) async fn handle_fetch(
     }: FetchObject,
 ) -> Result<Option<Bytes>, RpcError> {
     let state = node.context.chain.get_fresh()?.state.clone();
+    *node.repair.last_fetch_ms.lock() = Some(node.get_progress_ms());
     let summary = node.store.get_summary(digest);
     let Some(summary) = summary.filter(|_| !node.is_misbehaving(Misbehavior::DropData)) else {
         return Ok(None);
@@ -106,7 +113,8 @@ async fn fetch_bytes(
     bytes.ok_or_else(|| RpcError::internal(format!("node {peer} lacks object {digest:?}")))
 }
 
-/// Appends the unverified bytes in `range` of an object of `peer` to `output`.
+/// Appends the unverified bytes in `range` of an object of `peer` to `output`, for an audit. It
+/// pauses after each slow transfer, which leaves most of the link to downloads and writes.
 async fn fetch_range(
     node: &Node,
     peer: NodeId,
@@ -116,7 +124,11 @@ async fn fetch_range(
 ) -> Result<(), RpcError> {
     for offset in range.clone().step_by(MAX_FETCH_BYTES) {
         let length = (range.end - offset).min(MAX_FETCH_BYTES);
+        let start = Instant::now();
         output.extend_from_slice(&fetch_bytes(node, peer, digest, offset, length).await?);
+        if length >= MIN_LARGE_SECTION_BYTES && start.elapsed() > SLOW_AUDIT_DURATION {
+            tokio::time::sleep(MAX_AUDIT_PAUSE.min(3 * start.elapsed())).await;
+        }
     }
     Ok(())
 }
@@ -152,6 +164,12 @@ pub(super) async fn check_sampled_section(
             digest = map.children[index - ranges.len()];
             continue;
         };
+        let _guard = match range.len() >= MIN_LARGE_SECTION_BYTES {
+            true => tokio::time::timeout(AUDIT_LOCK_TIMEOUT, node.repair.large_audit_lock.lock())
+                .await
+                .ok(),
+            false => None,
+        };
         let mut bytes = Vec::new();
         fetch_range(node, peer, digest, range.clone(), &mut bytes).await?;
         return match map.is_section(range, &bytes) {
@@ -176,19 +194,30 @@ async fn fetch_object(
     digest: Digest,
 ) -> Result<(Object, Reservation), RpcError> {
     let mut reservation = reserve_memory(node, MAX_FETCH_BYTES).await?;
-    let mut bytes = fetch_bytes(node, peer, digest, 0, MAX_FETCH_BYTES).await?;
+    let bytes = fetch_bytes(node, peer, digest, 0, MAX_FETCH_BYTES).await?;
     let byte_count = ObjectMap::parse(digest, &bytes)
         .map_err(RpcError::internal)?
         .byte_count;
-    if bytes.len() < byte_count {
+    let content = if bytes.len() < byte_count {
         drop(reservation);
-        reservation = reserve_memory(node, byte_count).await?;
-        let mut buffer = Vec::with_capacity(byte_count);
-        buffer.extend_from_slice(&bytes);
-        fetch_range(node, peer, digest, bytes.len()..byte_count, &mut buffer).await?;
-        bytes = buffer.into();
-    }
-    let verify = move || Object::verify_bytes(digest, bytes);
+        reservation = reserve_memory(node, byte_count.min(Spool::MAX_HEAP_BYTES)).await?;
+        let mut spool = node.store.create_spool();
+        spool.write_all(&bytes).map_err(RpcError::internal)?;
+        for offset in (bytes.len()..byte_count).step_by(MAX_FETCH_BYTES) {
+            let length = (byte_count - offset).min(MAX_FETCH_BYTES);
+            let part = fetch_bytes(node, peer, digest, offset, length).await?;
+            let append_part = move || spool.write_all(&part).map(|()| spool);
+            spool = node
+                .executor
+                .run_blocking(append_part)
+                .await
+                .map_err(RpcError::internal)?;
+        }
+        spool.into_content().map_err(RpcError::internal)?
+    } else {
+        bytes.into()
+    };
+    let verify = move || Object::verify_content(digest, content);
     let object = node.executor.run_blocking(verify).await;
     Ok((object.map_err(RpcError::internal)?, reservation))
 }

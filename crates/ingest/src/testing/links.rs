@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rand::{RngExt, rngs::StdRng};
 use tallyhouse_ledger::{Record, Rejection, State};
 use tallyhouse_primitives::NodeId;
-use tallyhouse_rpc::{RecordSink, Router, RpcError, Transport};
+use tallyhouse_rpc::{BodyObserver, RecordSink, Router, RpcError, Transport};
 
 const PACKET_BYTES: usize = 16 << 10;
 
@@ -28,6 +28,10 @@ pub struct LinkFaults {
     pub is_chain_stopped: bool,
     /// The time that each [`PACKET_BYTES`] of a request take on the uplink that all clients share.
     pub client_packet_time: Duration,
+    /// The same for the link of a node, which the requests and the responses of its calls share.
+    pub node_packet_time: Duration,
+    /// Nodes that make calls and follow the chain, but receive no calls.
+    pub unreachable_nodes: BTreeSet<NodeId>,
 }
 
 pub(super) struct Links {
@@ -37,7 +41,8 @@ pub(super) struct Links {
     pub routers: BTreeMap<NodeId, (u64, Router)>,
     /// The records that have reached the validators.
     pub records: Vec<Record>,
-    pub client_uplink: Arc<tokio::sync::Mutex<()>>,
+    /// The link of each node, and that of the clients. It is locked while it carries a packet.
+    pub caller_links: BTreeMap<Option<NodeId>, Arc<tokio::sync::Mutex<()>>>,
     /// The validators' latest state, by which they admit transactions.
     pub state: State,
 }
@@ -57,14 +62,25 @@ impl Links {
 }
 
 impl Endpoint {
-    /// Waits until a client has uploaded `byte_count` bytes, in turn with its other requests.
-    async fn upload_request(&self, byte_count: usize) {
-        let packet_time = self.links.lock().faults.client_packet_time;
-        if self.process.is_none() && !packet_time.is_zero() {
-            let uplink = self.links.lock().client_uplink.clone();
+    /// Waits until `byte_count` bytes have crossed the caller's link, in turn with its other calls.
+    async fn transfer_body(&self, byte_count: usize, mut observer: BodyObserver) {
+        let caller = self.process.map(|(node, _)| node);
+        let packet_time = match caller {
+            Some(_) => self.links.lock().faults.node_packet_time,
+            None => self.links.lock().faults.client_packet_time,
+        };
+        if !packet_time.is_zero() {
+            let link = self
+                .links
+                .lock()
+                .caller_links
+                .entry(caller)
+                .or_default()
+                .clone();
             for _ in 0..byte_count / PACKET_BYTES {
-                let _uplink = uplink.lock().await;
+                let _link = link.lock().await;
                 tokio::time::sleep(packet_time).await;
+                observer.record_frame(PACKET_BYTES);
             }
         }
     }
@@ -101,9 +117,33 @@ impl Transport for Endpoint {
         body: Bytes,
         max_response_bytes: usize,
     ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
+        self.send_observed_request(
+            node,
+            method,
+            body,
+            max_response_bytes,
+            BodyObserver::default(),
+        )
+    }
+
+    fn send_observed_request(
+        &self,
+        node: NodeId,
+        method: &'static str,
+        body: Bytes,
+        max_response_bytes: usize,
+        observer: BodyObserver,
+    ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
         Box::pin(async move {
             let refusal = || RpcError::unavailable(format!("node {node} is not running"));
-            self.upload_request(body.len()).await;
+            if self.links.lock().faults.unreachable_nodes.contains(&node) {
+                return Err(refusal());
+            }
+            let caller = self.process.map(|(node, _)| node);
+            let request_observer = (self.links.lock().routers.get(&node))
+                .map(|(_, router)| router.observe_request(caller));
+            self.transfer_body(body.len(), request_observer.unwrap_or_default())
+                .await;
             self.transmit(Some(node)).await;
             let (run, router) = self
                 .links
@@ -112,9 +152,7 @@ impl Transport for Endpoint {
                 .get(&node)
                 .cloned()
                 .ok_or_else(refusal)?;
-            let response = router
-                .dispatch_request(self.process.map(|(node, _)| node), method, body)
-                .await?;
+            let response = router.dispatch_request(caller, method, body).await?;
             assert!(
                 response.len() <= max_response_bytes,
                 "the {method} response exceeds its limit"
@@ -123,6 +161,9 @@ impl Transport for Endpoint {
                 return Err(refusal());
             }
             self.transmit(Some(node)).await;
+            if caller.is_some() {
+                self.transfer_body(response.len(), observer).await;
+            }
             Ok(response)
         })
     }

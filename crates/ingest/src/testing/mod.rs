@@ -89,7 +89,7 @@ impl TestNetwork {
                 state: Arc::new(ledger.state.clone()),
             }),
             links: Arc::new(Mutex::new(Links {
-                client_uplink: Arc::default(),
+                caller_links: BTreeMap::new(),
                 faults: LinkFaults::default(),
                 rng: StdRng::seed_from_u64(seed),
                 routers: BTreeMap::new(),

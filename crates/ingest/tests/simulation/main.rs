@@ -7,5 +7,6 @@ mod old_loads;
 mod random;
 mod read_replicas;
 mod scenarios;
+mod slow_lanes;
 mod surplus_copies;
 mod verification;
