@@ -2,14 +2,19 @@
 
 use std::{sync::Arc, time::Duration};
 
-use futures::future::join_all;
+use bytes::Bytes;
+use futures::future::{BoxFuture, join_all};
 use tallyhouse_client::{Load, LoadOptions, Session, TableWriter};
 use tallyhouse_ingest::testing::TestNetwork;
 use tallyhouse_ledger::{
     Lane, LaneId, StateReader, TableId, TableName,
     testing::{build_genesis_config, derive_user_key},
 };
-use tallyhouse_rpc::Misbehavior;
+use tallyhouse_primitives::NodeId;
+use tallyhouse_rpc::{
+    Misbehavior, Pool, Rpc, RpcError, Transport,
+    messages::ingest::{GetReceipt, SubmitBatches},
+};
 use tallyhouse_schema::{Column, DataType, Role, RowBatch, TableSchema, Value};
 use tempfile::TempDir;
 use tokio::{
@@ -25,6 +30,26 @@ struct Fixture {
     table: TableId,
     name: TableName,
     _state_directory: TempDir,
+}
+
+struct DelayedTransport<F>(Pool, F);
+
+impl<F: Fn(NodeId, &str) -> Duration + Send + Sync + 'static> Transport for DelayedTransport<F> {
+    fn send_request(
+        &self,
+        node: NodeId,
+        method: &'static str,
+        body: Bytes,
+        max_response_bytes: usize,
+    ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
+        Box::pin(async move {
+            sleep(self.1(node, method)).await;
+            self.0
+                .transport()
+                .send_request(node, method, body, max_response_bytes)
+                .await
+        })
+    }
 }
 
 fn build_rows(row_count: u64) -> RowBatch {
@@ -58,6 +83,21 @@ impl Fixture {
             name,
             _state_directory: directory,
         }
+    }
+
+    /// Delays each of the client's requests by the result of `get_delay` for its node and method.
+    fn delay_requests(
+        &mut self,
+        get_delay: impl Fn(NodeId, &str) -> Duration + Send + Sync + 'static,
+    ) {
+        let transport = DelayedTransport(self.network.create_pool(None), get_delay);
+        let session = Session::new(
+            self.network.genesis(),
+            Pool::from_transport(Arc::new(transport)),
+            derive_user_key(0),
+            self._state_directory.path(),
+        );
+        self.session = Arc::new(session.with_clock(self.network.clock.clone()));
     }
 
     fn get_lane(&self, lane: LaneId) -> Lane {
@@ -160,4 +200,30 @@ async fn saturated_machines_keep_their_sequencer() {
     println!("{epoch} rotations, {max_latency:?}");
     assert_eq!((fixture.count_rows(), epoch), (6_000, 0));
     assert!(max_latency < Duration::from_secs(25), "{max_latency:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_keeps_its_rate_if_the_sequencer_gets_only_forwarded_batches() {
+    for method_prefix in ["/", SubmitBatches::METHOD] {
+        let mut fixture = Fixture::start(4, 1).await;
+        let sequencer = fixture.get_lane(LaneId::Stream(0)).get_sequencer();
+        fixture.delay_requests(move |node, method| {
+            Duration::MAX * u32::from(node == sequencer && method.starts_with(method_prefix))
+        });
+        let stream = fixture.start_stream(100).await;
+        let max_latency = fixture.network.run_until(stream).await.unwrap();
+        assert_eq!(fixture.count_rows(), 1_000);
+        assert!(max_latency < Duration::from_secs(5), "{max_latency:?}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn receipts_keep_up_with_the_chain_over_a_long_round_trip() {
+    let mut fixture = Fixture::start(4, 1).await;
+    fixture.delay_requests(|_, method| {
+        Duration::from_millis(400) * u32::from(method == GetReceipt::METHOD)
+    });
+    let stream = fixture.start_stream(200).await;
+    let max_latency = fixture.network.run_until(stream).await.unwrap();
+    assert!(max_latency < Duration::from_secs(5), "{max_latency:?}");
 }

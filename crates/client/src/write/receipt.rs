@@ -87,6 +87,16 @@ pub(crate) async fn fetch_receipt(
     request: GetReceipt,
     hedge_delay: Duration,
 ) -> Result<ProvenSession, ClientError> {
+    fetch_recent_receipt(session, request, hedge_delay, 0).await
+}
+
+/// As [`fetch_receipt`], for a header whose timestamp is at least `min_timestamp_ms`.
+pub(super) async fn fetch_recent_receipt(
+    session: &Session,
+    request: GetReceipt,
+    hedge_delay: Duration,
+    min_timestamp_ms: u64,
+) -> Result<ProvenSession, ClientError> {
     let has_inexact_receipt = AtomicBool::new(false);
     let fetch_from_any = |is_exact_required: bool| {
         let (request, has_inexact_receipt) = (&request, &has_inexact_receipt);
@@ -98,7 +108,12 @@ pub(crate) async fn fetch_receipt(
                 session.pool().call(node, request, timeout).await?,
             )?;
             let has_new_batches = proven.mark.next_sequence > request.saved_count;
-            if request.wait_ms == 0 || proven.head.is_none() {
+            if proven.header.timestamp_ms < min_timestamp_ms {
+                Err(ClientError::unavailable(format!(
+                    "the receipt has timestamp_ms {}, expected at least {min_timestamp_ms}",
+                    proven.header.timestamp_ms
+                )))
+            } else if request.wait_ms == 0 || proven.head.is_none() {
                 Ok(proven)
             } else if !has_new_batches && proven.lane.epoch <= request.epoch {
                 Err(ClientError::unavailable(

@@ -13,10 +13,10 @@ use futures::{
     stream::FuturesUnordered,
 };
 use parking_lot::Mutex;
-use tallyhouse_ledger::{BatchInfo, LaneId, SessionId, TableId};
+use tallyhouse_ledger::{BatchInfo, Lane, LaneId, SessionId, TableId};
 use tallyhouse_primitives::{ClusterId, Digest, NodeId};
 use tallyhouse_rpc::{
-    ErrorKind, RpcError,
+    ErrorKind, RpcError, compute_link_time,
     messages::{
         chain::GetHeader,
         ingest::{Batch, GetReceipt, SubmitBatches},
@@ -31,7 +31,7 @@ use tokio::{
 use super::{
     encoder::PackedBatch,
     outcome::{BatchFailure, BatchOutcome, BatchReceipt},
-    receipt::{ProvenSession, SessionMark, fetch_receipt},
+    receipt::{ProvenSession, SessionMark, fetch_receipt, fetch_recent_receipt},
     uploads::{Upload, Uploads},
     window::{CongestionWindow, WindowSlot},
 };
@@ -42,10 +42,17 @@ const MAX_WINDOW_BATCHES: usize = 256;
 const MAX_WINDOW_BYTES: usize = 12 << 20;
 /// Enough to keep a lane's replicas busy while the previous batch is being finalized.
 const MAX_LOAD_WINDOW_BATCHES: usize = 2;
+/// A resend to all candidates has the first unsaved batch, and further ones up to this total size.
+const MAX_BROADCAST_BYTES: usize = 32 << 10;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A probe waits only behind the bytes that the socket and the link have buffered.
+const MAX_PROBE_QUEUE_TIME: Duration = Duration::from_secs(2);
 /// A sequencer whose header is older is probably cut off from the validators.
 const MAX_SEQUENCER_LAG_MS: u64 = 3_000;
+/// A receipt covers one block, so a node whose round trip exceeds the block interval falls behind.
+/// Beyond this lag the session skips to the latest block.
+const MAX_RECEIPT_LAG_MS: i64 = 2_000;
 
 /// The timing of a session's calls.
 struct Pacing {
@@ -184,12 +191,13 @@ enum Event {
     /// The congestion window has room for the `waiting` request.
     Slot(WindowSlot),
     Receipt(Result<Box<ProvenSession>, ClientError>),
-    /// Whether the sequencer of `epoch` has answered with a recent header.
+    /// Whether `node`, the recipient in `epoch`, has answered with a recent header.
     Probe {
+        node: NodeId,
         epoch: u64,
         is_current: bool,
     },
-    /// The result of sending `sequences` to a node. `epoch` is set if it was that epoch's sequencer
+    /// The result of sending `sequences` to a node. `epoch` is set if it was that epoch's recipient
     /// in the normal path, and unset for a broadcast.
     Submission {
         upload_id: u64,
@@ -213,6 +221,10 @@ struct SessionTask {
     /// The next batch, while it waits for the congestion window.
     waiting: Option<Request>,
     sequencer_failure_count: u32,
+    /// The position of the recipient among the candidates, counted from the sequencer.
+    recipient_offset: usize,
+    /// Whether a node has refused a request since a batch was saved.
+    has_refusal: bool,
     /// The height that nodes must have reached to accept the batches.
     min_height: u64,
     /// The sequences up to which batches were accepted by the sequencer, were sent to it in this
@@ -221,6 +233,10 @@ struct SessionTask {
     submitted_end: u64,
     sent_end: u64,
     uploads: Uploads,
+    /// The lowest age of a receipt's header at its arrival, which includes the local clock's error.
+    min_receipt_age_ms: i64,
+    /// The timestamp that the next receipt must reach, if the last one was late.
+    catch_up_timestamp_ms: Option<u64>,
     is_fetching: bool,
     is_submitting: bool,
     next_submission_time: Instant,
@@ -244,11 +260,15 @@ impl SessionTask {
             unsaved: VecDeque::new(),
             waiting: None,
             sequencer_failure_count: 0,
+            recipient_offset: 0,
+            has_refusal: false,
             min_height: 0,
             accepted_end: 0,
             sent_end: 0,
             submitted_end: 0,
             uploads: Uploads::default(),
+            min_receipt_age_ms: i64::MAX,
+            catch_up_timestamp_ms: None,
             is_fetching: false,
             is_submitting: false,
             next_submission_time: now,
@@ -447,6 +467,7 @@ impl SessionTask {
             }));
         }
         self.refusals.clear();
+        self.has_refusal = false;
         self.uploads.cancel_saved(self.mark.next_sequence);
         *self.last_errors.lock() = LastErrors::default();
         self.restart_timers();
@@ -472,19 +493,24 @@ impl SessionTask {
         if now >= self.get_broadcast_time() {
             self.next_broadcast_time = now + self.get_pacing().resend_interval;
             self.last_broadcast_time = Some(now);
+            // A relay may have accepted the batches only to drop them.
+            if self.recipient_offset > 0 && self.accepted_end > saved_count {
+                self.advance_recipient();
+            }
             // The sequencer may have restarted, and the other candidates must see any censorship.
             let mut nodes = lane.candidates.clone();
             nodes.retain(|node| !self.uploads.is_pending(*node, saved_count));
-            if nodes.contains(&lane.get_sequencer()) {
+            if nodes.contains(&self.get_recipient(&lane)) {
                 self.accepted_end = saved_count;
             }
+            let batch_count = self.count_broadcast_batches();
             for node in &nodes {
-                self.start_submission(*node, None, saved_count, 1, nodes.len() as u32);
+                self.start_submission(*node, None, saved_count, batch_count, nodes.len() as u32);
             }
         }
         if now >= self.next_probe_time {
             self.next_probe_time = now + self.get_pacing().probe_interval;
-            self.start_probe(lane.get_sequencer(), lane.epoch);
+            self.start_probe(self.get_recipient(&lane), lane.epoch);
         }
         let mut wake_time =
             (self.deadline.min(self.get_broadcast_time())).min(self.next_probe_time);
@@ -495,7 +521,7 @@ impl SessionTask {
             } else {
                 self.is_submitting = true;
                 self.start_submission(
-                    lane.get_sequencer(),
+                    self.get_recipient(&lane),
                     Some(lane.epoch),
                     start,
                     MAX_WINDOW_BATCHES,
@@ -504,6 +530,38 @@ impl SessionTask {
             }
         }
         Ok(wake_time)
+    }
+
+    /// Returns the node that gets all batches: the sequencer, or a candidate that relays them to it.
+    fn get_recipient(&self, lane: &Lane) -> NodeId {
+        let index = lane
+            .candidates
+            .iter()
+            .position(|x| *x == lane.get_sequencer());
+        lane.candidates[(index.unwrap_or(0) + self.recipient_offset) % lane.candidates.len()]
+    }
+
+    fn is_recipient(&self, node: NodeId, epoch: u64) -> bool {
+        (self.proven.as_ref())
+            .is_some_and(|x| x.lane.epoch == epoch && self.get_recipient(&x.lane) == node)
+    }
+
+    /// The candidates keep a sequencer that only this process cannot reach.
+    fn advance_recipient(&mut self) {
+        let candidate_count = self.proven.as_ref().map_or(1, |x| x.lane.candidates.len());
+        self.recipient_offset = (self.recipient_offset + 1) % candidate_count;
+        (self.accepted_end, self.submitted_end) = (0, 0);
+        (self.is_submitting, self.sequencer_failure_count) = (false, 0);
+    }
+
+    /// Only the refusal of a single batch shows which batch is at fault.
+    fn count_broadcast_batches(&self) -> usize {
+        let mut byte_count = 0;
+        let entries = self.unsaved.iter().take_while(|entry| {
+            byte_count += entry.batch.rows.len();
+            byte_count <= MAX_BROADCAST_BYTES && !self.has_refusal
+        });
+        entries.count().max(1)
     }
 
     /// Copies for other candidates would slow the sequencer's copy down. A sequencer that stalls
@@ -516,19 +574,23 @@ impl SessionTask {
         })
     }
 
-    fn start_probe(&mut self, sequencer: NodeId, epoch: u64) {
+    fn start_probe(&mut self, node: NodeId, epoch: u64) {
         // The probe shares its connection with the batches that are being sent.
         let batches = self.unsaved.iter().map(|entry| &entry.batch);
-        let timeout = PROBE_TIMEOUT + estimate_transfer_time(batches);
+        let timeout = PROBE_TIMEOUT + estimate_transfer_time(batches).min(MAX_PROBE_QUEUE_TIME);
         let client = self.config.client.clone();
         self.calls.push(Box::pin(async move {
             let min_timestamp_ms = client.clock().now_ms().saturating_sub(MAX_SEQUENCER_LAG_MS);
             let result = client
                 .pool()
-                .call(sequencer, &GetHeader::default(), timeout)
+                .call(node, &GetHeader::default(), timeout)
                 .await;
             let is_current = result.is_ok_and(|x| x.header.timestamp_ms >= min_timestamp_ms);
-            Event::Probe { epoch, is_current }
+            Event::Probe {
+                node,
+                epoch,
+                is_current,
+            }
         }));
     }
 
@@ -540,12 +602,13 @@ impl SessionTask {
             session,
             ..
         } = self.config.clone();
+        let catch_up_timestamp_ms = self.catch_up_timestamp_ms.take();
         let (hedge_delay, wait) = match &self.proven {
-            Some(_) => (
+            Some(_) if catch_up_timestamp_ms.is_none() => (
                 self.get_pacing().receipt_hedge_delay,
                 self.get_pacing().receipt_wait,
             ),
-            None => (crate::session::READ_HEDGE_DELAY, Duration::ZERO),
+            _ => (crate::session::READ_HEDGE_DELAY, Duration::ZERO),
         };
         let request = GetReceipt {
             table,
@@ -559,7 +622,10 @@ impl SessionTask {
         };
         self.is_fetching = true;
         self.calls.push(Box::pin(async move {
-            let result = fetch_receipt(&client, request, hedge_delay).await;
+            let result = match catch_up_timestamp_ms {
+                Some(time_ms) => fetch_recent_receipt(&client, request, hedge_delay, time_ms).await,
+                None => fetch_receipt(&client, request, hedge_delay).await,
+            };
             if result.is_err() {
                 tokio::time::sleep(RETRY_DELAY).await;
             }
@@ -637,8 +703,13 @@ impl SessionTask {
                     self.sign_batch(request, Some(slot));
                 }
             }
-            Event::Probe { epoch, is_current } => {
-                if !is_current && Some(epoch) == current_epoch {
+            Event::Probe {
+                node,
+                epoch,
+                is_current,
+            } => {
+                if !is_current && self.is_recipient(node, epoch) {
+                    self.advance_recipient();
                     self.uploads.release_broadcasts();
                     self.request_broadcast(Duration::ZERO);
                 }
@@ -649,13 +720,14 @@ impl SessionTask {
             }
             Event::Receipt(Ok(proven)) => {
                 proven.get_head()?;
+                self.record_receipt_age(&proven);
                 if current_epoch != Some(proven.lane.epoch) {
                     (
                         self.accepted_end,
                         self.is_submitting,
                         self.sequencer_failure_count,
                     ) = (0, false, 0);
-                    self.submitted_end = 0;
+                    (self.submitted_end, self.recipient_offset) = (0, 0);
                     self.uploads.release_broadcasts();
                     (self.next_submission_time, self.last_broadcast_time) = (Instant::now(), None);
                     self.restart_sequencer_timers();
@@ -673,7 +745,8 @@ impl SessionTask {
                 result,
             } => {
                 self.uploads.record_reply(upload_id, result.is_ok());
-                if epoch.is_some() && epoch == current_epoch {
+                self.has_refusal |= result.as_ref().is_err_and(|error| !error.is_retryable());
+                if epoch.is_some_and(|epoch| self.is_recipient(node, epoch)) {
                     self.handle_sequencer_reply(&sequences, &result);
                 }
                 match result {
@@ -690,6 +763,15 @@ impl SessionTask {
         Ok(())
     }
 
+    fn record_receipt_age(&mut self, proven: &ProvenSession) {
+        let timestamp_ms = proven.header.timestamp_ms;
+        let age_ms = self.config.client.clock().now_ms() as i64 - timestamp_ms as i64;
+        self.min_receipt_age_ms = self.min_receipt_age_ms.min(age_ms);
+        let excess_ms = age_ms - self.min_receipt_age_ms - MAX_RECEIPT_LAG_MS;
+        let is_behind = excess_ms > 0 && proven.mark.next_sequence < self.sent_end;
+        self.catch_up_timestamp_ms = is_behind.then(|| timestamp_ms + excess_ms as u64);
+    }
+
     fn handle_sequencer_reply(&mut self, sequences: &Range<u64>, result: &Result<(), RpcError>) {
         let now = Instant::now();
         self.is_submitting = false;
@@ -703,6 +785,10 @@ impl SessionTask {
         let is_failing = self.sequencer_failure_count >= self.get_pacing().max_failure_count;
         if is_failing || !error.is_retryable() {
             self.request_broadcast(Duration::ZERO);
+        }
+        // A relay that reports overload must not keep the batches from the sequencer.
+        if is_failing && error.is_retryable() || self.recipient_offset > 0 {
+            self.advance_recipient();
         }
     }
 
@@ -757,9 +843,8 @@ impl LastErrors {
     }
 }
 
-/// Assumes 2 Mbit/s, so that a slow link still makes progress.
 fn estimate_transfer_time<'a>(batches: impl Iterator<Item = &'a Batch>) -> Duration {
-    Duration::from_millis(batches.map(|batch| batch.rows.len() as u64 >> 8).sum())
+    compute_link_time(batches.map(|batch| batch.rows.len()).sum())
 }
 
 fn report_different_input() -> ClientError {
