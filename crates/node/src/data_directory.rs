@@ -14,7 +14,7 @@ use std::{
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use tallyhouse_consensus::{check_stored_network, read_stored_state};
-use tallyhouse_ledger::{Genesis, State};
+use tallyhouse_ledger::{Genesis, SegmentId, State};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::sync_parent_directory;
 
@@ -143,15 +143,27 @@ fn infer_owner(data_dir: &Path, genesis: &Arc<Genesis>, node: NodeId) -> anyhow:
     Ok(find_other_holder(&state, node, is_stored).unwrap_or(node))
 }
 
-/// Returns a node whose segments are all stored, including one that is not assigned to `node`, if a
-/// segment of `node` is not stored or `node` holds none.
+/// Returns whether `node` may have a synced copy of `segment`, even one that awaits deletion.
+fn may_store_segment(state: &State, segment: SegmentId, node: NodeId) -> bool {
+    let genesis = state.genesis();
+    let mut nodes = genesis.list_lane_order(segment.table, segment.lane);
+    nodes.truncate(genesis.candidate_count());
+    nodes.extend(state.list_assigned_nodes(segment));
+    nodes.extend(state.get_holders(segment).iter().flat_map(|x| &x.lost));
+    let lane = state.get_lane(segment.table, segment.lane);
+    nodes.extend(lane.into_iter().flat_map(|lane| lane.candidates));
+    nodes.contains(&node)
+}
+
+/// Returns a holder that accounts for all stored segments, including one that is not assigned to
+/// `node`, if a segment of `node` is not stored or `node` holds none.
 fn find_other_holder(
     state: &State,
     node: NodeId,
     is_stored: impl Fn(Digest) -> bool,
 ) -> Option<NodeId> {
-    let (mut incomplete_holders, mut other_holders) = (BTreeSet::new(), BTreeSet::new());
-    let mut is_holder = false;
+    let (mut stored_segments, mut incomplete_holders) = (Vec::new(), BTreeSet::<NodeId>::new());
+    let (mut other_holders, mut is_holder) = (BTreeSet::new(), false);
     for (segment, holders) in state
         .list_table_ids()
         .flat_map(|table| state.list_segments(table))
@@ -160,12 +172,80 @@ fn find_other_holder(
         let units = state.list_segment_units(segment);
         if !units.iter().all(|unit| is_stored(unit.content)) {
             incomplete_holders.extend(&holders.nodes);
-        } else if !state.list_assigned_nodes(segment).contains(&node) {
-            other_holders.extend(&holders.nodes);
+        } else if !units.is_empty() {
+            stored_segments.push(segment);
+            if !state.list_assigned_nodes(segment).contains(&node) {
+                other_holders.extend(&holders.nodes);
+            }
         }
     }
-    let other_holder = other_holders.difference(&incomplete_holders).next();
-    other_holder
-        .copied()
-        .filter(|_| !is_holder || incomplete_holders.contains(&node))
+    let matches_content = |owner: &NodeId| {
+        !incomplete_holders.contains(owner)
+            && (stored_segments.iter()).all(|segment| may_store_segment(state, *segment, *owner))
+    };
+    match is_holder && !incomplete_holders.contains(&node) {
+        true => None,
+        false => other_holders.into_iter().find(matches_content),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyhouse_ledger::{
+        BatchInfo, LaneId, SessionId, TableId,
+        testing::{TestChain, build_genesis_config, derive_user_key},
+    };
+    use tallyhouse_schema::{Column, DataType, DayRange, Role, TableSchema};
+
+    use super::*;
+
+    const LANE: LaneId = LaneId::Stream(0);
+
+    fn create_table(chain: &mut TestChain, index: u8) -> (TableId, Vec<NodeId>) {
+        let schema = TableSchema::new(vec![Column::new("id", DataType::Integer, Role::Plain)]);
+        let table = chain.create_table(&derive_user_key(0), &format!("t{index}"), schema.unwrap());
+        (table, chain.state.get_lane(table, LANE).unwrap().candidates)
+    }
+
+    fn append_segment(chain: &mut TestChain, table: TableId, content: Digest) {
+        let batch = BatchInfo {
+            writer: derive_user_key(0).identity(),
+            session: SessionId {
+                expires_at_ms: SessionId::NEVER_EXPIRES,
+                nonce: [0; 16],
+            },
+            sequence: 0,
+            content_digest: content,
+            row_count: 1_024,
+        };
+        let mut lane = chain.state.get_lane(table, LANE).unwrap();
+        let mut chunk = chain.build_synthetic_chunk(&mut lane, vec![batch], |_| DayRange::EMPTY);
+        chunk.units[0].content = content;
+        chain.commit_record(chain.certify_chunk(chunk)).unwrap();
+    }
+
+    #[test]
+    fn a_segment_that_the_other_holder_never_had_identifies_an_incomplete_owner() {
+        let mut config = build_genesis_config(10, 1);
+        config.max_faulty_clusters = 1;
+        let mut chain = TestChain::from_config(config);
+        let (table, other_nodes) = create_table(&mut chain, 0);
+        append_segment(&mut chain, table, Digest::default());
+        let node = chain.state.list_read_replicas(table).unwrap()[0];
+        let mut own_segments = Vec::new();
+        for index in 1..60 {
+            let (table, candidates) = create_table(&mut chain, index);
+            if candidates[0] == node {
+                own_segments.push(Digest([index; 32]));
+                append_segment(&mut chain, table, Digest([index; 32]));
+            }
+        }
+        assert!(own_segments.len() > 1);
+        assert_eq!(
+            find_other_holder(&chain.state, node, |x| x != own_segments[0]),
+            None
+        );
+        let owner = find_other_holder(&chain.state, node, |x| x == Digest::default());
+        assert!(other_nodes.contains(&owner.unwrap()));
+    }
 }

@@ -4,6 +4,7 @@ mod config;
 mod data_directory;
 #[cfg(feature = "byzantine")]
 mod faults;
+mod key_copy;
 mod metrics;
 mod services;
 mod startup;

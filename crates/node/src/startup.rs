@@ -28,6 +28,7 @@ use crate::{
     NodeConfig,
     data_directory::{CHAIN_DIRECTORY, bind_data_directory, lock_data_directory},
     derive_validator_key,
+    key_copy::map_key_copy,
     metrics::serve_metrics,
     services::start_services,
 };
@@ -131,6 +132,7 @@ async fn start_tasks(
     let prover_key = ProverKey::load(&config.prover_key, &decode_verifier_key(&genesis)?);
     let prover_key = prover_key.with_context(|| config.prover_key.display().to_string())?;
     bind_data_directory(&config.data_dir, &genesis, node)?;
+    let prover_key = map_key_copy(&config, prover_key);
     let listener = bind_listener(config.listen).await?;
     tracing::info!(%node, listen = %config.listen, network = %genesis.network_id(), "starting");
 
