@@ -10,4 +10,4 @@ Found by an independent tester of the core (a model).
 
 **Test.** `crates/rpc/tests/slow_responses.rs`. On real processes the query now takes 8 s.
 
-**Cost.** A Byzantine node that sends a useless response at 1 Mbit/s or more delays the next hedge by up to 10 s.
+**Cost.** A Byzantine node that sends a useless response at 1 Mbit/s or more delays the next hedge by up to 15 s.

@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::{AbortHandle, abortable};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::{
     compute_link_time,
@@ -17,11 +17,16 @@ const MIN_DURATION: Duration = Duration::from_millis(100);
 pub const MAX_DURATION: Duration = Duration::from_secs(10);
 /// The longest pause between frames, as for a retransmission.
 const MAX_PAUSE: Duration = Duration::from_secs(2);
+/// The time after a cancellation in which an arriving response is not hedged again.
+const CANCELLATION_BACKOFF: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
-/// The pending attempts, by index.
 #[derive(Default)]
-pub struct Downloads(BTreeMap<usize, (TransferMeter, AbortHandle)>);
+pub struct Downloads {
+    /// The pending attempts, by index.
+    attempts: BTreeMap<usize, (TransferMeter, AbortHandle)>,
+    cancelled_at: Option<Instant>,
+}
 
 impl Downloads {
     /// Returns `attempt` as a future that yields `None` if it is cancelled.
@@ -32,17 +37,23 @@ impl Downloads {
     ) -> impl Future<Output = Option<F::Output>> + use<F> {
         let meter = TransferMeter::default();
         let (attempt, handle) = abortable(ATTEMPT_METER.scope(meter.clone(), attempt));
-        self.0.insert(index, (meter, handle));
+        self.attempts.insert(index, (meter, handle));
         futures::FutureExt::map(attempt, Result::ok)
     }
 
     pub fn remove_attempt(&mut self, index: usize) {
-        self.0.remove(&index);
+        if self
+            .attempts
+            .remove(&index)
+            .is_some_and(|(_, handle)| handle.is_aborted())
+        {
+            self.cancelled_at = Some(Instant::now());
+        }
     }
 
     /// Returns the byte count, the duration and the index of each response that is arriving.
     fn list_active(&self) -> impl Iterator<Item = (usize, Duration, usize)> {
-        self.0.iter().filter_map(|(index, (meter, _))| {
+        self.attempts.iter().filter_map(|(index, (meter, _))| {
             let transfer = meter.get_totals();
             let is_active = transfer.duration >= MIN_DURATION
                 && transfer.updated_at?.elapsed() < MAX_PAUSE.min(4 * transfer.duration);
@@ -54,6 +65,9 @@ impl Downloads {
     pub async fn wait_until_idle(&self) {
         let is_timely = |(byte_count, duration, _)| {
             duration < MAX_DURATION.min(2 * compute_link_time(byte_count))
+                || self
+                    .cancelled_at
+                    .is_some_and(|time| time.elapsed() < CANCELLATION_BACKOFF)
         };
         while self.list_active().any(is_timely) {
             sleep(POLL_INTERVAL).await;
@@ -64,7 +78,7 @@ impl Downloads {
     /// arrive twice as fast.
     pub async fn cancel_duplicates(&self, max_duration: Duration) -> ! {
         loop {
-            if self.0.len() < 2 {
+            if self.attempts.len() < 2 {
                 std::future::pending::<()>().await;
             }
             sleep(POLL_INTERVAL).await;
@@ -77,7 +91,7 @@ impl Downloads {
                 if index != preferred_index
                     && byte_count as f64 <= max_rate * duration.as_secs_f64()
                 {
-                    self.0[&index].1.abort();
+                    self.attempts[&index].1.abort();
                 }
             }
         }
