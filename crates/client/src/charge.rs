@@ -50,11 +50,11 @@ impl Charge {
         *self.stage.lock() = Stage::Fetched;
     }
 
-    pub fn record_verification(&self) -> Result<(), ClientError> {
+    pub fn record_verification(&self, has_budget: bool) -> Result<(), ClientError> {
         let (table, cluster) = (self.table, self.coordinator.cluster);
         self.wallet.update_account(table, cluster, |account| {
             (self.wallet).merge_voucher(account, table, cluster, self.coordinator_voucher.as_ref());
-            account.record_verification(self.price);
+            account.record_verification(self.price, has_budget);
         })?;
         *self.stage.lock() = Stage::Verified;
         Ok(())

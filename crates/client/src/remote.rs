@@ -38,7 +38,7 @@ use crate::{
     query::Attempt,
     routing::rank_coordinators,
     views::find_view,
-    wallet::Wallet,
+    wallet::{Wallet, is_window_refusal},
 };
 
 const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -309,6 +309,8 @@ impl<'a> RemoteSource<'a> {
         let max_faulty = self.session.genesis().max_faulty_clusters();
         let is_refused = (errors.iter())
             .any(|x| matches!(x.get_class(), ErrorClass::Benign | ErrorClass::Refusal));
+        let mut window_refusals = errors.clone();
+        window_refusals.retain(|error| is_window_refusal(&error.message));
         let error = ClientError::from_attempts(errors, max_faulty);
         if error.get_class() == ErrorClass::Failure {
             self.caches.coordinators.invalidate(&table_id);
@@ -320,10 +322,16 @@ impl<'a> RemoteSource<'a> {
         {
             self.wallet.invalidate_funds(table_id);
             // Over `f` clusters have refused, so a liar alone gets nothing for discarded answers.
-            let min_count = u64::from(error.sqlstate == NODE_OVERLOADED_SQLSTATE);
-            for coordinator in funded_coordinators {
-                self.wallet
-                    .restore_credit(table_id, coordinator, min_count)?;
+            let includes_discards = window_refusals.len() > max_faulty;
+            if let Some(refusal) = window_refusals.first() {
+                for coordinator in funded_coordinators {
+                    self.wallet.restore_credit(
+                        table_id,
+                        coordinator,
+                        &refusal.message,
+                        includes_discards,
+                    )?;
+                }
             }
         }
         Err(error)

@@ -87,7 +87,12 @@ async fn fetch_answer(
         match error.kind {
             // The credit window is full or the escrow is empty.
             RpcErrorKind::Overloaded if start.elapsed() < CALL_TIMEOUT => {
-                (charge.wallet).restore_credit(charge.table, charge.coordinator, 0)?;
+                (charge.wallet).restore_credit(
+                    charge.table,
+                    charge.coordinator,
+                    &error.message,
+                    false,
+                )?;
                 sleep(FETCH_RETRY_DELAY).await;
             }
             RpcErrorKind::Unavailable | RpcErrorKind::Internal => {
@@ -198,13 +203,16 @@ impl RemoteSource<'_> {
         let verify = self.verify_answer(charge.coordinator, table, query);
         let (session, charge) = (self.session.clone(), Arc::new(charge));
         let (progress, mut fetches) = mpsc::unbounded_channel();
+        let has_budget = table
+            .get_aggregate_terms()
+            .is_some_and(|x| x.query_budget.is_some());
         let run_purchase = async move {
             let (_permit, start) = (permit, Instant::now());
             let encoded = fetch_answer(&session, &charge, ticket, &progress).await?;
             _ = progress.send(Ok(()));
             let answer = verify(encoded).await?;
             *queue.latest.lock() = Some((Instant::now(), start.elapsed()));
-            charge.record_verification()?;
+            charge.record_verification(has_budget)?;
             Ok(PlanAnswer {
                 charge: Some(charge),
                 ..answer

@@ -43,10 +43,12 @@ pub(crate) struct Account {
     advance: Totals,
     /// The UTC day of the fields below, after which the coordinator forgets unpaid answers.
     day: u64,
+    /// Whether the latest answer had a query budget, under which unpaid answers do not expire.
+    has_budget: bool,
     /// Verified answers minus payments.
     payable: Totals,
     /// The discarded answers that are free: those that were verified, and the others.
-    discarded_count: u8,
+    discarded: Totals,
     lost_count: u8,
 }
 
@@ -61,10 +63,11 @@ impl Account {
     }
 
     pub fn start_day(&mut self, day: u64) {
-        if day > self.day {
-            (self.day, self.payable) = (day, Totals::default());
-            (self.discarded_count, self.lost_count) = (0, 0);
+        if day > self.day && !self.has_budget {
+            self.payable = Totals::default();
+            (self.discarded, self.lost_count) = (Totals::default(), 0);
         }
+        self.day = self.day.max(day);
     }
 
     /// Records totals that this key has signed, here or elsewhere.
@@ -76,7 +79,8 @@ impl Account {
         self.signed.add_totals(std::mem::take(&mut self.debt));
     }
 
-    pub fn record_verification(&mut self, price: u64) {
+    pub fn record_verification(&mut self, price: u64, has_budget: bool) {
+        self.has_budget = has_budget;
         self.payable.add_totals(Totals::new(1, price));
     }
 
@@ -94,29 +98,36 @@ impl Account {
         let mut payment = Totals::new(1, price);
         payment.subtract_totals(self.advance);
         self.advance.subtract_totals(Totals::new(1, price));
+        // What remains was paid for a discard at a higher price. Deducting it from later answers would
+        // make their vouchers free no slot.
+        if self.advance.answer_count == 0 {
+            self.discarded
+                .subtract_totals(std::mem::take(&mut self.advance));
+        }
         self.record_payment(payment);
     }
 
     /// Pays for a verified answer only once free answers fill half of the credit window.
     pub fn discard_answer(&mut self, price: u64, window_answers: u64) {
-        let free_count = u64::from(self.discarded_count) + u64::from(self.lost_count);
+        let free_count = self.discarded.answer_count + u64::from(self.lost_count);
         match free_count < (window_answers / 2).min(u8::MAX.into()) {
-            true => self.discarded_count += 1,
+            true => self.discarded.add_totals(Totals::new(1, price)),
             false => self.pay_answer(price),
         }
     }
 
-    /// Pays ahead for the verified answers of statements in progress. Without any, it pays ahead for up
-    /// to `min_count` discarded ones.
-    pub fn pay_in_advance(&mut self, min_count: u64) {
-        let Totals {
-            answer_count,
-            amount,
-        } = self.payable;
-        let held_count = answer_count.saturating_sub(self.discarded_count.into());
-        let count = held_count.max(min_count).min(answer_count);
-        let amount = u128::from(amount) * u128::from(count) / u128::from(answer_count.max(1));
-        let payment = Totals::new(count, amount as u64);
+    /// Pays ahead for the verified answers of statements in progress. Without any, it pays ahead for one
+    /// discarded answer if `includes_discards` is set.
+    pub fn pay_in_advance(&mut self, includes_discards: bool) {
+        let mut payment = self.payable;
+        payment.subtract_totals(self.discarded);
+        if payment.answer_count == 0 {
+            let mean_price = self.payable.amount.checked_div(self.payable.answer_count);
+            let Some(price) = mean_price.filter(|_| includes_discards) else {
+                return;
+            };
+            payment = Totals::new(1, price);
+        }
         self.advance.add_totals(payment);
         self.record_payment(payment);
     }
@@ -145,8 +156,8 @@ mod tests {
                 // In the second half every answer is returned, which uses up the advance.
                 match rng.random_range(0..if step < 1_000 { 7 } else { 5 }) {
                     0..2 => {
-                        let price = rng.random_range(1..5);
-                        account.record_verification(price);
+                        let price = rng.random_range(3..=3 + seed % 2 * 4);
+                        account.record_verification(price, false);
                         verified.add_totals(Totals::new(1, price));
                         held_prices.push(price);
                     }
@@ -158,7 +169,7 @@ mod tests {
                         account.discard_answer(held_prices.remove(0), 32);
                         discarded_count += 1;
                     }
-                    _ => account.pay_in_advance(rng.random_range(0..2)),
+                    _ => account.pay_in_advance(rng.random()),
                 }
                 let paid = account.debt;
                 assert!(
@@ -166,7 +177,35 @@ mod tests {
                 );
                 assert!((returned.amount..=verified.amount).contains(&paid.amount));
             }
-            assert_eq!(account.debt, returned, "seed {seed}");
+            // Odd seeds vary the price, so that a discard can cost more than the answer in its place.
+            assert_eq!(
+                account.debt.answer_count, returned.answer_count,
+                "seed {seed}"
+            );
+            assert!(seed % 2 == 1 || account.debt == returned, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn an_advance_does_not_include_the_price_of_free_discards() {
+        let mut account = Account::default();
+        account.record_verification(1_000, false);
+        account.discard_answer(1_000, 32);
+        account.record_verification(10, false);
+        account.pay_in_advance(true);
+        assert_eq!(account.debt, Totals::new(1, 10));
+    }
+
+    #[test]
+    fn free_discards_are_renewed_each_day_only_without_a_budget() {
+        for (has_budget, expected_count) in [(false, 0), (true, 16)] {
+            let mut account = Account::default();
+            for index in 0..32 {
+                account.start_day(1 + index / 16);
+                account.record_verification(5, has_budget);
+                account.discard_answer(5, 32);
+            }
+            assert_eq!(account.debt.answer_count, expected_count);
         }
     }
 }

@@ -51,6 +51,12 @@ pub(crate) struct Wallet {
     tasks: TaskTracker,
 }
 
+/// Returns whether a node's error is `Rejection::CreditWindowFull`. Released nodes send it with the same
+/// kind as an empty escrow or a full queue, which no payment cures.
+pub(crate) fn is_window_refusal(message: &str) -> bool {
+    message.contains("credit window")
+}
+
 impl Wallet {
     pub fn new(session: Arc<Session>) -> Self {
         Self {
@@ -68,16 +74,21 @@ impl Wallet {
         self.session.genesis().parameters().credit_window_answers
     }
 
-    /// Reacts to a refusal that may mean a full credit window or an empty escrow. `min_count` is that
-    /// of [`account::Account::pay_in_advance`].
+    /// Pays ahead if `refusal` says that the credit window is full, and otherwise refills the escrows.
+    /// `includes_discards` is that of [`account::Account::pay_in_advance`].
     pub fn restore_credit(
         self: &Arc<Self>,
         table: TableId,
         coordinator: NodeId,
-        min_count: u64,
+        refusal: &str,
+        includes_discards: bool,
     ) -> Result<(), ClientError> {
+        if is_window_refusal(refusal) {
+            return self
+                .update_and_pay(table, coordinator, |x| x.pay_in_advance(includes_discards));
+        }
         self.start_refill(table, escrows::REFUSAL_REFRESH_INTERVAL);
-        self.update_and_pay(table, coordinator, |x| x.pay_in_advance(min_count))
+        Ok(())
     }
 
     /// Returns the height from which nodes know the escrows that this wallet counts on.

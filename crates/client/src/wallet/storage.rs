@@ -146,7 +146,7 @@ mod tests {
         let wallet = open_wallet(directory);
         let voucher = wallet.session.sign(build_voucher(coordinator_count));
         let charge = Charge::new(&wallet, TABLE, NODE, 5, Some(voucher));
-        charge.record_verification().unwrap();
+        charge.record_verification(false).unwrap();
         charge.pay().unwrap();
         drop((charge, wallet));
         open_wallet(directory)
