@@ -14,3 +14,9 @@ damage.
 **Tests.** `unreadable_files_are_skipped` and `damaged_journal_files_do_not_keep_a_needed_validator_out`.
 
 **Cost.** As after a lost disk, a validator can contradict a vote of a deleted view that no peer has kept.
+
+**A fault of the first fix.** An independent tester of the chain's fixes (a model) ran all validators once as
+root. Afterwards they took "permission denied" for damage, skipped intact logs, and finalized a second branch
+without a confirmed row. A missing permission now ends the start and names the file
+(`file_without_read_permission_is_an_error_and_not_damage`). A passing I/O error on more than `f` validators
+at once would still act like that many lost disks.

@@ -5,17 +5,22 @@
 
 use std::sync::Arc;
 
+use moka::sync::Cache;
 use tallyhouse_ledger::TableName;
 use tallyhouse_primitives::Digest;
+use tallyhouse_rpc::state_file::StateFile;
 
-use crate::{ClientError, Session, state_cell::StateCell};
+use crate::{ClientError, Session};
 
 /// A higher first price has to be accepted explicitly.
 const MAX_FIRST_PRICE: u64 = 1_000;
+const MAX_CACHED_PRICES: u64 = 1_024;
 
 pub(crate) struct PriceLimit {
     session: Arc<Session>,
     pub max_price: Option<u64>,
+    /// The last price of each table that passed the check.
+    checked_prices: Cache<TableName, u64>,
 }
 
 impl PriceLimit {
@@ -23,22 +28,27 @@ impl PriceLimit {
         Self {
             session,
             max_price: None,
+            checked_prices: Cache::new(MAX_CACHED_PRICES),
         }
     }
 
     /// The file is found by the table's name, which an owner cannot reset by recreating the table.
-    fn open_limit(&self, table: &TableName) -> StateCell<[u8; 8]> {
+    fn lock_limit(&self, table: &TableName) -> Result<StateFile<[u8; 8]>, ClientError> {
         let key = Digest::hash_value(
             "tallyhouse/price-limit/v1",
             &(self.session.identity(), table),
         );
-        StateCell::new(&self.session.state_directory, format!("{key}.price"))
+        Ok(StateFile::lock(
+            &self.session.state_directory,
+            &format!("{key}.price"),
+        )?)
     }
 
     pub fn accept_price(&self, table: &TableName, price: u64) -> Result<(), ClientError> {
-        let cell = self.open_limit(table);
-        cell.update_value(|limit| Ok(limit.replace(price.to_le_bytes())))?;
-        cell.sync_value()
+        let mut file = self.lock_limit(table)?;
+        file.write_value(&price.to_le_bytes())?;
+        self.checked_prices.invalidate(table);
+        Ok(file.sync_value()?)
     }
 
     pub fn check_price(&self, table: &TableName, price: u64) -> Result<(), ClientError> {
@@ -53,23 +63,24 @@ impl PriceLimit {
                 return deny(format!("and the profile's max_price is {limit}"));
             }
             Some(_) => return Ok(()),
+            None if self.checked_prices.get(table) == Some(price) => return Ok(()),
             None => {}
         }
-        let cell = self.open_limit(table);
-        let stored = cell.update_value(|limit| {
-            let first = (price <= MAX_FIRST_PRICE).then(|| price.to_le_bytes());
-            Ok(std::mem::replace(limit, limit.or(first)))
-        })?;
-        let limit = stored.map_or(MAX_FIRST_PRICE, u64::from_le_bytes);
+        let mut file = self.lock_limit(table)?;
+        let limit = file.value.map_or(MAX_FIRST_PRICE, u64::from_le_bytes);
         if price > limit {
-            let origin = stored.map_or("the default limit", |_| "the accepted price");
+            let origin = file
+                .value
+                .map_or("the default limit", |_| "the accepted price");
             return deny(format!(
                 "and {origin} is {limit}; to agree, run `tallyhouse credits accept TABLE {price}`, or set max_price in the profile"
             ));
         }
-        if stored.is_none() {
-            cell.sync_value()?;
+        if file.value.is_none() {
+            file.write_value(&price.to_le_bytes())?;
+            file.sync_value()?;
         }
+        self.checked_prices.insert(table.clone(), price);
         Ok(())
     }
 }

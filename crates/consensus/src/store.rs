@@ -302,7 +302,7 @@ fn write_verified_snapshot(block: &Finalized, path: &Path) -> io::Result<()> {
     file.sync_all()
 }
 
-/// Returns `None` if `path` does not exist. The outer error is a lack of memory or descriptors,
+/// Returns `None` if `path` does not exist. The outer error is a lack of memory, descriptors or permission,
 /// which says nothing about the file. The inner error makes the file count as damaged.
 fn open_stored_file(path: &Path) -> io::Result<Option<io::Result<File>>> {
     match File::open(path) {
@@ -312,13 +312,15 @@ fn open_stored_file(path: &Path) -> io::Result<Option<io::Result<File>>> {
     }
 }
 
-/// Fails if `error`, from reading `path`, is a lack of memory or descriptors.
+/// Fails if `error`, from reading `path`, is a lack of memory, descriptors or permission.
 pub(crate) fn check_resource_error(path: &Path, error: &io::Error) -> io::Result<()> {
-    let is_resource_error = error.kind() == io::ErrorKind::OutOfMemory
-        || matches!(
-            Errno::from_io_error(error),
-            Some(Errno::MFILE | Errno::NFILE)
-        );
+    let is_resource_error = matches!(
+        error.kind(),
+        io::ErrorKind::OutOfMemory | io::ErrorKind::PermissionDenied
+    ) || matches!(
+        Errno::from_io_error(error),
+        Some(Errno::MFILE | Errno::NFILE)
+    );
     match is_resource_error {
         true => Err(io::Error::new(
             error.kind(),

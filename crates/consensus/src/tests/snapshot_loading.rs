@@ -97,3 +97,17 @@ fn unreadable_files_are_skipped() {
         4
     );
 }
+
+#[test]
+fn file_without_read_permission_is_an_error_and_not_damage() {
+    for name in ["0000000000.log-v1", "snapshot.v1"] {
+        let (chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
+        // Not even root may open this file for reading.
+        std::os::unix::fs::symlink("/proc/sys/vm/drop_caches", directory.path().join(name))
+            .unwrap();
+        let error = Store::open(directory.path(), &create_replica(&chain))
+            .err()
+            .unwrap();
+        assert!(error.to_string().contains(name), "{error}");
+    }
+}
