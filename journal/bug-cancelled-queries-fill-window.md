@@ -6,7 +6,7 @@
 
 **Cause.** A cancellation dropped the answer between its fetch and its verification, so it could never be paid.
 
-**Fix.** The fetch and the verification run in a task that outlives the statement. See [the states of a payment](payment-states.md).
+**Fix.** The fetch and the verification run in a task that outlives the statement. A second tester found the same for Ctrl-C on `tallyhouse sql`, which now waits for those tasks before it exits (`interrupted_commands_do_not_fill_the_credit_windows`). See [the states of a payment](payment-states.md).
 
 **Test.** `cancelled_queries_do_not_fill_the_credit_windows`, which fails without the fix.
 

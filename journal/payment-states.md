@@ -42,6 +42,6 @@ An independent tester of the payment fixes (a model) found three.
 
 | Fault | Fix | Test |
 |---|---|---|
-| The client paid ahead after any refusal. A statement that a balance or budget denied spent it all, and the advance was unusable | It pays ahead only for a full window | `test_statement_that_its_budget_denies_costs_nothing` |
+| The client paid ahead after any refusal. A statement that a balance or budget denied spent it all, and the advance was unusable | It pays ahead only for a full window | `test_statement_that_its_balance_denies_costs_nothing` |
 | An advance used the mean price of all unpaid answers. After a cut from 1,000 to 10, answers for 4,200 credits cost 22,678 | The amount of free discards is kept apart | `an_advance_does_not_include_the_price_of_free_discards` |
 | Under a budget the coordinator never forgets unpaid answers, and the client took 16 more free ones each day | The client's day does not end either | `free_discards_are_renewed_each_day_only_without_a_budget` |

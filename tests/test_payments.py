@@ -139,11 +139,10 @@ def test_small_balance_buys_every_answer_that_it_covers(network: Network) -> Non
     check_spent_credits(buyer, 60)
 
 
-def test_statement_that_its_budget_denies_costs_nothing(network: Network) -> None:
-    buyer = create_buyer(network, "price = 10, all_options = true, query_budget = 2")
-    assert "budget" in buyer.run_sql(build_union(12), expected_code=3).stderr
-    grant = f"GRANT AGGREGATE ON cargo TO '{buyer.get_identity()}' WITH (query_budget = 100)"
-    network.owner.run_sql(grant)
+def test_statement_that_its_balance_denies_costs_nothing(network: Network) -> None:
+    buyer = create_buyer(network, "price = 10, all_options = true", balance=70)
+    assert "balance" in buyer.run_sql(build_union(12), expected_code=3).stderr
+    network.owner.run_command("credits", "transfer", buyer.get_identity(), 1_000)
     assert buyer.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
     check_spent_credits(buyer, 10)
 

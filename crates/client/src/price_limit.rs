@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use moka::sync::Cache;
 use tallyhouse_ledger::TableName;
 use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::state_file::StateFile;
@@ -14,13 +13,10 @@ use crate::{ClientError, Session};
 
 /// A higher first price has to be accepted explicitly.
 const MAX_FIRST_PRICE: u64 = 1_000;
-const MAX_CACHED_PRICES: u64 = 1_024;
 
 pub(crate) struct PriceLimit {
     session: Arc<Session>,
     pub max_price: Option<u64>,
-    /// The last price of each table that passed the check.
-    checked_prices: Cache<TableName, u64>,
 }
 
 impl PriceLimit {
@@ -28,26 +24,28 @@ impl PriceLimit {
         Self {
             session,
             max_price: None,
-            checked_prices: Cache::new(MAX_CACHED_PRICES),
         }
     }
 
     /// The file is found by the table's name, which an owner cannot reset by recreating the table.
-    fn lock_limit(&self, table: &TableName) -> Result<StateFile<[u8; 8]>, ClientError> {
+    fn build_file_name(&self, table: &TableName) -> String {
         let key = Digest::hash_value(
             "tallyhouse/price-limit/v1",
             &(self.session.identity(), table),
         );
+        format!("{key}.price")
+    }
+
+    fn lock_limit(&self, table: &TableName) -> Result<StateFile<[u8; 8]>, ClientError> {
         Ok(StateFile::lock(
             &self.session.state_directory,
-            &format!("{key}.price"),
+            &self.build_file_name(table),
         )?)
     }
 
     pub fn accept_price(&self, table: &TableName, price: u64) -> Result<(), ClientError> {
         let mut file = self.lock_limit(table)?;
         file.write_value(&price.to_le_bytes())?;
-        self.checked_prices.invalidate(table);
         Ok(file.sync_value()?)
     }
 
@@ -63,8 +61,13 @@ impl PriceLimit {
                 return deny(format!("and the profile's max_price is {limit}"));
             }
             Some(_) => return Ok(()),
-            None if self.checked_prices.get(table) == Some(price) => return Ok(()),
             None => {}
+        }
+        // An allowed query takes no lock, which a paused process could hold.
+        let stored =
+            StateFile::read_value(&self.session.state_directory, &self.build_file_name(table))?;
+        if stored.is_some_and(|limit| price <= u64::from_le_bytes(limit)) {
+            return Ok(());
         }
         let mut file = self.lock_limit(table)?;
         let limit = file.value.map_or(MAX_FIRST_PRICE, u64::from_le_bytes);
@@ -80,7 +83,6 @@ impl PriceLimit {
             file.write_value(&price.to_le_bytes())?;
             file.sync_value()?;
         }
-        self.checked_prices.insert(table.clone(), price);
         Ok(())
     }
 }

@@ -41,17 +41,6 @@ fn build_entry_name(sequence: u64, value: &impl Serialize) -> String {
     format!("{sequence}-{}", hex::encode(bytes))
 }
 
-/// Reads a value that release 0.2.0 or earlier stored.
-pub(crate) fn read_state_file<T: Serialize + DeserializeOwned>(
-    directory: &Path,
-    name: &str,
-) -> Result<Option<T>, ClientError> {
-    match directory.join(name).exists() {
-        true => Ok(StateFile::lock(directory, name)?.value),
-        false => Ok(None),
-    }
-}
-
 impl<T: Serialize + DeserializeOwned + Clone + PartialEq> StateCell<T> {
     /// Until its first update, the cell has the value of the state file `name`, if that exists.
     pub fn new(directory: &Path, name: impl Into<String>) -> Self {
@@ -116,11 +105,16 @@ impl<T: Serialize + DeserializeOwned + Clone + PartialEq> StateCell<T> {
             let entry = self.read_entry()?;
             let mut value = match &entry {
                 Some(entry) => Some(entry.value.clone()),
-                None => read_state_file(&self.directory, &self.name)?,
+                None => StateFile::read_value(&self.directory, &self.name)?,
             };
             let result = update(&mut value)?;
             let is_stored = match (entry, value) {
-                (None, Some(value)) => self.try_create(&value),
+                (None, Some(value)) => match self.try_create(&value) {
+                    Ok(false) if self.read_entry()?.is_none() => {
+                        Err(io::Error::other("it has other files, and no value"))
+                    }
+                    result => result,
+                },
                 (Some(entry), Some(value)) if entry.value != value => entry.try_replace(&value),
                 _ => Ok(true),
             };

@@ -3,7 +3,7 @@
 use std::{
     fmt::Display,
     fs::{self, File},
-    io::{Read, Seek, Write},
+    io::{ErrorKind, Read, Seek, Write},
     path::{Path, PathBuf},
 };
 
@@ -58,24 +58,40 @@ impl<T: Serialize + DeserializeOwned> StateFile<T> {
                 .map(|_| file)
         };
         let file = open_and_read().map_err(|error| report_error(&path, error))?;
+        let value = Self::decode_value(&path, &bytes)?;
+        Ok(Self { value, file, path })
+    }
+
+    fn decode_value(path: &Path, bytes: &[u8]) -> Result<Option<T>, StateFileError> {
         let value = match bytes.split_first() {
             None => None,
             Some((&FORMAT_VERSION, body)) => {
                 let (checksum, value) = codec::decode::<(Digest, T)>(body)
-                    .map_err(|error| report_error(&path, error))?;
+                    .map_err(|error| report_error(path, error))?;
                 if checksum != compute_checksum(&value) {
-                    return Err(report_error(&path, "it fails its checksum"));
+                    return Err(report_error(path, "it fails its checksum"));
                 }
                 Some(value)
             }
             Some((version, _)) => {
                 return Err(report_error(
-                    &path,
+                    path,
                     format!("format version {version}, expected {FORMAT_VERSION}"),
                 ));
             }
         };
-        Ok(Self { value, file, path })
+        Ok(value)
+    }
+
+    /// Returns the value, and waits for the file's lock only if it has read a part of a write.
+    pub fn read_value(directory: &Path, name: &str) -> Result<Option<T>, StateFileError> {
+        let path = directory.join(name);
+        match fs::read(&path) {
+            Ok(bytes) => Self::decode_value(&path, &bytes)
+                .or_else(|_| Ok(Self::lock(directory, name)?.value)),
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(report_error(&path, error)),
+        }
     }
 
     /// Overwrites the value in place. Its encoding must not shrink, which holds for counters that

@@ -51,10 +51,16 @@ pub fn listen_for_termination() -> io::Result<impl Future<Output = ()> + Send> {
 
 /// Exits at the next SIGINT or SIGTERM, unless the returned task is aborted. `outcome` says what is saved.
 pub fn exit_on_termination(outcome: &'static str) -> io::Result<tokio::task::JoinHandle<()>> {
-    let signal = listen_for_termination()?;
-    Ok(tokio::spawn(async move {
+    Ok(exit_after(listen_for_termination()?, outcome))
+}
+
+pub fn exit_after(
+    signal: impl Future<Output = ()> + Send + 'static,
+    outcome: &'static str,
+) -> tokio::task::JoinHandle<()> {
+    tokio::spawn(async move {
         signal.await;
         print_note(format!("error: interrupted; {outcome}"));
         process::exit(ErrorKind::Unavailable.to_exit_code().into());
-    }))
+    })
 }

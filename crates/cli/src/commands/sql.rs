@@ -16,10 +16,15 @@ use tallyhouse_client::{
 use tempfile::NamedTempFile;
 
 use super::{
-    client_arguments::{ProfileArguments, exit_on_termination, parse_timeout},
+    client_arguments::{
+        ProfileArguments, exit_after, exit_on_termination, listen_for_termination, parse_timeout,
+    },
     shell::run_shell,
 };
 use crate::output::{Format, OutputArguments, build_json_object, print_note, summarize_response};
+
+const INTERRUPTED_OUTCOME: &str = "a write that was already sent may still take effect";
+const EXIT_TIMEOUT: Duration = Duration::from_secs(6);
 
 #[derive(clap::Args)]
 pub struct Arguments {
@@ -102,20 +107,28 @@ impl Arguments {
         let answer_path = self.save_answer.as_deref();
         let is_interactive =
             self.sql.is_none() && io::stdin().is_terminal() && answer_path.is_none();
-        if !is_interactive {
-            exit_on_termination("a write that was already sent may still take effect")?;
-        }
-        let result = match self.sql.as_deref() {
-            None if is_interactive => {
-                fs::create_dir_all(&profile.state_dir)?;
-                run_shell(&mut runner, &profile.state_dir.join("history")).await
+        let result = if is_interactive {
+            fs::create_dir_all(&profile.state_dir)?;
+            run_shell(&mut runner, &profile.state_dir.join("history")).await
+        } else {
+            let input_task = exit_on_termination("no statement was run")?;
+            let script = match self.sql.filter(|sql| sql != "-") {
+                Some(script) => script,
+                None => read_standard_input()?,
+            };
+            // An answer that was fetched must still be verified, or it stays in the credit window.
+            let (signal, exit_signal) = (listen_for_termination()?, listen_for_termination()?);
+            input_task.abort();
+            // This ends a script that is blocked on standard output.
+            let delay = async {
+                exit_signal.await;
+                tokio::time::sleep(EXIT_TIMEOUT).await
+            };
+            exit_after(delay, INTERRUPTED_OUTCOME);
+            tokio::select! {
+                result = runner.run_script(&script, answer_path) => result,
+                () = signal => Err(ClientError::unavailable(format!("interrupted; {INTERRUPTED_OUTCOME}")).into()),
             }
-            None | Some("-") => {
-                runner
-                    .run_script(&read_standard_input()?, answer_path)
-                    .await
-            }
-            Some(script) => runner.run_script(script, answer_path).await,
         };
         runner.client.flush_payments().await;
         result

@@ -1,8 +1,14 @@
 //! Charges for answers.
 
-use std::{future::poll_fn, path::Path, task::Poll, time::Duration};
+use std::{
+    collections::BTreeSet,
+    fs,
+    path::{Path, PathBuf},
+    process::Stdio,
+    time::Duration,
+};
 
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use tallyhouse_client::{Client, ErrorKind, Profile, parse_table_name, retry_until};
 use tallyhouse_ledger::{Account, Operation, Parameters, StateQuery, StateReader, Voucher};
 use tallyhouse_primitives::codec;
@@ -160,28 +166,79 @@ async fn a_ticket_delivers_its_answer_again_after_a_lost_reply() {
     }
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn cancelled_queries_do_not_fill_the_credit_windows() {
+fn list_account_files(directory: &Path) -> BTreeSet<PathBuf> {
+    let paths = fs::read_dir(directory)
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(|entry| entry.path());
+    match directory.to_string_lossy().ends_with(".account.cell") {
+        true => paths.collect(),
+        false => paths.flat_map(|path| list_account_files(&path)).collect(),
+    }
+}
+
+/// `run_until` runs a statement, and interrupts it once the given future is ready: at its first
+/// verified answer, while others are being fetched.
+async fn check_interruptions(run_until: impl AsyncFn(&Fixture, &str, BoxFuture<'_, ()>)) {
     let fixture = Fixture::start_with_rows().await;
     fixture.grant_aggregate("price = 5").await;
-    // Each query is dropped after one of its last steps, which fetch and verify the answer.
-    let run_steps = async |step_limit: u32| {
-        let (mut query, mut step_count) = (Box::pin(run_sql(&fixture.buyer, COUNT_ROWS)), 0);
-        poll_fn(|context| {
-            step_count += 1;
-            match query.as_mut().poll(context) {
-                Poll::Pending if step_count == step_limit => Poll::Ready(None),
-                poll => poll.map(|result| result.map(|_| Some(step_count)).unwrap()),
+    let queries =
+        (1900..1948).map(|year| format!("{COUNT_ROWS} WHERE arrived_at >= '{year}-01-01'"));
+    let sql = Vec::from_iter(queries).join(" UNION ALL ");
+    let state_directory = fixture.load_profile("buyer").state_dir;
+    run_sql(&fixture.buyer, &sql).await.unwrap();
+    for _ in 0..16 {
+        fixture.buyer.flush_payments().await;
+        let accounts = list_account_files(&state_directory);
+        let first_answer = async {
+            while list_account_files(&state_directory) == accounts {
+                sleep(Duration::from_millis(1)).await;
             }
-        })
-        .await
-    };
-    for _ in 0..200 {
-        let step_count = run_steps(u32::MAX).await.unwrap();
-        for omitted_count in 1..3 {
-            run_steps(step_count.saturating_sub(omitted_count)).await;
-        }
+        };
+        let interruption = run_until(&fixture, &sql, Box::pin(first_answer));
+        timeout(TIMEOUT, interruption).await.unwrap();
     }
+    run_sql(&fixture.buyer, &sql).await.unwrap();
+    fixture.buyer.flush_payments().await;
+    // Free discards fill half of the window, and the last vouchers may still be on their way.
+    let count = fixture.network.genesis().parameters().credit_window_answers / 4;
+    assert_eq!(count_taken_answers(&fixture, count).await, count);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelled_queries_do_not_fill_the_credit_windows() {
+    check_interruptions(async |fixture, sql, first_answer| {
+        tokio::select! {
+            result = run_sql(&fixture.buyer, sql) => drop(result.unwrap()),
+            () = first_answer => {}
+        }
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn interrupted_commands_do_not_fill_the_credit_windows() {
+    check_interruptions(async |fixture, sql, first_answer| {
+        let mut command = tokio::process::Command::new(env!("CARGO_BIN_EXE_tallyhouse"));
+        command
+            .args(["sql", "--timeout=120", sql, "--profile"])
+            .arg(fixture.network.get_profile_path("buyer"));
+        let mut child = command
+            .stdout(Stdio::null())
+            .stderr(Stdio::null())
+            .kill_on_drop(true)
+            .spawn()
+            .unwrap();
+        first_answer.await;
+        let script = format!("kill {}", child.id().unwrap());
+        std::process::Command::new("sh")
+            .args(["-c", &script])
+            .status()
+            .unwrap();
+        child.wait().await.unwrap();
+    })
+    .await;
 }
 
 /// Fetches an encoded answer from the first coordinator. Returns `None` if the credit window is full.

@@ -4,15 +4,13 @@ use std::fs::{self, File};
 
 use tallyhouse_ledger::{Parameters, TableId, Voucher};
 use tallyhouse_primitives::ClusterId;
+use tallyhouse_rpc::state_file::StateFile;
 
 use super::{
     Wallet,
     account::{Account, Totals},
 };
-use crate::{
-    ClientError,
-    state_cell::{StateCell, read_state_file},
-};
+use crate::{ClientError, state_cell::StateCell};
 
 impl Wallet {
     fn build_file_name(&self, table: TableId, cluster: ClusterId, extension: &str) -> String {
@@ -52,12 +50,12 @@ impl Wallet {
             ["payments", "debt"].map(|x| self.build_file_name(table, cluster, x));
         let mut account = Account::default();
         if let Some((voucher, count, day)) =
-            read_state_file::<(Voucher, u8, u64)>(directory, &payments)?
+            StateFile::<(Voucher, u8, u64)>::read_value(directory, &payments)?
         {
             account = Account::from_unpaid_count(count, day);
             account.signed = Totals::new(voucher.answer_count, voucher.amount);
         }
-        let debt = read_state_file::<[[u8; 8]; 2]>(directory, &debt)?;
+        let debt = StateFile::<[[u8; 8]; 2]>::read_value(directory, &debt)?;
         let [answer_count, amount] = debt.unwrap_or_default().map(u64::from_le_bytes);
         account.debt = Totals::new(answer_count, amount);
         Ok(account)
@@ -109,7 +107,7 @@ mod tests {
 
     use tallyhouse_ledger::testing::{TestChain, build_genesis_config, derive_user_key};
     use tallyhouse_primitives::NodeId;
-    use tallyhouse_rpc::{Pool, state_file::StateFile};
+    use tallyhouse_rpc::Pool;
 
     use super::*;
     use crate::{Session, charge::Charge};
