@@ -227,3 +227,26 @@ async fn receipts_keep_up_with_the_chain_over_a_long_round_trip() {
     let max_latency = fixture.network.run_until(stream).await.unwrap();
     assert!(max_latency < Duration::from_secs(5), "{max_latency:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn the_size_of_a_batch_does_not_prolong_the_wait_for_a_silent_sequencer() {
+    let mut fixture = Fixture::start(4, 1).await;
+    let column = Column::new("note", DataType::Varchar { max_length: None }, Role::Plain);
+    let schema = TableSchema::new(vec![column]).unwrap();
+    fixture.name.name = "notes".into();
+    fixture.table = (fixture.network.ledger).create_table(&derive_user_key(0), "notes", schema);
+    fixture.network.advance_block().await;
+    let writer = TableWriter::open(&fixture.session, &fixture.name, Duration::from_secs(600));
+    let writer = fixture.network.run_until(writer).await.unwrap();
+    let sequencer = fixture.get_lane(LaneId::Stream(0)).get_sequencer();
+    (fixture.network.lock_faults().isolated_nodes).insert(sequencer);
+    let notes = (0..200).map(|row| Value::Text(format!("{row:16384}")));
+    let (start, columns) = (Instant::now(), vec![notes.collect()]);
+    let write = writer.write_rows(RowBatch { columns });
+    fixture.network.run_until(write).await.unwrap();
+    assert!(
+        start.elapsed() < Duration::from_secs(9),
+        "{:?}",
+        start.elapsed()
+    );
+}

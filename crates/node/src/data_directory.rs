@@ -224,8 +224,8 @@ mod tests {
         chain.commit_record(chain.certify_chunk(chunk)).unwrap();
     }
 
-    #[test]
-    fn a_segment_that_the_other_holder_never_had_identifies_an_incomplete_owner() {
+    /// Returns a node with the contents of its segments, and the candidates of one other segment.
+    fn build_chain() -> (TestChain, NodeId, Vec<Digest>, Vec<NodeId>) {
         let mut config = build_genesis_config(10, 1);
         config.max_faulty_clusters = 1;
         let mut chain = TestChain::from_config(config);
@@ -241,6 +241,20 @@ mod tests {
             }
         }
         assert!(own_segments.len() > 1);
+        (chain, node, own_segments, other_nodes)
+    }
+
+    #[test]
+    #[should_panic(expected = "the node refuses its own directory")]
+    fn a_node_that_has_lost_all_its_segments_owns_its_directory() {
+        let (chain, node, ..) = build_chain();
+        let owner = find_other_holder(&chain.state, node, |x| x == Digest::default());
+        assert_eq!(owner, None, "the node refuses its own directory");
+    }
+
+    #[test]
+    fn a_segment_that_the_other_holder_never_had_identifies_an_incomplete_owner() {
+        let (chain, node, own_segments, other_nodes) = build_chain();
         assert_eq!(
             find_other_holder(&chain.state, node, |x| x != own_segments[0]),
             None
