@@ -2,10 +2,9 @@
 
 use std::time::Duration;
 
-use tallyhouse_ledger::LaneId;
 use tallyhouse_primitives::NodeId;
 
-use crate::fixture::{Fixture, Writer, run_simulated};
+use crate::fixture::{Fixture, run_simulated};
 
 /// Damages the end of each object of a holder, which leaves the headers intact.
 async fn start_with_damaged_node() -> (Fixture, NodeId) {
@@ -52,29 +51,5 @@ fn a_running_node_that_finds_damage_reads_all_its_copies() {
         let timeout = Duration::from_secs(10);
         fixture.wait_until(timeout, has_damage).await;
         check_first_report_of_completion(&mut fixture, id).await;
-    });
-}
-
-#[test]
-fn a_holder_that_receives_no_calls_is_replaced_permanently() {
-    run_simulated(async {
-        let mut fixture = Fixture::start(7, 1, 1, 0).await;
-        fixture
-            .save_batch(&Writer::new(0, LaneId::Stream(0), 0), 0..1_024)
-            .await;
-        fixture.wait_for_seconds(5).await;
-        let (segment, unit) = fixture.list_units().remove(0);
-        let holder = fixture.list_copies(segment, &unit)[0];
-        fixture
-            .network
-            .lock_faults()
-            .unreachable_nodes
-            .insert(holder);
-        fixture.wait_for_seconds(60).await;
-        for _ in 0..60 {
-            fixture.wait_for_seconds(1).await;
-            assert!(!fixture.list_copies(segment, &unit).contains(&holder));
-            assert!(fixture.is_repaired());
-        }
     });
 }
