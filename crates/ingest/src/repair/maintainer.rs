@@ -32,8 +32,6 @@ const MAX_VIEW_WAIT_MS: u64 = 20_000;
 const VIEW_POLL_INTERVAL_MS: u64 = 1_000;
 const REPORT_POLL_INTERVAL_MS: u64 = 10_000;
 const ATTESTATION_INTERVAL_MS: u64 = 2_000;
-/// A node that was reported lost attests only if a peer has reached it within this time.
-const REACHABILITY_TIMEOUT_MS: u64 = 20_000;
 /// Shorter than the garbage collector's delay, so that a replayed attestation cannot name a
 /// deleted copy.
 const ATTESTATION_LIFETIME_BLOCKS: u64 = 50;
@@ -320,13 +318,6 @@ impl Maintainer {
                 .all(|unit| store.are_views_derived(unit.content));
         if is_awaiting_views {
             return work.schedule_visit(now_ms + VIEW_POLL_INTERVAL_MS);
-        }
-        // An attestation of a copy that no peer can read would end the segment's repair.
-        let last_fetch_ms = *self.node.repair.last_fetch_ms.lock();
-        if holders.lost.contains(&self.node.context.node)
-            && last_fetch_ms.is_none_or(|time_ms| now_ms > time_ms + REACHABILITY_TIMEOUT_MS)
-        {
-            return work.schedule_visit(now_ms + ATTESTATION_INTERVAL_MS);
         }
         if now_ms < work.attest_at_ms {
             return work.schedule_visit(work.attest_at_ms);

@@ -33,8 +33,6 @@ pub(crate) struct Repair {
     verification: Mutex<Verification>,
     /// The audited peers that do not answer probes.
     silent_peers: Mutex<BTreeSet<NodeId>>,
-    /// The progress time of the last audit, probe or download that has reached this node.
-    last_fetch_ms: Mutex<Option<u64>>,
     /// Held during the audit of a large section, so that audits do not fill a slow link.
     large_audit_lock: tokio::sync::Mutex<()>,
     /// Orders the sources of downloads.
@@ -48,7 +46,6 @@ impl Repair {
             duties: Mutex::default(),
             verification: Mutex::default(),
             silent_peers: Mutex::default(),
-            last_fetch_ms: Mutex::default(),
             large_audit_lock: Default::default(),
             sources: Failover::new(genesis.max_faulty_clusters()).with_bounded_responses(),
         }

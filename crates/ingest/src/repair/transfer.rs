@@ -73,7 +73,6 @@ pub(crate) async fn handle_fetch(
     }: FetchObject,
 ) -> Result<Option<Bytes>, RpcError> {
     let state = node.context.chain.get_fresh()?.state.clone();
-    *node.repair.last_fetch_ms.lock() = Some(node.get_progress_ms());
     let summary = node.store.get_summary(digest);
     let Some(summary) = summary.filter(|_| !node.is_misbehaving(Misbehavior::DropData)) else {
         return Ok(None);

@@ -30,8 +30,6 @@ pub struct LinkFaults {
     pub client_packet_time: Duration,
     /// The same for the link of a node, which the requests and the responses of its calls share.
     pub node_packet_time: Duration,
-    /// Nodes that make calls and follow the chain, but receive no calls.
-    pub unreachable_nodes: BTreeSet<NodeId>,
 }
 
 pub(super) struct Links {
@@ -136,9 +134,6 @@ impl Transport for Endpoint {
     ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
         Box::pin(async move {
             let refusal = || RpcError::unavailable(format!("node {node} is not running"));
-            if self.links.lock().faults.unreachable_nodes.contains(&node) {
-                return Err(refusal());
-            }
             let caller = self.process.map(|(node, _)| node);
             let request_observer = (self.links.lock().routers.get(&node))
                 .map(|(_, router)| router.observe_request(caller));

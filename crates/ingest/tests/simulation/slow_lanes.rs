@@ -183,37 +183,3 @@ fn a_chunk_whose_transfer_outlasts_its_lifetime_is_not_sent_again() {
         assert_eq!(fixture.get_lane(writer.lane).epoch, 0);
     });
 }
-
-#[test]
-fn a_holder_that_receives_no_calls_is_replaced_permanently() {
-    run_simulated(async {
-        let mut fixture = Fixture::start(7, 1, 1, 0).await;
-        fixture.create_text_table().await;
-        for nonce in 0..2 {
-            let writer = Writer::new(0, LaneId::Stream(0), nonce);
-            let sequencer = fixture.get_lane(writer.lane).get_sequencer();
-            let batch = fixture.sign_texts(&writer, 512);
-            fixture
-                .submit_batches(sequencer, writer.lane, &[batch])
-                .await
-                .unwrap();
-            fixture
-                .wait_until(TIMEOUT, |x| x.count_saved_batches(&writer) == 1)
-                .await;
-        }
-        fixture.network.lock_faults().node_packet_time = SLOW_PACKET_TIME / 8;
-        let (segment, unit) = fixture.list_units().remove(0);
-        let holder = fixture.list_copies(segment, &unit)[0];
-        fixture
-            .network
-            .lock_faults()
-            .unreachable_nodes
-            .insert(holder);
-        fixture.wait_for_seconds(90).await;
-        for _ in 0..6 {
-            fixture.wait_for_seconds(10).await;
-            assert!(!fixture.list_copies(segment, &unit).contains(&holder));
-            assert!(fixture.is_repaired());
-        }
-    });
-}
