@@ -15,3 +15,5 @@ The estimate depends only on the record. `DROP TABLE` counts a constant, althoug
 **Test.** `crates/client/tests/statements/registrations.rs`.
 
 **Cost.** Format 3. A load with many new values needs more transactions: 16 instead of 4 for 250,000 integers.
+
+**A fault of the first fix.** An independent tester of the chain's fixes (a model) found that during a rolling upgrade, a 0.2.0 client's registration of 60,000 values never got into a block while others streamed: it counted as a whole block, and appends go first. A record now counts as at most two thirds of one (`crates/ledger/tests/ledger/work.rs`).

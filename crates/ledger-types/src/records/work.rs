@@ -37,7 +37,8 @@ impl Operation {
 }
 
 impl Record {
-    /// Returns what the record counts toward [`MAX_BLOCK_WORK`]. Every record fits in an empty block.
+    /// Returns what the record counts toward [`MAX_BLOCK_WORK`]. The largest leaves room for the
+    /// appends, which precede it in every block.
     pub fn estimate_work(&self, genesis: &Genesis) -> usize {
         let work = match self {
             Self::Transaction(signed) => (signed.message.operations.iter())
@@ -46,6 +47,6 @@ impl Record {
             Self::Append(certificate) => certificate.message.batches.len() * BATCH_WORK,
             _ => 0,
         };
-        work.min(MAX_BLOCK_WORK)
+        work.min(MAX_BLOCK_WORK / 3 * 2)
     }
 }

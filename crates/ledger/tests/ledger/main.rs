@@ -13,3 +13,4 @@ mod rejections;
 mod runs;
 mod transactions;
 mod upgrades;
+mod work;
