@@ -318,7 +318,7 @@ async fn cached_pieces_follow_attestations_and_dictionaries() {
 #[tokio::test(flavor = "multi_thread")]
 async fn a_limit_reads_a_sample_of_a_table_without_a_time_column() {
     let fixture = Fixture::start().await;
-    let (owner, row_count) = (&fixture.owner, 9_000);
+    let (owner, row_count) = (&fixture.owner, 20_000);
     let values = Vec::from_iter((0..row_count).map(|id| format!("({id}, {})", 3 * id)));
     let create = "CREATE TABLE pairs (id BIGINT, triple BIGINT) WITH (identifiers = 'id, triple')";
     run_sql(owner, create).await.unwrap();
@@ -327,7 +327,7 @@ async fn a_limit_reads_a_sample_of_a_table_without_a_time_column() {
         run_sql(owner, &insert).await.unwrap();
     }
     let lines = query_lines(owner, "SELECT * FROM pairs LIMIT 10").await;
-    assert!(read_counter(&fixture, "proved_rows") < row_count);
+    assert!(read_counter(&fixture, "proved_rows") < row_count * 3 / 4);
     let is_row = |line: &String| values.contains(&format!("({})", line.replace(',', ", ")));
     assert!(lines.len() == 10 && lines.iter().all(is_row), "{lines:?}");
     let second_half = query_lines(owner, "SELECT * FROM pairs LIMIT 5 OFFSET 5").await;

@@ -19,6 +19,17 @@ use crate::{
 const STREAM: LaneId = LaneId::Stream(0);
 
 impl Fixture {
+    async fn disable_copies_for_queries(&mut self) {
+        let operation = Operation::SetReplication {
+            table: self.table,
+            max_read_replicas: Some(0),
+            replicated_segments: Some(0),
+        };
+        let ledger = &mut self.network.ledger;
+        (ledger.execute_operation(&derive_user_key(0), operation)).unwrap();
+        self.network.advance_block().await;
+    }
+
     fn count_files(&self) -> Vec<usize> {
         self.network
             .nodes
@@ -241,11 +252,23 @@ fn replaced_units_stay_for_a_minute_and_dropped_tables_are_deleted() {
 
 #[test]
 fn bulk_rows_reach_only_a_quorum_and_the_coordinators_and_no_other_node_can_fetch_them() {
+    check_bulk_placement(true);
+}
+
+#[test]
+fn bulk_rows_reach_only_a_quorum_without_copies_for_queries() {
+    check_bulk_placement(false);
+}
+
+fn check_bulk_placement(has_query_copies: bool) {
     run_simulated(async {
         let (mut fixture, writer) = (
             Fixture::start(6, 2, 1, 0).await,
             Writer::new(0, LaneId::Bulk(1), 0),
         );
+        if !has_query_copies {
+            fixture.disable_copies_for_queries().await;
+        }
         let batch = [fixture.sign_batch(&writer, 0, 1..1_025)];
         let lane = fixture.get_lane(writer.lane);
         fixture
@@ -262,10 +285,15 @@ fn bulk_rows_reach_only_a_quorum_and_the_coordinators_and_no_other_node_can_fetc
         let holders = nodes
             .values()
             .filter(|node| node.store.has_synced_unit(content));
-        assert_eq!((holders.count(), coordinators.len()), (3, 5));
+        let coordinator_count = if has_query_copies { 5 } else { 4 };
+        assert_eq!(
+            (holders.count(), coordinators.len()),
+            (3, coordinator_count)
+        );
+        let may_copy = |node: &NodeId| has_query_copies && coordinators.contains(node);
         for (node, file_count) in nodes.keys().zip(fixture.count_files()) {
             let is_holder = nodes[node].store.has_synced_unit(content);
-            assert_eq!(file_count > 0, is_holder || coordinators.contains(node));
+            assert_eq!(file_count > 0, is_holder || may_copy(node));
         }
         let request = FetchObject {
             digest: content,
@@ -287,9 +315,7 @@ fn bulk_rows_reach_only_a_quorum_and_the_coordinators_and_no_other_node_can_fetc
                 .await;
             assert_eq!(
                 response.is_ok(),
-                caller.is_some_and(
-                    |node| lane.candidates.contains(&node) || coordinators.contains(&node)
-                )
+                caller.is_some_and(|node| lane.candidates.contains(&node) || may_copy(&node))
             );
         }
     });
@@ -297,8 +323,20 @@ fn bulk_rows_reach_only_a_quorum_and_the_coordinators_and_no_other_node_can_fetc
 
 #[test]
 fn full_segments_migrate_and_old_holders_delete_them_only_afterwards() {
+    check_migration(true);
+}
+
+#[test]
+fn only_the_replica_set_keeps_a_migrated_segment_without_copies_for_queries() {
+    check_migration(false);
+}
+
+fn check_migration(has_query_copies: bool) {
     run_simulated(async {
         let (mut fixture, writer) = (Fixture::start(6, 2, 1, 0).await, Writer::new(0, STREAM, 0));
+        if !has_query_copies {
+            fixture.disable_copies_for_queries().await;
+        }
         let candidates = fixture.get_lane(STREAM).candidates;
         for (id, node) in &fixture.network.nodes {
             node.disk.set_full(!candidates.contains(id));
@@ -327,7 +365,7 @@ fn full_segments_migrate_and_old_holders_delete_them_only_afterwards() {
             for (id, node) in &fixture.network.nodes {
                 assert!(
                     replica_set.contains(id)
-                        || fixture.get_state().is_read_replica(segment, *id)
+                        || has_query_copies && fixture.get_state().is_read_replica(segment, *id)
                         || !node.store.has_unit(unit.content)
                 );
             }
