@@ -20,3 +20,5 @@ a row of a stream. Decoding is strict, and JSON noise is measured exactly. `""` 
 `test_stream_saves_the_rows_before_another_writer_or_a_total` in `tests/test_load_advice.py`.
 
 **Cost.** Files with a trailing delimiter on only some rows are refused.
+
+**Expected failure.** `test_thousands_separator_in_every_row_shifts_no_field` and `test_total_with_a_skipped_parquet_label_is_not_saved`.

@@ -13,3 +13,5 @@
 **Tests.** `an_aborted_load_registers_only_the_values_of_its_saved_rows` and `a_load_whose_rows_are_not_saved_stops_registering_values`.
 
 **Cost.** Batches with many new values wait for each other: that load took 18.9 s in place of 11.2 s.
+
+**Expected failure.** `test_concurrent_load_above_the_dictionary_limit_adds_no_value`, which depends on a race.

@@ -14,3 +14,5 @@ The earlier runs were not repeated, and none was made on tmpfs.
 
 **What remains.** When views become slower than their timeout, nothing is finalized for 6 s plus the
 engines' restart. commonware fixes its timeouts when an engine starts.
+
+**Expected failure.** No test repeats the run of 60. That of [a related bug](bug-high-latency-halts-chain.md) shows a gap of over 5 s when views become slow.

@@ -16,3 +16,5 @@ at most half of the columns, or are narrower and only text, still count as title
 **Test.** `rows_above_a_wider_header_are_not_titles` in `crates/loader/tests/misreads.rs`.
 
 **Cost.** Such a title needs `--header-line`.
+
+**Expected failure.** `test_text_rows_above_a_wider_header_are_not_skipped`.

@@ -13,3 +13,5 @@
 **Tests.** `test_texts_of_a_full_segment_are_matched_and_counted`, which fails on 0940dcd, `a_function_of_many_texts_matches_the_reference` and `membership_in_a_set_has_one_provable_bit`.
 
 **Cost.** Circuit version 3.
+
+**Expected failure.** `test_list_of_300_texts_is_matched_in_a_full_segment`.

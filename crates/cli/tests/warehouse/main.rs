@@ -10,6 +10,7 @@ mod differential;
 mod endpoints;
 mod fixture;
 mod forgeries;
+mod known_issues;
 mod mutations;
 mod outages;
 mod payments;

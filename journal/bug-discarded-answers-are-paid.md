@@ -1,0 +1,13 @@
+# J27: a buyer pays for statements that fail after delivery
+
+**Open.**
+
+**Found by** developers (models), by reading. The test below first showed it on real nodes.
+
+**Symptom.** A buyer ran 65 statements that each failed with a division by zero on the client, and was charged. The guarantee is one payment for each *returned* answer.
+
+**Cause.** A coordinator counts every delivered answer against the credit window. The client leaves 16 discarded answers a day unpaid at each coordinator, and pays for later ones so that the window does not fill.
+
+**Why it is open.** No fix was tried. A coordinator cannot tell a discarded answer from a used one. Never paying would lock the buyer out for the day, and forgiving all would leave the operator's loss unbounded.
+
+**Test.** `test_statements_without_a_result_cost_nothing`, which is expected to fail.

@@ -1,0 +1,97 @@
+"""Open bugs of quotas and memory budgets."""
+
+import json
+import re
+import shutil
+from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from known_issues import check_promise, mark_open_bug, poll_condition, run_small_network
+from network import TIMEOUT_SECONDS, Network, User, run_network
+from test_query_memory import SEGMENT_ROWS, load_lines
+
+MEMORY_BUDGET_MIB = 256
+BUDGET_FLAG = f"--memory-budget-mib={MEMORY_BUDGET_MIB}"
+NODE_FLAGS = "--nodes-per-cluster=1", "--threads-per-node=1"
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    """Nodes with the default memory budget of one thread, and a full segment of `boxes`."""
+    directory = tmp_path_factory.mktemp("limits")
+    with run_network(directory / "network", *NODE_FLAGS) as running_network:
+        owner = running_network.owner
+        owner.run_sql("""
+            CREATE TABLE boxes (code VARCHAR, port VARCHAR, day DATE, weight INTEGER)
+            WITH (identifiers = 'code', dimensions = 'port', measures = 'weight')""")
+        lines = (f"B{i},P{i % 100},2026-01-{1 + i % 28:02},{i}" for i in range(SEGMENT_ROWS))
+        load_lines(owner, directory / "boxes.csv", "code,port,day,weight", lines)
+        yield running_network
+    shutil.rmtree(directory)
+
+
+def check_not_refused_for_memory(user: User, sql: str) -> None:
+    with user.start_command("sql", "--timeout", TIMEOUT_SECONDS, sql) as process:
+        _, error = process.communicate()
+    assert process.returncode == 0 or "memory_budget_mib" in error, error
+    check_promise(process.returncode == 0, error)
+
+
+def read_max_anonymous_mib(network: Network) -> int:
+    """Return the largest resident size of a node, without its mapped files."""
+    nodes = json.loads((network.directory / "nodes.json").read_text())
+    statuses = "".join(Path(f"/proc/{node['pid']}/status").read_text() for node in nodes)
+    return max(int(kib) for kib in re.findall(r"RssAnon:\s+(\d+)", statuses)) >> 10
+
+
+def check_memory_budget(network: Network) -> None:
+    is_exceeded = poll_condition(lambda: read_max_anonymous_mib(network) > MEMORY_BUDGET_MIB, 5)
+    message = f"a node has {read_max_anonymous_mib(network)} of {MEMORY_BUDGET_MIB} MiB"
+    check_promise(not is_exceeded, message)
+
+
+@mark_open_bug("interrupted-load-keeps-values", is_deterministic=False)
+def test_concurrent_load_above_the_dictionary_limit_adds_no_value(
+    network: Network, tmp_path: Path
+) -> None:
+    """Each file is within the writer's limit of 104,857 values, and their sum is not."""
+    writer, row_count = network.writer, 100_000
+    network.owner.run_sql(f"""
+        CREATE TABLE raced_codes (code VARCHAR) WITH (dimensions = 'code');
+        GRANT INSERT ON raced_codes TO '{writer.get_identity()}'""")
+    paths = [tmp_path / "a.csv", tmp_path / "b.csv"]
+    for path in paths:
+        path.write_text("code\n" + "".join(f"{path.stem}{i}\n" for i in range(row_count)))
+    arguments = "load", "--timeout", TIMEOUT_SECONDS, "raced_codes"
+    loads = [writer.start_command(*arguments, path) for path in paths]
+    errors = [load.communicate()[1] for load in loads]
+    for load, error in zip(loads, errors, strict=True):
+        assert load.returncode == 0 or "expected at most 104857" in error, error
+    [[value_count]] = network.owner.query_rows("SELECT count(*) FROM raced_codes")
+    value_count -= row_count * sum(load.returncode == 0 for load in loads)
+    check_promise(value_count == 0, f"refused loads added {value_count} rows and values")
+
+
+@mark_open_bug("chain-state-exceeds-budget", is_deterministic=False)
+def test_empty_tables_stay_within_the_memory_budget(tmp_path: Path) -> None:
+    columns = ", ".join(f"c{index} TIMESTAMP" for index in range(256))
+    with run_small_network(tmp_path, BUDGET_FLAG) as network:
+        statements = [f"CREATE TABLE t{index} ({columns})" for index in range(160)]
+        with ThreadPoolExecutor(8) as executor:
+            list(executor.map(network.owner.run_sql, statements))
+        check_memory_budget(network)
+
+
+@mark_open_bug("text-list-refused")
+def test_list_of_300_texts_is_matched_in_a_full_segment(network: Network) -> None:
+    codes = ", ".join(f"'B{7 * index}'" for index in range(300))
+    sql = f"SELECT count(*) FROM boxes WHERE code IN ({codes})"
+    check_not_refused_for_memory(network.owner, sql)
+
+
+@mark_open_bug("audit-refused-for-memory", is_deterministic=False)
+def test_default_index_of_a_full_segment_can_be_audited(network: Network) -> None:
+    check_not_refused_for_memory(network.owner, "AUDIT VIEW boxes_port_default_idx")

@@ -1,0 +1,140 @@
+"""Open bugs of claims, budgets and charges."""
+
+import itertools
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+
+from known_issues import (
+    check_promise,
+    create_user,
+    is_query_allowed,
+    mark_open_bug,
+    poll_condition,
+    run_small_network,
+)
+from network import Network, User, wait_until
+from test_credits import run_credits
+
+COORDINATOR_COUNT = 4
+FREE_DISCARD_COUNT = 16
+# Three settlement intervals.
+SETTLEMENT_SECONDS = 9
+# Twice the time after which an unreachable coordinator is replaced.
+REPLACEMENT_SECONDS = 60
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    with run_small_network(tmp_path_factory.mktemp("payment")) as running_network:
+        yield running_network
+
+
+def create_table(network: Network, table: str, grant_options: str, grantee: str = "") -> None:
+    """Create 40 rows, with an aggregate grant to `grantee`, by default the buyer."""
+    rows = (f"('p{i % 2}', 'f{i // 20}', {i}, '2026-03-01')" for i in range(40))
+    grantee = grantee or f"'{network.buyer.get_identity()}'"
+    network.owner.run_sql(f"""
+        CREATE TABLE {table} (port VARCHAR, firm VARCHAR, weight INTEGER, day DATE)
+            WITH (dimensions = 'port, firm', measures = 'weight', time_column = 'day');
+        INSERT INTO {table} VALUES {", ".join(rows)};
+        GRANT AGGREGATE ON {table} TO {grantee} WITH ({grant_options})""")
+
+
+def count_settled_answers(network: Network, table: str) -> int:
+    audit = run_credits(network.owner, "audit", table)
+    return sum(entry["answers_or_rows"] for entry in audit if entry["role"] == "buyer")
+
+
+def find_account_file(network: Network, buyer: User) -> tuple[int, Path]:
+    """Return a cluster that has delivered an answer to `buyer`, and its file of that account."""
+    path = next(network.directory.glob(f"nodes/*/data/**/buyers-v1/*-{buyer.get_identity()}"))
+    node = path.relative_to(network.directory).parts[1]
+    return int(node.removesuffix(".0")), path
+
+
+def request_answers(buyer: User, table: str) -> Iterator[bool]:
+    """Yield whether the budget allows a query. Each plan has its own order of coordinators."""
+    for day_count in itertools.count():
+        sql = f"SELECT count(*) FROM {table} WHERE day >= DATE '2026-01-01' - {day_count}"
+        yield is_query_allowed(buyer, sql, denial="budget")
+
+
+def exhaust_budget(outcomes: Iterator[bool]) -> None:
+    """Use a `query_budget` of 1 at every coordinator."""
+    for _ in range(COORDINATOR_COUNT):
+        wait_until(lambda: next(outcomes))
+
+
+@mark_open_bug("failed-query-uses-claim")
+def test_failed_breakdown_can_be_retried_after_an_append(network: Network) -> None:
+    owner, buyer = network.owner, network.buyer
+    create_table(network, "claims", "dimension_sets = 'port'")
+    sql = "SELECT firm, sum(weight) FROM claims GROUP BY firm"
+
+    def has_failed_after_claim() -> bool:
+        buyer.run_command("sql", "--timeout=3", sql, expected_code=4)
+        return "firm" in str(owner.query_rows("SHOW GRANTS ON claims"))
+
+    network.set_misbehavior("never-answer")
+    try:
+        wait_until(has_failed_after_claim)
+    finally:
+        network.set_misbehavior("none")
+    owner.run_sql("INSERT INTO claims (port, firm, weight) VALUES ('p0', 'f0', 5)")
+    check_promise(is_query_allowed(buyer, sql, denial="breakdown"), "the retry is denied")
+
+
+@mark_open_bug("discarded-answers-are-paid", is_deterministic=False)
+def test_statements_without_a_result_cost_nothing(network: Network) -> None:
+    create_table(network, "discards", "price = 5")
+    for _ in range(COORDINATOR_COUNT * FREE_DISCARD_COUNT + 1):
+        result = network.buyer.run_sql("SELECT 1 / (count(*) - 40) FROM discards", expected_code=2)
+        assert "division by zero" in result.stderr
+    is_charged = poll_condition(
+        lambda: count_settled_answers(network, "discards") > 0, SETTLEMENT_SECONDS
+    )
+    check_promise(not is_charged, "the buyer paid, and no statement returned a row")
+
+
+@mark_open_bug("new-keys-renew-public-limits")
+def test_new_key_does_not_renew_the_budget_of_a_public_grant(network: Network) -> None:
+    create_table(network, "samples", "query_budget = 1", grantee="PUBLIC")
+    exhaust_budget(request_answers(network.buyer, "samples"))
+    is_answered = next(request_answers(create_user(network, "second-key"), "samples"))
+    check_promise(not is_answered, "a new key without credits has a new query_budget")
+
+
+@mark_open_bug("shared-key-underpays", is_deterministic=False)
+def test_two_machines_pay_for_every_answer_after_a_voucher_is_lost(network: Network) -> None:
+    first = network.writer
+    second, identity = create_user(network, "laptop", key_name="writer"), first.get_identity()
+    create_table(network, "vouchers", "price = 5", grantee=f"'{identity}'")
+    sql = "SELECT sum(weight) FROM vouchers"
+    first.run_sql(sql)
+    # A power loss before the settlement, which loses the unsynced file of the account.
+    cluster, path = find_account_file(network, first)
+    network.kill_clusters([cluster])
+    path.unlink()
+    network.start_nodes()
+    second.run_sql(sql)
+    first.run_sql(sql)
+    is_paid = poll_condition(
+        lambda: count_settled_answers(network, "vouchers") >= 3, SETTLEMENT_SECONDS
+    )
+    paid_count = count_settled_answers(network, "vouchers")
+    assert paid_count <= 3
+    check_promise(is_paid, f"{paid_count} of 3 answers are paid")
+
+
+@mark_open_bug("replaced-coordinator-adds-budget", is_deterministic=False)
+def test_replaced_coordinator_does_not_add_a_budget(tmp_path: Path) -> None:
+    with run_small_network(tmp_path, "--clusters=5") as network:
+        create_table(network, "budgets", "price = 5, query_budget = 1")
+        outcomes = request_answers(network.buyer, "budgets")
+        exhaust_budget(outcomes)
+        cluster, _ = find_account_file(network, network.buyer)
+        network.kill_clusters([cluster])
+        is_answered = poll_condition(lambda: next(outcomes), REPLACEMENT_SECONDS)
+    check_promise(not is_answered, f"the buyer got more than {COORDINATOR_COUNT} answers")
