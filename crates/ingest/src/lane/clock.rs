@@ -9,7 +9,7 @@ use tallyhouse_rpc::compute_link_time;
 use tallyhouse_schema::{Encoding, Layout};
 use tallyhouse_storage::MAX_BATCH_BYTES;
 
-use super::LaneState;
+use super::{LaneState, queue::SESSION_TIMEOUT_MS};
 use crate::node::Node;
 
 /// The clock slows by this factor while this node builds a chunk.
@@ -49,6 +49,11 @@ pub(super) fn estimate_block_time(state: &State, lane: &Lane) -> Duration {
     (row_time * row_count as u32).saturating_sub(COVERED_BUILD_TIME)
 }
 
+/// The allowance must end before a waiting batch leaves the queue, since its resend starts a new clock.
+fn compute_block_allowance(state: &State, lane: &Lane) -> Duration {
+    estimate_block_time(state, lane).min(Duration::from_millis(SESSION_TIMEOUT_MS / 5 * 4))
+}
+
 impl LaneClock {
     pub fn new(node: &Node, lane: &Lane) -> Self {
         Self {
@@ -56,7 +61,7 @@ impl LaneClock {
             position: None,
             initial_receive_time: Duration::ZERO,
             stopped_time: Duration::ZERO,
-            block_time: estimate_block_time(&node.get_state(), lane),
+            block_time: compute_block_allowance(&node.get_state(), lane),
         }
     }
 
@@ -103,5 +108,39 @@ impl LaneClock {
         self.stopped_time += stopped_step;
         let divisor = if is_busy { BUSY_CLOCK_DIVISOR } else { 1 };
         shared.clock_ms += ((step - stopped_step) / divisor).as_millis() as u64;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tallyhouse_ledger::{
+        LaneId,
+        testing::{TestChain, build_genesis_config, derive_user_key},
+    };
+    use tallyhouse_primitives::Geometry;
+    use tallyhouse_schema::{Column, DataType, Role, TableSchema};
+
+    use super::*;
+
+    #[test]
+    fn the_allowance_for_a_wide_block_ends_before_its_batches_expire() {
+        let mut config = build_genesis_config(4, 1);
+        config.geometry = Geometry::DEFAULT;
+        let mut chain = TestChain::from_config(config);
+        let build_column = |index| {
+            Column::new(
+                format!("c{index}"),
+                DataType::Varchar { max_length: None },
+                Role::Plain,
+            )
+        };
+        let schema = TableSchema::new((0..200).map(build_column).collect()).unwrap();
+        let table = chain.create_table(&derive_user_key(0), "wide", schema);
+        let lane = chain.state.get_lane(table, LaneId::Stream(0)).unwrap();
+        let allowance = compute_block_allowance(&chain.state, &lane);
+        assert!(
+            allowance < Duration::from_millis(SESSION_TIMEOUT_MS),
+            "{allowance:?}"
+        );
     }
 }

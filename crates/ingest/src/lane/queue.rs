@@ -13,7 +13,7 @@ use crate::batch::{ChunkCapacity, count_buffered_bytes};
 const MAX_WRITER_BYTES: usize = 16 << 20;
 const MAX_WRITER_SESSIONS: usize = 1_024;
 /// A session without a saved batch for this long is dropped. A live writer sends it again.
-const SESSION_TIMEOUT_MS: u64 = 300_000;
+pub(super) const SESSION_TIMEOUT_MS: u64 = 300_000;
 
 pub(super) type SessionKey = (Identity, SessionId);
 
