@@ -11,3 +11,5 @@ Found by an independent tester of the core (a model).
 **Test.** `crates/rpc/tests/slow_responses.rs`. On real processes the query now takes 8 s.
 
 **Cost.** A Byzantine node that sends a useless response at 1 Mbit/s or more delays the next hedge by up to 15 s.
+
+An independent tester of the fixes for slow links (a model) measured a further cost: one honest coordinator with a 3 Mbit/s uplink makes a 3 MB answer take 11 s, where 0.2.0 took 1 s.

@@ -12,4 +12,17 @@ Release builds of 0940dcd and d8aee66 ran alternately on an idle 32-core AMD EPY
 | Missed queries, % | 2.72; 0; 0.29 | 0; 0.07; 0 |
 | Writes, p99 ms | 2,725; 1,497; 1,318 | 1,209; 940; 1,216 |
 
-No cost stands out from the variation between runs. The fixes were measured together, not one by one. Each bug's own file has the costs that this workload does not show.
+No cost stands out there. A second comparison has the later fixes for slow links, and does not saturate the machine: `--rows 1200000 --duration 25 --query-rate 600 --buyers 20`. No query was missed.
+
+| Three runs each | 0940dcd | dc3039e |
+|---|---|---|
+| CPU seconds, with the load | 1,037; 933; 1,013 | 948; 1,002; 983 |
+| Load, seconds | 8.4; 8.3; 8.8 | 8.2; 8.6; 8.2 |
+| All queries, p50 ms | 262; 245; 225 | 238; 258; 249 |
+| All queries, p99 ms | 1,449; 1,152; 1,116 | 1,106; 1,190; 1,201 |
+| Writes, p50 ms | 214; 229; 205 | 220; 224; 227 |
+| Writes, p99 ms | 502; 506; 566 | **665; 642; 644** |
+
+The p99 of writes is about 140 ms worse in every run. The cause was not traced.
+
+The fixes were measured together, not one by one. Each bug's own file has the costs that this workload does not show.

@@ -34,7 +34,7 @@ They were reasoned, not measured.
 
 - A machine can pay only for answers that it verified itself. Answers that other machines of the key discarded, or that a process lost by being killed, stay in the window until the day ends. 32 of them at every coordinator lock out a machine that has no discard of its own.
 - An advance is not returned if the key never buys from that cluster again.
-- If the window can be opened only by paying ahead for a discard, and the price has been cut since, the difference is not returned.
+- If the price is cut after an advance for a discarded answer, the difference is not returned (N22). An independent tester of the last fixes (a model) spent 22,400 credits where 21,200 were due. `an_advance_is_used_up_after_a_price_cut` is an expected failure.
 
 ## Faults of the first version
 

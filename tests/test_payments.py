@@ -212,6 +212,18 @@ def test_default_grant_allows_the_total_of_filtered_groups(network: Network) -> 
     assert rows == [["A", 40], ["B", 40], [None, 80]]
 
 
+@pytest.mark.xfail(reason="an open bug", raises=psycopg.errors.DivisionByZero, strict=True)
+def test_excluded_divisor_raises_no_error_for_a_buyer(network: Network) -> None:
+    buyer = create_buyer(network, "price = 0")
+    network.owner.run_sql(f"""
+        CREATE TABLE sizes (teu INTEGER) WITH (dimensions = 'teu');
+        INSERT INTO sizes VALUES {", ".join(["(0), (2)"] * 20)};
+        GRANT AGGREGATE ON sizes TO '{buyer.get_identity()}' WITH (all_options = true)""")
+    with connect_to_proxy(buyer) as connection:
+        rows = connection.execute("SELECT sum(40 / teu) FROM sizes WHERE teu > 0").fetchall()
+        assert rows == [(400,)]
+
+
 def test_last_credits_fund_a_live_coordinator(network: Network) -> None:
     buyers = [create_buyer(network, "price = 100", balance=150) for _ in range(4)]
     # The plan has the same first coordinator for every buyer, so one round kills that.

@@ -197,6 +197,20 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the advance was not used up")]
+    fn an_advance_is_used_up_after_a_price_cut() {
+        let mut account = Account::default();
+        account.record_verification(100, false);
+        account.pay_in_advance(false);
+        account.discard_answer(100, 32);
+        for _ in 0..4 {
+            account.record_verification(50, false);
+            account.pay_answer(50);
+        }
+        assert_eq!(account.debt.amount, 200, "the advance was not used up");
+    }
+
+    #[test]
     fn free_discards_are_renewed_each_day_only_without_a_budget() {
         for (has_budget, expected_count) in [(false, 0), (true, 16)] {
             let mut account = Account::default();

@@ -30,6 +30,8 @@ pub struct LinkFaults {
     pub client_packet_time: Duration,
     /// The same for the link of a node, which the requests and the responses of its calls share.
     pub node_packet_time: Duration,
+    /// The nodes to which `node_packet_time` does not apply.
+    pub fast_nodes: BTreeSet<NodeId>,
 }
 
 pub(super) struct Links {
@@ -64,6 +66,7 @@ impl Endpoint {
     async fn transfer_body(&self, byte_count: usize, mut observer: BodyObserver) {
         let caller = self.process.map(|(node, _)| node);
         let packet_time = match caller {
+            Some(node) if self.links.lock().faults.fast_nodes.contains(&node) => Duration::ZERO,
             Some(_) => self.links.lock().faults.node_packet_time,
             None => self.links.lock().faults.client_packet_time,
         };

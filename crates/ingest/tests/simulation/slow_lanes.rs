@@ -183,3 +183,30 @@ fn a_chunk_whose_transfer_outlasts_its_lifetime_is_not_sent_again() {
         assert_eq!(fixture.get_lane(writer.lane).epoch, 0);
     });
 }
+
+#[test]
+#[should_panic(expected = "the slow sequencer was not replaced")]
+fn a_sequencer_with_the_only_slow_link_is_replaced() {
+    run_simulated(async {
+        let mut fixture = Fixture::start_with_text_table().await;
+        let writer = Writer::new(0, LaneId::Stream(0), 0);
+        let lane = fixture.get_lane(writer.lane);
+        let others = lane
+            .candidates
+            .iter()
+            .filter(|x| **x != lane.get_sequencer());
+        fixture.network.lock_faults().fast_nodes = others.copied().collect();
+        fixture.network.lock_faults().node_packet_time = SLOW_PACKET_TIME;
+        let batch = [fixture.sign_texts(&writer, 200)];
+        for candidate in lane.candidates {
+            tokio::spawn(fixture.submit_batches(candidate, writer.lane, &batch));
+        }
+        let elapsed = fixture
+            .wait_until(TIMEOUT, |x| x.count_saved_batches(&writer) == 1)
+            .await;
+        assert!(
+            elapsed < Duration::from_secs(10),
+            "the slow sequencer was not replaced"
+        );
+    });
+}
