@@ -3,8 +3,6 @@
 import json
 from pathlib import Path
 
-import pytest
-
 from network import Network, User, wait_until
 
 
@@ -27,8 +25,6 @@ def test_saved_answer_keeps_its_window_scope(network: Network, tmp_path: Path) -
     assert (totals["rows"], totals["withheld_cells"]) == ([[None, 3], [None, None]], [[1, 1]])
 
 
-@pytest.mark.xfail(strict=True, reason="CSV prints a withheld value like a NULL")
 def test_csv_distinguishes_withheld_values_from_null(buyer: User) -> None:
-    sql = "SELECT NULL, sum(dwell_minutes) FROM shipments WHERE port = 'ISREY'"
-    null, withheld = buyer.run_sql(sql, "--format=csv").stdout.splitlines()[1].split(",")
-    assert null != withheld
+    sql = "SELECT NULL, sum(dwell_minutes), '(withheld)' FROM shipments WHERE port = 'ISREY'"
+    assert buyer.run_sql(sql, "--format=csv").stdout.splitlines()[1] == ',(withheld),"(withheld)"'

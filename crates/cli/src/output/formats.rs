@@ -16,6 +16,8 @@ use super::{escape_controls, is_control};
 
 /// One long value does not widen its column beyond this.
 const MAX_PADDED_WIDTH: usize = 120;
+/// CSV quotes a text with the same spelling.
+const WITHHELD_MARKER: &str = "(withheld)";
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, clap::ValueEnum)]
 pub enum Format {
@@ -72,13 +74,17 @@ impl OutputArguments {
             } else {
                 Cow::from(text)
             };
-            match text.is_empty() || text.contains([',', ';', '"', '\t', '\r', '\n']) {
+            match text.is_empty()
+                || text == WITHHELD_MARKER
+                || text.contains([',', ';', '"', '\t', '\r', '\n'])
+            {
                 true => format!("\"{prefix}{}\"", text.replace('"', "\"\"")),
                 false => format!("{prefix}{text}"),
             }
         };
         let format_field = |datum: &Datum| match datum {
-            Datum::Null | Datum::Withheld => String::new(),
+            Datum::Null => String::new(),
+            Datum::Withheld => WITHHELD_MARKER.to_owned(),
             Datum::Text(text) => format_text(text),
             _ => datum.to_string(),
         };
@@ -115,7 +121,7 @@ fn is_formula(text: &str) -> bool {
 
 fn write_table(writer: &mut impl Write, output: &QueryOutput) -> io::Result<()> {
     let format_cell = |datum: &Datum| match datum {
-        Datum::Withheld => "(withheld)".to_owned(),
+        Datum::Withheld => WITHHELD_MARKER.to_owned(),
         _ => escape_controls(&datum.to_string()).into_owned(),
     };
     let header = Vec::from_iter(
