@@ -14,11 +14,12 @@ doubles, computed in doubles. The other rules ignored the header's quoting and t
 **Fix.** Rows must have as many extra fields as the first. The check of totals takes each column's
 last number, allows half a unit for each row, sees skipped CSV and JSON columns, and holds back such
 a row of a stream. Decoding is strict, and JSON noise is measured exactly. `""` under `FORCE_QUOTE
-*` is an error that names its flag. Still undetected: a shift in every row, and a label in a skipped Parquet column.
+*` is an error that names its flag. Extra fields in every row are an error too, if each sampled
+row has two fields that may be one value. The last 21 rows of a skipped Parquet text column are
+read for labels.
 
 **Test.** The tests in `crates/loader/tests/misreads.rs`.
 `test_stream_saves_the_rows_before_another_writer_or_a_total` in `tests/test_load_advice.py`.
 
-**Cost.** Files with a trailing delimiter on only some rows are refused.
-
-**Expected failure.** `test_thousands_separator_in_every_row_shifts_no_field` and `test_total_with_a_skipped_parquet_label_is_not_saved`.
+**Cost.** Files with a trailing delimiter on only some rows are refused. One whose every row
+also looks shifted needs `--trailing-delimiter`.

@@ -2,9 +2,12 @@
 
 import signal
 import time
+from datetime import timedelta
 from pathlib import Path
 
+import pyarrow.parquet as pq
 import pytest
+from pyarrow import csv
 
 from format_corpus import extract_archive, format_moves
 from network import TIMEOUT_SECONDS, User, run_network, wait_until
@@ -86,6 +89,30 @@ def test_rows_that_an_earlier_release_skipped_do_not_repeat_a_load(
     assert "release 0.2" in owner.run_command("load", "reread", path, expected_code=2).stderr
 
 
+@pytest.mark.parametrize(
+    ("table", "columns", "earlier_reading", "content", "flag"),
+    [
+        ("forced", "id INT, a TEXT", "id,a\n1,\n", 'id,a\n"1",""\n', "--quoted-empty=text"),
+        ("nulls", "id INT", "id\n1\n2\n", "id\n1\n\n2\n", "--empty-rows=null"),
+    ],
+)
+def test_flag_that_release_0_2_did_not_need_does_not_repeat_a_load(
+    owner: User,
+    tmp_path: Path,
+    table: str,
+    columns: str,
+    earlier_reading: str,
+    content: str,
+    flag: str,
+) -> None:
+    owner.run_sql(f"CREATE TABLE {table} ({columns})")
+    path = tmp_path / "rows.csv"
+    path.write_text(earlier_reading)
+    owner.run_command("load", table, path)
+    path.write_text(content)
+    assert "release 0.2" in owner.run_command("load", flag, table, path, expected_code=2).stderr
+
+
 def test_interrupted_commands_exit_with_4(owner: User) -> None:
     for arguments in (["sql"], ["load", "--create", "never_created", "-"]):
         with owner.start_command(*arguments) as process:
@@ -105,17 +132,25 @@ def test_file_that_release_0_1_read_differently_is_skipped(tmp_path: Path) -> No
     path.write_text(format_moves(range(9_500, 10_600), 12_300).replace(",,F", ',"",F'))
     with run_stored_network(tmp_path) as network:
         assert "1100 skipped" in network.owner.run_command("load", "moves", path).stderr
+        # That release read an INT96 modulo 2^64 nanoseconds, which gives the same rows again.
+        table = csv.read_csv(path, convert_options=csv.ConvertOptions(strings_can_be_null=True))
+        period = timedelta(microseconds=2**64 // 1_000 + 1)
+        times = [value and value + period for value in table["left_at"].to_pylist()]
+        table = table.drop_columns("left_at").append_column("left_at", [times])
+        pq.write_table(table, path, use_deprecated_int96_timestamps=True, store_schema=False)
+        error = network.owner.run_command("load", "moves", path, expected_code=2).stderr
+        assert "release 0.1 already loaded this file" in error
 
 
-@pytest.mark.xfail(strict=True, reason="an empty line is skipped, although it may be a NULL")
 def test_empty_line_of_one_column_is_null_or_an_error(owner: User) -> None:
-    with owner.start_command("load", "--create", "--dry-run", "proposed", "-") as process:
-        assert "2 rows checked" not in process.communicate("id\n1\n\n2\n")[1]
+    command, rows = ["load", "--create", "one_column", "-"], "id\n1\n\n2\n"
+    assert "--empty-rows" in owner.run_command(*command, stdin=rows, expected_code=2).stderr
+    owner.run_command(*command, "--empty-rows=null", stdin=rows)
+    assert owner.query_rows("SELECT id FROM one_column ORDER BY id") == [[1], [2], [None]]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a date that was saved as a serial number looks like a number"
-)
 def test_serial_dates_do_not_become_a_measure(owner: User) -> None:
-    with owner.start_command("load", "--create", "--dry-run", "proposed", "-") as process:
-        assert '"date" INTEGER' not in process.communicate("id,date\n1,45306\n2,45307\n")[0]
+    command, rows = ["load", "--create", "--dry-run", "serial", "-"], "id,date\n1,45306\n2,45307\n"
+    assert "serial number" in owner.run_command(*command, stdin=rows, expected_code=2).stderr
+    proposal = owner.run_command(*command, "--keep-serial-numbers", stdin=rows).stdout
+    assert '"date" INTEGER' in proposal

@@ -50,7 +50,12 @@ impl Block {
             .iter()
             .take_while(|byte| b"\r\n".contains(byte))
             .count();
-        self.first_line + count_lines(&self.bytes[..offset + break_length])
+        self.get_record_line(offset + break_length)
+    }
+
+    /// Returns the line of the record that starts at `offset`, which may be empty.
+    pub fn get_record_line(&self, offset: usize) -> u64 {
+        self.first_line + count_lines(&self.bytes[..offset])
     }
 
     /// Returns the text of the lines before the first invalid byte, and the error if there is one.
@@ -118,6 +123,11 @@ impl BlockReader {
         self.is_stream
     }
 
+    /// Returns the number of the first line that is not consumed.
+    pub fn get_next_line(&self) -> u64 {
+        self.pending.first_line
+    }
+
     /// Reads more of the record at `record_offset`. The input always ends in a line break.
     fn fill_buffer(&mut self, record_offset: usize) -> Result<(), InputError> {
         let bytes = &mut self.pending.bytes;
@@ -151,7 +161,9 @@ impl BlockReader {
                     });
                 }
                 self.is_at_end = true;
-                bytes.push(b'\n');
+                if bytes.last().is_some_and(|byte| *byte != b'\n') {
+                    bytes.push(b'\n');
+                }
             }
             Err(error) if error.kind() != ErrorKind::Interrupted => {
                 return Err(

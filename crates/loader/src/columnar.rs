@@ -154,7 +154,10 @@ impl ColumnConverter<'_> {
                     return Err(NumberError::Overflow);
                 }
                 // The shortest representation of a large integer has other final digits.
-                if is_integer_column && float.into().fract() == 0.0 {
+                if is_integer_column
+                    && float.into().fract() == 0.0
+                    && self.options.version != ReaderVersion::Release0_1Uncorrected
+                {
                     return Ok(float.into() as i128);
                 }
                 // A decimal of at most 15 digits that rounds to the value is its shortest representation.

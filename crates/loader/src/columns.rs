@@ -2,7 +2,7 @@
 
 use tallyhouse_schema::TableSchema;
 
-use crate::{InputError, ReadOptions, error::quote_text};
+use crate::{InputError, ReadOptions, ReaderVersion, error::quote_text};
 
 /// More words than any valid column name has.
 const MAX_NAME_WORDS: usize = 256;
@@ -76,7 +76,10 @@ pub(crate) fn map_columns<'a>(
 ) -> Result<Vec<Option<usize>>, InputError> {
     let mut targets = Vec::new();
     for (index, name) in names.into_iter().enumerate() {
-        let target = find_field_column(schema, index, name);
+        let target = match options.version {
+            ReaderVersion::Release0_1Uncorrected => find_column(schema, name),
+            _ => find_field_column(schema, index, name),
+        };
         if target.is_none() && !name.trim().is_empty() && !options.ignores_extra_columns {
             return Err(report_extra_column(schema, name));
         }

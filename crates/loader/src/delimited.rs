@@ -3,9 +3,10 @@
 use tallyhouse_schema::{TableSchema, Value};
 
 use crate::{
-    InputError, QuotedEmpty, ReadOptions, ReaderVersion,
+    EmptyRows, InputError, QuotedEmpty, ReadOptions, ReaderVersion,
     blocks::{Block, BlockReader},
     columns::map_columns,
+    error::quote_text,
     header::{
         MAX_SAMPLE_BYTES, Position, Record, count_matches, find_row_delimiter, list_delimiters,
         read_header,
@@ -15,9 +16,14 @@ use crate::{
     records::{Dialect, Field, RecordError},
     source::Pass,
     text::ValueParser,
+    titles::TitleClassifier,
 };
 
 const QUOTED_EMPTY_ERROR: &str = "\"\" may be NULL or an empty text, because every field is quoted; use --quoted-empty null or --quoted-empty text";
+
+const EMPTY_LINE_ERROR: &str = "an empty line may be a row with NULL, because the input has one column; use --empty-rows null or --empty-rows skip";
+/// A stream's first rows wait for one that cannot be shifted, but not for more than this many.
+const MAX_AMBIGUOUS_STREAM_ROWS: usize = 20;
 
 pub(crate) struct CsvParser {
     pub dialect: Dialect,
@@ -26,7 +32,7 @@ pub(crate) struct CsvParser {
     targets: Vec<Option<usize>>,
     /// The fields of a record, without unnamed ones at the end.
     min_field_count: usize,
-    /// The first two rows' blank fields beyond `targets`. Every row must have as many, because an
+    /// The first rows' blank fields beyond `targets`. Every row must have as many, because an
     /// unquoted delimiter in a value also pushes a blank last field there.
     extra_field_count: Option<usize>,
     /// Whether spaces around a field are removed although `dialect` has no padding.
@@ -72,7 +78,7 @@ impl CsvParser {
         let names = &header.fields[..header.measure_width()];
         parser.dialect.is_padded =
             names.len() > 1 && names[1..].iter().all(|name| name.has_leading_space);
-        if options.version == ReaderVersion::Release0_1 {
+        if options.version.is_release_0_1() {
             parser.trims_fields = std::mem::take(&mut parser.dialect.is_padded);
         }
         parser.min_field_count = names.len();
@@ -82,32 +88,90 @@ impl CsvParser {
             options,
         )
         .map_err(|error| error.at_line(header.start.line))?;
-        if pass == Pass::Load {
+        if parser.rejects_ambiguity() {
             parser.check_titles(&titles, &header, schema)?;
         }
         parser.header = Some(header);
         parser.measure_first_rows(reader).map(Some)
     }
 
+    /// The reading of an earlier release only identifies a load, so it needs none of these checks.
+    fn rejects_ambiguity(&self) -> bool {
+        self.pass == Pass::Load && self.options.version == ReaderVersion::Current
+    }
+
+    /// Sets `extra_field_count`. Fails if a delimiter in a value explains it in every sampled row.
     fn measure_first_rows(mut self, reader: &mut BlockReader) -> Result<Self, InputError> {
-        let mut position = Position { offset: 0, line: 1 };
+        if self.options.version != ReaderVersion::Current {
+            return Ok(self);
+        }
+        let mut position = Position {
+            offset: 0,
+            line: reader.get_next_line(),
+        };
+        let (mut row_count, mut shift_error) = (0, None);
+        let mut may_be_shifted = self.rejects_ambiguity() && !self.options.has_trailing_delimiter;
         while position.offset <= MAX_SAMPLE_BYTES
+            && !(reader.is_stream() && row_count == MAX_AMBIGUOUS_STREAM_ROWS)
             && let Some(row) = Record::peek(reader, position, self.dialect.delimiter)?
         {
             let is_header =
                 (self.header.as_ref()).is_some_and(|header| header.is_repeated_by(&row.fields));
             if !is_header && !self.is_blank_record(&row.fields, self.options.version) {
                 let count = row.fields.len().saturating_sub(self.targets.len());
-                let first_count = self.extra_field_count;
-                self.extra_field_count = Some(count.min(first_count.unwrap_or(count)));
+                self.extra_field_count = Some(count.min(self.extra_field_count.unwrap_or(count)));
+                row_count += 1;
+                match self.find_split_value(&row.fields).filter(|_| count > 0) {
+                    None => may_be_shifted = false,
+                    Some(value) if row_count == 1 => shift_error = Some(row.build_error(&format!(
+                        "has {} fields, expected {}, so {} may be one value; quote such values, or use --trailing-delimiter if every row ends in a delimiter",
+                        row.fields.len(),
+                        self.targets.len(),
+                        quote_text(&value)
+                    ))),
+                    Some(_) => {}
+                }
                 // A stream would save a shifted first row before it reaches the second.
-                if count == 0 || first_count.is_some() {
+                if count == 0 || row_count >= 2 && !may_be_shifted {
                     break;
                 }
             }
             position = row.end;
         }
-        Ok(self)
+        shift_error.filter(|_| may_be_shifted).map_or(Ok(self), Err)
+    }
+
+    /// Finds two adjacent `fields` that may be one number or text with an unquoted delimiter.
+    fn find_split_value(&self, fields: &[Field<'_>]) -> Option<String> {
+        let delimiter = char::from(self.dialect.delimiter);
+        fields
+            .windows(2)
+            .zip(&self.targets)
+            .find_map(|(pair, target)| {
+                let (left, right) = (&pair[0], &pair[1]);
+                if pair.iter().any(|field| field.is_quoted || field.is_blank()) {
+                    return None;
+                }
+                let parser = target.map(|target| &self.parsers[target]);
+                if right.has_leading_space {
+                    let is_text =
+                        !self.dialect.is_padded && parser.is_none_or(ValueParser::is_text);
+                    return is_text.then(|| format!("{}{delimiter} {}", left.text, right.text));
+                }
+                let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
+                let whole = left.text.trim_start_matches(['-', '+', '$', '€', '£', '¥']);
+                let group = right.text.split('.').next()?;
+                let is_grouped = (1..=3).contains(&whole.len())
+                    && !whole.starts_with('0')
+                    && is_digits(whole)
+                    && group.len() == 3
+                    && is_digits(group);
+                let has_decimal_comma = parser.is_some_and(|parser| parser.scale > 0)
+                    && is_digits(whole)
+                    && is_digits(&right.text);
+                (delimiter == ',' && (is_grouped || has_decimal_comma))
+                    .then(|| format!("{},{}", left.text, right.text))
+            })
     }
 
     /// Fails if one of `titles`, the records above `header`, may be a row.
@@ -117,6 +181,14 @@ impl CsvParser {
         header: &Record,
         schema: &TableSchema,
     ) -> Result<(), InputError> {
+        let classifier = TitleClassifier {
+            schema,
+            options: &self.options,
+            dialect: self.dialect,
+            parsers: &self.parsers,
+            targets: &self.targets[..self.min_field_count],
+        };
+        let possible_row = classifier.find_possible_row(titles);
         let mut earlier_header = None::<&Record>;
         for (index, title) in titles.iter().enumerate() {
             let is_separated = (titles[index..].iter()).any(|line| line.count_filled_fields() == 0);
@@ -134,6 +206,7 @@ impl CsvParser {
                 count_matches(previous, schema) > 0 || self.resembles_row(previous, header)
             });
             if fits_earlier_header
+                || possible_row == Some(index)
                 || self.may_be_row(title, header, is_separated)
                 || self.resembles_row(title, header) && (continues_table || !is_separated)
             {
@@ -206,25 +279,45 @@ impl CsvParser {
                 // The record continues on the line that cannot be decoded.
                 Err(RecordError::UnclosedQuote) if encoding_error.is_some() => break,
                 Err(error) => Err(InputError::new(error)),
+                Ok(length) if self.is_doubled_line_break(text, offset) => Ok(length),
                 Ok(length) => self.parse_record(&fields, &mut rows).map(|()| length),
             };
             match result {
                 Ok(length) => offset += length,
-                Err(error) => return rows.finish(Some(error.at_line(block.find_line(offset)))),
+                Err(error) => {
+                    return rows.finish(Some(error.at_line(block.get_record_line(offset))));
+                }
             }
         }
         rows.finish(encoding_error)
     }
 
+    /// Returns whether `offset` is inside CR CR LF, which a program writes in text mode on Windows.
+    fn is_doubled_line_break(&self, text: &str, offset: usize) -> bool {
+        let previous = match &self.header {
+            Some(header) if offset == 0 => &header.text,
+            _ => &text[..offset],
+        };
+        previous.ends_with('\r') && text[offset..].starts_with("\r\n")
+    }
+
     /// Adds a row to `rows`, unless the record is blank or a repeated header.
     fn parse_record(&self, fields: &[Field<'_>], rows: &mut ParsedRows) -> Result<(), InputError> {
         if self.is_blank_record(fields, self.options.version) {
-            return Ok(());
+            let may_be_null = self.options.empty_rows.is_none()
+                && fields.len() == 1
+                && matches!(self.targets[..], [Some(target)] if self.parsers[target].column.is_nullable);
+            return match may_be_null && self.rejects_ambiguity() {
+                true => Err(InputError::new(EMPTY_LINE_ERROR)),
+                false => Ok(()),
+            };
         }
         rows.notes.depends_on_version |= self.is_blank_record(fields, ReaderVersion::Release0_2);
         let repeated_header = (self.header.as_ref())
             .filter(|header| self.options.header_line.is_none() && header.is_repeated_by(fields));
-        match repeated_header {
+        match repeated_header
+            .filter(|_| self.options.version != ReaderVersion::Release0_1Uncorrected)
+        {
             None => self.parse_row(fields, rows),
             Some(_) if self.pass == Pass::Inference => Ok(()),
             Some(header) => {
@@ -245,7 +338,13 @@ impl CsvParser {
             return false;
         }
         let fields = &fields[..fields.len().min(self.min_field_count)];
-        if version == ReaderVersion::Release0_1 || !fields.iter().any(|field| field.is_quoted) {
+        if version == ReaderVersion::Current
+            && self.options.empty_rows == Some(EmptyRows::Null)
+            && fields.len() == self.min_field_count
+        {
+            return false;
+        }
+        if version.is_release_0_1() || !fields.iter().any(|field| field.is_quoted) {
             return true;
         }
         let quotes_text = match self.options.quoted_empty {
@@ -303,6 +402,14 @@ impl CsvParser {
             } else {
                 &field.text
             };
+            // Release 0.2 did not need the option below such a header.
+            rows.notes.depends_on_version |= text.is_empty()
+                && field.is_quoted
+                && self.options.quoted_empty.is_some()
+                && self.has_unquoted_header()
+                && fields[..self.min_field_count]
+                    .iter()
+                    .all(|field| field.is_quoted);
             let is_null = text.is_empty()
                 && !self.options.keeps_empty_text
                 && !(field.is_quoted
@@ -328,7 +435,7 @@ impl CsvParser {
         let width = self.min_field_count;
         let is_all_quoted =
             |fields: &[Field<'_>]| fields[..width].iter().all(|field| field.is_quoted);
-        if self.options.version == ReaderVersion::Release0_1 {
+        if self.options.version.is_release_0_1() {
             Ok(QuotedEmpty::Null)
         } else if let Some(meaning) = self.options.quoted_empty {
             Ok(meaning)
@@ -337,7 +444,7 @@ impl CsvParser {
         } else if self.pass == Pass::Inference || (0..width).any(|index| self.is_typed_field(index))
         {
             // PostgreSQL's `FORCE_QUOTE *` quotes every value, but neither NULL nor the header.
-            match self.pass == Pass::Load && parser.is_text() && self.has_unquoted_header() {
+            match self.rejects_ambiguity() && parser.is_text() && self.has_unquoted_header() {
                 true => Err(parser.build_error(QUOTED_EMPTY_ERROR)),
                 false => Ok(QuotedEmpty::Null),
             }

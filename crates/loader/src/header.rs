@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tallyhouse_schema::{MAX_TEXT_BYTES, TableSchema};
 
 use crate::{
-    InputError, ReadOptions,
+    EmptyRows, InputError, ReadOptions, ReaderVersion,
     blocks::{BlockReader, ENCODING_ERROR},
     columns::{find_column, find_field_column, list_column_names},
     error::quote_text,
@@ -205,13 +205,39 @@ pub(crate) fn find_row_delimiter(
     column_count: usize,
     options: &ReadOptions,
 ) -> Result<Option<u8>, InputError> {
-    let start = skip_leading_lines(reader, options)?;
+    let may_start_with_nulls = match options.empty_rows {
+        Some(meaning) => meaning == EmptyRows::Null,
+        None => column_count == 1,
+    };
+    let mut start = match may_start_with_nulls {
+        true => Position { offset: 0, line: 1 },
+        false => skip_leading_lines(reader, options)?,
+    };
+    while start.offset <= MAX_SAMPLE_BYTES
+        && let Some(line) = reader.peek_line(start.offset)?
+        && line.trim_ascii().is_empty()
+        && let offset = start.offset + line.len()
+        && reader.peek_line(offset)?.is_some()
+    {
+        start = Position {
+            offset,
+            line: start.line + 1,
+        };
+    }
     let mut candidates = peek_candidates(reader, start, options)?;
     let is_fit =
         |record: &Record| (record.measure_width()..=record.fields.len()).contains(&column_count);
     let closest = (candidates.iter())
         .max_by_key(|record| (is_fit(record), record.fields.len()))
         .map(|record| record.delimiter);
+    if options.version == ReaderVersion::Release0_1Uncorrected {
+        let rate_split =
+            |record: &&Record| (record.fields.len() == column_count, record.fields.len());
+        return Ok(candidates
+            .iter()
+            .max_by_key(rate_split)
+            .map(|record| record.delimiter));
+    }
     candidates.retain(|record| record.fields.len() > 1 && is_fit(record));
     let chosen = choose_delimiter(candidates)?;
     Ok(chosen.map(|record| record.delimiter).or(closest))
@@ -249,8 +275,10 @@ pub(crate) fn read_header(
         position = record.end;
         records.push(record);
         // A search for a better match would delay the first rows of a stream.
-        let is_final =
-            match_count == column_count || reader.is_stream() || options.header_line.is_some();
+        let is_final = match_count == column_count
+            || reader.is_stream()
+            || options.header_line.is_some()
+            || options.version == ReaderVersion::Release0_1Uncorrected;
         if is_header && is_final || position.offset > MAX_SAMPLE_BYTES {
             break;
         }

@@ -32,7 +32,7 @@ enum FieldClass {
     Text,
 }
 
-fn parse_year(text: &str) -> Option<i32> {
+pub(crate) fn parse_year(text: &str) -> Option<i32> {
     (text.parse().ok()).filter(|year| (1900..2100).contains(year))
 }
 

@@ -1,6 +1,6 @@
 //! Proposes a schema from every value of the input.
 
-use std::{collections::HashSet, sync::Arc};
+use std::{collections::HashSet, ops::Range, sync::Arc};
 
 use arrow::datatypes::DataType as ArrowType;
 use tallyhouse_schema::{
@@ -14,9 +14,10 @@ use crate::{
     columns::{build_column_name, normalize_name},
     datetime::{ORDER_ERROR, parse_datetime},
     error::quote_text,
-    header_inference::infer_column_names,
+    header_inference::{infer_column_names, parse_year},
     json_lines::{parse_members, split_lines},
     number::{Decimal, NumberError, parse_written_number},
+    serial_dates::find_serial_range,
     source::{Content, Pass},
     text::is_null_spelling,
 };
@@ -161,7 +162,7 @@ impl Profile {
             }
             Err(_) => {}
         }
-        match parse_datetime(text, DataType::TimestampTz, options.date_order) {
+        match parse_datetime(text, DataType::TimestampTz, options) {
             Ok(time) => {
                 let time_of_day = text
                     .split_once(':')
@@ -174,8 +175,7 @@ impl Profile {
                 Kind::Datetime {
                     has_time,
                     has_zone: time_of_day.is_some_and(|rest| rest.contains(is_zone_character))
-                        || parse_datetime(text, DataType::Timestamp, options.date_order)
-                            != Ok(time),
+                        || parse_datetime(text, DataType::Timestamp, options) != Ok(time),
                 }
             }
             Err(cause) if cause == ORDER_ERROR => {
@@ -206,6 +206,30 @@ impl Profile {
         profile
     }
 
+    /// Fails if every sampled number of the column `name` may be a spreadsheet's date.
+    fn check_serial_dates(&self, name: &str, options: &ReadOptions) -> Result<(), InputError> {
+        let is_serial = |range: &Range<f64>, text: &str| {
+            parse_written_number(text, 3, options).is_ok_and(|number| {
+                range.contains(&(number.digits as f64 / 10f64.powi(number.scale)))
+            })
+        };
+        let mut texts = (self.distinct_texts.iter().map(|text| text.trim()))
+            .filter(|text| !is_null_spelling(text));
+        if matches!(self.kind, Kind::Number { .. })
+            && !options.keeps_serial_numbers
+            && let Some(range) = find_serial_range(name)
+            && let Some(example) = texts.clone().min()
+            && texts.all(|text| is_serial(&range, text))
+        {
+            let cause = format!(
+                "{} may be a date that a spreadsheet saved as a serial number; format the column as yyyy-mm-dd and save it again, or use --keep-serial-numbers to load numbers",
+                quote_text(example)
+            );
+            return Err(InputError::new(cause).in_column(name));
+        }
+        Ok(())
+    }
+
     fn merge(&mut self, other: Self) {
         self.kind = self.kind.merge(other.kind);
         self.ambiguity = self.ambiguity.take().or(other.ambiguity);
@@ -223,6 +247,14 @@ pub(crate) fn is_typed_value(text: &str, options: &ReadOptions) -> bool {
         || !matches!(
             Profile::default().classify_text(text, options),
             Kind::Null | Kind::Text
+        )
+}
+
+pub(crate) fn is_date_or_year(text: &str, options: &ReadOptions) -> bool {
+    parse_year(text).is_some()
+        || matches!(
+            Profile::default().classify_text(text, options),
+            Kind::Datetime { .. }
         )
 }
 
@@ -349,6 +381,9 @@ pub fn propose_schema(
         proposal.columns.iter_mut().zip(declared).zip(profiles)
     {
         column.data_type = declared_type.unwrap_or(profile.kind.to_data_type());
+        if declared_type.is_none() {
+            profile.check_serial_dates(&column.name, options)?;
+        }
         if let Some(cause) = profile.ambiguity.filter(|_| column.data_type != TEXT_TYPE) {
             return Err(InputError::new(cause).in_column(&column.name));
         }

@@ -21,14 +21,16 @@ mod parquet_pages;
 mod parquet_types;
 mod pipeline;
 mod records;
+mod serial_dates;
 mod source;
 mod stream;
 mod text;
+mod titles;
 mod totals;
 
 pub use error::{InputError, Location};
 pub use inference::{SchemaProposal, propose_schema};
 pub use load::{CheckedFile, Loader};
-pub use options::{DateOrder, Format, QuotedEmpty, ReadOptions, ReaderVersion};
+pub use options::{DateOrder, EmptyRows, Format, QuotedEmpty, ReadOptions, ReaderVersion};
 pub use pipeline::{Batch, Batches};
 pub use source::{Source, read_file};

@@ -14,7 +14,7 @@ use tallyhouse_primitives::Digest;
 use tallyhouse_schema::{RowBatch, TableSchema, Value};
 use tokio_util::sync::CancellationToken;
 
-use crate::{InputError, ReadOptions, ReaderVersion, Source, totals::ColumnTotals};
+use crate::{EmptyRows, InputError, ReadOptions, ReaderVersion, Source, totals::ColumnTotals};
 
 /// Loads inputs into one table.
 pub struct Loader {
@@ -135,18 +135,48 @@ pub(crate) fn report_interrupt() -> ClientError {
     ClientError::unavailable("the load was interrupted")
 }
 
+/// Returns the options with which `version` may have loaded a file that now has `options`: the same,
+/// and those without the ones that only today's errors ask for.
+fn list_earlier_options(options: &ReadOptions, version: ReaderVersion) -> Vec<ReadOptions> {
+    let same = ReadOptions {
+        version,
+        header_line: options.header_line.filter(|_| !version.is_release_0_1()),
+        empty_rows: Some(EmptyRows::Skip),
+        rejects_total_row: false,
+        ..options.clone()
+    };
+    let mut reduced = same.clone();
+    let is_reduced = match version.is_release_0_1() {
+        true => reduced.delimiter.take().is_some() && options.is_headerless,
+        false => reduced.quoted_empty.take().is_some(),
+    };
+    [same]
+        .into_iter()
+        .chain(is_reduced.then_some(reduced))
+        .collect()
+}
+
+/// Fails if release 0.1 misread `earlier`, because continuing its load would save more wrong rows.
+async fn check_release_0_1_reading(earlier: CheckedFile) -> Result<CheckedFile, ClientError> {
+    let options = ReadOptions {
+        version: ReaderVersion::Release0_1,
+        ..earlier.options
+    };
+    let corrected = CheckedFile::check(earlier.source, &earlier.schema, &options, |_| {}).await;
+    (corrected.ok().filter(|file| file.rows_digest == earlier.rows_digest)).ok_or_else(|| {
+        ClientError::invalid(
+            "release 0.1 already loaded this file, and read its header, delimiter, encoding, timestamps or Parquet types differently; use --allow-duplicates to add all rows again, or load it into a new table",
+        )
+    })
+}
+
 impl Loader {
-    /// Returns `file` as the reader `version` reads it, if those are other rows and an earlier load
-    /// had them.
+    /// Returns `file` as `options` read it, if those are other rows and an earlier load had them.
     async fn find_earlier_reading(
         &self,
         file: &CheckedFile,
-        version: ReaderVersion,
+        options: ReadOptions,
     ) -> Result<Option<(CheckedFile, LoadOrigin)>, ClientError> {
-        let options = ReadOptions {
-            version,
-            ..file.options.clone()
-        };
         let earlier = CheckedFile::check(file.source.clone(), &file.schema, &options, |_| {}).await;
         let Some(earlier) = earlier
             .ok()
@@ -172,22 +202,24 @@ impl Loader {
         if self.allows_duplicates {
             return Ok(None);
         }
-        if self.session.genesis().config().version == 1
-            && let Some((earlier, LoadOrigin::Format1)) = self
-                .find_earlier_reading(file, ReaderVersion::Release0_1)
-                .await?
-        {
-            return Ok(Some(earlier));
+        if self.session.genesis().config().version == 1 {
+            for options in list_earlier_options(&file.options, ReaderVersion::Release0_1Uncorrected)
+            {
+                if let Some((earlier, LoadOrigin::Format1)) =
+                    self.find_earlier_reading(file, options).await?
+                {
+                    return check_release_0_1_reading(earlier).await.map(Some);
+                }
+            }
         }
-        if file.depends_on_version
-            && self
-                .find_earlier_reading(file, ReaderVersion::Release0_2)
-                .await?
-                .is_some()
-        {
-            return Err(ClientError::invalid(
-                "an earlier load had these rows as release 0.2 read them, without rows of only blank texts and with NaN as a text; use --allow-duplicates to add all rows again",
-            ));
+        if file.depends_on_version {
+            for options in list_earlier_options(&file.options, ReaderVersion::Release0_2) {
+                if self.find_earlier_reading(file, options).await?.is_some() {
+                    return Err(ClientError::invalid(
+                        "an earlier load had these rows as release 0.2 read them: without rows of only blank fields, with \"\" as NULL or with NaN as a text; use --allow-duplicates to add all rows again",
+                    ));
+                }
+            }
         }
         Ok(None)
     }

@@ -25,16 +25,33 @@ pub enum QuotedEmpty {
     Text,
 }
 
+/// The meaning of a CSV row that has every field, each of them blank and without quotes.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum EmptyRows {
+    Null,
+    Skip,
+}
+
 /// The release whose values an input gets. A load's id depends on them, so recognizing a file that
 /// an earlier release loaded takes that release's values.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum ReaderVersion {
     /// Like `Release0_2`, but `""` is NULL, and a quote after a space is part of the text.
     Release0_1,
-    /// A row of only quoted blank fields is skipped, and NaN in a `VARCHAR` column is a text.
+    /// Like `Release0_1`, with that release's misreadings of headers, encodings, timestamps and
+    /// Parquet types.
+    Release0_1Uncorrected,
+    /// A row of only blank fields is skipped, `""` under `FORCE_QUOTE *` is NULL, and NaN in a
+    /// `VARCHAR` column is a text.
     Release0_2,
     #[default]
     Current,
+}
+
+impl ReaderVersion {
+    pub(crate) fn is_release_0_1(self) -> bool {
+        matches!(self, Self::Release0_1 | Self::Release0_1Uncorrected)
+    }
 }
 
 /// The default reads every unambiguous input, and rejects the rest.
@@ -56,6 +73,12 @@ pub struct ReadOptions {
     pub keeps_empty_text: bool,
     /// `None` decides by which other fields are quoted.
     pub quoted_empty: Option<QuotedEmpty>,
+    /// `None` skips them, but rejects the empty line of an input of one nullable column.
+    pub empty_rows: Option<EmptyRows>,
+    /// The rows end in a delimiter that the header lacks, even if each also looks shifted.
+    pub has_trailing_delimiter: bool,
+    /// Proposes a numeric column for numbers that look like a spreadsheet's dates, instead of failing.
+    pub keeps_serial_numbers: bool,
     /// Rejects a file whose last row has the totals of the others.
     pub rejects_total_row: bool,
     pub date_order: Option<DateOrder>,

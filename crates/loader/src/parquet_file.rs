@@ -4,6 +4,7 @@ use std::{collections::VecDeque, fs::File, ops::Range, sync::Arc};
 
 use arrow::{
     array::{Array, AsArray, RecordBatch},
+    compute::cast,
     datatypes::{DataType as ArrowType, Schema},
 };
 use parquet::{
@@ -18,7 +19,7 @@ use parquet::{
 use tallyhouse_schema::{MAX_TEXT_BYTES, RowBatch, TableSchema, Value};
 
 use crate::{
-    InputError, ReadOptions,
+    InputError, ReadOptions, ReaderVersion,
     columnar::{ColumnConverter, mark_nans},
     columns::{map_columns, report_extra_column},
     parquet_footer::check_schema_depth,
@@ -26,6 +27,7 @@ use crate::{
     parquet_types::ParquetColumn,
     pipeline::{ParsedRows, Task, TaskReader, get_max_task_rows},
     text::ValueParser,
+    totals::{MAX_FOOTNOTE_ROWS, is_total_label},
 };
 
 const MAX_BATCH_ROWS: usize = 16_384;
@@ -39,7 +41,7 @@ pub(crate) struct ParquetFile {
 }
 
 impl ParquetFile {
-    pub fn open(file: File) -> Result<Self, InputError> {
+    pub fn open(file: File, version: ReaderVersion) -> Result<Self, InputError> {
         check_schema_depth(&file)?;
         let options =
             ArrowReaderOptions::new().with_column_stats_policy(ParquetStatisticsPolicy::SkipAll);
@@ -49,7 +51,8 @@ impl ParquetFile {
         let (mut columns, mut types, mut fields) = (Vec::new(), Vec::new(), Vec::new());
         for (index, parquet_type) in root.get_fields().iter().enumerate() {
             let field = declared.field(index);
-            let column = ParquetColumn::new(parquet_type, field, hinted.schema().field(index));
+            let column =
+                ParquetColumn::new(parquet_type, field, hinted.schema().field(index), version);
             types.push(column.override_type(parquet_type)?);
             fields.push(field.clone().with_data_type(column.storage_type.clone()));
             columns.push(column);
@@ -95,13 +98,67 @@ impl ParquetFile {
         Ok(selection)
     }
 
+    /// Returns the labels such as `Total` that the last rows have in the column `index`, each with
+    /// the index of its row.
+    fn read_total_labels(&self, index: usize) -> Result<Vec<(u64, String)>, InputError> {
+        let metadata = self.metadata.metadata();
+        let mut first_row = metadata.file_metadata().num_rows() as u64;
+        let tail_start = first_row.saturating_sub(MAX_FOOTNOTE_ROWS + 1);
+        let mut first_group = metadata.num_row_groups();
+        while first_row > tail_start && first_group > 0 {
+            first_group -= 1;
+            first_row = first_row.saturating_sub(metadata.row_group(first_group).num_rows() as u64);
+        }
+        let reader = self
+            .build_reader([index], first_group, MAX_BATCH_ROWS)?
+            .with_offset(tail_start.saturating_sub(first_row) as usize)
+            .with_limit(MAX_FOOTNOTE_ROWS as usize + 1)
+            .build()?;
+        let (mut labels, mut rows) = (Vec::new(), tail_start..);
+        for batch in reader {
+            let batch = batch.map_err(InputError::new)?;
+            let texts = cast(batch.column(0), &ArrowType::Utf8View).map_err(InputError::new)?;
+            labels.extend(texts.as_string_view().iter().zip(&mut rows).filter_map(
+                |(text, row)| {
+                    let label =
+                        text.filter(|text| text.len() <= MAX_TEXT_BYTES && is_total_label(text))?;
+                    Some((row, label.to_owned()))
+                },
+            ));
+        }
+        Ok(labels)
+    }
+
+    /// Prepares to read the columns `indexes`, from the row group `first_group` on, in batches
+    /// of bounded size.
+    fn build_reader(
+        &self,
+        indexes: impl IntoIterator<Item = usize>,
+        first_group: usize,
+        max_rows: usize,
+    ) -> Result<ParquetRecordBatchReaderBuilder<File>, InputError> {
+        let descriptor = self.metadata.parquet_schema();
+        let mask = ProjectionMask::roots(descriptor, indexes);
+        let leaves =
+            Vec::from_iter((0..descriptor.num_columns()).filter(|leaf| mask.leaf_included(*leaf)));
+        let groups = self.metadata.metadata().row_groups();
+        let row_bytes = measure_row_bytes(&self.file, &groups[first_group..], &leaves)?;
+        Ok(ParquetRecordBatchReaderBuilder::new_with_metadata(
+            self.file.try_clone()?,
+            self.metadata.clone(),
+        )
+        .with_projection(mask)
+        .with_row_groups((first_group..groups.len()).collect())
+        .with_batch_size(((MAX_BATCH_BYTES / row_bytes) as usize).clamp(1, max_rows)))
+    }
+
     pub fn read_tasks(
         self,
         schema: &TableSchema,
         options: &ReadOptions,
     ) -> Result<TaskReader, InputError> {
         let selection = self.select_columns(schema, options)?;
-        let (metadata, descriptor) = (self.metadata.metadata(), self.metadata.parquet_schema());
+        let metadata = self.metadata.metadata();
         let total_row_count = metadata.file_metadata().num_rows();
         let groups = metadata.row_groups().iter();
         let group_row_count: i128 = groups.map(|group| i128::from(group.num_rows())).sum();
@@ -110,16 +167,24 @@ impl ParquetFile {
                 "the file is damaged: its footer counts {total_row_count} rows, and its row groups {group_row_count}"
             )));
         }
-        let mask = ProjectionMask::roots(descriptor, selection.iter().map(|(index, _)| *index));
-        let leaves =
-            Vec::from_iter((0..descriptor.num_columns()).filter(|leaf| mask.leaf_included(*leaf)));
-        let row_bytes = measure_row_bytes(&self.file, metadata, &leaves)?;
+        let may_have_label = |index: &usize| {
+            options.rejects_total_row
+                && matches!(
+                    self.columns[*index].storage_type,
+                    ArrowType::Utf8View | ArrowType::BinaryView
+                )
+                && selection.iter().all(|(selected, _)| selected != index)
+        };
+        // A column may be skipped because it cannot be read, so that is no error.
+        let skipped_labels = Vec::from_iter(
+            (0..self.columns.len())
+                .filter(may_have_label)
+                .flat_map(|index| self.read_total_labels(index).unwrap_or_default()),
+        );
         let max_rows = MAX_BATCH_ROWS.min(get_max_task_rows(schema));
-        let mut reader =
-            ParquetRecordBatchReaderBuilder::new_with_metadata(self.file, self.metadata)
-                .with_projection(mask)
-                .with_batch_size(((MAX_BATCH_BYTES / row_bytes) as usize).clamp(1, max_rows))
-                .build()?;
+        let mut reader = self
+            .build_reader(selection.iter().map(|(index, _)| *index), 0, max_rows)?
+            .build()?;
         let get_column = |(index, target): (usize, usize)| (self.columns[index].clone(), target);
         let converter = Arc::new(BatchConverter {
             columns: selection.into_iter().map(get_column).collect(),
@@ -145,11 +210,18 @@ impl ParquetFile {
                 };
             };
             row_count += batch.num_rows() as u64;
+            let total_labels = Vec::from_iter(
+                (skipped_labels
+                    .iter()
+                    .filter(|(row, _)| (first_row..row_count).contains(row)))
+                .map(|(row, label)| ((row - first_row) as usize, label.clone())),
+            );
             Ok(Some(Task {
                 parse: Box::new(move || {
                     let mut rows =
                         ParsedRows::from_result(converter.convert_batch(&batch, first_row));
                     rows.notes.depends_on_version = converter.has_nan_text(&batch);
+                    rows.notes.total_labels = total_labels;
                     rows
                 }),
                 progress: row_count as f64 / total_row_count as f64,

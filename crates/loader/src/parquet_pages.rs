@@ -18,7 +18,7 @@ use parquet::{
     column::page::Page,
     errors::ParquetError,
     file::{
-        metadata::{ColumnChunkMetaData, ParquetMetaData},
+        metadata::{ColumnChunkMetaData, RowGroupMetaData},
         reader::{ChunkReader, Length},
         serialized_reader::SerializedPageReader,
     },
@@ -164,7 +164,7 @@ fn measure_chunk(
 /// returns an estimate of the memory for each decoded row.
 pub(crate) fn measure_row_bytes(
     file: &File,
-    metadata: &ParquetMetaData,
+    groups: &[RowGroupMetaData],
     leaves: &[usize],
 ) -> Result<u64, InputError> {
     let tracker = Arc::new(HeaderTracker {
@@ -172,7 +172,7 @@ pub(crate) fn measure_row_bytes(
         header_offset: AtomicU64::new(0),
     });
     let (max_bytes, mut max_row_bytes) = (BASE_PAGE_BYTES + MAX_EXPANSION * file.len(), 1);
-    for group in metadata.row_groups() {
+    for group in groups {
         let (mut available_bytes, mut row_bytes) = (max_bytes, 0);
         for chunk in leaves.iter().map(|leaf| group.column(*leaf)) {
             let report_limit = || {

@@ -17,7 +17,7 @@ use parquet::{
 };
 use tallyhouse_schema::{MAX_TEXT_BYTES, MICROSECONDS_PER_DAY};
 
-use crate::{InputError, datetime::round_to_microseconds};
+use crate::{InputError, ReaderVersion, datetime::round_to_microseconds};
 
 /// The column in which pandas stores a data frame's unnamed index.
 const PANDAS_INDEX_COLUMN: &str = "__index_level_0__";
@@ -51,7 +51,12 @@ pub(crate) struct ParquetColumn {
 impl ParquetColumn {
     /// `declared` follows from `parquet_type`, and `hinted` also from the Arrow schema that some
     /// writers embed. That can be stale, so it only annotates plain integers and adds a time zone.
-    pub fn new(parquet_type: &Type, declared: &Field, hinted: &Field) -> Self {
+    pub fn new(
+        parquet_type: &Type,
+        declared: &Field,
+        hinted: &Field,
+        version: ReaderVersion,
+    ) -> Self {
         let hinted_type = match hinted.data_type() {
             ArrowType::Dictionary(_, values) => values,
             other => other,
@@ -62,6 +67,11 @@ impl ParquetColumn {
             |arrow_type: &ArrowType| (Decoder::Library, arrow_type.clone(), arrow_type.clone());
         let extension = hinted.extension_type_name();
         let (decoder, storage_type, value_type) = match declared.data_type() {
+            _ if version == ReaderVersion::Release0_1Uncorrected
+                && (hinted_type.is_temporal() || hinted_type.is_integer()) =>
+            {
+                read_as(hinted_type)
+            }
             ArrowType::Timestamp(..) if parquet_type.get_physical_type() == PhysicalType::INT96 => {
                 let zone =
                     matches!(hinted_type, ArrowType::Timestamp(_, Some(_))).then(|| "UTC".into());

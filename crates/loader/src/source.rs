@@ -16,7 +16,7 @@ use flate2::read::MultiGzDecoder;
 use tallyhouse_schema::{RowBatch, TableSchema};
 
 use crate::{
-    Batches, Format, InputError, ReadOptions,
+    Batches, Format, InputError, ReadOptions, ReaderVersion,
     blocks::{Block, BlockReader},
     decoder::decode_input,
     delimited::CsvParser,
@@ -111,6 +111,14 @@ fn detect_text_format(
     options: &ReadOptions,
 ) -> Result<Format, InputError> {
     if options.header_line.is_some() {
+        return Ok(Format::Csv);
+    }
+    // Without a header, a leading blank line may be a row.
+    if options.is_headerless
+        && reader
+            .peek_line(0)?
+            .is_some_and(|line| line.trim_ascii().is_empty())
+    {
         return Ok(Format::Csv);
     }
     reader.skip_lines(|_, line| line.trim_ascii().is_empty())?;
@@ -224,11 +232,15 @@ impl Source {
                     file
                 }
             };
-            return ParquetFile::open(file).map(Content::Parquet);
+            return ParquetFile::open(file, options.version).map(Content::Parquet);
         }
         // A byte order mark overrides the option.
         let default = (options.encoding.unwrap_or(encoding_rs::UTF_8), 0);
         let (encoding, mark_length) = Encoding::for_bom(&signature).unwrap_or(default);
+        let encoding = match options.version {
+            ReaderVersion::Release0_1Uncorrected if default.0 != encoding_rs::UTF_8 => default.0,
+            _ => encoding,
+        };
         input.read_exact(&mut vec![0; mark_length])?;
         if encoding != encoding_rs::UTF_8 {
             input = Box::new(decode_input(input, encoding));

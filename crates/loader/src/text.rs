@@ -76,7 +76,7 @@ impl ValueParser {
             _ if data_type.is_numeric() => parse_number(trimmed, self.scale, options)
                 .map(Value::Integer)
                 .map_err(|error| error.to_string()),
-            _ => parse_datetime(trimmed, data_type, options.date_order)
+            _ => parse_datetime(trimmed, data_type, options)
                 .map(Value::Integer)
                 .map_err(str::to_owned),
         };

@@ -17,7 +17,7 @@ const LABEL_WORDS: [&str; 9] = [
 ];
 
 /// The rows below a row of totals, such as its source, that have no number in the summed column.
-const MAX_FOOTNOTE_ROWS: u64 = 20;
+pub(crate) const MAX_FOOTNOTE_ROWS: u64 = 20;
 
 /// A summary of consecutive rows.
 #[derive(Default)]

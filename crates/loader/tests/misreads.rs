@@ -2,12 +2,14 @@
 
 use std::{fs, sync::Arc};
 
+use arrow::array::{ArrayRef, Int32Array, RecordBatch, StringArray};
 use parquet::{
+    arrow::ArrowWriter,
     basic::{Repetition, Type as PhysicalType},
     file::writer::SerializedFileWriter,
     schema::types::Type,
 };
-use tallyhouse_loader::{CheckedFile, QuotedEmpty, ReadOptions, Source, propose_schema};
+use tallyhouse_loader::{CheckedFile, EmptyRows, QuotedEmpty, ReadOptions, Source, propose_schema};
 use tallyhouse_schema::DataType;
 use tallyhouse_sql::{Statement, parse_statement};
 use tempfile::NamedTempFile;
@@ -55,6 +57,16 @@ fn rows_above_a_wider_header_are_not_titles() {
         "id,harbor\n1,A\n\n",
         "id\n1\n",
         "1,A,x,y\n",
+        "1,\n\n",
+        "1;a\n\n",
+        "1\n2\n\n",
+        "A,1,x\n",
+        "A,1,x\n\n",
+        "Acme Company,x,1\n\n",
+        "A,x\nB,y\n",
+        "A\tx\n\n",
+        "A,x,y,z\n",
+        "port\nNew York\n\n",
     ] {
         let content = format!("{first_part}id,port,firm\n2,B,y\n");
         let result = count_rows(
@@ -257,4 +269,164 @@ fn a_deeply_nested_parquet_column_is_an_error() {
         count_rows("id INT", excessive, &options),
         "more than 100 levels",
     );
+}
+
+#[test]
+fn text_rows_above_a_header_differ_from_titles() {
+    let count = |first_part| {
+        let content = format!("{first_part}code,city,day,teu\nSGSIN,Singapore,2024-01-05,5\n");
+        count_rows(
+            "code TEXT, city TEXT, day DATE, teu INT",
+            content,
+            &ReadOptions::default(),
+        )
+    };
+    let names = "New York\n".repeat(5);
+    for rows in [
+        "DEHAM,Hamburg\n",
+        "DEHAM\nNLRTM\n\n",
+        "2024-01-01\n2024-01-02\n",
+        &names,
+    ] {
+        assert_error(count(rows), "--header-line");
+    }
+    for titles in [
+        "Shipments\n",
+        "Acme Ltd,,,\nPort Calls,,,\nJanuary 2024,,,\n,,,\n",
+        "Shipments\n2024\n\n",
+        "Shipments\n=========\n",
+        "Shipments, January 2024\n\n",
+        "# Exported 2024-01-05,10:00\n# Hamburg,Kiel\n",
+        "sep=,\n",
+        "Konto:,12345\nCreated,2024-01-05\nRun by,Ann\n\n",
+        "City,Hamburg\n\n",
+    ] {
+        assert_eq!(count(titles), Ok(1), "{titles}");
+    }
+}
+
+#[test]
+fn an_empty_line_of_one_column_needs_an_option() {
+    let count = |columns, content: &str, empty_rows| {
+        let options = ReadOptions {
+            empty_rows,
+            is_headerless: !content.contains("id"),
+            ..ReadOptions::default()
+        };
+        count_rows(columns, content, &options)
+    };
+    for (content, line) in [
+        ("id\n1\n\n2\n", 3),
+        ("id\r\n1\r\n2\r\n\r\n", 4),
+        ("id\r1\r\r2\r", 3),
+        ("\n1\n2", 1),
+    ] {
+        assert_error(
+            count("id INT", content, None),
+            &format!("line {line}: an empty line"),
+        );
+        assert_eq!(count("id INT", content, Some(EmptyRows::Null)), Ok(3));
+        assert_eq!(count("id INT", content, Some(EmptyRows::Skip)), Ok(2));
+        assert_eq!(count("id INT NOT NULL", content, None), Ok(2));
+    }
+    for content in ["id\n1\n2\n", "\nid\n1\n2", "id\r\r\n1\r\r\n2\r\r\n"] {
+        assert_eq!(count("id INT", content, None), Ok(2), "{content:?}");
+    }
+    let content = "id,n\n1,1\n,\n\n";
+    assert_eq!(count("id INT, n INT", content, None), Ok(1));
+    assert_eq!(
+        count("id INT, n INT", content, Some(EmptyRows::Null)),
+        Ok(2)
+    );
+}
+
+#[test]
+fn a_delimiter_in_a_value_of_every_row_is_no_trailing_delimiter() {
+    let count = |rows, has_trailing_delimiter| {
+        let options = ReadOptions {
+            has_trailing_delimiter,
+            ..ReadOptions::default()
+        };
+        count_rows(
+            "name TEXT, cost DECIMAL(9, 2), note TEXT",
+            format!("name,cost,note\n{rows}"),
+            &options,
+        )
+    };
+    for rows in ["a,1,200,\nb,-3,400.50,\n", "a,12,5,\nb,0,75,\n"] {
+        assert_error(count(rows, false), "line 2: ");
+        assert_error(count(rows, false), "--trailing-delimiter");
+        assert_eq!(count(rows, true), Ok(2));
+    }
+    assert_error(
+        count("a,1,200,\nb,3,400,\nc,5,\n", false),
+        "line 2: the row has 4 fields",
+    );
+    assert_eq!(count("a,1,200,\nb,3,400,\nc,5,x,\n", false), Ok(3));
+    let result = count_rows(
+        "name TEXT, note TEXT",
+        "name,note\nDoe, Jane,\n",
+        &ReadOptions::default(),
+    );
+    assert_error(result, "\"Doe, Jane\" may be one value");
+}
+
+#[test]
+fn a_total_with_a_skipped_parquet_label_is_found() {
+    let count = |last_label| {
+        let labels = (0..100).map(|_| "a").chain([last_label, "Source: customs"]);
+        let amounts = (0..100).map(|_| Some(2)).chain([Some(200), None]);
+        let columns: [(&str, ArrayRef); 2] = [
+            ("label", Arc::new(StringArray::from(Vec::from_iter(labels)))),
+            ("amount", Arc::new(Int32Array::from_iter(amounts))),
+        ];
+        let batch = RecordBatch::try_from_iter(columns).unwrap();
+        let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), None).unwrap();
+        for start in (0..102).step_by(17) {
+            writer.write(&batch.slice(start, 17)).unwrap();
+            writer.flush().unwrap();
+        }
+        let options = ReadOptions {
+            rejects_total_row: true,
+            ignores_extra_columns: true,
+            ..ReadOptions::default()
+        };
+        count_rows("amount INT", writer.into_inner().unwrap(), &options)
+    };
+    assert_error(
+        count("Total"),
+        "row 101, column \"amount\": the row \"Total\"",
+    );
+    assert_eq!(count("b"), Ok(102));
+}
+
+#[test]
+fn serial_dates_are_not_proposed_as_numbers() {
+    let propose = |content, keeps_serial_numbers| {
+        let (source, _file) = write_source(content);
+        let options = ReadOptions {
+            keeps_serial_numbers,
+            ..ReadOptions::default()
+        };
+        propose_schema(&[source], &options)
+            .map(|proposal| proposal.columns.len() as u64)
+            .map_err(|error| error.to_string())
+    };
+    for content in [
+        "id,date\n1,45306\n2,\n",
+        "id,Arrived At\n1,45306.4166666667\n",
+        "id,Date of birth\n1,21916\n",
+        "{\"id\":1,\"OrderDate\":45306}\n",
+    ] {
+        assert_error(propose(content, false), "--keep-serial-numbers");
+        assert_eq!(propose(content, true), Ok(2));
+    }
+    for content in [
+        "id,salary\n1,45306\n",
+        "id,sales_to_date\n1,45306\n",
+        "id,response_time\n1,45306\n2,800\n",
+        "id,day\n1,15\n",
+    ] {
+        assert_eq!(propose(content, false), Ok(2), "{content}");
+    }
 }

@@ -4,7 +4,7 @@ use std::num::NonZero;
 
 use anyhow::{Context, bail};
 use encoding_rs::Encoding;
-use tallyhouse_loader::{DateOrder, Format, QuotedEmpty, ReadOptions};
+use tallyhouse_loader::{DateOrder, EmptyRows, Format, QuotedEmpty, ReadOptions};
 
 #[derive(clap::Args)]
 #[command(next_help_heading = "Input")]
@@ -33,6 +33,15 @@ pub struct ReadArguments {
     /// The meaning of the CSV field "" [default: text, unless every field of its row is quoted]
     #[arg(long, value_parser = ["null", "text"], conflicts_with = "keep_empty_text")]
     quoted_empty: Option<String>,
+    /// Load CSV rows of only empty fields as NULLs, or skip them [default: skip, but an error in an input of one column]
+    #[arg(long, value_parser = ["null", "skip"])]
+    empty_rows: Option<String>,
+    /// The CSV rows end in a delimiter that the header lacks, even if each could have a number such as 1,200 instead
+    #[arg(long)]
+    trailing_delimiter: bool,
+    /// With --create, load numbers that look like a spreadsheet's dates as numbers, instead of failing
+    #[arg(long)]
+    keep_serial_numbers: bool,
     /// Load a last row that has the totals of the others, which is otherwise rejected
     #[arg(long)]
     keep_total_row: bool,
@@ -82,6 +91,12 @@ impl ReadArguments {
                 "null" => QuotedEmpty::Null,
                 _ => QuotedEmpty::Text,
             }),
+            empty_rows: self.empty_rows.as_deref().map(|name| match name {
+                "null" => EmptyRows::Null,
+                _ => EmptyRows::Skip,
+            }),
+            has_trailing_delimiter: self.trailing_delimiter,
+            keeps_serial_numbers: self.keep_serial_numbers,
             rejects_total_row: !self.keep_total_row,
             null_texts: self.null_texts.clone(),
             keeps_empty_text: self.keep_empty_text,

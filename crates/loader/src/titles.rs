@@ -1,0 +1,197 @@
+//! Finds rows above a CSV header that have other columns than it, or the same in another order.
+
+use tallyhouse_schema::TableSchema;
+
+use crate::{
+    ReadOptions,
+    columns::{find_column, normalize_name},
+    header::{Record, count_matches, list_delimiters},
+    inference::{is_date_or_year, is_typed_value},
+    records::{Dialect, Field},
+    text::ValueParser,
+};
+
+/// A first field with one of these words describes the export.
+#[rustfmt::skip]
+const METADATA_WORDS: [&str; 31] = [
+    "account", "author", "by", "company", "created", "currency", "date", "description", "downloaded", "export",
+    "exported", "filter", "filters", "from", "generated", "note", "notes", "period", "prepared", "printed", "report",
+    "source", "statement", "summary", "title", "to", "unit", "units", "updated", "version", "year",
+];
+const COMMENT_PREFIXES: [&str; 5] = ["# ", "##", "//", "--", "sep="];
+/// A single field with more words is a sentence.
+const MAX_VALUE_WORDS: usize = 4;
+/// More consecutive lines of one short text are a column.
+const MAX_TITLE_LINES: usize = 4;
+
+pub(crate) struct TitleClassifier<'a> {
+    pub schema: &'a TableSchema,
+    pub options: &'a ReadOptions,
+    pub dialect: Dialect,
+    pub parsers: &'a [ValueParser],
+    /// The table's column for each field of the header, without unnamed ones at the end.
+    pub targets: &'a [Option<usize>],
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum LineClass {
+    Blank,
+    Title,
+    Row,
+    /// The name of one `VARCHAR` column.
+    TextColumnName,
+    /// One date or year, which is also a common subtitle.
+    Period {
+        fits_position: bool,
+    },
+    /// One word in the position of a `VARCHAR` column.
+    Word,
+    /// One other short text.
+    Phrase,
+}
+
+impl TitleClassifier<'_> {
+    /// Returns the index of the first of `titles`, the records above the header, that may be a row.
+    pub fn find_possible_row(&self, titles: &[Record]) -> Option<usize> {
+        use LineClass::*;
+        let last_blank = titles
+            .iter()
+            .rposition(|title| title.count_filled_fields() == 0);
+        let classes = Vec::from_iter(
+            titles
+                .iter()
+                .enumerate()
+                .map(|(index, title)| self.classify_line(title, Some(index) < last_blank)),
+        );
+        (0..classes.len()).find(|&index| match &classes[index..] {
+            [Row, ..] | [Word, Word, ..] | [Period { .. }, Period { .. }, ..] => true,
+            [Period { fits_position }, ..] => *fits_position && index == 0,
+            [Word | Phrase, ..] if classes[..index].last() == Some(&TextColumnName) => true,
+            rest => {
+                let texts = rest
+                    .iter()
+                    .take_while(|class| matches!(class, Word | Phrase));
+                texts.count() > MAX_TITLE_LINES
+            }
+        })
+    }
+
+    /// `is_separated` says whether a blank line is between `line` and the header.
+    fn classify_line(&self, line: &Record, is_separated: bool) -> LineClass {
+        let fields = self.split_line(line);
+        let values = Vec::from_iter(
+            (fields.iter().filter(|field| !field.is_blank())).map(|field| field.text.trim()),
+        );
+        let Some(position) = fields.iter().position(|field| !field.is_blank()) else {
+            return LineClass::Blank;
+        };
+        if let Some(column) = find_column(self.schema, values[0]) {
+            return match values.len() == 1 && self.parsers[column].is_text() {
+                true => LineClass::TextColumnName,
+                false => LineClass::Title,
+            };
+        }
+        // `Acme Company` starts a row as often as `Sales report` starts a title.
+        let word_limit = if values.len() <= 1 + usize::from(is_separated) {
+            usize::MAX
+        } else {
+            1
+        };
+        if self.is_metadata_label(values[0], word_limit)
+            || 2 * count_matches(line, self.schema) > values.len()
+        {
+            return LineClass::Title;
+        }
+        match values[..] {
+            [value] => self.classify_single_value(value, position),
+            _ if self.count_text_fields() >= self.targets.len().min(2)
+                || values.iter().any(|value| self.fits_typed_column(value)) =>
+            {
+                LineClass::Row
+            }
+            _ => LineClass::Title,
+        }
+    }
+
+    /// `position` is the index of the only field that is not blank.
+    fn classify_single_value(&self, value: &str, position: usize) -> LineClass {
+        let target = self.targets.get(position).copied().flatten();
+        let parser = target.map(|target| &self.parsers[target]);
+        let word_count = value.split_whitespace().count();
+        if self.fits_typed_column(value) {
+            match is_date_or_year(value, self.options) {
+                true => LineClass::Period {
+                    fits_position: parser
+                        .is_some_and(|parser| self.accepts_typed_value(parser, value)),
+                },
+                false => LineClass::Row,
+            }
+        } else if word_count == 1 && parser.is_some_and(ValueParser::is_text) {
+            LineClass::Word
+        } else if word_count <= MAX_VALUE_WORDS && self.count_text_fields() > 0 {
+            LineClass::Phrase
+        } else {
+            LineClass::Title
+        }
+    }
+
+    /// Splits `line` at the delimiter that gives the most fields. In an input without padding, one
+    /// that is always followed by a space is punctuation.
+    fn split_line<'a>(&self, line: &'a Record) -> Vec<Field<'a>> {
+        let split = |&delimiter: &u8| {
+            let (dialect, mut fields) = (
+                Dialect {
+                    delimiter,
+                    is_padded: true,
+                },
+                Vec::new(),
+            );
+            dialect.split_record(&line.text, &mut fields).ok()?;
+            let mut later = fields
+                .iter()
+                .filter(|field| !field.is_blank())
+                .skip(1)
+                .peekable();
+            let is_punctuation = !self.dialect.is_padded
+                && later.peek().is_some()
+                && later.all(|field| field.has_leading_space && !field.is_quoted);
+            (!is_punctuation).then_some(fields)
+        };
+        let splits = list_delimiters(self.options).iter().filter_map(split);
+        splits.max_by_key(Vec::len).unwrap_or_default()
+    }
+
+    /// Only the first `word_limit` words of `text` count as keywords.
+    fn is_metadata_label(&self, text: &str, word_limit: usize) -> bool {
+        !is_typed_value(text, self.options)
+            && (text.ends_with(':')
+                || text.contains(": ")
+                || COMMENT_PREFIXES
+                    .iter()
+                    .any(|prefix| text.starts_with(prefix))
+                || text.len() > 2 && !text.contains(char::is_alphanumeric)
+                || normalize_name(text)
+                    .split('_')
+                    .take(word_limit)
+                    .any(|word| METADATA_WORDS.contains(&word)))
+    }
+
+    /// Counts the fields of the header that take any text, as a skipped one does.
+    fn count_text_fields(&self) -> usize {
+        let is_text =
+            |target: &&Option<usize>| target.is_none_or(|target| self.parsers[target].is_text());
+        self.targets.iter().filter(is_text).count()
+    }
+
+    fn fits_typed_column(&self, value: &str) -> bool {
+        is_typed_value(value, self.options)
+            && self
+                .parsers
+                .iter()
+                .any(|parser| self.accepts_typed_value(parser, value))
+    }
+
+    fn accepts_typed_value(&self, parser: &ValueParser, value: &str) -> bool {
+        !parser.is_text() && parser.parse_text(value, self.options).is_ok()
+    }
+}
