@@ -13,8 +13,12 @@ Each row was read against the source of the pinned version. "Holds" means that n
 | A view that is not finalized is nullified | A validator that has timed out still certifies the view, and casts no finalize vote | Was false: see [bug-mixed-timeouts.md](bug-mixed-timeouts.md) |
 | Timers are monotonic | Deadlines and rate limiters use `SystemTime` | Was false: see [bug-stepped-clock.md](bug-stepped-clock.md) |
 | A verification runs to its end | The voter drops it when it leaves the view | A block's execution is now a task of its own, so one that outlasts a view is not repeated |
-| A proposal arrives just after its timestamp | Peers learn of it from the leader's vote, which follows its execution and a journal sync | A timestamp is now compared with the voter's clock since the start of the view |
-| `dial_timeout` covers the TCP connection | It also covers name resolution and the handshake, so 1 s allowed a round trip of about 300 ms, whatever `handshake_timeout` said | Now 1.5 s |
+| A proposal arrives just after its timestamp | Peers learn of it from the leader's vote, which follows its execution and a journal sync | A timestamp is now compared with the voter's clock since one proposal timeout before its arrival |
+| `dial_timeout` covers the TCP connection | It also covers name resolution and the handshake, so 1 s allowed a round trip of about 300 ms, whatever `handshake_timeout` said | Now 8 s, with 3 s for the TCP connection |
+| Two peers that dial each other connect | Each refuses the other while its own dial is in progress | Was false: see [bug-high-latency-halts-chain.md](bug-high-latency-halts-chain.md) |
+| The resolver eventually fetches a missing certificate | It retries without end, but abandons each request after `fetch_timeout` | Was false for a round trip above 1 s. That timeout now grows with the proposal timeout |
+| The resolver asks every validator | Simplex gives it the participants, not the mesh's peer set. Only a proposal's ancestry is asked of its leader alone | Holds |
+| The resolver blocks no honest validator | It blocks for a certificate that does not verify or is below the requested view. A validator without one sends an error, which only lowers its weight | Holds, also after a lost disk |
 | A channel buffers 4,096 messages | The capacity is multiplied by `tracked_peer_sets`, which is 4 in `Config::local` | Now 1 |
 | The timeouts are consistent | The engine asserts leader < certification < skip, and retry < skip | Holds for every `f` and scale |
 | An oversized message is an error | Sending one panics, and receiving one disconnects | Holds: the limit covers a full block |

@@ -32,7 +32,7 @@ class ValidatorNetwork:
         self.owner = User(self.directory / "profiles/owner.toml")
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
         self.environments: dict[int, dict[str, str]] = {}
-        self.mesh_port_offset = 0
+        self.proxied_settings: list[str] = []
         self.latency_seconds = 0.0
         hosts_path = directory / "hosts.txt"
         hosts_path.write_text(f"{self.host}\n")
@@ -52,7 +52,8 @@ class ValidatorNetwork:
         return int(config[setting].rsplit(":", 1)[1])
 
     def start_nodes(self, clusters: Iterable[int]) -> None:
-        offsets = {"listen": 0, "metrics_listen": 0, "consensus_listen": self.mesh_port_offset}
+        offsets = {"listen": 0, "metrics_listen": 0, "consensus_listen": 0}
+        offsets |= dict.fromkeys(self.proxied_settings, PROXIED_PORT_OFFSET)
         for cluster in clusters:
             flags = [
                 f"--{name.replace('_', '-')}={self.host}:{self.get_port(cluster, name) + offset}"
@@ -101,7 +102,7 @@ class ValidatorNetwork:
         assert height is not None
         wait_until(lambda: (self.read_metric(cluster, "chain_height") or 0) >= height + block_count)
 
-    def set_clock_offset(self, cluster: int, offset_seconds: int) -> None:
+    def set_clock_offset(self, cluster: int, offset_seconds: float) -> None:
         """Step the wall clock of a node's process. The first call must precede its start."""
         path = self.get_node_path(cluster, "clock.txt")
         path.with_suffix(".tmp").write_text(f"{offset_seconds:+}\n")
@@ -117,13 +118,17 @@ class ValidatorNetwork:
         }
 
     @contextmanager
-    def run_latency_proxy(self) -> Iterator[None]:
+    def run_latency_proxy(self, *, includes_rpc: bool = False) -> Iterator[None]:
         """Delay the mesh of nodes that start later by `latency_seconds` in each direction."""
-        self.mesh_port_offset = PROXIED_PORT_OFFSET
+        self.proxied_settings = ["consensus_listen", *(["listen"] if includes_rpc else [])]
         stop_event = threading.Event()
 
         async def serve_connections() -> None:
-            ports = [self.get_port(cluster, "consensus_listen") for cluster in self.clusters]
+            ports = [
+                self.get_port(cluster, name)
+                for cluster in self.clusters
+                for name in self.proxied_settings
+            ]
             servers = [
                 await asyncio.start_server(partial(self._forward_connection, port), self.host, port)
                 for port in ports

@@ -26,7 +26,7 @@ use tokio::{
 
 use crate::{
     Node,
-    peers::{choose_source, choose_validator, get_validator},
+    peers::{FIRST_CALL_TIMEOUT, choose_source, choose_validator, get_validator, is_reachable},
     replica::Replica,
     run_blocking,
     snapshot_download::{Download, download_snapshot, keep_lease_alive},
@@ -61,7 +61,7 @@ pub(crate) struct Fetcher {
     replica: Arc<Replica>,
     pool: Pool,
     /// Consecutive failed transfers from peers that were known to be reachable.
-    failure_count: AtomicU32,
+    failure_count: Arc<AtomicU32>,
     node: NodeId,
     /// Holds the unnamed files of downloads.
     directory: PathBuf,
@@ -71,7 +71,7 @@ pub(crate) struct Fetcher {
 
 impl Fetcher {
     pub fn new(replica: Arc<Replica>, pool: Pool, node: NodeId, directory: PathBuf) -> Self {
-        let failure_count = AtomicU32::new(0);
+        let failure_count = Arc::default();
         Self {
             replica,
             pool,
@@ -122,17 +122,24 @@ impl Fetcher {
             }
             Err(error) => {
                 tracing::debug!(%source, "cannot fetch blocks: {error:#}");
-                self.record_failure(source, started.elapsed() >= wait + TRANSFER_TIMEOUT)
-                    .await;
+                self.record_failure(source, started.elapsed() >= wait + TRANSFER_TIMEOUT);
             }
         }
         None
     }
 
-    async fn record_failure(&self, source: NodeId, is_timeout: bool) {
-        if is_timeout && self.is_reachable(source).await {
-            self.failure_count.fetch_add(1, Ordering::Relaxed);
+    /// The probe of `source` is a task of its own, so that it does not delay a change of source.
+    fn record_failure(&self, source: NodeId, is_timeout: bool) {
+        if !is_timeout {
+            return;
         }
+        let (pool, failure_count) = (self.pool.clone(), self.failure_count.clone());
+        let next_count = failure_count.load(Ordering::Relaxed) + 1;
+        tokio::spawn(async move {
+            if is_reachable(&pool, source).await {
+                failure_count.fetch_max(next_count, Ordering::Relaxed);
+            }
+        });
     }
 
     fn get_timeout_scale(&self) -> u32 {
@@ -140,13 +147,6 @@ impl Fetcher {
             .failure_count
             .load(Ordering::Relaxed)
             .min(MAX_TIMEOUT_DOUBLINGS)
-    }
-
-    async fn is_reachable(&self, source: NodeId) -> bool {
-        self.pool
-            .call(source, &GetStatus, TRANSFER_TIMEOUT)
-            .await
-            .is_ok()
     }
 
     async fn request_and_import(
@@ -245,8 +245,7 @@ impl Fetcher {
         self.record_failure(
             source,
             result.is_err() && started.elapsed() >= SNAPSHOT_TIMEOUT,
-        )
-        .await;
+        );
         let bytes = result?;
         tracing::info!(%source, byte_count = bytes.len(), "importing a snapshot");
         run_blocking(move || replica.import_snapshot(&bytes)).await
@@ -315,7 +314,7 @@ async fn wait_for_recovery(node: &Node, validator: NodeId) {
         let status = node
             .config
             .pool
-            .call(validator, &GetStatus, TRANSFER_TIMEOUT)
+            .call(validator, &GetStatus, FIRST_CALL_TIMEOUT)
             .await;
         if status.is_ok_and(|status| status.is_voting && status.height >= height) {
             return;

@@ -1,8 +1,21 @@
 //! The choice of other nodes.
 
+use std::time::Duration;
+
 use rand::seq::IndexedRandom;
 use tallyhouse_ledger::Genesis;
 use tallyhouse_primitives::{ClusterId, NodeId};
+use tallyhouse_rpc::{MAX_ROUND_TRIP, Pool, messages::chain::GetStatus};
+
+/// Covers the TCP handshake, the TLS handshake and one call.
+pub(crate) const FIRST_CALL_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_mul(3);
+
+/// Returns whether `peer` answers a call, which also leaves a connection to it open.
+pub(crate) async fn is_reachable(pool: &Pool, peer: NodeId) -> bool {
+    pool.call(peer, &GetStatus, FIRST_CALL_TIMEOUT)
+        .await
+        .is_ok()
+}
 
 pub(crate) fn get_validator(cluster: ClusterId) -> NodeId {
     NodeId { cluster, index: 0 }

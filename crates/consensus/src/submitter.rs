@@ -10,7 +10,7 @@ use tallyhouse_rpc::{Pool, RecordSink, RpcError, messages::sync::ForwardRecord};
 
 use tokio::time::Instant;
 
-use crate::peers::{choose_validator, get_validator};
+use crate::peers::{FIRST_CALL_TIMEOUT, choose_validator, get_validator};
 
 const FORWARD_TIMEOUT: Duration = Duration::from_secs(1);
 const BYPASS_PERIOD: Duration = Duration::from_secs(5);
@@ -71,7 +71,9 @@ impl Submitter {
                 result => return result,
             }
         }
-        self.pool.call(validator, &request, FORWARD_TIMEOUT).await
+        self.pool
+            .call(validator, &request, FIRST_CALL_TIMEOUT)
+            .await
     }
 }
 

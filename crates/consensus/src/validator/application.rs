@@ -56,9 +56,9 @@ pub(super) struct Application {
     pub view_monitor: Arc<Mutex<ViewMonitor>>,
     /// Set when the engine should restart with other timeouts.
     pub next_timeouts: Arc<SetOnce<TimeoutScale>>,
-    /// When the engine started, if the chain was running then.
+    /// When the mesh started, if the chain was running then.
     pub join_time: Option<Instant>,
-    /// This validator, and those whose votes this engine has received.
+    /// This validator, and those whose votes have arrived over the mesh.
     pub connected_clusters: Arc<Mutex<HashSet<ClusterId>>>,
     pub timeouts: TimeoutScale,
     /// Whether this is the second engine of a misbehaving validator.
@@ -166,26 +166,18 @@ impl Application {
             node, candidates, ..
         } = &*self.validator;
         let id = build_id(payload, context.view().get());
-        // The leader chose the timestamp before it executed the block, synced its vote and sent it.
+        // The leader chose the timestamp before it executed the block, synced its vote and sent it,
+        // and possibly before this validator entered the view.
         let leader_timeout = self.timeouts.get_leader_timeout(&node.config.genesis);
-        let view_age = self
-            .view_monitor
-            .lock()
-            .get_view_start_time()
-            .elapsed()
-            .min(leader_timeout);
-        let view_start_ms = node
-            .config
-            .clock
-            .now_ms()
-            .saturating_sub(view_age.as_millis() as u64);
+        let earliest_ms =
+            (node.config.clock.now_ms()).saturating_sub(leader_timeout.as_millis() as u64);
         let candidate = candidates.wait_for_block(&id, &self.pool).await;
         let header = candidate.block.header;
         let (parent, now_ms) = (get_parent_id(&header), node.config.clock.now_ms());
         let skew_ms = node.config.genesis.parameters().max_clock_skew_ms;
         let is_in_context = header.view == id.view
             && (parent.view, parent.digest.0) == (context.parent.0.get(), context.parent.1.0);
-        let timestamps_ms = view_start_ms.saturating_sub(skew_ms)..=now_ms + skew_ms;
+        let timestamps_ms = earliest_ms.saturating_sub(skew_ms)..=now_ms + skew_ms;
         if !is_in_context || !timestamps_ms.contains(&header.timestamp_ms) {
             tracing::warn!(
                 ?header,
@@ -240,11 +232,15 @@ impl Application {
     }
 
     fn record_outcome(&self, view: u64, outcome: ViewOutcome) {
-        if let Some(scale) = self
+        let scale = self
             .view_monitor
             .lock()
-            .record_outcome(view, outcome, Instant::now())
-        {
+            .record_outcome(view, outcome, Instant::now());
+        self.request_restart(scale);
+    }
+
+    fn request_restart(&self, next_timeouts: Option<TimeoutScale>) {
+        if let Some(scale) = next_timeouts {
             _ = self.next_timeouts.set(scale);
         }
     }
@@ -254,11 +250,16 @@ impl Application {
         let cluster = self.validator.committee.members[usize::from(signer)].1;
         self.connected_clusters.lock().insert(cluster);
         let (node, view) = (&self.validator.node, vote.view().get());
-        if cluster == node.config.node.cluster
-            && matches!(vote, Vote::Notarize(_))
-            && elect_leader(&node.config.genesis, view) != cluster
-        {
-            node.participation.lock().record_vote(view);
+        if matches!(vote, Vote::Notarize(_)) {
+            if cluster == elect_leader(&node.config.genesis, view) {
+                let scale = self
+                    .view_monitor
+                    .lock()
+                    .record_proposal(view, Instant::now());
+                self.request_restart(scale);
+            } else if cluster == node.config.node.cluster {
+                node.participation.lock().record_vote(view);
+            }
         }
         self.validator.peer_votes.insert_vote(cluster, &vote);
     }

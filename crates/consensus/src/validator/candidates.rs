@@ -9,10 +9,7 @@ use std::{
 use parking_lot::Mutex;
 use tallyhouse_ledger::{Block, Header, State};
 use tallyhouse_primitives::{ClusterId, Digest, NodeId};
-use tallyhouse_rpc::{
-    Pool,
-    messages::{chain::GetStatus, sync::GetCandidate},
-};
+use tallyhouse_rpc::{Pool, messages::sync::GetCandidate};
 use tokio::{
     sync::{Notify, OnceCell},
     time::{Instant, sleep},
@@ -21,7 +18,7 @@ use tokio::{
 use super::elect_leader;
 use crate::{
     join_task,
-    peers::{choose_validator, get_validator},
+    peers::{choose_validator, get_validator, is_reachable},
     replica::{Replica, copy_block},
     run_blocking,
     store::Store,
@@ -34,7 +31,6 @@ const FETCH_DELAY: Duration = Duration::from_millis(80);
 /// Doubles when it expires on a reachable peer, so that a full block crosses a slow link.
 const FETCH_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_FETCH_TIMEOUT: Duration = Duration::from_secs(48);
-const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const MAX_CONCURRENT_FETCHES: usize = 3;
 /// The engine can ask for a block shortly after a peer has delivered its finalization.
 const RETAINED_FINAL_VIEWS: u64 = 16;
@@ -218,9 +214,7 @@ impl Candidates {
                 *self.last_source.lock() = Some(peer);
                 return block;
             }
-            if start_time.elapsed() >= fetch_timeout
-                && pool.call(peer, &GetStatus, PROBE_TIMEOUT).await.is_ok()
-            {
+            if start_time.elapsed() >= fetch_timeout && is_reachable(pool, peer).await {
                 fetch_timeout = MAX_FETCH_TIMEOUT.min(2 * fetch_timeout);
             }
         }

@@ -21,7 +21,7 @@ use commonware_runtime::{
 };
 use commonware_utils::{NZDuration, NZUsize};
 use parking_lot::Mutex;
-use tallyhouse_rpc::Pool;
+use tallyhouse_rpc::{MAX_ROUND_TRIP, Pool};
 use tokio::{
     sync::{oneshot, watch},
     task::JoinSet,
@@ -31,16 +31,18 @@ use super::{
     Validator,
     application::Application,
     committee::{EPOCH, Payload},
+    dialing::track_peers,
     elector::ShuffledRotations,
     journal,
-    mesh::{Connections, connect_validators, update_addresses},
+    mesh::{Connections, PING_INTERVAL, SharedReceiver, connect_validators},
     timeouts::{TimeoutScale, ViewMonitor},
     view_exit::fetch_exit_artifacts,
 };
 use crate::{clock::wait_for_backward_step, participation::Participation};
 
 /// A connection that delivers no ping for this long is replaced.
-const CONNECTION_TIMEOUT: Duration = Duration::from_secs(3);
+const CONNECTION_TIMEOUT: Duration = MAX_ROUND_TRIP.saturating_add(PING_INTERVAL);
+const MIN_FETCH_TIMEOUT: Duration = Duration::from_secs(1);
 const RELEASE_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Blocks the thread until `stop` resolves or the engine fails. `reported_votes` come from the
@@ -55,6 +57,7 @@ pub(super) fn run_engine(
 ) {
     let config = runtime::Config::new()
         .with_worker_threads(2)
+        .with_connect_timeout(MAX_ROUND_TRIP)
         .with_read_write_timeout(CONNECTION_TIMEOUT)
         .with_storage_directory(validator.get_journal_directory());
     runtime::Runner::new(config).start(async |context| {
@@ -77,7 +80,7 @@ async fn run_with_restarts(
     let node = &validator.node;
     let pool = Pool::new(node.config.genesis.clone(), Some(&node.config.key));
     let pool = pool.with_faults(node.config.misbehavior.clone());
-    repair_journal(context.child("restore"), validator, &pool, reported_votes).await?;
+    repair_journal(context.child("restore"), validator, reported_votes).await?;
     let stopped_view = (!is_chain_running).then(|| node.replica.get_header().view);
     *node.participation.lock() = Participation::new(stopped_view);
     let mut timeouts = TimeoutScale::INITIAL;
@@ -88,29 +91,30 @@ async fn run_with_restarts(
         let task = context.child("engine").spawn(move |context| {
             run_until_restart(context, this, pool, timeouts, is_chain_running)
         });
-        let Ok(Some(next)) = task.await else {
+        let Some(next) = task.await.unwrap_or(Ok(None))? else {
             return Ok(());
         };
         (timeouts, is_chain_running) = (next, !node.get_status().is_chain_stopped);
         node.submitter.set_local_sink(None);
         wait_for_release(&context, validator).await?;
+        while TcpListener::bind(validator.config().listen_address).is_err() {
+            tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
+        }
     }
 }
 
-/// Waits until aborted tasks have closed the listener and the journal.
+/// Waits until aborted tasks have closed the journal.
 async fn wait_for_release(context: &Context, validator: &Validator) -> anyhow::Result<()> {
     let (genesis, scheme) = (&validator.node.config.genesis, &validator.committee.scheme);
     loop {
         tokio::time::sleep(RELEASE_POLL_INTERVAL).await;
-        if TcpListener::bind(validator.config().listen_address).is_ok()
-            && !journal::is_open(context.child("release"), genesis, scheme).await?
-        {
+        if !journal::is_open(context.child("release"), genesis, scheme).await? {
             return Ok(());
         }
     }
 }
 
-/// Runs the mesh and Simplex until they must restart, and returns their next timeouts. Returns
+/// Runs the mesh and Simplex until both must restart, and returns their latest timeouts. Returns
 /// `None` if they fail.
 async fn run_until_restart(
     context: Context,
@@ -118,20 +122,15 @@ async fn run_until_restart(
     pool: Pool,
     timeouts: TimeoutScale,
     is_chain_running: bool,
-) -> Option<TimeoutScale> {
+) -> anyhow::Result<Option<TimeoutScale>> {
     let node = &validator.node;
     // commonware's deadlines and rate limiters use the wall clock, and would wait out a step.
     let clock_step = wait_for_backward_step();
-    let Connections {
-        mesh,
-        engine_channels,
-        blocker,
-        network_task,
-    } = connect_validators(context.child("mesh"), &validator, timeouts);
+    let (connections, network_task) = connect_validators(context.child("mesh"), &validator);
     let view_monitor = ViewMonitor::new(timeouts, &node.config.genesis, Instant::now());
-    let application = Application {
+    let mut application = Application {
         validator: validator.clone(),
-        mesh: mesh.clone(),
+        mesh: connections.mesh.clone(),
         pool,
         finalizations: watch::Sender::new(None),
         view_monitor: Arc::new(Mutex::new(view_monitor)),
@@ -144,32 +143,64 @@ async fn run_until_restart(
     let mut tasks = JoinSet::new();
     tasks.spawn(application.clone().publish_finalized_blocks());
     tasks.spawn(application.clone().prune_after_finalization());
-    tasks.spawn(update_addresses(validator.clone(), blocker.clone()));
-    let engine_task = cfg_select! {
-        feature = "byzantine" => super::twins::run_engines(&context, &application, blocker, engine_channels),
-        _ => start_simplex(context.child("simplex"), application.clone(), blocker, engine_channels),
-    };
-    node.submitter.set_local_sink(Some(mesh));
+    tasks.spawn(track_peers(validator.clone(), connections.blocker.clone()));
     tokio::select! {
-        next = application.next_timeouts.wait() => {
-            tracing::warn!(?next, "restarting the consensus engine with other timeouts");
-            Some(*next)
-        }
         step_ms = clock_step => {
             tracing::warn!(step_ms, "restarting the consensus engine after a backward clock step");
-            Some(timeouts)
+            Ok(Some(application.timeouts))
         }
-        _ = network_task => None,
-        _ = engine_task => None,
-        _ = tasks.join_next() => None,
+        result = run_simplex(&context, &mut application, &connections) => result.map(|()| None),
+        _ = network_task => Ok(None),
+        _ = tasks.join_next() => Ok(None),
     }
 }
 
-/// Makes the journal hold every known vote of this validator, in a form that the engine can replay.
+/// Runs one engine for each scale of timeouts, all over `connections`, until one fails.
+async fn run_simplex(
+    context: &Context,
+    application: &mut Application,
+    connections: &Connections,
+) -> anyhow::Result<()> {
+    let validator = application.validator.clone();
+    let (node, [_, (_, certificates), _]) = (&validator.node, &connections.engine_channels);
+    finish_restored_view(
+        context.child("finish"),
+        &validator,
+        &application.pool,
+        certificates,
+    )
+    .await?;
+    node.submitter
+        .set_local_sink(Some(connections.mesh.clone()));
+    loop {
+        let (current, blocker) = (application.clone(), connections.blocker.clone());
+        let channels = connections.engine_channels.clone();
+        let task = context.child("scale").spawn(async move |context| {
+            let engine_task = cfg_select! {
+                feature = "byzantine" => super::twins::run_engines(&context, &current, blocker, channels),
+                _ => start_simplex(context.child("simplex"), current.clone(), blocker, channels),
+            };
+            tokio::select! {
+                next = current.next_timeouts.wait() => Some(*next),
+                _ = engine_task => None,
+            }
+        });
+        let Ok(Some(next)) = task.await else {
+            return Ok(());
+        };
+        tracing::warn!(?next, "restarting the consensus engine with other timeouts");
+        application.timeouts = next;
+        wait_for_release(context, &validator).await?;
+        let view_monitor = ViewMonitor::new(next, &node.config.genesis, Instant::now());
+        application.view_monitor = Arc::new(Mutex::new(view_monitor));
+        application.next_timeouts = Arc::default();
+    }
+}
+
+/// Makes the journal hold every known vote of this validator.
 async fn repair_journal(
     context: Context,
     validator: &Validator,
-    pool: &Pool,
     votes: BTreeSet<Bytes>,
 ) -> anyhow::Result<()> {
     let (replica, scheme) = (&validator.node.replica, &validator.committee.scheme);
@@ -181,8 +212,20 @@ async fn repair_journal(
     if vote_count > 0 {
         tracing::warn!(vote_count, "restored lost votes from other validators");
     }
+    Ok(())
+}
+
+/// Adds the certificate without which the engine cannot replay a restored finalize vote.
+async fn finish_restored_view(
+    context: Context,
+    validator: &Validator,
+    pool: &Pool,
+    certificates: &SharedReceiver,
+) -> anyhow::Result<()> {
+    let (replica, scheme) = (&validator.node.replica, &validator.committee.scheme);
+    let genesis = &replica.genesis;
     let view = journal::find_unfinished_view(context.child("scan"), genesis, scheme).await?;
-    let Some(view) = view.filter(|view| *view > tip_view) else {
+    let Some(view) = view.filter(|view| *view > replica.get_header().view) else {
         return Ok(());
     };
     tracing::warn!(
@@ -191,7 +234,7 @@ async fn repair_journal(
     );
     tokio::select! {
         _ = replica.wait_until(|header| header.view >= view) => {}
-        artifacts = fetch_exit_artifacts(validator, pool, view) => {
+        artifacts = fetch_exit_artifacts(validator, pool, certificates.clone(), view) => {
             journal::append_artifacts(context.child("exit"), genesis, scheme, &artifacts).await?;
         }
     }
@@ -219,6 +262,7 @@ pub(super) fn start_simplex(
         }
         None => Floor::Genesis(Payload::from(tip.compute_digest().0)),
     };
+    let leader_timeout = application.timeouts.get_leader_timeout(genesis);
     let view_timeout = application.timeouts.get_view_timeout(genesis);
     let config = Config {
         scheme: committee.scheme.clone(),
@@ -239,7 +283,7 @@ pub(super) fn start_simplex(
         replay_buffer: journal::REPLAY_BUFFER_BYTES,
         write_buffer: journal::WRITE_BUFFER_BYTES,
         page_cache: journal::create_page_cache(),
-        leader_timeout: application.timeouts.get_leader_timeout(genesis),
+        leader_timeout,
         certification_timeout: view_timeout,
         timeout_retry: Duration::from_millis(500),
         view_retention: ViewDelta::new(16),
@@ -247,7 +291,8 @@ pub(super) fn start_simplex(
             timeout: view_timeout + Duration::from_millis(500),
             budget: SkipBudget::Participants,
         },
-        fetch_timeout: NZDuration!(Duration::from_secs(1)),
+        // The resolver discards a later response. A timely proposal bounds half a round trip.
+        fetch_timeout: NZDuration!(MIN_FETCH_TIMEOUT.max(2 * leader_timeout)),
         fetch_retry_delay: Duration::from_millis(100),
         forward: ForwardPolicy::Disabled,
     };

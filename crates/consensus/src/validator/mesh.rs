@@ -1,6 +1,6 @@
 //! The connections among validators, and the broadcast of blocks and records over them.
 
-use std::{sync::Arc, time::Duration};
+use std::{num::NonZeroUsize, sync::Arc, time::Duration};
 
 use commonware_codec::DecodeExt;
 use commonware_cryptography::{
@@ -8,7 +8,7 @@ use commonware_cryptography::{
     ed25519::{PrivateKey, PublicKey},
 };
 use commonware_p2p::{
-    Address, AddressableManager, Blocker as _, Receiver as _, Recipients, Sender as _,
+    Blocker as _, Message, Receiver as _, Recipients, Sender as _,
     authenticated::lookup::{self, Network},
 };
 use commonware_runtime::{Handle, Quota, tokio::Context};
@@ -17,18 +17,17 @@ use commonware_stream::{
     cups::{self, Cups},
     sake::{self, Sake},
 };
-use commonware_utils::{NZU32, NZUsize, ordered::Map};
+use commonware_utils::{NZU32, NZUsize};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use tallyhouse_ledger::{Block, MAX_BLOCK_BYTES, MAX_BLOCK_RECORDS, Record, Rejection};
 use tallyhouse_primitives::codec;
-use tallyhouse_rpc::{RecordSink, RpcError};
+use tallyhouse_rpc::{MAX_ROUND_TRIP, RecordSink, RpcError};
 
 use super::{
     Validator,
     compact_block::CompactBlock,
     mempool::{CheckedRecord, is_user_source},
-    timeouts::TimeoutScale,
 };
 use crate::run_blocking;
 
@@ -36,10 +35,40 @@ use crate::run_blocking;
 const MAX_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + 64 * MAX_BLOCK_RECORDS;
 /// The messages that a channel buffers, over all peers.
 const CHANNEL_CAPACITY: u32 = 4_096;
-const HANDSHAKE_TIMEOUT_SECONDS: u32 = 2;
+pub(super) const PING_INTERVAL: Duration = Duration::from_secs(1);
+const HANDSHAKE_TIMEOUT_SECONDS: u32 = 5;
 
 pub(super) type Sender = lookup::Sender<PublicKey, Context>;
-pub(super) type Receiver = lookup::Receiver<PublicKey>;
+type Receiver = lookup::Receiver<PublicKey>;
+
+/// A channel of the mesh that successive engines read, one at a time.
+#[derive(Debug, Clone)]
+pub(super) struct SharedReceiver {
+    inner: Arc<tokio::sync::Mutex<Receiver>>,
+    capacity: NonZeroUsize,
+}
+
+impl SharedReceiver {
+    fn new(receiver: Receiver) -> Self {
+        Self {
+            capacity: receiver.capacity(),
+            inner: Arc::new(receiver.into()),
+        }
+    }
+}
+
+impl commonware_p2p::Receiver for SharedReceiver {
+    type Error = <Receiver as commonware_p2p::Receiver>::Error;
+    type PublicKey = PublicKey;
+
+    async fn recv(&mut self) -> Result<Message<PublicKey>, Self::Error> {
+        self.inner.lock().await.recv().await
+    }
+
+    fn capacity(&self) -> NonZeroUsize {
+        self.capacity
+    }
+}
 
 pub(super) struct Mesh {
     validator: Arc<Validator>,
@@ -51,9 +80,8 @@ pub(super) struct Mesh {
 pub(super) struct Connections {
     pub mesh: Arc<Mesh>,
     /// For votes, certificates and the resolver.
-    pub engine_channels: [(Sender, Receiver); 3],
+    pub engine_channels: [(Sender, SharedReceiver); 3],
     pub blocker: lookup::Oracle<PublicKey>,
-    pub network_task: Handle<()>,
 }
 
 /// Adapts commonware's production settings to a fixed set of validators that must reconnect within
@@ -67,9 +95,10 @@ fn adapt_config(config: &mut lookup::Config<impl Upgrader>, validator_count: u32
     // The dialer tries one peer per tick.
     config.dial_frequency = Duration::from_millis(300) / validator_count;
     config.peer_connection_cooldown = Duration::from_millis(250);
-    // Includes the name resolution and the handshake, so it allows a round trip of about 400 ms.
-    config.dial_timeout = Duration::from_millis(1_500);
     config.handshake_timeout = Duration::from_secs(HANDSHAKE_TIMEOUT_SECONDS.into());
+    // Includes the name resolution and the handshake. The runtime's timeouts for connecting and
+    // reading end a dial to a silent peer sooner.
+    config.dial_timeout = MAX_ROUND_TRIP + config.handshake_timeout;
     // All validators may share one IP address. A burst and the refill until the timeout let one
     // subnet occupy at most a quarter of the handshakes.
     let (ip_rate, subnet_rate) = (validator_count, 2 * validator_count);
@@ -79,17 +108,16 @@ fn adapt_config(config: &mut lookup::Config<impl Upgrader>, validator_count: u32
     config.max_concurrent_handshakes = config
         .max_concurrent_handshakes
         .max(NZU32!(min_handshake_count));
-    config.ping_frequency = Duration::from_secs(1);
+    config.ping_frequency = PING_INTERVAL;
     // A blocked validator is missing from the quorum, and may merely have lost its disk.
     config.block_duration = Duration::from_secs(3);
 }
 
-/// Starts to listen, to dial every other validator, and to receive blocks and records.
+/// Starts to listen, to dial the tracked peers, and to receive blocks and records.
 pub(super) fn connect_validators(
     context: Context,
     validator: &Arc<Validator>,
-    timeouts: TimeoutScale,
-) -> Connections {
+) -> (Connections, Handle<()>) {
     let node = &validator.node.config;
     let signer = PrivateKey::decode(node.key.to_seed().to_vec());
     let handshake = Sake {
@@ -109,15 +137,12 @@ pub(super) fn connect_validators(
         NZUsize!(burst as usize),
     );
     adapt_config(&mut config, node.genesis.cluster_count() as u32);
-    // Links that need longer views also need longer to reconnect after the restart.
-    config.dial_timeout *= timeouts.get_factor();
-    config.handshake_timeout *= timeouts.get_factor();
-    config.max_concurrent_handshakes =
-        NZU32!(config.max_concurrent_handshakes.get() * timeouts.get_factor());
-    let (mut network, mut oracle) = Network::new(context, config);
-    oracle.track(0, list_peer_addresses(validator));
+    let (mut network, oracle) = Network::new(context, config);
     let quota = Quota::per_second(NZU32!(1_024)).allow_burst(NZU32!(burst));
-    let engine_channels = [0, 1, 2].map(|id| network.register(id, quota));
+    let engine_channels = [0, 1, 2].map(|id| {
+        let (sender, receiver) = network.register(id, quota);
+        (sender, SharedReceiver::new(receiver))
+    });
     let (block_sender, blocks) =
         network.register(3, Quota::per_second(NZU32!(16)).allow_burst(NZU32!(4)));
     let record_channels = [4, 5].map(|id| network.register(id, quota));
@@ -131,30 +156,12 @@ pub(super) fn connect_validators(
         block_sender: Mutex::new(block_sender),
         record_senders,
     });
-    Connections {
+    let connections = Connections {
         mesh,
         engine_channels,
         blocker: oracle,
-        network_task: network.start(),
-    }
-}
-
-fn list_peer_addresses(validator: &Validator) -> Map<PublicKey, Address> {
-    let committee = &validator.committee;
-    let keys = committee.members.iter().map(|(key, _)| key.clone());
-    Map::from_iter_dedup(keys.zip(committee.addresses.subscribe().borrow().clone()))
-}
-
-/// Passes changed addresses to the mesh, which reconnects only to those peers.
-pub(super) async fn update_addresses(
-    validator: Arc<Validator>,
-    mut oracle: lookup::Oracle<PublicKey>,
-) {
-    let mut addresses = validator.committee.addresses.subscribe();
-    addresses.mark_changed();
-    while addresses.changed().await.is_ok() {
-        oracle.overwrite(list_peer_addresses(&validator));
-    }
+    };
+    (connections, network.start())
 }
 
 async fn receive_blocks(validator: Arc<Validator>, mut blocks: Receiver) {

@@ -5,6 +5,7 @@ mod application;
 mod candidates;
 mod committee;
 mod compact_block;
+mod dialing;
 mod elector;
 mod engine;
 mod journal;

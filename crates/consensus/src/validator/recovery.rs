@@ -2,18 +2,32 @@
 //! alone cannot prevent a second vote in a view.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
+    convert::Infallible,
     time::{Duration, Instant},
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, future, stream::FuturesUnordered};
-use tallyhouse_rpc::messages::sync::{GetRecoveryReport, MAX_REPORTED_VOTES};
+use futures::future;
+use rand::seq::IteratorRandom;
+use tallyhouse_primitives::NodeId;
+use tallyhouse_rpc::{
+    MAX_ROUND_TRIP,
+    messages::sync::{GetRecoveryReport, MAX_REPORTED_VOTES},
+};
+use tokio::{
+    sync::watch,
+    time::{sleep, timeout},
+};
 
-use crate::{Node, clock::convert_to_wall_time_ms, peers::list_other_validators};
+use crate::{
+    Node,
+    clock::convert_to_wall_time_ms,
+    peers::{FIRST_CALL_TIMEOUT, list_other_validators},
+};
 
-const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-/// After a quorum has reported, the wait for the others, which may know further votes.
+/// After a quorum has reported, the wait for peers that are just starting, which may know further
+/// votes.
 const REMAINING_REPORTS_TIMEOUT: Duration = Duration::from_millis(250);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
@@ -34,56 +48,94 @@ pub(super) async fn wait_until_safe_to_vote(node: &Node) -> (Resumption, BTreeSe
     let start_time = Instant::now();
     let get_min_timestamp_ms =
         || convert_to_wall_time_ms(&node.config.clock, start_time) + 2 * skew_ms;
-    let stopped_chain = async {
-        loop {
-            if let Some(votes) = poll_stopped_chain(node).await {
-                return votes;
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-    };
     tokio::select! {
         biased;
         _ = node.replica.wait_until(|header| header.timestamp_ms > get_min_timestamp_ms()) => {
             (Resumption::AfterNewFinalization, BTreeSet::new())
         }
-        votes = stopped_chain => (Resumption::AfterStoppedChain, votes),
+        votes = wait_for_stopped_chain(node) => (Resumption::AfterStoppedChain, votes),
     }
 }
 
-/// Returns the reported votes if a quorum, this validator included, reports a stopped chain at or
+/// What is known of a peer to which a call has ended.
+#[derive(Default)]
+struct PeerReport {
+    /// The peer's height, if it answered the latest call and reported a stopped chain.
+    stopped_height: Option<u64>,
+    /// The votes of its latest report.
+    votes: Vec<Bytes>,
+}
+
+type PeerReports = watch::Sender<BTreeMap<NodeId, PeerReport>>;
+
+/// Returns the reported votes once a quorum, this validator included, reports a stopped chain at or
 /// below the tip. A peer that claims a greater height counts only once its blocks are imported, so
 /// a false claim removes nobody but that peer from the quorum.
-async fn poll_stopped_chain(node: &Node) -> Option<BTreeSet<Bytes>> {
-    let (genesis, pool) = (&node.config.genesis, &node.config.pool);
+async fn wait_for_stopped_chain(node: &Node) -> BTreeSet<Bytes> {
+    let (genesis, reports) = (&node.config.genesis, PeerReports::default());
     let peers = list_other_validators(genesis, node.config.node.cluster);
-    let mut reports = FuturesUnordered::from_iter(peers.into_iter().map(async |peer| {
-        let report = pool.call(peer, &GetRecoveryReport, STATUS_TIMEOUT).await;
-        let mut report = report.ok()?;
-        report.votes.truncate(MAX_REPORTED_VOTES);
-        Some((peer, report))
-    }))
-    .filter_map(future::ready);
-    let (mut stopped_count, mut higher_peers, mut votes) = (1, Vec::new(), BTreeSet::new());
-    while let Some((peer, report)) = reports.next().await {
-        votes.extend(report.votes);
-        if !report.status.is_chain_stopped {
-            continue;
-        }
-        match report.status.height > node.replica.get_header().height {
-            true => higher_peers.push(peer),
-            false => stopped_count += 1,
-        }
-        if stopped_count >= genesis.validator_quorum() {
-            let remaining = reports.take_until(tokio::time::sleep(REMAINING_REPORTS_TIMEOUT));
-            let remaining: Vec<_> = remaining.collect().await;
-            votes.extend(remaining.into_iter().flat_map(|(_, report)| report.votes));
-            return Some(votes);
+    let polls = peers
+        .iter()
+        .map(|peer| Box::pin(poll_reports(node, *peer, &reports)));
+    let has_quorum = |reports: &BTreeMap<NodeId, PeerReport>| {
+        let tip_height = node.replica.get_header().height;
+        let heights = reports.values().filter_map(|report| report.stopped_height);
+        1 + heights.filter(|height| *height <= tip_height).count() >= genesis.validator_quorum()
+    };
+    let mut receiver = reports.subscribe();
+    let quorum = async {
+        // The only copy of a vote can be at the most distant peer.
+        _ = timeout(
+            MAX_ROUND_TRIP,
+            receiver.wait_for(|reports| reports.len() == peers.len()),
+        )
+        .await;
+        _ = receiver.wait_for(has_quorum).await;
+        sleep(REMAINING_REPORTS_TIMEOUT).await;
+    };
+    tokio::select! {
+        () = quorum => {}
+        (never, ..) = future::select_all(polls) => match never {},
+        never = import_reported_blocks(node, &reports) => match never {},
+    }
+    let reports = reports.send_replace(BTreeMap::new());
+    reports
+        .into_values()
+        .flat_map(|report| report.votes)
+        .collect()
+}
+
+async fn poll_reports(node: &Node, peer: NodeId, reports: &PeerReports) -> Infallible {
+    let pool = &node.config.pool;
+    loop {
+        let response = pool
+            .call(peer, &GetRecoveryReport, FIRST_CALL_TIMEOUT)
+            .await;
+        reports.send_modify(|reports| {
+            let report = reports.entry(peer).or_default();
+            report.stopped_height = None;
+            if let Ok(response) = response {
+                let status = response.status;
+                report.stopped_height = status.is_chain_stopped.then_some(status.height);
+                report.votes = response.votes;
+                report.votes.truncate(MAX_REPORTED_VOTES);
+            }
+        });
+        sleep(POLL_INTERVAL).await;
+    }
+}
+
+/// Fetches blocks from the peers that report a stopped chain above the tip.
+async fn import_reported_blocks(node: &Node, reports: &PeerReports) -> Infallible {
+    loop {
+        sleep(POLL_INTERVAL).await;
+        let tip_height = node.replica.get_header().height;
+        let source = (reports.borrow().iter())
+            .filter(|(_, report)| report.stopped_height > Some(tip_height))
+            .map(|(peer, _)| *peer)
+            .choose(&mut rand::rng());
+        if let Some(source) = source {
+            node.fetcher.fetch_blocks(source, Duration::ZERO).await;
         }
     }
-    if !higher_peers.is_empty() {
-        let peer = higher_peers[rand::random_range(..higher_peers.len())];
-        node.fetcher.fetch_blocks(peer, Duration::ZERO).await;
-    }
-    None
 }

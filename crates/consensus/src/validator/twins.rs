@@ -17,7 +17,7 @@ use super::{
     Validator,
     application::Application,
     engine::start_simplex,
-    mesh::{Receiver, Sender},
+    mesh::{Sender, SharedReceiver},
 };
 
 const QUEUE_CAPACITY: NonZeroUsize = NonZeroUsize::new(4_096).unwrap();
@@ -76,12 +76,18 @@ impl commonware_p2p::Receiver for CopyReceiver {
 /// Returns two receivers that each get every message of `source`.
 fn duplicate_receiver(
     validator: Arc<Validator>,
-    mut source: Receiver,
+    mut source: SharedReceiver,
 ) -> (CopyReceiver, CopyReceiver) {
     let [(original, original_copy), (twin, twin_copy)] =
         [(); 2].map(|()| mpsc::channel(QUEUE_CAPACITY.get()));
     tokio::spawn(async move {
-        while let Ok(message) = commonware_p2p::Receiver::recv(&mut source).await {
+        loop {
+            let message = tokio::select! {
+                biased;
+                () = original.closed() => return,
+                message = commonware_p2p::Receiver::recv(&mut source) => message,
+            };
+            let Ok(message) = message else { return };
             if validator.identify_peer(&message.0).is_some() {
                 _ = twin.try_send(message.clone());
                 _ = original.send(message).await;
@@ -96,7 +102,7 @@ pub(super) async fn run_engines(
     context: &Context,
     application: &Application,
     blocker: Oracle<PublicKey>,
-    channels: [(Sender, Receiver); 3],
+    channels: [(Sender, SharedReceiver); 3],
 ) {
     let twin = Application {
         is_twin: true,

@@ -15,6 +15,7 @@ use commonware_consensus::{
     simplex::types::{Artifact, Attributable, Certificate, Notarization, Notarize, Proposal, Vote},
 };
 use commonware_cryptography::certificate::Verifier as _;
+use commonware_p2p::Receiver as _;
 use commonware_parallel::Sequential;
 use commonware_utils::{Participant, non_empty};
 use futures::{StreamExt, future, stream};
@@ -28,22 +29,35 @@ use super::{
     Validator,
     candidates::BlockId,
     committee::{EPOCH, Payload, Scheme, SimplexArtifact, SimplexCertificate, SimplexVote},
+    mesh::SharedReceiver,
 };
 use crate::peers::list_other_validators;
 
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Waits for the journal entries that take the engine past `view`.
+/// Waits for the journal entries that take the engine past `view`. Peers without
+/// [`GetViewEvidence`] still repeat their last certificate on the mesh's channel `certificates`.
 pub(super) async fn fetch_exit_artifacts(
     validator: &Validator,
     pool: &Pool,
+    certificates: SharedReceiver,
     view: u64,
 ) -> Vec<SimplexArtifact> {
     let config = &validator.node.config;
     let peers = list_other_validators(&config.genesis, config.node.cluster);
     let responses = peers.into_iter().map(|peer| {
-        Box::pin(stream::repeat(peer).filter_map(move |peer| poll_evidence(pool, peer, view)))
+        stream::repeat(peer)
+            .filter_map(move |peer| poll_evidence(pool, peer, view))
+            .boxed()
+    });
+    let broadcasts = stream::unfold(certificates, |mut certificates| async {
+        let (_, message) = certificates.recv().await.ok()?;
+        let evidence = ViewEvidence {
+            certificate: Some(Bytes::copy_from_slice(message.as_ref())),
+            notarize_votes: Vec::new(),
+        };
+        Some((evidence, certificates))
     });
     let mut collector = EvidenceCollector {
         validator,
@@ -51,13 +65,14 @@ pub(super) async fn fetch_exit_artifacts(
         notarize_votes: HashMap::new(),
         certified_views: HashSet::new(),
     };
-    let artifacts = stream::select_all(responses)
+    let mut artifacts = stream::select(stream::select_all(responses), broadcasts)
         .flat_map(|evidence| stream::iter(collector.add_evidence(evidence)))
         .map(|certificate| build_artifacts(validator, pool, certificate))
         // One notarized block may be unavailable while a later certificate is usable.
         .buffer_unordered(usize::MAX)
-        .filter_map(future::ready);
-    std::pin::pin!(artifacts)
+        .filter_map(future::ready)
+        .boxed();
+    artifacts
         .next()
         .await
         .expect("the peers are polled without end")

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rustls::{pki_types::ServerName, sign::CertifiedKey};
 use tallyhouse_ledger::{Genesis, NodeConfig};
 use tallyhouse_primitives::{NodeId, SigningKey};
-use tokio::net::TcpStream;
+use tokio::time::timeout;
 use tokio_rustls::TlsConnector;
 use tonic::{
     body::Body,
@@ -21,7 +21,7 @@ use tower::ServiceExt;
 
 use super::{
     BODY_BYTES_KEY, BytesCodec, CONNECT_TIMEOUT, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES,
-    STREAM_WINDOW_BYTES, configure_socket, observe_body, tls,
+    STREAM_WINDOW_BYTES, configure_socket, connect_first_available, observe_body, tls,
 };
 use crate::{AddressResolver, BodyObserver, RpcError, Transport};
 
@@ -64,15 +64,16 @@ impl TlsTransport {
         let connect = tower::service_fn(move |_| {
             let (connector, resolver) = (connector.clone(), resolver.clone());
             async move {
-                let stream = TcpStream::connect(&*resolver.resolve_addresses().await?).await?;
+                let stream = connect_first_available(&resolver.resolve_addresses().await?).await?;
                 configure_socket(&stream)?;
                 let name = ServerName::from(stream.peer_addr()?.ip());
-                io::Result::Ok(TokioIo::new(connector.connect(name, stream).await?))
+                let handshake = timeout(CONNECT_TIMEOUT, connector.connect(name, stream));
+                let stream = handshake.await.map_err(|_| io::ErrorKind::TimedOut)??;
+                io::Result::Ok(TokioIo::new(stream))
             }
         });
         // The connector supplies the address and TLS, so the URI only names the HTTP/2 authority.
         Endpoint::from_static("http://tallyhouse")
-            .connect_timeout(CONNECT_TIMEOUT)
             .http2_keep_alive_interval(PING_INTERVAL)
             .keep_alive_timeout(PING_TIMEOUT)
             .initial_stream_window_size(STREAM_WINDOW_BYTES)

@@ -2,6 +2,7 @@
 
 mod client;
 mod connection;
+mod dialer;
 mod server;
 mod tls;
 
@@ -19,6 +20,7 @@ use tonic::{
 use crate::BodyObserver;
 
 pub(crate) use client::TlsTransport;
+pub use dialer::connect_first_available;
 pub use server::serve_router;
 
 /// The metadata that declares the length of a request's body, so that a node can refuse it unread.
@@ -28,8 +30,10 @@ const STREAM_WINDOW_BYTES: u32 = 8 << 20;
 const CONNECTION_WINDOW_BYTES: u32 = 32 << 20;
 /// The unit in which a body's progress is observed, and in which messages share a connection.
 const MAX_FRAME_BYTES: u32 = 16 << 10;
-/// Covers the TCP and the TLS handshake.
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
+/// The round trip between two hosts up to which they can connect.
+pub const MAX_ROUND_TRIP: Duration = Duration::from_secs(3);
+/// Applies to the TCP handshake, and again to the TLS handshake.
+const CONNECT_TIMEOUT: Duration = MAX_ROUND_TRIP;
 
 fn configure_socket(stream: &TcpStream) -> io::Result<()> {
     // Pings and probes wait behind the kernel's unsent bytes, which can otherwise be megabytes.
