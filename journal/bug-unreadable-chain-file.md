@@ -18,5 +18,5 @@ damage.
 **A fault of the first fix.** An independent tester of the chain's fixes (a model) ran all validators once as
 root. Afterwards they took "permission denied" for damage, skipped intact logs, and finalized a second branch
 without a confirmed row. A missing permission now ends the start and names the file
-(`file_without_read_permission_is_an_error_and_not_damage`). A passing I/O error on more than `f` validators
-at once would still act like that many lost disks.
+(`file_without_read_permission_is_an_error_and_not_damage`). A transient I/O error on a quorum
+had the same effect, which is [N27](bug-read-errors-fork-chain.md).

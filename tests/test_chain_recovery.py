@@ -41,6 +41,28 @@ def test_unreadable_snapshots_do_not_restart_the_chain(tmp_path: Path) -> None:
         assert network.owner.query_rows("SELECT count(*) FROM t") == [[1]]
 
 
+def test_transient_read_errors_of_all_validators_do_not_fork_the_chain(tmp_path: Path) -> None:
+    with create_validators(tmp_path) as network:
+        network.start_nodes(network.clusters)
+        network.wait_until_voting()
+        network.owner.run_sql("CREATE TABLE t (x BIGINT); INSERT INTO t VALUES (1)")
+        network.kill_nodes(network.clusters)
+        entries = network.directory.glob("nodes/*/data/chain/**/*")
+        paths = [path for path in entries if path.is_file() and path.stat().st_size > 0]
+        for index, path in enumerate(paths):
+            path.rename(tmp_path / str(index))
+            # A directory can be opened, and fails every read.
+            path.symlink_to(tmp_path)
+        network.start_nodes(network.clusters)
+        wait_until(lambda: all(network.read_endpoint(x, "/metrics") for x in network.clusters))
+        time.sleep(5)
+        assert not any(network.read_metric(x, "chain_height") for x in network.clusters)
+        for index, path in enumerate(paths):
+            (tmp_path / str(index)).replace(path)
+        network.wait_until_voting()
+        assert network.owner.query_rows("SELECT count(*) FROM t") == [[1]]
+
+
 def test_chain_resumes_when_a_third_of_the_validators_have_shorter_timeouts(tmp_path: Path) -> None:
     with create_validators(tmp_path, max_faulty_clusters=6) as network, network.run_latency_proxy():
         # A view now takes longer than the initial timeout of 500 ms.

@@ -123,6 +123,8 @@ impl Consensus {
         });
         if node.config.validator.is_some() {
             tasks.spawn(validator::Validator::new(node.clone(), candidates, router)?.run());
+        } else {
+            node.store.discard_unreadable_files();
         }
         tasks.spawn(version::report_version(node.clone()));
         router.register_method(&node, async |node: Arc<Node>, _, GetVersion| {

@@ -8,7 +8,10 @@ use std::{
     fs::{self, File},
     io::{self, Read, Write},
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
     time::Duration,
 };
 
@@ -19,6 +22,7 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{Block, CertificateError, CertifiedHeader, Genesis, Record, State};
 use tallyhouse_primitives::{Digest, codec};
 use tallyhouse_rpc::{Clock, Finalized, RecordSink, RpcError, sync_parent_directory};
+use tokio::sync::watch;
 
 use crate::{
     replica::{Replica, copy_block, load_snapshot, read_snapshot_certificate, write_snapshot_to},
@@ -48,7 +52,9 @@ pub(crate) struct Store {
     /// Linux reports a failed write to only one of several concurrent fsyncs of a descriptor.
     sync_lock: Mutex<()>,
     /// Whether the directory had a snapshot that did not load. The chain is then past its genesis.
-    pub has_unreadable_snapshot: bool,
+    has_unreadable_snapshot: AtomicBool,
+    /// The files that failed with an I/O error. Their content may still be intact.
+    unreadable_paths: watch::Sender<Vec<PathBuf>>,
 }
 
 #[derive(Default)]
@@ -69,15 +75,56 @@ impl Store {
     pub fn open(directory: &Path, replica: &Replica) -> io::Result<(Self, Vec<Block>)> {
         fs::create_dir_all(directory)?;
         sync_parent_directory(directory)?;
+        let store = Self {
+            directory: directory.to_owned(),
+            logs: Mutex::default(),
+            sync_lock: Mutex::default(),
+            has_unreadable_snapshot: AtomicBool::new(false),
+            unreadable_paths: watch::Sender::default(),
+        };
+        let candidates = store.load_files(replica)?;
+        Ok((store, candidates))
+    }
+
+    pub fn has_unreadable_snapshot(&self) -> bool {
+        self.has_unreadable_snapshot.load(Ordering::Relaxed)
+    }
+
+    pub fn list_unreadable_files(&self) -> Vec<PathBuf> {
+        self.unreadable_paths.borrow().clone()
+    }
+
+    /// Counts the unreadable files as lost, so that new blocks may replace them.
+    pub fn discard_unreadable_files(&self) {
+        self.unreadable_paths.send_replace(Vec::new());
+    }
+
+    /// Repeats [`Self::open`] if an unreadable file has become readable or has been removed.
+    pub fn retry_unreadable_files(&self, replica: &Replica) -> io::Result<Vec<Block>> {
+        match self
+            .list_unreadable_files()
+            .iter()
+            .all(|path| has_read_error(path))
+        {
+            true => Ok(Vec::new()),
+            false => self.load_files(replica),
+        }
+    }
+
+    /// Must precede every write.
+    fn load_files(&self, replica: &Replica) -> io::Result<Vec<Block>> {
+        let (directory, mut unreadable_paths) = (&self.directory, Vec::new());
         let snapshot_path = directory.join(SNAPSHOT_FILE);
-        let mut has_unreadable_snapshot = false;
         if let Some(file) = open_stored_file(&snapshot_path)?
             && let Err(error) = file
                 .map_err(Into::into)
                 .and_then(|file| replica.import_snapshot_from(file))
         {
             tracing::warn!(path = %snapshot_path.display(), "ignoring the snapshot: {error:#}");
-            has_unreadable_snapshot = true;
+            self.has_unreadable_snapshot.store(true, Ordering::Relaxed);
+            if has_read_error(&snapshot_path) {
+                unreadable_paths.push(snapshot_path);
+            }
         }
         let mut logs = Logs {
             snapshot_height: replica.get_header().height,
@@ -89,7 +136,10 @@ impl Store {
         }
         let mut candidates = Vec::new();
         for (number, max_height) in &mut logs.max_heights {
-            let bytes = read_log(directory, *number)?;
+            let (bytes, is_complete) = read_log(directory, *number)?;
+            if !is_complete {
+                unreadable_paths.push(build_log_path(directory, *number));
+            }
             logs.bytes_since_snapshot += bytes.len();
             let mut remaining = bytes.as_slice();
             while let Some(entry) = read_frame(&mut remaining) {
@@ -109,16 +159,9 @@ impl Store {
                 }
             }
         }
-        let (directory, logs) = (directory.to_owned(), Mutex::new(logs));
-        Ok((
-            Self {
-                directory,
-                logs,
-                sync_lock: Mutex::default(),
-                has_unreadable_snapshot,
-            },
-            candidates,
-        ))
+        *self.logs.lock() = logs;
+        self.unreadable_paths.send_replace(unreadable_paths);
+        Ok(candidates)
     }
 
     /// Returns after `block`, and every finalized block before it, is on stable storage.
@@ -220,7 +263,7 @@ pub fn check_stored_network(
 ) -> io::Result<Result<(), CertificateError>> {
     // Logs come first, because only their checksums distinguish a foreign signature from damage.
     for number in list_log_numbers(directory)? {
-        let bytes = read_log(directory, number)?;
+        let (bytes, _) = read_log(directory, number)?;
         let mut remaining = bytes.as_slice();
         while let Some(entry) = read_frame(&mut remaining) {
             if let Entry::Finalized(_, certified) = entry {
@@ -252,6 +295,11 @@ pub fn read_stored_state(directory: &Path, genesis: Arc<Genesis>) -> io::Result<
 /// Writes each block above `stored_height` as it is finalized. No fsync is needed: a quorum has
 /// persisted it as a candidate.
 pub(crate) async fn store_blocks(store: Arc<Store>, replica: Arc<Replica>, mut stored_height: u64) {
+    _ = store
+        .unreadable_paths
+        .subscribe()
+        .wait_for(Vec::is_empty)
+        .await;
     loop {
         let chain = replica
             .wait_until(|header| header.height > stored_height)
@@ -330,16 +378,23 @@ pub(crate) fn check_resource_error(path: &Path, error: &io::Error) -> io::Result
     }
 }
 
-/// Returns the bytes of a log up to its first unreadable one.
-fn read_log(directory: &Path, number: u64) -> io::Result<Vec<u8>> {
+/// Returns the bytes of a log up to its first unreadable one, and whether those are all.
+fn read_log(directory: &Path, number: u64) -> io::Result<(Vec<u8>, bool)> {
     let (path, mut bytes) = (build_log_path(directory, number), Vec::new());
     if let Some(file) = open_stored_file(&path)?
         && let Err(error) = file.and_then(|mut file| file.read_to_end(&mut bytes))
     {
         check_resource_error(&path, &error)?;
         tracing::warn!(path = %path.display(), offset = bytes.len(), %error, "ignoring the rest of a log");
+        return Ok((bytes, false));
     }
-    Ok(bytes)
+    Ok((bytes, true))
+}
+
+/// Returns whether `path` exists, and cannot be read to its end.
+pub(crate) fn has_read_error(path: &Path) -> bool {
+    let result = File::open(path).and_then(|mut file| io::copy(&mut file, &mut io::sink()));
+    result.is_err_and(|error| error.kind() != io::ErrorKind::NotFound)
 }
 
 fn build_log_path(directory: &Path, number: u64) -> PathBuf {

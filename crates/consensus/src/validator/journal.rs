@@ -5,7 +5,7 @@ use std::{
     collections::{BTreeSet, HashSet},
     fs,
     num::NonZeroUsize,
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use bytes::Bytes;
@@ -32,7 +32,7 @@ use super::{
     committee::{EPOCH, Payload, Scheme, SimplexArtifact, SimplexVote},
     peer_votes::get_vote_key,
 };
-use crate::store::check_resource_error;
+use crate::store::{check_resource_error, has_read_error};
 
 pub(super) const REPLAY_BUFFER_BYTES: NonZeroUsize = NZUsize!(64 << 10);
 pub(super) const WRITE_BUFFER_BYTES: NonZeroUsize = NZUsize!(16 << 10);
@@ -165,6 +165,18 @@ pub(super) async fn append_artifacts(
         (journal, ..) = journal.append(artifact.view().get(), artifact).await?;
     }
     journal.sync_all().await.map(drop)
+}
+
+/// Returns the files of the journal in `directory` that fail with an I/O error.
+pub(super) fn list_unreadable_files(directory: &Path, genesis: &Genesis) -> Vec<PathBuf> {
+    // If the partition cannot be listed, the engine does not start.
+    let entries = fs::read_dir(directory.join(get_partition_name(genesis, false)));
+    let paths = entries
+        .into_iter()
+        .flatten()
+        .flatten()
+        .map(|entry| entry.path());
+    paths.filter(|path| has_read_error(path)).collect()
 }
 
 /// Deletes the files that keep the journal in `directory` from opening. Each holds one view, whose

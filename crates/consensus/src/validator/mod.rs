@@ -20,9 +20,19 @@ mod timeouts;
 mod twins;
 mod view_exit;
 
-use std::{io, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    io,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
+};
 
 use anyhow::Context;
+use bytes::Bytes;
 use commonware_cryptography::ed25519::PublicKey;
 use parking_lot::Mutex;
 use tallyhouse_ledger::Block;
@@ -33,7 +43,7 @@ use tallyhouse_rpc::{
         ForwardRecord, GetCandidate, GetRecoveryReport, GetViewEvidence, RecoveryReport,
     },
 };
-use tokio::sync::oneshot;
+use tokio::sync::{SetOnce, oneshot};
 
 use self::{
     candidates::{BlockId, Candidates},
@@ -42,7 +52,7 @@ use self::{
     peer_votes::PeerVotes,
     recovery::Resumption,
 };
-use crate::{Node, ValidatorConfig};
+use crate::{Node, ValidatorConfig, run_blocking};
 pub use elector::elect_leader;
 
 const WRITE_PROBE_BYTES: usize = 256 << 10;
@@ -56,6 +66,9 @@ pub(crate) struct Validator {
     candidates: Candidates,
     mempool: Mutex<Mempool>,
     peer_votes: PeerVotes,
+    /// While it is set, other validators do not count this one toward resuming a stopped chain. A
+    /// quorum with I/O errors would otherwise finalize a second branch over its intact files.
+    has_unreadable_files: AtomicBool,
 }
 
 impl Validator {
@@ -73,8 +86,10 @@ impl Validator {
             candidates: Candidates::new(node.replica.clone(), stored),
             mempool: Mutex::default(),
             peer_votes: PeerVotes::load(node.config.directory.join("peer-votes.v1")),
+            has_unreadable_files: AtomicBool::new(false),
             node,
         });
+        validator.check_stored_files()?;
         router.register_method(
             &validator,
             async |this: Arc<Self>, _, request: GetCandidate| {
@@ -91,8 +106,10 @@ impl Validator {
             &validator,
             async |this: Arc<Self>, peer, GetRecoveryReport| {
                 let votes = peer.map(|peer| this.peer_votes.list_votes(peer.cluster));
+                let mut status = this.node.get_status();
+                status.is_chain_stopped &= !this.has_unreadable_files.load(Ordering::Relaxed);
                 Ok(RecoveryReport {
-                    status: this.node.get_status(),
+                    status,
                     votes: votes.unwrap_or_default(),
                 })
             },
@@ -172,6 +189,61 @@ impl Validator {
         }
     }
 
+    /// Loads the files that have become readable, and records whether any others remain.
+    fn check_stored_files(&self) -> io::Result<()> {
+        let Node { store, replica, .. } = &*self.node;
+        for block in store.retry_unreadable_files(replica)? {
+            self.candidates.insert_block(block);
+        }
+        let mut paths = store.list_unreadable_files();
+        paths.extend(journal::list_unreadable_files(
+            &self.get_journal_directory(),
+            &replica.genesis,
+        ));
+        let was_reported = self
+            .has_unreadable_files
+            .swap(!paths.is_empty(), Ordering::Relaxed);
+        if !was_reported && !paths.is_empty() {
+            tracing::error!(
+                ?paths,
+                "cannot vote until these files are readable or removed, or the rest of a quorum has read its own"
+            );
+        }
+        Ok(())
+    }
+
+    /// Waits until this validator may vote, and retries its unreadable files meanwhile.
+    async fn recover_state(self: &Arc<Self>) -> io::Result<(Resumption, BTreeSet<Bytes>)> {
+        let (node, outcome) = (&self.node, SetOnce::new());
+        let recovery = async {
+            if node.store.has_unreadable_snapshot() && node.replica.get_chain().is_none() {
+                // A quorum in this state would otherwise start a second chain from the genesis.
+                tracing::error!(
+                    "the stored snapshot is unreadable; cannot vote until a peer supplies the chain"
+                );
+                node.replica.wait_until(|_| true).await;
+            }
+            self.wait_until_writable().await;
+            _ = outcome.set(recovery::wait_until_safe_to_vote(node).await);
+            Ok(())
+        };
+        // It is not cancelled, since a reload must end before the first write.
+        let retries = async {
+            while tokio::time::timeout(RESTART_DELAY, outcome.wait())
+                .await
+                .is_err()
+            {
+                let validator = self.clone();
+                run_blocking(move || validator.check_stored_files()).await?;
+            }
+            io::Result::Ok(())
+        };
+        tokio::try_join!(recovery, retries)?;
+        node.store.discard_unreadable_files();
+        self.has_unreadable_files.store(false, Ordering::Relaxed);
+        Ok(outcome.into_inner().expect("the recovery has ended"))
+    }
+
     pub async fn run(self: Arc<Self>) -> anyhow::Result<()> {
         tokio::select! {
             result = self.clone().supervise_engine() => result,
@@ -183,16 +255,8 @@ impl Validator {
     /// Runs the engine, and recovers again whenever it stops. commonware panics on a corrupt
     /// journal and on a failed write, and the node keeps following the chain meanwhile.
     async fn supervise_engine(self: Arc<Self>) -> anyhow::Result<()> {
-        if self.node.store.has_unreadable_snapshot && self.node.replica.get_chain().is_none() {
-            // A quorum in this state would otherwise start a second chain from the genesis.
-            tracing::error!(
-                "the stored snapshot is unreadable; cannot vote until a peer supplies the chain"
-            );
-            self.node.replica.wait_until(|_| true).await;
-        }
         loop {
-            self.wait_until_writable().await;
-            let (resumption, votes) = recovery::wait_until_safe_to_vote(&self.node).await;
+            let (resumption, votes) = self.recover_state().await?;
             let directory = self.get_journal_directory();
             let is_chain_running = resumption == Resumption::AfterNewFinalization;
             if is_chain_running {
@@ -212,6 +276,8 @@ impl Validator {
                     engine::run_engine(&validator, is_chain_running, votes, stop);
                 })?;
             _ = exit.await;
+            let validator = self.clone();
+            run_blocking(move || validator.check_stored_files()).await?;
             self.node.submitter.set_local_sink(None);
             tracing::error!(journal = %directory.display(), "the consensus engine stopped");
             tokio::time::sleep(RESTART_DELAY).await;
