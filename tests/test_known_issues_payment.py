@@ -21,8 +21,6 @@ COORDINATOR_COUNT = 4
 FREE_DISCARD_COUNT = 16
 # Three settlement intervals.
 SETTLEMENT_SECONDS = 9
-# Twice the time after which an unreachable coordinator is replaced.
-REPLACEMENT_SECONDS = 60
 
 
 @pytest.fixture(scope="module")
@@ -126,15 +124,3 @@ def test_two_machines_pay_for_every_answer_after_a_voucher_is_lost(network: Netw
     paid_count = count_settled_answers(network, "vouchers")
     assert paid_count <= 3
     check_promise(is_paid, f"{paid_count} of 3 answers are paid")
-
-
-@mark_open_bug("replaced-coordinator-adds-budget", is_deterministic=False)
-def test_replaced_coordinator_does_not_add_a_budget(tmp_path: Path) -> None:
-    with run_small_network(tmp_path, "--clusters=5") as network:
-        create_table(network, "budgets", "price = 5, query_budget = 1")
-        outcomes = request_answers(network.buyer, "budgets")
-        exhaust_budget(outcomes)
-        cluster, _ = find_account_file(network, network.buyer)
-        network.kill_clusters([cluster])
-        is_answered = poll_condition(lambda: next(outcomes), REPLACEMENT_SECONDS)
-    check_promise(not is_answered, f"the buyer got more than {COORDINATOR_COUNT} answers")

@@ -164,16 +164,17 @@ def test_discards_of_two_machines_do_not_lock_their_key_out(network: Network) ->
         assert machine.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
 
 
-@pytest.mark.xfail(
-    reason="a machine pays only for answers that it verified",
-    raises=psycopg.errors.CannotConnectNow,
-    strict=False,
-)
 def test_discards_of_other_machines_do_not_lock_out_a_new_one(network: Network) -> None:
     buyer = create_buyer(network, "price = 1")
-    discard_answers([copy_profile(buyer) for _ in range(8)], 16)
-    with buyer.run_proxy("--timeout=5") as uri, psycopg.connect(uri) as connection:
-        connection.execute(COUNT_ROWS)
+    discard_answers([copy_profile(buyer) for _ in range(10)], 16)
+    assert buyer.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
+
+
+def test_first_discards_of_several_machines_are_free(network: Network) -> None:
+    buyer = create_buyer(network, "price = 1")
+    discard_answers([buyer, copy_profile(buyer)], 7)
+    assert buyer.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
+    check_spent_credits(buyer, 1)
 
 
 def test_proxy_does_not_pay_for_a_partial_result_that_it_refuses(network: Network) -> None:

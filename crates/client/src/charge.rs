@@ -64,8 +64,10 @@ impl Charge {
     pub fn pay(&self) -> Result<u64, ClientError> {
         let mut stage = self.stage.lock();
         if *stage != Stage::Paid {
-            (self.wallet)
-                .update_and_pay(self.table, self.coordinator, |x| x.pay_answer(self.price))?;
+            self.wallet
+                .update_and_pay(self.table, self.coordinator, |account| {
+                    account.pay_answer(self.price, self.wallet.get_window_answers())
+                })?;
             *stage = Stage::Paid;
         }
         Ok(self.price)
@@ -75,17 +77,12 @@ impl Charge {
 /// An answer that is discarded after it was fetched stays in the coordinator's credit window.
 impl Drop for Charge {
     fn drop(&mut self) {
-        let (wallet, table, coordinator) = (&self.wallet, self.table, self.coordinator);
-        let result = match *self.stage.get_mut() {
-            Stage::NotOwed | Stage::Paid => Ok(()),
-            Stage::Fetched => wallet
-                .update_account(table, coordinator.cluster, |x| x.record_loss())
-                .map(drop),
-            Stage::Verified => wallet.update_and_pay(table, coordinator, |account| {
-                account.discard_answer(self.price, wallet.get_window_answers())
-            }),
+        let price = match *self.stage.get_mut() {
+            Stage::NotOwed | Stage::Paid => return,
+            Stage::Fetched => None,
+            Stage::Verified => Some(self.price),
         };
-        if let Err(error) = result {
+        if let Err(error) = (self.wallet).discard_answer(self.table, self.coordinator, price) {
             tracing::warn!(%error, "a discarded answer was not recorded");
         }
     }

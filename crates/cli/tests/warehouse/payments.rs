@@ -14,7 +14,10 @@ use tallyhouse_ledger::{Account, Operation, Parameters, StateQuery, StateReader,
 use tallyhouse_primitives::codec;
 use tallyhouse_rpc::{
     RpcError,
-    messages::{payment::PayVoucher, query::FetchAnswer},
+    messages::{
+        payment::{AccountLockRequest, LockAccount, PayVoucher},
+        query::FetchAnswer,
+    },
 };
 use tallyhouse_verifier::Answer;
 use tokio::time::{Instant, sleep, timeout};
@@ -488,4 +491,71 @@ async fn lying_coordinators_are_never_paid() {
             "cluster {cluster} was paid: {escrow:?}"
         );
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn free_keys_under_a_public_grant_do_not_accumulate_at_a_coordinator() {
+    let fixture = Fixture::start().await;
+    let grant = "GRANT AGGREGATE ON calls TO PUBLIC WITH (price = 5)";
+    run_sql(&fixture.owner, grant).await.unwrap();
+    let (session, mut table) = (
+        fixture.owner.session(),
+        fixture.read_table(&fixture.owner).await,
+    );
+    let coordinator = fixture.list_coordinators(&table)[0];
+    let voucher = Voucher {
+        table: table.table.id,
+        cluster: coordinator.cluster,
+        answer_count: 1,
+        amount: 0,
+    };
+    for index in 0..4_200 {
+        let key = tallyhouse_ledger::testing::derive_user_key(index);
+        if index % 50 == 0 {
+            table = fixture.read_table(&fixture.buyer).await;
+        }
+        let mut query = fixture.sign_request(&fixture.buyer, &table, &build_allowed_plan());
+        query.request = key.sign(session.genesis().network_id(), query.request.message);
+        // The key has no escrow. Its voucher makes the account visible as a file.
+        fixture.send_request(&query).await.unwrap_err();
+        let request = PayVoucher {
+            voucher: key.sign(session.genesis().network_id(), voucher),
+            lock: None,
+        };
+        let pay = || async { Ok(session.pool().call(coordinator, &request, TIMEOUT).await?) };
+        retry_until(Instant::now() + TIMEOUT, pay).await.unwrap();
+    }
+    let directory = fixture
+        .network
+        .get_data_directory(coordinator)
+        .join("buyers-v1");
+    let poll = async {
+        while fs::read_dir(&directory).unwrap().count() > 4_096 {
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    timeout(TIMEOUT, poll).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_command_pays_before_it_exits_although_it_gets_no_account_lock() {
+    let fixture = Fixture::start_with_rows().await;
+    fixture.grant_aggregate("price = 5").await;
+    let table = fixture.read_table(&fixture.buyer).await;
+    let mut lock_holders = tokio::task::JoinSet::new();
+    for node in fixture.list_coordinators(&table).repeat(40) {
+        let session = fixture.buyer.session().clone();
+        let request = LockAccount(session.sign(AccountLockRequest {
+            table: table.table.id,
+            cluster: node.cluster,
+        }));
+        lock_holders.spawn(async move { session.pool().call(node, &request, TIMEOUT).await });
+    }
+    let status = tokio::process::Command::new(env!("CARGO_BIN_EXE_tallyhouse"))
+        .args(["sql", COUNT_ROWS, "--profile"])
+        .arg(fixture.network.get_profile_path("buyer"))
+        .stdout(Stdio::null())
+        .status();
+    assert!(status.await.unwrap().success());
+    assert_eq!(wait_until_spent(&fixture.buyer, 5).await.spent, 5);
 }

@@ -98,6 +98,12 @@ impl Client {
         if selected.is_empty() {
             selected.push(fallback.ok_or_else(|| report_unknown_table(&name))?);
         }
+        for &table in &selected {
+            // A process that was killed, or a coordinator that failed, can leave answers unpaid.
+            if !matches!(build_operation(table), Operation::ClaimRevenue { .. }) {
+                self.settle_payments(table, deadline).await?;
+            }
+        }
         for tables in selected.chunks(MAX_OPERATIONS) {
             let operations = tables.iter().copied().map(build_operation).collect();
             header = session.execute_transaction(operations, deadline).await?;

@@ -2,6 +2,7 @@
 //! what they have paid. See `journal/payment-states.md`.
 
 use serde::{Deserialize, Serialize};
+use tallyhouse_rpc::messages::payment::count_free_discards;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Totals {
@@ -41,6 +42,8 @@ pub(crate) struct Account {
     pub debt: Totals,
     /// Payments for verified answers that have not been returned. Later answers use them up.
     advance: Totals,
+    /// The credits that remain of advances for answers at a higher price.
+    overpaid_amount: u64,
     /// The UTC day of the fields below, after which the coordinator forgets unpaid answers.
     day: u64,
     /// Whether the latest answer had a query budget, under which unpaid answers do not expire.
@@ -94,26 +97,50 @@ impl Account {
         self.payable.subtract_totals(payment);
     }
 
-    pub fn pay_answer(&mut self, price: u64) {
+    pub fn pay_answer(&mut self, price: u64, window_answers: u64) {
+        // A voucher below the price frees no slot of the credit window. So an overpayment is offset
+        // by whole answers, which stay in a quarter of that day's window.
+        let pending_count = (self.payable.answer_count).saturating_sub(self.discarded.answer_count);
+        if self.advance.answer_count == 0
+            && (1..=self.overpaid_amount).contains(&price)
+            && pending_count <= window_answers / 4
+        {
+            self.overpaid_amount -= price;
+            return;
+        }
         let mut payment = Totals::new(1, price);
         payment.subtract_totals(self.advance);
         self.advance.subtract_totals(Totals::new(1, price));
-        // What remains was paid for a discard at a higher price. Deducting it from later answers would
-        // make their vouchers free no slot.
         if self.advance.answer_count == 0 {
-            self.discarded
-                .subtract_totals(std::mem::take(&mut self.advance));
+            let remainder = std::mem::take(&mut self.advance);
+            self.discarded.subtract_totals(remainder);
+            self.overpaid_amount = self.overpaid_amount.saturating_add(remainder.amount);
         }
         self.record_payment(payment);
     }
 
+    /// Returns the day whose free discards this account counts, or `None` if they are never renewed.
+    pub fn get_discard_day(&self) -> Option<u64> {
+        (!self.has_budget).then_some(self.day)
+    }
+
+    pub fn has_free_discard(&self, window_answers: u64) -> bool {
+        self.discarded.answer_count + u64::from(self.lost_count)
+            < count_free_discards(window_answers).into()
+    }
+
     /// Pays for a verified answer only once free answers fill half of the credit window.
     pub fn discard_answer(&mut self, price: u64, window_answers: u64) {
-        let free_count = self.discarded.answer_count + u64::from(self.lost_count);
-        match free_count < (window_answers / 2).min(u8::MAX.into()) {
+        match self.has_free_discard(window_answers) {
             true => self.discarded.add_totals(Totals::new(1, price)),
-            false => self.pay_answer(price),
+            false => self.pay_answer(price, window_answers),
         }
+    }
+
+    /// Pays for an answer that [`Self::discard_answer`] left unpaid.
+    pub fn pay_free_discard(&mut self, price: u64, window_answers: u64) {
+        self.discarded.subtract_totals(Totals::new(1, price));
+        self.pay_answer(price, window_answers);
     }
 
     /// Pays ahead for the verified answers of statements in progress. Without any, it pays ahead for one
@@ -162,7 +189,7 @@ mod tests {
                         held_prices.push(price);
                     }
                     2..5 => held_prices.drain(..).for_each(|price| {
-                        account.pay_answer(price);
+                        account.pay_answer(price, 32);
                         returned.add_totals(Totals::new(1, price));
                     }),
                     5 if discarded_count < 16 && !held_prices.is_empty() => {
@@ -197,7 +224,6 @@ mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "the advance was not used up")]
     fn an_advance_is_used_up_after_a_price_cut() {
         let mut account = Account::default();
         account.record_verification(100, false);
@@ -205,9 +231,24 @@ mod tests {
         account.discard_answer(100, 32);
         for _ in 0..4 {
             account.record_verification(50, false);
-            account.pay_answer(50);
+            account.pay_answer(50, 32);
         }
         assert_eq!(account.debt.amount, 200, "the advance was not used up");
+    }
+
+    #[test]
+    fn a_large_overpayment_is_offset_over_days_without_filling_the_window() {
+        let mut account = Account::default();
+        account.record_verification(100, false);
+        account.pay_in_advance(false);
+        account.discard_answer(100, 32);
+        for index in 0..20 * 50 {
+            account.start_day(index / 50);
+            account.record_verification(1, false);
+            account.pay_answer(1, 32);
+            assert!(account.payable.answer_count <= 8);
+        }
+        assert_eq!(account.debt.amount, 20 * 50);
     }
 
     #[test]

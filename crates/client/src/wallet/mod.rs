@@ -4,6 +4,7 @@
 //! counted. So no response of a node can make the buyer pay for more than it has verified.
 
 mod account;
+mod discards;
 mod escrows;
 mod storage;
 mod vouchers;
@@ -16,10 +17,11 @@ use tallyhouse_primitives::{ClusterId, NodeId};
 use tokio::time::Instant;
 use tokio_util::task::TaskTracker;
 
-use crate::{ClientError, Session};
+use crate::{ClientError, Session, session::CALL_TIMEOUT};
 
-/// A voucher that is not sent by then goes with the next query.
-const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+/// A voucher that is not sent by then goes with the next query. The validators get it in time if the
+/// coordinator is silent.
+const FLUSH_TIMEOUT: Duration = vouchers::LOCK_CALL_TIMEOUT.saturating_add(CALL_TIMEOUT);
 
 /// A table's escrows in a verified state.
 #[derive(Clone)]

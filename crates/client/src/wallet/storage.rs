@@ -102,7 +102,7 @@ impl Wallet {
 }
 
 #[cfg(test)]
-mod tests {
+pub(super) mod tests {
     use std::{path::Path, sync::Arc};
 
     use tallyhouse_ledger::testing::{TestChain, build_genesis_config, derive_user_key};
@@ -119,7 +119,7 @@ mod tests {
     };
 
     /// Without a runtime it sends no voucher, like a process that is killed after its answer.
-    fn open_wallet(directory: &Path) -> Arc<Wallet> {
+    pub fn open_wallet(directory: &Path) -> Arc<Wallet> {
         let genesis = TestChain::from_config(build_genesis_config(4, 1)).genesis;
         let pool = Pool::new(genesis.clone(), None);
         Arc::new(Wallet::new(Arc::new(Session::new(
@@ -161,7 +161,7 @@ mod tests {
         // A backup has the debt of answer 10, and the coordinator the voucher of 20.
         let wallet = open_wallet(directory.path());
         wallet
-            .update_and_pay(TABLE, NODE, |x| x.pay_answer(5))
+            .update_and_pay(TABLE, NODE, |x| x.pay_answer(5, 32))
             .unwrap();
         drop(wallet);
         assert_eq!(buy_answer(directory.path(), 20), build_voucher(21));

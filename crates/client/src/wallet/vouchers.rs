@@ -17,6 +17,7 @@ use super::{
 use crate::{ClientError, retry_until, session::CALL_TIMEOUT};
 
 const PAYMENT_TIMEOUT: Duration = Duration::from_secs(300);
+pub(super) const LOCK_CALL_TIMEOUT: Duration = ACCOUNT_LOCK_TIMEOUT.saturating_add(CALL_TIMEOUT);
 
 impl Wallet {
     fn sign_totals(&self, table: TableId, cluster: ClusterId, totals: Totals) -> Signed<Voucher> {
@@ -93,6 +94,10 @@ impl Wallet {
             drop(payer_lock);
             let settlement = SubmitRecord(Record::Settlement(voucher.clone()));
             let (session, payment) = (&wallet.session, PayVoucher { voucher, lock });
+            // A coordinator that gave no lock is probably down, and the process may be exiting.
+            if lock.is_none() {
+                _ = session.submit_record(&settlement).await;
+            }
             let pay_or_settle = || async {
                 match (session.pool().call(coordinator, &payment, CALL_TIMEOUT)).await {
                     Ok(()) => Ok(()),
@@ -111,8 +116,10 @@ impl Wallet {
     ) -> Result<AccountLock, ClientError> {
         let (session, cluster) = (&self.session, coordinator.cluster);
         let request = LockAccount(session.sign(AccountLockRequest { table, cluster }));
-        let timeout = ACCOUNT_LOCK_TIMEOUT + CALL_TIMEOUT;
-        let lock = session.pool().call(coordinator, &request, timeout).await?;
+        let lock = session
+            .pool()
+            .call(coordinator, &request, LOCK_CALL_TIMEOUT)
+            .await?;
         let local_count = self.read_account(table, cluster)?.signed.answer_count;
         let remote_count = (lock.voucher.as_ref()).map_or(0, |signed| signed.message.answer_count);
         if lock.settled_answer_count > local_count.max(remote_count) {

@@ -8,6 +8,8 @@
 //! vouchers are cumulative, so after a power loss the buyer's next one restores its payments.
 
 mod account_locks;
+mod budget;
+mod discards;
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -21,26 +23,31 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{
-    AggregateTerms, Escrow, EscrowId, LaneId, Parameters, Privilege, Record, Rejection,
+    AggregateTerms, Escrow, EscrowId, Grantee, LaneId, Parameters, Privilege, Record, Rejection,
     StateReader, TableId, Voucher,
 };
 use tallyhouse_primitives::{ClusterId, NodeId, Signable, Signed};
 use tallyhouse_rpc::{
     Chain, RpcError, ServiceContext,
     messages::{
-        payment::{AccountLock, AccountLockRequest, LockAccount, PayVoucher},
+        payment::{
+            AccountLock, AccountLockRequest, Discard, LockAccount, PayVoucher, ReportDiscard,
+            count_free_discards,
+        },
         query::{AnswerTicket, FetchAnswer, MAX_REPLY_BYTES, QueryReply, TICKET_LIFETIME},
     },
     state_file::{StateFile, StateFileError},
 };
 use tallyhouse_verifier::check_freshness;
 
-use self::account_locks::AccountLocks;
+use self::{account_locks::AccountLocks, budget::count_inherited_answers, discards::DiscardLog};
 use crate::{admission::AdmittedQuery, credit_account::CreditAccount};
 
 const SETTLEMENT_INTERVAL: Duration = Duration::from_secs(3);
 const MAX_DELIVERED_TICKETS: usize = 256;
 const MAX_TRACKED_BUYERS: usize = 1 << 20;
+/// Beyond this number, accounts are kept only while they limit an operator's loss.
+const MAX_IDLE_BUYERS: usize = 1 << 12;
 /// A client fetches its answer within a round trip, so the oldest ones are abandoned.
 const MAX_PENDING_BYTES: u64 = MAX_REPLY_BYTES as u64 / 4 * 5;
 
@@ -50,6 +57,7 @@ pub(crate) struct Billing {
     directory: PathBuf,
     buyers: Mutex<HashMap<EscrowId, BuyerState>>,
     locks: AccountLocks,
+    discards: DiscardLog,
     tickets: moka::sync::Cache<AnswerTicket, Arc<PendingAnswer>>,
 }
 
@@ -109,6 +117,7 @@ impl Billing {
             directory,
             buyers: Mutex::new(buyers),
             locks: AccountLocks::default(),
+            discards: DiscardLog::open(context.data_dir.join("discards-v1"))?,
             tickets: moka::sync::Cache::builder()
                 .max_capacity(MAX_PENDING_BYTES)
                 .weigher(|_, answer: &Arc<PendingAnswer>| answer.encoded.len() as u32)
@@ -117,6 +126,9 @@ impl Billing {
                 .build(),
         });
         context.router.register_method(&billing, Self::lock_account);
+        context
+            .router
+            .register_method(&billing, Self::record_discard);
         context
             .router
             .register_method(&billing, Self::receive_payment);
@@ -210,6 +222,27 @@ impl Billing {
         })
     }
 
+    async fn record_discard(
+        self: Arc<Self>,
+        _peer: Option<NodeId>,
+        ReportDiscard(signed): ReportDiscard,
+    ) -> Result<Vec<Signed<Discard>>, RpcError> {
+        let Discard {
+            table,
+            cluster,
+            day,
+            ..
+        } = signed.message;
+        let account = self.authenticate_buyer(&signed, table, cluster)?;
+        if day.is_some_and(|day| day != self.get_today())
+            || !self.buyers.lock().contains_key(&account)
+        {
+            return Ok(Vec::new());
+        }
+        let limit = count_free_discards(self.chain.genesis().parameters().credit_window_answers);
+        (self.discards.add_discard(account, signed, limit.into())).map_err(RpcError::internal)
+    }
+
     async fn receive_payment(
         self: Arc<Self>,
         _peer: Option<NodeId>,
@@ -256,6 +289,20 @@ impl Billing {
         })
     }
 
+    fn count_inherited_answers(&self, id: EscrowId, budget: u64) -> Result<u64, Rejection> {
+        let state = &self.chain.get_latest().state;
+        let lane = state.get_lane(id.table, LaneId::Stream(0))?;
+        let coordinators = Vec::from_iter(lane.candidates.iter().map(|node| node.cluster));
+        let escrows = state.list_escrows(id.table, id.buyer).into_iter();
+        let counts = Vec::from_iter(escrows.map(|(x, escrow)| (x, escrow.settled_answer_count)));
+        Ok(count_inherited_answers(
+            budget,
+            &counts,
+            &coordinators,
+            id.cluster,
+        ))
+    }
+
     /// Checks that the buyer's escrow, credit window and budget allow one more answer.
     fn check_credit(
         &self,
@@ -264,12 +311,16 @@ impl Billing {
         buyer: &mut BuyerState,
     ) -> Result<(), RpcError> {
         let escrow = self.chain.get_latest().state.get_escrow(id);
-        let (paid, today) = (self.get_paid_totals(id, buyer), self.get_today());
+        let (mut paid, today) = (self.get_paid_totals(id, buyer), self.get_today());
         buyer.last_query_day = today;
         // The buyer may have sent a voucher straight to the validators.
         buyer.account.apply_payments(&paid);
-        if terms.query_budget.is_none() {
-            buyer.account.restore_expiry(today);
+        match terms.query_budget {
+            Some(budget) => {
+                let inherited_count = self.count_inherited_answers(id, budget)?;
+                paid.answer_count = paid.answer_count.saturating_add(inherited_count);
+            }
+            None => buyer.account.restore_expiry(today),
         }
         buyer.account.expire_unpaid(today);
         let parameters = self.chain.genesis().parameters();
@@ -404,7 +455,9 @@ impl Billing {
     /// Returns the vouchers that are ahead of the state, and forgets buyers that owe nothing.
     fn list_settlements(&self) -> Vec<Record> {
         let (latest, today, mut records) = (self.chain.get_latest(), self.get_today(), Vec::new());
-        self.buyers.lock().retain(|id, buyer| {
+        let mut buyers = self.buyers.lock();
+        let mut buyer_count = buyers.len();
+        buyers.retain(|id, buyer| {
             let escrow = latest.state.get_escrow(*id);
             let is_unsettled = |signed: &&Signed<Voucher>| {
                 signed.message.answer_count > escrow.settled_answer_count
@@ -417,9 +470,21 @@ impl Billing {
                 .cloned()
                 .map(Record::Settlement);
             buyer.account.expire_unpaid(today);
-            let is_active =
-                record.is_some() || buyer.account.unpaid_count > 0 || buyer.last_query_day >= today;
+            // Under a `PUBLIC` grant, a key without an escrow can be replaced for free.
+            let is_identified = || {
+                escrow.balance > 0
+                    || (latest
+                        .state
+                        .get_aggregate_terms(id.table, Grantee::Key(id.buyer)))
+                    .is_some()
+            };
+            let is_active = record.is_some()
+                || buyer.last_query_day >= today && buyer_count <= MAX_IDLE_BUYERS
+                || buyer.account.unpaid_count > 0
+                    && (buyer_count <= MAX_TRACKED_BUYERS / 16 || is_identified());
             if !is_active {
+                buyer_count -= 1;
+                self.discards.remove_account(*id);
                 // A file that remains is loaded and removed after the next start.
                 let _ = fs::remove_file(self.directory.join(get_file_name(*id)));
             }

@@ -58,3 +58,31 @@ impl Rpc for PayVoucher {
     const METHOD: &'static str = "/tallyhouse.v1.Query/PayVoucher";
     type Response = ();
 }
+
+/// Returns how many answers a key may discard each day at one coordinator without paying.
+pub fn count_free_discards(credit_window_answers: u64) -> u8 {
+    (credit_window_answers / 2).try_into().unwrap_or(u8::MAX)
+}
+
+/// Signed by a buyer that leaves one delivered answer unpaid. It moves no credits.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Discard {
+    pub table: TableId,
+    pub cluster: ClusterId,
+    /// The UTC day, or `None` under a query budget, where unpaid answers do not expire.
+    pub day: Option<u64>,
+    pub nonce: [u8; 16],
+}
+
+impl Signable for Discard {
+    const NAMESPACE: &'static str = "tallyhouse/discard/v1";
+}
+
+/// Returns the signer's free discards of that day, from all its machines.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ReportDiscard(pub Signed<Discard>);
+
+impl Rpc for ReportDiscard {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/ReportDiscard";
+    type Response = Vec<Signed<Discard>>;
+}

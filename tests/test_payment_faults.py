@@ -1,0 +1,39 @@
+"""Budgets and payments hold when a coordinator fails."""
+
+from pathlib import Path
+
+from known_issues import poll_condition, run_small_network
+from network import wait_until
+from test_credits import run_credits
+from test_known_issues_payment import (
+    COORDINATOR_COUNT,
+    count_settled_answers,
+    create_table,
+    exhaust_budget,
+    find_account_file,
+    request_answers,
+)
+
+# Twice the time after which an unreachable coordinator is replaced.
+REPLACEMENT_SECONDS = 60
+
+
+def test_replaced_coordinator_does_not_add_a_budget(tmp_path: Path) -> None:
+    with run_small_network(tmp_path, "--clusters=5") as network:
+        create_table(network, "budgets", "price = 5, query_budget = 1")
+        outcomes = request_answers(network.buyer, "budgets")
+        exhaust_budget(outcomes)
+        wait_until(lambda: count_settled_answers(network, "budgets") == COORDINATOR_COUNT)
+        cluster, _ = find_account_file(network, network.buyer)
+        network.kill_clusters([cluster])
+        assert not poll_condition(lambda: next(outcomes), REPLACEMENT_SECONDS)
+
+
+def test_closing_escrows_pays_the_vouchers_that_a_coordinator_lost(tmp_path: Path) -> None:
+    with run_small_network(tmp_path) as network:
+        create_table(network, "vouchers", "price = 5")
+        network.buyer.run_sql("SELECT sum(weight) FROM vouchers")
+        cluster, _ = find_account_file(network, network.buyer)
+        network.kill_clusters([cluster])
+        run_credits(network.buyer, "close", "vouchers")
+        assert run_credits(network.buyer, "show")[0]["spent"] == 5
