@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyhouse_ledger::{Grant, ProvenState, StateQuery, StateReader, Table};
+use tallyhouse_ledger::{Grant, ProvenState, StateQuery, StateReader, Table, TableId};
 use tallyhouse_plan::DimensionAllowance;
 use tallyhouse_schema::{Column, Role, TableSchema};
 use tallyhouse_sql::{
@@ -165,14 +165,23 @@ impl Client {
                 state.list_tables(namespace)
             })
             .await?;
-        let queries = Vec::from_iter(heads.iter().map(|(_, x)| StateQuery::TableById(x.table)));
+        let ids = Vec::from_iter(heads.iter().map(|(_, head)| head.table));
+        self.report_tables(&ids, deadline).await
+    }
+
+    /// Returns the tables of `ids` that exist. Their versions take part in the order of answers.
+    pub async fn report_tables(
+        &self,
+        ids: &[TableId],
+        deadline: Instant,
+    ) -> Result<Vec<Table>, ClientError> {
+        let queries = Vec::from_iter(ids.iter().copied().map(StateQuery::TableById));
         let read_tables = |state: &ProvenState<'_>| {
-            Vec::from_iter(heads.iter().filter_map(|(_, x)| state.get_table(x.table)))
+            Vec::from_iter(ids.iter().filter_map(|id| state.get_table(*id)))
         };
-        // The result shows versions, so it takes part in the order of answers.
+        let session = self.session();
+        let header = session.choose_current_header(false, deadline).await;
         let attempt = || async {
-            let session = self.session();
-            let header = session.choose_current_header(false, deadline).await;
             let read = (session.read_state(header, queries.clone(), read_tables)).await?;
             let heads = read.value.iter().map(|table| table.head.clone()).collect();
             match session.advance_marks(read.header().height, heads).await? {
@@ -310,9 +319,28 @@ impl Client {
             }
             Ok(lines)
         };
-        let (lines, _) = self
-            .evaluate_at_header(Attempt::new(self)?, deadline, explain)
-            .await?;
+        let mut attempt = Attempt::new(self)?;
+        // The result shows versions, so it takes part in the order of answers.
+        let lines = loop {
+            let (lines, record) =
+                (self.evaluate_at_header(attempt.clone(), deadline, explain)).await?;
+            let snapshots = record.tables.values().map(|(snapshot, _)| snapshot);
+            let Some(height) = snapshots.clone().map(|x| x.header().height).next() else {
+                break lines;
+            };
+            let heads = snapshots.map(|x| x.table.head.clone()).collect();
+            match (attempt
+                .delivery
+                .advance_marks(height, heads, deadline)
+                .await?)
+                .0
+            {
+                Advance::Current { .. } => break lines,
+                Advance::Overtaken { height } => attempt.minimum.height = height,
+            }
+            attempt.delivery.end_attempt();
+            attempt.delivery.begin_retry();
+        };
         Ok(Listing::Plan.build_response(lines.into_iter().map(|line| vec![to_text(line)])))
     }
 }

@@ -30,6 +30,8 @@ use crate::{
     high_water::HighWaterMarks, holds::HoldStrength, write::receipt::fetch_receipt,
 };
 
+/// The time that a read of the current state waits, since this network executes no transaction.
+pub(crate) const BARRIER_MS: i64 = 2_000;
 const LANE: LaneId = LaneId::Stream(0);
 const SESSION: SessionId = SessionId {
     expires_at_ms: SessionId::NEVER_EXPIRES,
@@ -37,7 +39,7 @@ const SESSION: SessionId = SessionId {
 };
 
 /// Answers from the newest block that is not ahead of `clock`, whatever header a request asks for.
-struct Network {
+pub(crate) struct Network {
     chain: TestChain,
     key: ProverKey,
     /// The state before the last block, which saves the first batch of [`SESSION`] in table `c`.
@@ -114,6 +116,17 @@ impl Network {
         let session = Session::new(genesis, pool, owner, network.directory.path());
         let session = Arc::new(session.with_clock(network.clock.clone()));
         (network, Client::new(session, namespace).unwrap())
+    }
+
+    /// Sets the clock to `lead_ms` before the last block or its parent.
+    pub fn set_clock(&self, is_last_block: bool, lead_ms: i64) {
+        let state = if is_last_block {
+            &self.chain.state
+        } else {
+            &self.parent
+        };
+        let offset_ms = state.header().timestamp_ms as i64 - self.clock.now_ms() as i64;
+        self.clock.add_offset(offset_ms - lead_ms);
     }
 
     fn get_state(&self) -> &State {
@@ -211,6 +224,13 @@ impl Transport for Network {
         };
         Box::pin(async { reply })
     }
+}
+
+pub(crate) fn start_before_last_block() -> (Arc<Network>, Client) {
+    Network::start(Edits {
+        last_block_delay_ms: 100_000,
+        ..HONEST
+    })
 }
 
 async fn run_query(client: &Client, sql: &str) -> Result<QueryResponse, ClientError> {
@@ -415,4 +435,24 @@ async fn definitions_and_first_reports_of_other_tables_wait_for_a_repeated_query
         session.find_newer_height(height, first).await,
         Ok(Some(height + 2))
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_older_version_is_reported_after_a_plan_or_an_empty_write() {
+    let (query, explain) = ("SELECT count(*) FROM c", "EXPLAIN SELECT count(*) FROM c");
+    for (first, second) in [(Some(explain), query), (None, query), (None, explain)] {
+        let (network, client) = start_before_last_block();
+        network.set_clock(true, first.map_or(BARRIER_MS, |_| 0));
+        match first {
+            Some(sql) => drop(run_query(&client, sql).await.unwrap()),
+            None => {
+                let deadline = tokio::time::Instant::now() + Duration::from_secs(60);
+                let tables = client.report_tables(&[TableId(2)], deadline).await;
+                assert_eq!(tables.unwrap()[0].head.row_count, 1);
+            }
+        }
+        network.set_clock(false, 0);
+        let error = run_query(&client, second).await.unwrap_err();
+        assert_eq!(error.kind, ErrorKind::Unavailable, "{error}");
+    }
 }

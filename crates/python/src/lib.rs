@@ -292,9 +292,9 @@ impl Connection {
                 |_| {},
             )
             .await?;
-            Ok::<_, ClientError>((table.head.version, file))
+            Ok::<_, ClientError>((table.head, file))
         };
-        let (version, file) = self.run_operation(python, check)?.map_err(convert_error)?;
+        let (checked_head, file) = self.run_operation(python, check)?.map_err(convert_error)?;
         let (session, table) = (
             self.client.session().clone(),
             resolve_name(&name, self.client.namespace()),
@@ -317,10 +317,19 @@ impl Connection {
             Err(PyErr::from_type(interrupt.get_type(python), note))
         });
         let report = report?.map_err(convert_error)?;
+        let head = match report.state {
+            Some((_, head)) => head,
+            None => {
+                let ids = [checked_head.table];
+                let read = self.client.report_tables(&ids, Instant::now() + timeout);
+                let mut tables = self.run_operation(python, read)?.map_err(convert_error)?;
+                tables.pop().map_or(checked_head, |table| table.head)
+            }
+        };
         Ok((
             report.row_count - report.skipped_row_count,
             report.skipped_row_count,
-            report.state.map_or(version, |(_, head)| head.version),
+            head.version,
         ))
     }
 

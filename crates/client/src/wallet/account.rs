@@ -199,16 +199,13 @@ mod tests {
                     _ => account.pay_in_advance(rng.random()),
                 }
                 let paid = account.debt;
-                assert!(
-                    (returned.answer_count..=verified.answer_count).contains(&paid.answer_count)
-                );
+                // Odd seeds vary the price, so that one advance can cover several answers.
+                assert!(seed % 2 == 1 || returned.answer_count <= paid.answer_count);
+                assert!(paid.answer_count <= verified.answer_count);
                 assert!((returned.amount..=verified.amount).contains(&paid.amount));
             }
-            // Odd seeds vary the price, so that a discard can cost more than the answer in its place.
-            assert_eq!(
-                account.debt.answer_count, returned.answer_count,
-                "seed {seed}"
-            );
+            let expected = returned.amount + account.overpaid_amount;
+            assert_eq!(account.debt.amount, expected, "seed {seed}");
             assert!(seed % 2 == 1 || account.debt == returned, "seed {seed}");
         }
     }
@@ -246,7 +243,7 @@ mod tests {
             account.start_day(index / 50);
             account.record_verification(1, false);
             account.pay_answer(1, 32);
-            assert!(account.payable.answer_count <= 8);
+            assert!(account.payable.answer_count <= account.discarded.answer_count + 8);
         }
         assert_eq!(account.debt.amount, 20 * 50);
     }

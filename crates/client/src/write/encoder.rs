@@ -97,6 +97,14 @@ impl TableEncoder {
         self.snapshot.lock().clone()
     }
 
+    /// Replaces the snapshot if `snapshot`, which is of the same table, is newer.
+    pub fn advance_snapshot(&self, snapshot: Arc<TableSnapshot>) {
+        let mut current = self.snapshot.lock();
+        if snapshot.header().height > current.header().height {
+            *current = snapshot;
+        }
+    }
+
     pub fn build_sender_config(&self, lane: LaneId, session: SessionId) -> SenderConfig {
         SenderConfig {
             client: self.client.clone(),
@@ -240,7 +248,7 @@ impl TableEncoder {
         if snapshot.table.id != self.table.id {
             return Err(Rejection::UnknownTable(self.table.id).into());
         }
-        *self.snapshot.lock() = snapshot.clone();
+        self.advance_snapshot(snapshot.clone());
         Ok(snapshot)
     }
 }

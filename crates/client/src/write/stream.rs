@@ -90,10 +90,11 @@ impl WriterCache {
         if writers.len() >= MAX_CACHED_WRITERS {
             writers.pop_first();
         }
-        Ok(writers
-            .entry((writer.table().id, seconds))
-            .or_insert(Arc::new(writer))
-            .clone())
+        let snapshot = writer.encoder.get_snapshot();
+        let cached = (writers.entry((writer.table().id, seconds))).or_insert(Arc::new(writer));
+        // Its height makes lagging nodes wait for a grant that is newer than the cached writer.
+        cached.encoder.advance_snapshot(snapshot);
+        Ok(cached.clone())
     }
 }
 
@@ -383,5 +384,33 @@ impl PendingWrite {
             }),
             None => Ok(receipts),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::lying_nodes::{BARRIER_MS, start_before_last_block};
+
+    #[tokio::test(start_paused = true)]
+    async fn a_cached_writer_requires_the_height_at_which_its_grant_was_last_checked() {
+        let (network, client) = start_before_last_block();
+        let name = TableName {
+            namespace: client.namespace(),
+            name: "c".into(),
+        };
+        let mut min_heights = Vec::new();
+        for is_last_block in [false, true] {
+            network.set_clock(is_last_block, BARRIER_MS);
+            let writer =
+                client
+                    .writers
+                    .open_writer(client.session(), &name, Duration::from_secs(60));
+            let encoder = writer.await.unwrap().encoder.clone();
+            let columns = vec![vec![Value::Integer(1)]];
+            let draft = encoder.draft_batch(RowBatch { columns }, 0).await.unwrap();
+            min_heights.push(encoder.finalize_batch(draft).await.unwrap().min_height);
+        }
+        assert_eq!(min_heights[1], min_heights[0] + 1);
     }
 }
