@@ -8,6 +8,6 @@
 
 **Cause.** A coordinator counts every delivered answer against the credit window. The client leaves 16 discarded answers a day unpaid at each coordinator, and pays for later ones so that the window does not fill.
 
-**Why it is open.** No fix was tried. A coordinator cannot tell a discarded answer from a used one. Never paying would lock the buyer out for the day, and forgiving all would leave the operator's loss unbounded.
+**Why it is open.** No fix keeps the promise to operators. A coordinator cannot tell a discarded answer from a used one, since a changed client sends the same messages for both, and it must deliver at most 32 unpaid answers a day. Never paying would lock the buyer out for the day, and forgiving all would leave the operator's loss unbounded.
 
 **Test.** `test_statements_without_a_result_cost_nothing`, which is expected to fail.

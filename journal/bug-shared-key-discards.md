@@ -6,8 +6,8 @@
 
 **Cause.** Free discards are counted for each `state_dir`, and nothing paid a window off.
 
-**Fix.** When over `f` clusters refuse the key, a machine pays ahead for one of its discards. A third machine without discards of its own is still locked out. See [the states of a payment](payment-states.md).
+**Fix.** When over `f` clusters refuse the key, a machine pays ahead for one of its discards. That left a machine without discards of its own locked out. So the 16 are now counted for the key: each free discard is a signed note, which the coordinator keeps. A machine that is shown 16 other notes of that day pays for its discard. The coordinator cannot invent notes, and gains nothing by hiding them. See [the states of a payment](payment-states.md).
 
-**Test.** `test_discards_of_two_machines_do_not_lock_their_key_out`, which fails on 0.2.0. `test_discards_of_other_machines_do_not_lock_out_a_new_one` is an expected failure.
+**Test.** `test_discards_of_two_machines_do_not_lock_their_key_out`, which fails on 0.2.0. `test_discards_of_other_machines_do_not_lock_out_a_new_one` fails without the notes. `a_coordinator_cannot_invent_discards` checks replays.
 
-**Cost.** While the windows stay full, each query takes one more attempt.
+**Cost.** One more call for each free discard. While the windows stay full, each query takes one more attempt.

@@ -12,7 +12,7 @@ The client and the coordinator each counted deliveries, and nothing reconciled t
 | Fetched | Yes, or possibly if the reply was lost | Verified or lost. A refusal returns it to "ticket" |
 | Verified | Yes | Paid, advanced or discarded |
 | Advanced | No | Paid, which uses the advance up, or discarded, which leaves it to the next answer |
-| Discarded | Until the day ends | Free for the first 16. Advanced if over `f` clusters refuse the key |
+| Discarded | Until the day ends | Free for the key's first 16. Advanced if over `f` clusters refuse the key |
 | Lost | Until the day ends | Never paid |
 
 Two rules follow. **Payments never exceed verified answers**, whatever a node says. And they equal the returned answers, plus discards beyond the free ones, plus the advance. A full window is therefore opened by paying for something verified, and that costs nothing once another answer is returned.
@@ -32,9 +32,9 @@ They were reasoned, not measured.
 
 ## What remains
 
-- A machine can pay only for answers that it verified itself. Answers that other machines of the key discarded, or that a process lost by being killed, stay in the window until the day ends. 32 of them at every coordinator lock out a machine that has no discard of its own.
+- A machine can pay only for answers that it verified itself. Answers that a process lost by being killed between the fetch and the verification stay in the window until the day ends. If they and the key's 16 free discards fill the window of every coordinator, a machine that has no discard of its own is locked out.
 - An advance is not returned if the key never buys from that cluster again.
-- If the price is cut after an advance for a discarded answer, the difference is not returned (N22). An independent tester of the last fixes (a model) spent 22,400 credits where 21,200 were due. `an_advance_is_used_up_after_a_price_cut` is an expected failure.
+- After a [price cut](bug-price-cut-forfeits-advance.md), less than one price of an advance can stay unused.
 
 ## Faults of the first version
 

@@ -6,7 +6,8 @@ import subprocess
 from contextlib import ExitStack
 from pathlib import Path
 
-from network import EXECUTABLE, Network, User, run_network
+from known_issues import create_user, run_small_network
+from network import EXECUTABLE, Network, User, run_network, wait_until
 
 
 def test_locks_of_a_paused_process_block_no_statement(network: Network, buyer: User) -> None:
@@ -45,3 +46,18 @@ def test_stale_node_does_not_decide_that_a_table_is_missing(tmp_path: Path) -> N
         for query in queries:
             _, error = query.communicate()
             assert query.returncode == 4, error
+
+
+def test_no_answer_is_older_than_the_version_that_explain_named(tmp_path: Path) -> None:
+    with run_small_network(tmp_path) as network:
+        reader, sql = (
+            create_user(network, "reader", key_name="owner"),
+            "SELECT count(*) FROM events",
+        )
+        network.owner.run_sql("CREATE TABLE events (id INT)")
+        reader.run_sql(sql)
+        network.partition_cluster(0)
+        network.owner.run_sql("INSERT INTO events VALUES (1)")
+        wait_until(lambda: "at version 1" in reader.run_sql(f"EXPLAIN {sql}").stdout)
+        network.kill_clusters([1, 2, 3])
+        reader.run_command("sql", "--timeout=5", sql, expected_code=4)

@@ -2,7 +2,7 @@
 
 from pathlib import Path
 
-from known_issues import poll_condition, run_small_network
+from known_issues import create_user, poll_condition, run_small_network
 from network import wait_until
 from test_credits import run_credits
 from test_known_issues_payment import (
@@ -37,3 +37,21 @@ def test_closing_escrows_pays_the_vouchers_that_a_coordinator_lost(tmp_path: Pat
         network.kill_clusters([cluster])
         run_credits(network.buyer, "close", "vouchers")
         assert run_credits(network.buyer, "show")[0]["spent"] == 5
+
+
+def test_coordinator_that_cannot_store_accounts_locks_no_credits(tmp_path: Path) -> None:
+    with run_small_network(tmp_path) as network:
+        buyer, answer_count = create_user(network, "small-buyer"), 16
+        network.owner.run_command("credits", "transfer", buyer.get_identity(), 5 * answer_count)
+        create_table(network, "accounts", "price = 5", f"'{buyer.get_identity()}'")
+        sql = "SELECT sum(weight) FROM accounts"
+        buyer.run_sql(sql)
+        _, path = find_account_file(network, buyer)
+        path.unlink()
+        path.mkdir()
+        for _ in range(7):
+            buyer.run_sql(sql)
+        path.rmdir()
+        for _ in range(answer_count - 8):
+            buyer.run_sql(sql)
+        assert "balance is 0" in buyer.run_sql(sql, expected_code=3).stderr

@@ -438,21 +438,15 @@ async fn definitions_and_first_reports_of_other_tables_wait_for_a_repeated_query
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_older_version_is_reported_after_a_plan_or_an_empty_write() {
-    let (query, explain) = ("SELECT count(*) FROM c", "EXPLAIN SELECT count(*) FROM c");
-    for (first, second) in [(Some(explain), query), (None, query), (None, explain)] {
-        let (network, client) = start_before_last_block();
-        network.set_clock(true, first.map_or(BARRIER_MS, |_| 0));
-        match first {
-            Some(sql) => drop(run_query(&client, sql).await.unwrap()),
-            None => {
-                let deadline = tokio::time::Instant::now() + Duration::from_secs(60);
-                let tables = client.report_tables(&[TableId(2)], deadline).await;
-                assert_eq!(tables.unwrap()[0].head.row_count, 1);
-            }
-        }
-        network.set_clock(false, 0);
-        let error = run_query(&client, second).await.unwrap_err();
-        assert_eq!(error.kind, ErrorKind::Unavailable, "{error}");
-    }
+async fn no_answer_is_older_than_a_reported_table() {
+    let (network, client) = start_before_last_block();
+    let sql = "SELECT count(*) FROM c";
+    run_query(&client, sql).await.unwrap();
+    network.set_clock(true, BARRIER_MS);
+    let deadline = tokio::time::Instant::now() + Duration::from_secs(60);
+    let tables = client.report_tables(&[TableId(2)], deadline).await;
+    assert_eq!(tables.unwrap()[0].head.row_count, 1);
+    network.set_clock(false, 0);
+    let error = run_query(&client, sql).await.unwrap_err();
+    assert_eq!(error.kind, ErrorKind::Unavailable, "{error}");
 }

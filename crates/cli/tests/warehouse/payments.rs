@@ -543,13 +543,16 @@ async fn a_command_pays_before_it_exits_although_it_gets_no_account_lock() {
     fixture.grant_aggregate("price = 5").await;
     let table = fixture.read_table(&fixture.buyer).await;
     let mut lock_holders = tokio::task::JoinSet::new();
-    for node in fixture.list_coordinators(&table).repeat(40) {
+    for (index, node) in (0..).zip(fixture.list_coordinators(&table).repeat(150)) {
         let session = fixture.buyer.session().clone();
         let request = LockAccount(session.sign(AccountLockRequest {
             table: table.table.id,
             cluster: node.cluster,
         }));
-        lock_holders.spawn(async move { session.pool().call(node, &request, TIMEOUT).await });
+        lock_holders.spawn(async move {
+            sleep(Duration::from_millis(20) * index).await;
+            session.pool().call(node, &request, TIMEOUT).await
+        });
     }
     let status = tokio::process::Command::new(env!("CARGO_BIN_EXE_tallyhouse"))
         .args(["sql", COUNT_ROWS, "--profile"])

@@ -159,9 +159,13 @@ impl Account {
         self.record_payment(payment);
     }
 
+    pub fn get_lost_amount(&self, price: u64) -> u64 {
+        price.saturating_mul(self.lost_count.into())
+    }
+
     /// Returns the total that the coordinator expects the escrow to have covered.
     pub fn get_committed_amount(&self, price: u64) -> u64 {
-        let lost_amount = price.saturating_mul(self.lost_count.into());
+        let lost_amount = self.get_lost_amount(price);
         let amounts = [self.signed.amount, self.debt.amount, self.payable.amount];
         amounts.into_iter().fold(lost_amount, u64::saturating_add)
     }

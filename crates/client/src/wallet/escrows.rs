@@ -40,7 +40,8 @@ impl Wallet {
             .get_committed_amount(price))
     }
 
-    /// Returns for each coordinator the credits in its escrow that are not committed.
+    /// Returns for each coordinator the credits in its escrow that are not committed, if each lost
+    /// answer counts at `price`.
     fn list_available(
         &self,
         table: TableId,
@@ -114,6 +115,10 @@ impl Wallet {
             self.surpluses.lock().insert(table, surplus);
         } else {
             self.start_refill(table, ESCROW_REFRESH_INTERVAL);
+        }
+        // Only the coordinators know whether the lost answers were delivered.
+        if available.iter().all(|credits| *credits < price) {
+            available = self.list_available(table, 0, &coordinators)?;
         }
         let funded = Vec::from_iter(
             coordinators
@@ -244,8 +249,22 @@ impl Wallet {
             * (total / price / (2 * coordinators.len() as u64))
                 .min(self.count_funded_answers(coordinators))
                 .max(1);
+        // A faulty coordinator that loses every answer must not draw the balance into its escrow.
+        let lost_amounts = (coordinators.iter())
+            .map(|node| {
+                Ok(self
+                    .read_account(table, node.cluster)?
+                    .get_lost_amount(price))
+            })
+            .collect::<Result<Vec<_>, ClientError>>()?;
+        let max_faulty = self.session.genesis().max_faulty_clusters();
         let mut operations = Vec::new();
-        for (node, credits) in coordinators.iter().zip(available) {
+        for ((node, credits), lost) in coordinators.iter().zip(available).zip(&lost_amounts) {
+            if *lost > target / 2
+                && lost_amounts.iter().filter(|x| *x >= lost).count() <= max_faulty
+            {
+                continue;
+            }
             let (paid, escrow) = (
                 self.get_committed_amount(table, node.cluster, price)?,
                 self.get_escrow(table, node.cluster),

@@ -392,7 +392,8 @@ impl Billing {
         }
     }
 
-    /// No refusal has the kind `Unavailable`, which to the buyer means that a reply may have been lost.
+    /// No refusal has the kind `Unavailable` or `Internal`, which to the buyer mean that the answer
+    /// may have been delivered.
     async fn deliver_answer(
         self: Arc<Self>,
         _peer: Option<NodeId>,
@@ -425,7 +426,8 @@ impl Billing {
                     self.get_today(),
                     terms.query_budget.is_some(),
                 );
-                self.store_buyer(id, &updated).map_err(RpcError::internal)?;
+                self.store_buyer(id, &updated)
+                    .map_err(RpcError::not_found)?;
                 *buyer = updated;
                 buyer.delivered_tickets.push_back(ticket);
                 if buyer.delivered_tickets.len() > MAX_DELIVERED_TICKETS
