@@ -13,7 +13,7 @@
 | Add up the bounds of single units | The stray row ends up in a full segment, whose own bound is all its rows |
 | Name the class of the actual number of groups | The proof would reveal something about withheld groups |
 
-**What remains.** With a row of the year 9999 in a full segment, "by port and month" is still refused at 2 GiB: a calendar that wide is computed by divisions on every row. `test_distant_dates_do_not_deny_averages_by_port_and_month` is expected to fail.
+**By month.** With a row of the year 9999 in a full segment, "by port and month" was still refused at 2 GiB: a calendar that wide took about ten divisions on every row. From format 3 it is one step function with an entry for each month of the years 1 to 9999. Units without a distant date cut it to their own days. A plan that would exceed the limit on entries keeps the divisions. The tests are `test_distant_dates_do_not_deny_averages_by_port_and_month` and `month_tables_match_the_local_calendar`.
 
 **Tests.** `test_distant_dates_do_not_deny_averages_by_port_and_day`, which fails on 0940dcd, and `the_shape_under_a_group_limit_does_not_depend_on_the_groups`.
 

@@ -24,3 +24,12 @@
 - **Fix:** Such a sum counts as failing only if it is decoded or adds months. A constant in a minimum or maximum is added above the join.
 - **Test:** `time_arithmetic_is_aggregated_below_a_left_join` in `crates/sql/tests/plans.rs`.
 - **Cost:** Only plans of format 3 change. Adding months, or formatting the sum as text, still needs finer groups.
+
+## Groups that `HAVING` or an outer query excludes
+
+- **Found by:** a model, with generated queries against PostgreSQL.
+- **Symptom:** `sum(40 / teu) ... GROUP BY teu HAVING teu > 0` failed, also for the owner. So did an outer `WHERE n > 0` over a subquery with `sum(x) / count(y)`.
+- **Cause:** PostgreSQL applies such conditions first. The planner left them where they were written.
+- **Fix:** `lower/having.rs` moves them below aggregates and projections that can fail, and below no others.
+- **Test:** `rewrites.txt`.
+- **Cost:** From format 3, such a condition on a key is a filter of the plan, which a grant must allow.

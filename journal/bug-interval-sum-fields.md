@@ -15,3 +15,7 @@
 - **Fix:** From format 3, a view sums the days. An integer exponent from 0 to 8, and joined zones that are all valid, cannot fail. The buyer's two refusals of `extract` stay: with durations of both signs, even the minutes do not follow from the length, so the old result could be wrong.
 - **Test:** `crates/sql/tests/interval_fields.rs`, where the median is an expected failure.
 - **Cost:** Only plans of format 3 change.
+
+## Regression: a buyer's fields of a median were refused
+
+A plan returned only the interpolated length. It now also proves the same percentile of the whole days, which PostgreSQL rounds toward the first of the two rows. `a_buyer_extracts_a_field_of_a_median` tests it. It costs a second histogram, in format 3.

@@ -14,3 +14,9 @@ PostgreSQL, and the proxy sends them.
 require every modifier that PostgreSQL reports.
 
 **Cost.** None.
+
+## Regression: modifiers that PostgreSQL does not report
+
+A review (a model) found that the differential test ignored them. `x::numeric`, a `CASE` or `coalesce`
+with a NULL, and a `USING` column whose sides differ kept the modifier of `x`. The values did fit it.
+They now have none, and the random and the listed cases compare modifiers exactly, also through `EXCEPT`.

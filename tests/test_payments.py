@@ -213,7 +213,6 @@ def test_default_grant_allows_the_total_of_filtered_groups(network: Network) -> 
     assert rows == [["A", 40], ["B", 40], [None, 80]]
 
 
-@pytest.mark.xfail(reason="an open bug", raises=psycopg.errors.DivisionByZero, strict=True)
 def test_excluded_divisor_raises_no_error_for_a_buyer(network: Network) -> None:
     buyer = create_buyer(network, "price = 0")
     network.owner.run_sql(f"""

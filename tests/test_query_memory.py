@@ -50,7 +50,6 @@ def test_distant_dates_do_not_deny_averages_by_port_and_day(calls_buyer: User) -
     assert sorted(calls_buyer.query_rows(sql)) == sorted(expected)
 
 
-@pytest.mark.xfail(reason="a calendar up to the year 9999 takes a segment past a job's memory")
 def test_distant_dates_do_not_deny_averages_by_port_and_month(calls_buyer: User) -> None:
     sql = "SELECT port, date_trunc('month', arrived), avg(dwell) FROM calls GROUP BY 1, 2"
     assert len(calls_buyer.query_rows(sql)) == 100

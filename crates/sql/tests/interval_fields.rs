@@ -51,9 +51,7 @@ fn a_field_of_an_average_is_denied_if_the_grant_allows_only_its_length() {
     assert_eq!(result.unwrap_err().sqlstate, "42501");
 }
 
-/// Expected failure: a plan returns only the interpolated length, not the two neighboring values.
 #[test]
-#[should_panic(expected = "percentile_cont of intervals cannot be proved")]
 fn a_buyer_extracts_a_field_of_a_median() {
     let mut database = create_database("all_options");
     for user in [User::Owner, User::Buyer] {

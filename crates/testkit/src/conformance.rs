@@ -86,7 +86,7 @@ fn format_result(system: &mut dyn SqlSystem, sql: &str) -> Result<String, Failur
         output
             .columns
             .iter()
-            .map(|column| (&column.name, column.sql_type)),
+            .map(|column| (&column.name, column.sql_type, column.numeric_modifier)),
     );
     let mut rows = Vec::from_iter(output.rows.iter().map(|row| {
         Vec::from_iter(row.iter().map(|datum| {

@@ -139,14 +139,7 @@ fn check_query(
 
 /// Compares column names, types, and rows in order.
 pub fn compare_outputs(actual: &QueryOutput, expected: &QueryOutput) -> Result<(), String> {
-    // PostgreSQL drops some modifiers that still hold, such as that of a `CASE` without `ELSE`.
-    let mut columns = actual.columns.clone();
-    for (column, expected_column) in columns.iter_mut().zip(&expected.columns) {
-        column.numeric_modifier = expected_column
-            .numeric_modifier
-            .and(column.numeric_modifier);
-    }
-    if columns != expected.columns {
+    if actual.columns != expected.columns {
         return Err(format!(
             "the columns are {:?}, expected {:?}",
             actual.columns, expected.columns

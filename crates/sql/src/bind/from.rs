@@ -8,7 +8,7 @@ use super::{Binder, MAX_TABLE_REFERENCES, ScopeColumn, Table};
 use crate::{
     Access, TableName,
     error::{Result, bail},
-    logical::{Comparison, JoinKind, Node, Operator, Relation, Scalar, Scan},
+    logical::{Comparison, JoinKind, ModifierRule, Node, Operator, Relation, Scalar, Scan},
     statement::{normalize_identifier, parse_table_name},
 };
 
@@ -79,7 +79,11 @@ impl<'a> Binder<'a> {
                 let merged = if kind == JoinKind::Full {
                     Scalar::new(Operator::Coalesce, values, sql_type)
                 } else {
-                    values.remove(uses_right.into())
+                    let value = values.remove(uses_right.into());
+                    let other = values[0].as_column();
+                    value.with_modifier_rule(
+                        other.map_or(ModifierRule::Removed, ModifierRule::SharedWith),
+                    )
                 };
                 columns.push(ScopeColumn::new(name, merged));
             }

@@ -10,7 +10,7 @@ use crate::{
     Datum, SqlType,
     error::{Result, bail},
     local::Evaluator,
-    logical::{Comparison, Function, Operator, Scalar},
+    logical::{Comparison, Function, ModifierRule, Operator, Scalar},
     statement::normalize_identifier,
 };
 
@@ -86,7 +86,8 @@ impl<'a> Binder<'a> {
                 } else {
                     values.remove(0)
                 };
-                return Ok(value.only_if(is_equal.test(Operator::IsTrue).negate()));
+                let value = value.only_if(is_equal.test(Operator::IsTrue).negate());
+                return Ok(value.with_modifier_rule(ModifierRule::FirstResult));
             }
             ("coalesce", 1..) => Operator::Coalesce,
             ("greatest", 1..) => Operator::Extreme(Ordering::Greater),

@@ -12,7 +12,8 @@ use crate::{
     SqlType,
     error::{Result, bail},
     logical::{
-        ColumnId, ColumnSet, Comparison, Function, Grouping, Node, Operator, Relation, Scalar,
+        ColumnId, ColumnSet, Comparison, Function, Grouping, ModifierRule, Node, Operator,
+        Relation, Scalar,
     },
     statement::normalize_identifier,
 };
@@ -332,7 +333,13 @@ fn replace_keys(
         .iter()
         .find(|(_, key)| is_match(key, scalar) && !is_constant(key))
     {
-        Some((column, key)) => *scalar = Scalar::from_column(*column, key.sql_type),
+        Some((column, key)) => {
+            let rule = match scalar.modifier_rule {
+                ModifierRule::Removed => ModifierRule::Removed,
+                _ => ModifierRule::Inferred,
+            };
+            *scalar = Scalar::from_column(*column, key.sql_type).with_modifier_rule(rule);
+        }
         None => scalar
             .operands
             .iter_mut()

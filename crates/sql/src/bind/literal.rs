@@ -10,7 +10,7 @@ use super::{
 use crate::{
     Datum, SqlType,
     error::{Result, bail},
-    logical::{Function, Operator, Scalar},
+    logical::{Function, ModifierRule, Operator, Scalar},
 };
 
 const MAX_PARAMETERS: usize = 65_535;
@@ -105,7 +105,7 @@ impl<'a> Binder<'a> {
     fn apply_cast(&mut self, value: Scalar, target: TypeName) -> Result<Scalar> {
         let value = self.convert(value, target.sql_type)?;
         Ok(match target.length {
-            None => value,
+            None => value.with_modifier_rule(ModifierRule::Removed),
             Some(length) if target.sql_type == SqlType::Text => {
                 value.combine(Function::Left, Scalar::from_integer(length.into()))
             }

@@ -107,6 +107,7 @@ impl Evaluator<'_> {
                 Err(error) if !error.is_data_error() => Err(error),
                 result => Ok(Datum::Boolean(result.is_err())),
             },
+            Operator::UsedIf => evaluate(&operands[0]),
             Operator::IsWithheld => Ok(Datum::Boolean(evaluate(&operands[0])?.is_withheld())),
             Operator::Case => self.evaluate_case(operands, context),
             Operator::Coalesce => {

@@ -5,7 +5,9 @@ use std::collections::BTreeMap;
 
 use tallyhouse_schema::DataType;
 
-use super::{ColumnId, Function, Grouping, Node, Operator, Relation, Scalar, SubqueryKind};
+use super::{
+    ColumnId, Function, Grouping, ModifierRule, Node, Operator, Relation, Scalar, SubqueryKind,
+};
 
 type Modifier = (u32, u32);
 type Modifiers = BTreeMap<ColumnId, Modifier>;
@@ -48,6 +50,17 @@ pub fn infer_modifiers(relation: &Relation) -> Modifiers {
 }
 
 fn find_modifier(scalar: &Scalar, columns: &Modifiers) -> Option<Modifier> {
+    match scalar.modifier_rule {
+        ModifierRule::Inferred => infer_from_operator(scalar, columns),
+        ModifierRule::Removed => None,
+        ModifierRule::FirstResult => find_modifier(scalar.operands.get(1)?, columns),
+        ModifierRule::SharedWith(other) => {
+            infer_from_operator(scalar, columns).filter(|own| columns.get(&other) == Some(own))
+        }
+    }
+}
+
+fn infer_from_operator(scalar: &Scalar, columns: &Modifiers) -> Option<Modifier> {
     match &scalar.operator {
         Operator::Column(id) => columns.get(id).copied(),
         Operator::Call(Function::FitNumeric { precision, scale }) => Some((*precision, *scale)),
@@ -68,9 +81,7 @@ fn find_common_modifier<'a>(
     scalars: impl Iterator<Item = &'a Scalar>,
     columns: &Modifiers,
 ) -> Option<Modifier> {
-    let mut modifiers = scalars
-        .filter(|scalar| !scalar.as_literal().is_some_and(|datum| datum.is_null()))
-        .map(|scalar| find_modifier(scalar, columns));
+    let mut modifiers = scalars.map(|scalar| find_modifier(scalar, columns));
     let first = modifiers.next()??;
     modifiers.all(|other| other == Some(first)).then_some(first)
 }

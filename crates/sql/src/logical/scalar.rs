@@ -32,6 +32,20 @@ pub struct Scalar {
     pub sql_type: SqlType,
     /// Set if PostgreSQL has a node for this expression, unlike the equalities of a simple `CASE`.
     pub is_explicit: bool,
+    pub modifier_rule: ModifierRule,
+}
+
+/// How the syntax determines the precision and scale of a `numeric` expression.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum ModifierRule {
+    /// They follow from the operator and the operands.
+    Inferred,
+    /// A cast to `numeric` without a precision removes them.
+    Removed,
+    /// A `CASE` that stands for `nullif` has those of its first result.
+    FirstResult,
+    /// A column of `USING` has them only if this column of the other table has the same.
+    SharedWith(ColumnId),
 }
 
 #[derive(Debug, Clone, PartialEq)]
@@ -53,6 +67,9 @@ pub enum Operator {
     IsTrue,
     /// Whether a value makes the operand fail.
     IsFailure,
+    /// The first operand, as a group key that only the rows that pass the second use. It raises no
+    /// error for other rows.
+    UsedIf,
     /// Whether an aggregate grant withholds the operand's value.
     IsWithheld,
     /// The operands are pairs of a condition and a result, and then the default result.
@@ -252,12 +269,20 @@ impl Scalar {
             operands: operands.into(),
             sql_type,
             is_explicit: false,
+            modifier_rule: ModifierRule::Inferred,
         }
     }
 
     pub fn into_explicit(self) -> Self {
         Self {
             is_explicit: true,
+            ..self
+        }
+    }
+
+    pub fn with_modifier_rule(self, modifier_rule: ModifierRule) -> Self {
+        Self {
+            modifier_rule,
             ..self
         }
     }

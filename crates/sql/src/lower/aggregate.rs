@@ -90,7 +90,8 @@ impl Lowerer<'_> {
     }
 
     /// Returns the branches of a `CASE`, or of a boolean that is cast to an integer. Any other
-    /// expression, and one that the grant names, is its own only branch.
+    /// expression is its own only branch. So is one that the grant names, and a function of one key
+    /// whose operands fail for values that its conditions exclude.
     fn list_branches(&self, scalar: &Scalar) -> Result<Vec<Branch>> {
         let is_named = || {
             let expressions = self
@@ -100,6 +101,10 @@ impl Lowerer<'_> {
                 && self
                     .lower_argument(scalar)
                     .is_ok_and(|argument| expressions.contains(&argument.0))
+        };
+        let is_guard = || {
+            self.find_any_domain(scalar).is_some()
+                && (scalar.operands.iter()).any(|operand| self.find_data_error(operand).is_some())
         };
         match (&scalar.operator, scalar.operands.as_slice()) {
             (Operator::Literal(Datum::Null), _) => Ok(Vec::new()),
@@ -116,7 +121,9 @@ impl Lowerer<'_> {
                     })
                     .collect()
             }
-            (Operator::Case, operands) if !is_named() => {
+            (Operator::Case, operands)
+                if !(is_named() || self.get_policy().is_some() && is_guard()) =>
+            {
                 let (mut branches, mut is_unmatched) = (Vec::new(), Expr::TRUE);
                 for branch in operands.chunks(2) {
                     let condition = if branch.len() == 2 {
@@ -172,10 +179,7 @@ impl RequestBuilder<'_> {
             AggregateKind::Percentile {
                 is_continuous: true,
                 ..
-            } if self.needs_interval_fields(call) => bail!(
-                Unsupported,
-                "extract of a field other than epoch from percentile_cont of intervals cannot be proved"
-            ),
+            } if self.needs_interval_fields(call) => self.add_interval_percentile(call, filter),
             AggregateKind::Sum | AggregateKind::SumSquares if !call.is_distinct => {
                 self.add_allowed_sums(call, filter)
             }
@@ -344,7 +348,11 @@ impl RequestBuilder<'_> {
     }
 
     /// Adds a distinct count, minimum, maximum or percentile.
-    fn add_order_statistic(&mut self, call: &AggregateCall, mut filter: Expr) -> Result<Scalar> {
+    pub(super) fn add_order_statistic(
+        &mut self,
+        call: &AggregateCall,
+        mut filter: Expr,
+    ) -> Result<Scalar> {
         let (core, factors) = split_factors(&call.argument);
         let is_positive = |constant: &Scalar| {
             constant

@@ -8,7 +8,7 @@ use std::{cmp::Ordering, sync::Arc};
 use chrono::{Datelike, NaiveDate};
 use tallyhouse_plan::{Expr, StepFunction};
 use tallyhouse_primitives::I256;
-use tallyhouse_schema::{ColumnIndex, Dictionary, MICROSECONDS_PER_DAY, Role};
+use tallyhouse_schema::{ColumnIndex, DayRange, Dictionary, MICROSECONDS_PER_DAY, Role};
 
 use super::{
     Lowerer,
@@ -273,6 +273,27 @@ impl Lowerer<'_> {
         }
     }
 
+    fn get_day_range(&self, id: ColumnId) -> Option<DayRange> {
+        let (index, column) = self.find_column(id)?;
+        match column.role {
+            Role::Time => Some(self.table.days),
+            Role::Plain if self.has_format_2_forms() => self.table.other_days.get(&index).copied(),
+            _ => None,
+        }
+    }
+
+    /// From format 3 on, returns whether a column of `scalar` spans years of over [`MAX_TIME_BUCKETS`] days.
+    pub(super) fn reads_distant_dates(&self, scalar: &Scalar) -> bool {
+        let mut ranges = scalar
+            .list_columns()
+            .into_iter()
+            .filter_map(|id| self.get_day_range(id));
+        self.table.has_format_3_plans()
+            && ranges.any(|days| {
+                i64::from(days.last) - i64::from(days.first) + 2 * 366 > MAX_TIME_BUCKETS
+            })
+    }
+
     /// Returns the buckets on which `scalar` is constant, if it reads only one time column. They
     /// cover whole years, so that a plan changes at most once a year as rows arrive.
     pub(super) fn find_time_domain(&self, scalar: &Scalar) -> Option<Domain> {
@@ -281,12 +302,7 @@ impl Lowerer<'_> {
             .first()
             .filter(|_| columns.len() == 1 && self.uses_table_state)?;
         let (index, column) = self.find_column(id)?;
-
-        let range = match column.role {
-            Role::Time => self.table.days,
-            Role::Plain if self.has_format_2_forms() => *self.table.other_days.get(&index)?,
-            _ => return None,
-        };
+        let range = self.get_day_range(id)?;
         let find_day = |day, month, day_of_month| {
             Some(i64::from(
                 NaiveDate::from_ymd_opt(calendar::to_date(day).year(), month, day_of_month)?

@@ -4,7 +4,9 @@ use std::borrow::Cow;
 
 use tallyhouse_plan::Expr;
 
-use super::{Lowerer, Request, request::RequestBuilder, source::Source};
+use super::{
+    Lowerer, Request, guard::take_key_conditions, request::RequestBuilder, source::Source,
+};
 use crate::{
     Access, SqlError, SqlState,
     error::{Result, bail},
@@ -23,7 +25,8 @@ enum Strategy {
     /// The same, and functions are not evaluated for keys that the query leaves out.
     GuardedLookUp,
     JoinLocally,
-    /// Like `LookUp`, and nested logic is lowered to truth codes.
+    /// Like `LookUp`, with the smallest forms: nested logic is lowered to truth codes, and calendar
+    /// functions of distant dates to arithmetic.
     TruthCodes,
 }
 
@@ -73,6 +76,11 @@ impl SourcePlanner<'_> {
         let scan = source.scan.clone();
         let mut lowerer = Lowerer::new(&scan.table, &scan.columns, self.evaluator, !self.is_view);
         lowerer.uses_truth_codes = strategy == Strategy::TruthCodes;
+        lowerer.uses_month_tables = strategy != Strategy::TruthCodes;
+        let key_failures = match (strategy, node) {
+            (Strategy::GuardedLookUp, Node::Aggregate(_)) => lowerer.guard_join_keys(&mut source),
+            _ => Vec::new(),
+        };
         let join_failure = (strategy != Strategy::JoinLocally)
             .then(|| source.attach_sides(&mut lowerer, self.allocator))
             .flatten();
@@ -80,8 +88,12 @@ impl SourcePlanner<'_> {
         if strategy == Strategy::GuardedLookUp
             && let Node::Aggregate(grouping) = node.to_mut()
         {
-            check =
-                Some(lowerer.guard_expressions(&mut source.conjuncts, grouping, self.allocator));
+            check = Some(lowerer.guard_expressions(
+                key_failures,
+                &mut source.conjuncts,
+                grouping,
+                self.allocator,
+            ));
         }
         let node = &*node;
         let (filter, filter_failure) = source.take_filter(&lowerer);
@@ -106,6 +118,9 @@ impl SourcePlanner<'_> {
         let (mut request, nodes) = match (planned, failure) {
             (Some(planned), _) => planned,
             (None, Some(error)) if self.is_view || lowerer.get_policy().is_some() => {
+                if error.is_data_error() && matches!(node, Node::Project(_)) {
+                    self.check_row_access(&source, node, &filter)?;
+                }
                 return Err(self.explain_failure(error));
             }
             (None, _) => {
@@ -201,7 +216,9 @@ fn plan_exact_groups(builder: &mut RequestBuilder, grouping: &Grouping) -> Resul
     builder.request.has_withheld_row = grouping.keys.is_empty();
     let mut outputs = vec![(grouping.set_column, Scalar::from_integer(0))];
     for (column, key) in &grouping.keys {
-        outputs.push((*column, builder.add_key(key)?));
+        let mut key = key.clone();
+        take_key_conditions(&mut key);
+        outputs.push((*column, builder.add_key(&key)?));
     }
     for (column, call) in &grouping.calls {
         outputs.push((*column, builder.add_call(call)?));

@@ -6,25 +6,65 @@
 //! group without a failing row, that count excludes no row, so it is shown and equals `count(*)`.
 //! A group key cannot do this: suppression would remove a part of the query's group.
 
-use super::Lowerer;
+use super::{Lowerer, domain::Domain, source::Source};
 use crate::{
-    SqlError, SqlType,
+    Datum, SqlError, SqlType,
     logical::{
-        AggregateCall, AggregateKind, ColumnId, Comparison, Grouping, Node, Operator, Scalar,
+        AggregateCall, AggregateKind, ColumnId, Comparison, Function, Grouping, Node, Operator,
+        Scalar,
     },
 };
 
+/// An error, and the condition under which a row raises it.
+type Failure = (SqlError, Scalar);
+
 struct Guard<'a> {
     lowerer: &'a Lowerer<'a>,
-    /// Each error, and the condition under which a row raises it.
-    failures: Vec<(SqlError, Scalar)>,
+    failures: Vec<Failure>,
 }
 
 impl Lowerer<'_> {
+    /// Returns the domain of the one dimension, join key or time bucket that `scalar` depends on.
+    pub(super) fn find_any_domain(&self, scalar: &Scalar) -> Option<Domain> {
+        (self.find_domain(&scalar.list_columns())).or_else(|| self.find_time_domain(scalar))
+    }
+
+    /// Returns the error of `scalar` for some value in [`Self::find_any_domain`], if there is one.
+    pub(super) fn find_data_error(&self, scalar: &Scalar) -> Option<SqlError> {
+        let table = self.tabulate(scalar).or_else(|| self.tabulate_time(scalar));
+        table?.err().filter(SqlError::is_data_error)
+    }
+
+    /// Guards the table's operands in the join conditions of `source`, before its sides are attached.
+    pub(super) fn guard_join_keys(&self, source: &mut Source) -> Vec<Failure> {
+        let mut guard = Guard {
+            lowerer: self,
+            failures: Vec::new(),
+        };
+        let filter = source.conjuncts.clone();
+        let left_conditions =
+            (source.sides.iter_mut()).flat_map(|side| side.left_condition.iter_mut().flatten());
+        for conjunct in left_conditions.chain(&mut source.conjuncts) {
+            if conjunct.operator == Operator::Call(Function::Compare(Comparison::EQUAL))
+                && self.reads_side(conjunct)
+            {
+                for key in conjunct.operands.iter_mut().filter(|x| !self.reads_side(x)) {
+                    guard.guard_scalar(key, &filter, &[]);
+                }
+            }
+        }
+        guard.failures
+    }
+
+    fn reads_side(&self, scalar: &Scalar) -> bool {
+        (scalar.list_columns().iter()).any(|column| !self.columns.contains(column))
+    }
+
     /// Guards the `conjuncts` of a source, and `grouping` above it. Returns the node that raises the
-    /// errors, given the output of `grouping`.
+    /// errors, `join_failures` included, given the output of `grouping`.
     pub(super) fn guard_expressions(
         &self,
+        join_failures: Vec<Failure>,
         conjuncts: &mut [Scalar],
         grouping: &mut Grouping,
         allocator: &mut ColumnId,
@@ -39,11 +79,13 @@ impl Lowerer<'_> {
             guard.guard_scalar(conjunct, &filter, &[]);
             let tests = guard.failures[previous_count..]
                 .iter()
+                .chain(join_failures.iter().filter(|_| self.reads_side(conjunct)))
                 .map(|(_, test)| test.clone());
             *conjunct = Scalar::any(tests.chain([conjunct.clone()]));
         }
         for (_, key) in &mut grouping.keys {
-            guard.guard_scalar(key, &filter, &[]);
+            let conditions = take_key_conditions(key);
+            guard.guard_scalar(key, &filter, &conditions);
         }
         for (_, call) in &mut grouping.calls {
             guard.guard_scalar(&mut call.filter, &filter, &[]);
@@ -77,21 +119,48 @@ impl Lowerer<'_> {
             ];
             Scalar::new(Operator::Case, operands, SqlType::Boolean)
         };
-        Node::Filter(guard.failures.into_iter().map(add_check).collect())
+        Node::Filter(
+            guard
+                .failures
+                .into_iter()
+                .chain(join_failures)
+                .map(add_check)
+                .collect(),
+        )
     }
+}
+
+/// Removes [`Operator::UsedIf`] from `key`, and returns the conjuncts of its condition.
+pub(super) fn take_key_conditions(key: &mut Scalar) -> Vec<Scalar> {
+    if key.operator != Operator::UsedIf {
+        return Vec::new();
+    }
+    let condition = key.operands.remove(1);
+    *key = key.operands.remove(0);
+    condition.into_conjuncts()
 }
 
 impl Guard<'_> {
     /// `scalar` is evaluated for the rows that pass the plan's `filter` and `conditions`.
     fn guard_scalar(&mut self, scalar: &mut Scalar, filter: &[Scalar], conditions: &[Scalar]) {
         let lowerer = self.lowerer;
-        let find_error = |scalar: &Scalar| lowerer.tabulate(scalar)?.err();
-        if let Some(domain) = lowerer.find_domain(&scalar.list_columns()) {
+        let find_error = |scalar: &Scalar| lowerer.find_data_error(scalar);
+        if scalar.list_columns().is_empty() {
+            let outcome = lowerer.evaluator.evaluate_constant(scalar);
+            if let Some(error) = outcome.err().filter(SqlError::is_data_error) {
+                *scalar = Scalar::from_datum(Datum::Null, scalar.sql_type);
+                self.failures
+                    .push((error, Scalar::all(conditions.iter().cloned())));
+            }
+        } else if let Some(domain) = lowerer.find_any_domain(scalar) {
             if find_error(scalar).is_none() {
                 return;
             }
-            let is_on_key =
-                |test: &&Scalar| domain.covers(&test.list_columns()) && find_error(test).is_none();
+            let is_on_key = |test: &&Scalar| {
+                domain.covers(&test.list_columns())
+                    && lowerer.find_any_domain(test).is_some()
+                    && find_error(test).is_none()
+            };
             let key_tests = filter.iter().chain(conditions).filter(is_on_key);
             *scalar = scalar.clone().only_if(Scalar::all(key_tests.cloned()));
             if let Some(error) = find_error(scalar) {

@@ -1,5 +1,7 @@
-//! Sums of intervals. A plan sums their microseconds, and PostgreSQL each of their fields.
+//! Sums and interpolations of intervals. A plan computes with their microseconds, and PostgreSQL with
+//! each of their fields.
 
+use bigdecimal::RoundingMode;
 use tallyhouse_plan::Expr;
 use tallyhouse_schema::MICROSECONDS_PER_DAY;
 
@@ -7,7 +9,7 @@ use super::request::RequestBuilder;
 use crate::{
     Datum, SqlType, TimeInterval,
     error::{Result, bail},
-    logical::{AggregateCall, AggregateKind, Function, IntervalField, Precision, Scalar},
+    logical::{AggregateCall, AggregateKind, Function, IntervalField, Operator, Precision, Scalar},
     value::calendar::Field,
 };
 
@@ -29,7 +31,7 @@ impl RequestBuilder<'_> {
         call: &AggregateCall,
         filter: Expr,
     ) -> Result<Scalar> {
-        use Function::{Add, Divide, Modulo, Multiply, Subtract};
+        use Function::{Divide, Modulo, Multiply, Subtract};
         let to_numeric = |value| Scalar::from_integer(value).cast(SqlType::Numeric);
         let day = to_numeric(MICROSECONDS_PER_DAY);
         let total = self.add_allowed_sums(call, filter.clone())?;
@@ -53,15 +55,31 @@ impl RequestBuilder<'_> {
             AggregateKind::SumField(IntervalField::Microseconds) => {
                 total.combine(Subtract, days.combine(Multiply, day))
             }
-            _ => {
-                let missing_days = days.combine(Subtract, extract_days(&total));
-                let carry = Scalar::from_datum(Datum::Interval(DAY_CARRY), SqlType::Interval);
-                total.combine(
-                    Add,
-                    carry.combine(Multiply, missing_days.cast(SqlType::Double)),
-                )
-            }
+            _ => set_days(total, days),
         })
+    }
+
+    /// Adds a `percentile_cont` of intervals with PostgreSQL's fields. The days of a duration do not
+    /// decrease with its length, so the same percentile of the days interpolates between the same rows.
+    pub(super) fn add_interval_percentile(
+        &mut self,
+        call: &AggregateCall,
+        filter: Expr,
+    ) -> Result<Scalar> {
+        let length = self.add_order_statistic(call, filter.clone())?;
+        let days = extract_days(&call.argument).cast(SqlType::Double);
+        let days =
+            self.add_order_statistic(&AggregateCall::new(call.kind.clone(), days), filter)?;
+        // PostgreSQL rounds the days toward those of the first of the two rows.
+        let mode = match call.kind {
+            AggregateKind::Percentile {
+                is_descending: true,
+                ..
+            } => RoundingMode::Ceiling,
+            _ => RoundingMode::Floor,
+        };
+        let days = Scalar::call(Function::Round(mode), [days], SqlType::Double);
+        Ok(set_days(length, days.cast(SqlType::Numeric)))
     }
 
     fn add_day_sum(&mut self, call: &AggregateCall, filter: Expr) -> Result<Scalar> {
@@ -76,10 +94,33 @@ impl RequestBuilder<'_> {
     }
 }
 
+/// Returns the interval of the length of `duration` whose field of days is the `numeric` `days`.
+fn set_days(duration: Scalar, days: Scalar) -> Scalar {
+    let missing_days = days.combine(Function::Subtract, extract_days(&duration));
+    let carry = Scalar::from_datum(Datum::Interval(DAY_CARRY), SqlType::Interval);
+    let carry = carry.combine(Function::Multiply, missing_days.cast(SqlType::Double));
+    duration.combine(Function::Add, carry)
+}
+
+/// Returns `extract(day FROM interval)`, applied to each result of a `CASE` or `coalesce`.
 fn extract_days(interval: &Scalar) -> Scalar {
-    Scalar::call(
-        Function::Extract(Field::Day),
-        [interval.clone()],
-        SqlType::Numeric,
-    )
+    let map_result = |operand: &Scalar| match operand.sql_type {
+        SqlType::Interval => extract_days(operand),
+        _ => operand.clone(),
+    };
+    let (operator, operands) = match &interval.operator {
+        Operator::Literal(Datum::Interval(value)) => (
+            Operator::Literal(Datum::Numeric(value.days.into())),
+            Vec::new(),
+        ),
+        operator @ (Operator::Case | Operator::Coalesce | Operator::Literal(_)) => (
+            operator.clone(),
+            interval.operands.iter().map(map_result).collect(),
+        ),
+        _ => (
+            Operator::Call(Function::Extract(Field::Day)),
+            vec![interval.clone()],
+        ),
+    };
+    Scalar::new(operator, operands, SqlType::Numeric)
 }

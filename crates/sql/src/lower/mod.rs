@@ -13,6 +13,7 @@ mod domain;
 mod group_count;
 mod grouping;
 mod guard;
+mod having;
 mod interval_sum;
 mod join;
 mod key;
@@ -76,6 +77,8 @@ struct Lowerer<'a> {
     step_count: Cell<usize>,
     /// Whether nested logic becomes [`truth_codes`].
     uses_truth_codes: bool,
+    /// Whether [`calendar`] functions of distant dates have a step for each month.
+    uses_month_tables: bool,
 }
 
 impl<'a> Lowerer<'a> {
@@ -96,6 +99,7 @@ impl<'a> Lowerer<'a> {
             time_domains: RefCell::default(),
             step_count: Cell::new(0),
             uses_truth_codes: false,
+            uses_month_tables: false,
         }
     }
 

@@ -13,7 +13,7 @@ use super::{
         build_disjunction, compare_values, divide_floor, select_by_sign, select_predicate,
         select_value,
     },
-    calendar::{extract_from_day, truncate_day},
+    calendar::Calendar,
 };
 use crate::{
     Datum, SqlState, SqlType,
@@ -342,10 +342,15 @@ impl Lowerer<'_> {
                     day
                 };
                 let number = lower(operand)?.map_value(|time| divide_floor(time, ticks));
+                let calendar = match self.uses_month_tables && self.reads_distant_dates(operand) {
+                    true => Calendar::tabulate_days(self.bounds.bound_expression(&number.value)?),
+                    false => Calendar::Arithmetic,
+                };
                 let value = match function {
-                    Function::Truncate(_) => truncate_day(&number.value, field)
+                    Function::Truncate(_) => calendar
+                        .truncate_day(&number.value, field)
                         .map(|first| first * Expr::Constant(ticks)),
-                    _ => extract_from_day(&number.value, field),
+                    _ => calendar.extract_from_day(&number.value, field),
                 };
                 Number {
                     value: value.ok_or_else(|| self.refuse(scalar))?,

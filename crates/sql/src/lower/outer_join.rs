@@ -115,7 +115,7 @@ fn is_null_without_match(scalar: &Scalar, columns: &ColumnSet) -> bool {
     }
 }
 
-fn has_format_3_plans(relation: &Relation) -> bool {
+pub(super) fn has_format_3_plans(relation: &Relation) -> bool {
     match &relation.node {
         Node::Scan(scan) => scan.table.has_format_3_plans(),
         _ => relation.inputs.iter().all(has_format_3_plans),
@@ -135,7 +135,7 @@ fn is_time_shift(scalar: &Scalar) -> bool {
 
 /// Returns whether `scalar` can raise an error for some row. A plan computes numbers and times
 /// exactly, and the range of a time is checked only if it `is_decoded`.
-fn can_fail(scalar: &Scalar, is_decoded: bool) -> bool {
+pub(super) fn can_fail(scalar: &Scalar, is_decoded: bool) -> bool {
     use Function::*;
     let has_constant_arguments = || {
         scalar.operands[1..]
@@ -167,7 +167,9 @@ fn can_fail(scalar: &Scalar, is_decoded: bool) -> bool {
             | Right
             | Trim { .. }
             | Position
-            | Reverse,
+            | Reverse
+            | Extract(_)
+            | Truncate(_),
             _,
         )) => true,
         Some((

@@ -69,13 +69,28 @@ pub fn group_by_weights(
         );
         for (function, weight) in weights {
             let function = call.select_factor_function(function);
+            let weight_type = weight.sql_type;
+            let weight = match weight.as_literal().or(call.filter.as_literal()) {
+                Some(_) => weight,
+                None => Scalar::new(Operator::UsedIf, [weight, call.filter.clone()], weight_type),
+            };
             let weight = fine.add_key(weight, allocator).cast(SqlType::Numeric);
             term = match call.kind {
                 AggregateKind::Count => {
                     let zero = Scalar::from_integer(0).cast(sql_type);
+                    // A divisor of 0 is an error if the group has a dividend.
+                    let has_values = term.clone().compare(Comparison::GREATER, zero.clone());
+                    let sample = zero.clone().cast(SqlType::Numeric).only_if(has_values);
+                    let sample = sample.combine(function, weight.clone());
                     Scalar::new(
                         Operator::Case,
-                        [weight.test(Operator::IsNull), zero, term],
+                        [
+                            weight.test(Operator::IsNull),
+                            zero.clone(),
+                            sample.test(Operator::IsNull),
+                            zero,
+                            term,
+                        ],
                         sql_type,
                     )
                 }
