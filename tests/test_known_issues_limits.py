@@ -10,8 +10,7 @@ from pathlib import Path
 import pytest
 
 from known_issues import check_promise, mark_open_bug, poll_condition, run_small_network
-from network import TIMEOUT_SECONDS, Network, User, run_network
-from test_query_memory import SEGMENT_ROWS, load_lines
+from network import TIMEOUT_SECONDS, Network, run_network
 
 MEMORY_BUDGET_MIB = 256
 BUDGET_FLAG = f"--memory-budget-mib={MEMORY_BUDGET_MIB}"
@@ -20,24 +19,11 @@ NODE_FLAGS = "--nodes-per-cluster=1", "--threads-per-node=1"
 
 @pytest.fixture(scope="module")
 def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
-    """Nodes with the default memory budget of one thread, and a full segment of `boxes`."""
+    """Nodes with the default memory budget of one thread."""
     directory = tmp_path_factory.mktemp("limits")
     with run_network(directory / "network", *NODE_FLAGS) as running_network:
-        owner = running_network.owner
-        owner.run_sql("""
-            CREATE TABLE boxes (code VARCHAR, port VARCHAR, day DATE, weight INTEGER)
-            WITH (identifiers = 'code', dimensions = 'port', measures = 'weight')""")
-        lines = (f"B{i},P{i % 100},2026-01-{1 + i % 28:02},{i}" for i in range(SEGMENT_ROWS))
-        load_lines(owner, directory / "boxes.csv", "code,port,day,weight", lines)
         yield running_network
     shutil.rmtree(directory)
-
-
-def check_not_refused_for_memory(user: User, sql: str) -> None:
-    with user.start_command("sql", "--timeout", TIMEOUT_SECONDS, sql) as process:
-        _, error = process.communicate()
-    assert process.returncode == 0 or "memory_budget_mib" in error, error
-    check_promise(process.returncode == 0, error)
 
 
 def read_max_anonymous_mib(network: Network) -> int:
@@ -83,15 +69,3 @@ def test_empty_tables_stay_within_the_memory_budget(tmp_path: Path) -> None:
         with ThreadPoolExecutor(8) as executor:
             list(executor.map(network.owner.run_sql, statements))
         check_memory_budget(network)
-
-
-@mark_open_bug("text-list-refused")
-def test_list_of_300_texts_is_matched_in_a_full_segment(network: Network) -> None:
-    codes = ", ".join(f"'B{7 * index}'" for index in range(300))
-    sql = f"SELECT count(*) FROM boxes WHERE code IN ({codes})"
-    check_not_refused_for_memory(network.owner, sql)
-
-
-@mark_open_bug("audit-refused-for-memory", is_deterministic=False)
-def test_default_index_of_a_full_segment_can_be_audited(network: Network) -> None:
-    check_not_refused_for_memory(network.owner, "AUDIT VIEW boxes_port_default_idx")

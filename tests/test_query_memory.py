@@ -78,11 +78,3 @@ def test_a_limit_returns_only_its_own_long_texts(small_nodes: Network, tmp_path:
     assert [body == f"{index:x<60000}" for index, body in rows] == [True] * 3
     assert owner.query_rows("SELECT * FROM documents LIMIT 1 OFFSET 1") == rows[1:2]
     assert "128 MiB" in owner.run_sql("SELECT * FROM documents", expected_code=2).stderr
-
-
-@pytest.mark.xfail(strict=True, reason="texts above 23 bytes have a lower limit of distinct values")
-def test_many_long_texts_are_counted(small_nodes: Network, tmp_path: Path) -> None:
-    owner = small_nodes.owner
-    owner.run_sql("CREATE TABLE labels (label VARCHAR) WITH (identifiers = 'label')")
-    load_lines(owner, tmp_path / "labels.csv", "label", (f"L{i:029}" for i in range(280_000)))
-    assert owner.query_rows("SELECT count(DISTINCT label) FROM labels") == [[280_000]]

@@ -31,3 +31,4 @@ pub use piece::{
     verify_piece,
 };
 pub use query::QueryCircuit;
+pub use tallyhouse_proof::TreeStorage;

@@ -6,7 +6,8 @@ use tallyhouse_primitives::{Geometry, Level, match_int_slice};
 
 use crate::{
     kernels::{
-        LARGE_TREE_BYTES, estimate_lookup_bytes, estimate_row_sumcheck_bytes, estimate_tree_bytes,
+        LARGE_TREE_BYTES, TreeStorage, estimate_lookup_bytes, estimate_row_sumcheck_bytes,
+        estimate_tree_bytes,
     },
     layout::{Layout, find_column_end},
     program::{Column, Node, Program, ProgramError, Table},
@@ -18,6 +19,7 @@ const FIXED_NS: u64 = 13_000_000;
 /// For each unit level above the page.
 const LEVEL_NS: u64 = 12_000_000;
 const LEAF_NS: u64 = 48;
+const COMPACT_LEAF_NS: u64 = 4 * LEAF_NS;
 const LOOKUP_ROW_NS: u64 = 36;
 const ROW_PRODUCT_NS: u64 = 2;
 const COMMITTED_VALUE_NS: u64 = 1;
@@ -64,8 +66,12 @@ pub fn estimate_cost(geometry: Geometry, program: &Program) -> Result<ProverCost
     derived_bytes += INDEX_BYTES * lookup_leaves;
     let upper_levels =
         (layout.opening_bits - layout.page_bits()) / usize::from(geometry.fanout_bits);
+    let leaf_ns = match TreeStorage::get_current() {
+        TreeStorage::Default => LEAF_NS,
+        TreeStorage::Compact => COMPACT_LEAF_NS,
+    };
     time_ns +=
-        LEAF_NS * bus_leaves + LOOKUP_ROW_NS * lookup_leaves + LEVEL_NS * upper_levels as u64;
+        leaf_ns * bus_leaves + LOOKUP_ROW_NS * lookup_leaves + LEVEL_NS * upper_levels as u64;
     let committed_values: usize = layout.units.iter().map(|unit| unit.row_count).sum();
     let witness_values: usize = program.witnesses.iter().map(|x| x.row_count).sum();
     time_ns += COMMITTED_VALUE_NS * committed_values as u64

@@ -28,6 +28,7 @@ pub use check::{CheckError, check_program};
 pub use checkpoint::{pass_checkpoint, set_checkpoint_hook};
 pub use columns::{ValueVector, Values};
 pub use cost::{ProverCost, estimate_cost};
+pub use kernels::TreeStorage;
 pub use program::{
     Column, Expr, MIN_LOOKUP_ROW_BITS, MIN_ROW_BITS, Program, ProgramError, Table, UnitShape,
     VectorId, WitnessShape,

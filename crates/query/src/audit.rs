@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tallyhouse_circuit::{AuditStatement, InputData};
+use tallyhouse_circuit::{AuditStatement, InputData, TreeStorage};
 use tallyhouse_ledger::{Rejection, StateReader, Table, Unit};
 use tallyhouse_materializer::{PreparedView, ViewData, ViewReader, compute_file_id};
 use tallyhouse_primitives::{Digest, IntVector, NodeId, Signed, codec};
@@ -17,6 +17,7 @@ use tallyhouse_views::TreeDisclosure;
 use crate::{
     scheduler::{JobCost, TaskKind, Ticket},
     service::QueryService,
+    statements::choose_tree_storage,
 };
 
 /// How long a node waits for a header that the client has seen and it has not.
@@ -50,10 +51,11 @@ impl QueryService {
         ticket.set_shape(("audit", table, view));
         let (scheduler, planned, proved) = (&self.scheduler, task.clone(), task.clone());
         let _slot = scheduler.acquire_slot(&ticket)?;
-        let estimate = move || (planned.load_view()?.2.estimate_cost()).map_err(RpcError::invalid);
-        let cost = (scheduler.run_task(&ticket, TaskKind::Plan, PLANNING_COST, estimate)).await??;
-        let prove = move || proved.prove_view();
-        let evidence = (scheduler.run_task(&ticket, TaskKind::Piece, cost.into(), prove)).await??;
+        let estimate = move || planned.choose_storage();
+        let (storage, cost) =
+            (scheduler.run_task(&ticket, TaskKind::Plan, PLANNING_COST, estimate)).await??;
+        let prove = move || storage.run_scope(|| proved.prove_view());
+        let evidence = (scheduler.run_task(&ticket, TaskKind::Piece, cost, prove)).await??;
         // Proving can outlast a revocation.
         self.check_audit_grant(&request, &task.table)?;
         Ok(codec::encode(&evidence).into())
@@ -162,6 +164,13 @@ impl AuditTask {
                 service.node
             ))
         })
+    }
+
+    /// Returns the fastest storage with which the proof fits a job, if any does, and its cost.
+    fn choose_storage(&self) -> Result<(TreeStorage, JobCost), RpcError> {
+        let statement = self.load_view()?.2;
+        let max_bytes = (self.service.scheduler.get_job_limit(Duration::ZERO, 1)).memory_bytes;
+        choose_tree_storage(max_bytes, || statement.estimate_cost())
     }
 
     fn prove_view(&self) -> Result<AuditEvidence, RpcError> {

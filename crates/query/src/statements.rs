@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyhouse_circuit::{
     CircuitError, Cost, FinalStatement, MIN_GROUP_LIMIT, MergeStatement, PieceStatement,
+    TreeStorage,
 };
 use tallyhouse_ledger::ManifestUnit;
 use tallyhouse_primitives::Digest;
@@ -24,6 +25,23 @@ impl From<Cost> for JobCost {
             memory_bytes: cost.memory_bytes,
         }
     }
+}
+
+/// Returns the storage for a proof that cannot be divided, and its cost. It is the default one unless
+/// that needs more than `max_bytes`.
+pub fn choose_tree_storage(
+    max_bytes: u64,
+    estimate_cost: impl Fn() -> Result<Cost, CircuitError>,
+) -> Result<(TreeStorage, JobCost), RpcError> {
+    let cost = estimate_cost().map_err(RpcError::invalid)?;
+    if cost.memory_bytes <= max_bytes {
+        return Ok((TreeStorage::Default, cost.into()));
+    }
+    let cost = TreeStorage::Compact.run_scope(estimate_cost);
+    Ok((
+        TreeStorage::Compact,
+        cost.map_err(RpcError::invalid)?.into(),
+    ))
 }
 
 /// Returns the vectors that `statement` reads from the units for whose index `has_cover` is false.

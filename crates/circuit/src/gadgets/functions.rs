@@ -17,8 +17,8 @@ use crate::{
 const MIN_INVERSE_BITS: u32 = 60;
 /// The most points that share one inverse. It keeps the constraints below the limit on their degree.
 const MAX_SET_POINTS: usize = 20;
-/// More inverses than this need more memory than the range checks of a text.
-const MAX_SET_COUNT: usize = 16;
+/// More inverses than this need more time and memory than the range checks of a text.
+const MAX_SET_COUNT: usize = 2;
 
 /// A step function that is constant except at some points.
 struct PointSets {

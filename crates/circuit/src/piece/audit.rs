@@ -29,7 +29,7 @@ use crate::{
 const CONTEXT: &[u8] = b"tallyhouse/view-audit/v2";
 /// The difference of two packed keys of this many bits cannot wrap in the field.
 const MAX_PACKED_KEY_BITS: usize = 240;
-/// The prover's hashes and hash tables for each row of the unit.
+/// The prover's hashes and hash tables for each row of the unit of a materialized view.
 const MATCHING_BYTES_PER_ROW: u64 = 192;
 
 /// A sort key, as an order-preserving map from a row to a rank in `0..count_ranks()`.
@@ -196,8 +196,11 @@ impl AuditStatement {
     pub fn estimate_cost(&self) -> Result<Cost, CircuitError> {
         let mut cost = estimate_cost(self.geometry, |builder| self.build_program(builder))?;
         let cell_count: usize = self.list_input_lengths().iter().sum();
-        cost.memory_bytes += (cell_count * size_of::<i64>()) as u64
-            + MATCHING_BYTES_PER_ROW * self.geometry.row_capacity(self.unit_level) as u64;
+        cost.memory_bytes += (cell_count * size_of::<i64>()) as u64;
+        if self.rows.groups.is_some() {
+            cost.memory_bytes +=
+                MATCHING_BYTES_PER_ROW * self.geometry.row_capacity(self.unit_level) as u64;
+        }
         Ok(cost)
     }
 

@@ -1,5 +1,7 @@
 //! How much the kernels store instead of recomputing it, and the memory that this takes.
 
+use std::cell::Cell;
+
 use super::lookup::MAX_NARROW_LENGTH;
 use super::{LANE_BITS, SLOT_BITS};
 
@@ -15,6 +17,8 @@ pub const LARGE_TREE_BYTES: usize = 32 << 20;
 /// The same for leaves without cheap parents, whose level 1 takes longer to recompute.
 const LARGE_COSTLY_TREE_BYTES: usize = 256 << 20;
 const MAX_FIRST_STORED_LEVEL: usize = 3;
+/// The first stored level under [`TreeStorage::Compact`].
+const COMPACT_FIRST_STORED_LEVEL: usize = 6;
 /// A row sumcheck recomputes its inputs until they fit the larger of these two sizes.
 const ROW_SUMCHECK_BYTES_PER_ROW: usize = 48;
 const SMALL_ROW_SUMCHECK_BYTES: usize = 8 << 20;
@@ -22,6 +26,41 @@ const SMALL_ROW_SUMCHECK_BYTES: usize = 8 << 20;
 const MAX_FIRST_STORED_ROUND: usize = 5;
 /// Weights, chunk lists and the tables of the last rounds.
 const OVERHEAD_BYTES_PER_ROW: usize = 2;
+/// The same for each leaf of a compact tree: a row, a weight and an entry for each chunk.
+const COMPACT_OVERHEAD_BYTES: usize = 1;
+
+/// The trade between the memory and the time of the tree of a program's buses. It changes no proof.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum TreeStorage {
+    Default,
+    /// A twelfth of the memory, for several times the time.
+    Compact,
+}
+
+thread_local! {
+    static TREE_STORAGE: Cell<TreeStorage> = const { Cell::new(TreeStorage::Default) };
+}
+
+/// Restores the thread's previous [`TreeStorage`], also when a cancelled proof unwinds.
+struct StorageGuard(TreeStorage);
+
+impl Drop for StorageGuard {
+    fn drop(&mut self) {
+        TREE_STORAGE.set(self.0);
+    }
+}
+
+impl TreeStorage {
+    /// Applies `self` to the proofs and the cost estimates that `work` starts on this thread.
+    pub fn run_scope<T>(self, work: impl FnOnce() -> T) -> T {
+        let _guard = StorageGuard(TREE_STORAGE.replace(self));
+        work()
+    }
+
+    pub(crate) fn get_current() -> Self {
+        TREE_STORAGE.get()
+    }
+}
 
 /// Returns the size of all levels from `level` up: two elements per node.
 fn count_level_bytes(leaf_count: usize, level: usize) -> usize {
@@ -32,6 +71,9 @@ fn count_level_bytes(leaf_count: usize, level: usize) -> usize {
 /// can answer the first rounds over level 1 for most leaves.
 pub(super) fn choose_first_stored_level(leaf_count: usize, has_cheap_parents: bool) -> usize {
     let is_cached = count_level_bytes(leaf_count, 1) <= CACHED_TREE_BYTES;
+    if TreeStorage::get_current() == TreeStorage::Compact {
+        return COMPACT_FIRST_STORED_LEVEL;
+    }
     let fastest = if has_cheap_parents && !is_cached {
         2
     } else {
@@ -44,6 +86,14 @@ pub(super) fn choose_first_stored_level(leaf_count: usize, has_cheap_parents: bo
     };
     let fits = |level: &usize| count_level_bytes(leaf_count, *level) <= max_bytes;
     (fastest..last).find(fits).unwrap_or(last)
+}
+
+/// Returns the number of variables that are bound when the recomputed `level` is first stored.
+pub(super) fn count_unstored_rounds(level: usize, first_stored_level: usize) -> usize {
+    match first_stored_level > MAX_FIRST_STORED_LEVEL {
+        true => first_stored_level.saturating_sub(level + 1).max(1),
+        false => 1,
+    }
 }
 
 /// Returns the lowest level that a tree of `node_count` look-up nodes stores.
@@ -64,6 +114,10 @@ pub(super) fn choose_first_stored_round(vector_count: usize, input_count: usize)
 /// Estimates the peak memory of a [`FractionTree`](super::FractionTree) with `leaf_count` leaves
 /// that are not padding or look-up nodes.
 pub fn estimate_tree_bytes(leaf_count: usize) -> usize {
+    if TreeStorage::get_current() == TreeStorage::Compact {
+        return count_level_bytes(leaf_count, COMPACT_FIRST_STORED_LEVEL)
+            .saturating_add(leaf_count.saturating_mul(COMPACT_OVERHEAD_BYTES));
+    }
     let [fastest, smaller] = [1, 2].map(|level| count_level_bytes(leaf_count, level));
     let stored_bytes = fastest.min(LARGE_COSTLY_TREE_BYTES).max(smaller);
     stored_bytes.saturating_add(leaf_count.saturating_mul(OVERHEAD_BYTES_PER_ROW))

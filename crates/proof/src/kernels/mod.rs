@@ -42,7 +42,8 @@ use crate::program::{Expr, Table};
 
 pub use lookup::{LOOKUP_ROW_ALIGNMENT, LookupRows, SLOT_BITS, split_slots};
 pub use memory::{
-    LARGE_TREE_BYTES, estimate_lookup_bytes, estimate_row_sumcheck_bytes, estimate_tree_bytes,
+    LARGE_TREE_BYTES, TreeStorage, estimate_lookup_bytes, estimate_row_sumcheck_bytes,
+    estimate_tree_bytes,
 };
 
 /// Evaluates `$body` on `$backend`, with `$packed` as its packed type. The listed local variables

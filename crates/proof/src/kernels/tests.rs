@@ -177,7 +177,7 @@ fn check_tree(rng: &mut StdRng, segments: &[Segment], seed: u64) {
         FractionTree::with_first_stored_level(
             backend,
             segments,
-            rng.random_bool(0.8).then(|| rng.random_range(0..5)),
+            rng.random_bool(0.8).then(|| rng.random_range(0..7)),
         )
     };
     let mut trees: Vec<_> = Backend::list_supported().into_iter().map(create).collect();

@@ -4,7 +4,8 @@ use std::{collections::BTreeSet, ops::Range, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tallyhouse_circuit::{
-    Cut, FinalProof, KeyRanges, MAX_RANGE_COUNT, MergeStatement, exceeds_row_count,
+    CircuitError, Cut, FinalProof, KeyRanges, MAX_RANGE_COUNT, MergeStatement, TreeStorage,
+    exceeds_row_count,
 };
 use tallyhouse_primitives::{Digest, I256};
 use tallyhouse_rpc::{RpcError, messages::query::MAX_REPLY_BYTES};
@@ -81,17 +82,36 @@ impl TreeProver {
         mut roots: Vec<Subtree>,
         mut scan: PieceUnits,
     ) -> Result<(Vec<Subtree>, ProvedStep), RpcError> {
+        // Under fixed classes, a second attempt would show that the groups exceeded the first limit.
+        let mut fallback =
+            (!self.query.compiled.circuit().has_fixed_classes()).then_some(TreeStorage::Compact);
+        let mut storage = TreeStorage::Default;
         let step = loop {
             roots.sort_by_key(|root| !root.is_leaf());
             let inputs: Arc<[Subtree]> = roots.clone().into();
             let (trees, units) = (inputs.clone(), scan.clone());
-            match (self.run_planning(move |x| x.choose_strategy(&trees, &units))).await? {
+            match (self.run_planning(move |x| {
+                storage.run_scope(|| x.choose_strategy(&trees, &units, storage))
+            }))
+            .await?
+            {
                 Strategy::Whole(sources, cost, limit) => {
                     self.admit_steps(&[cost]).await?;
                     let (prover, ticket) = (self.clone(), &self.query.ticket);
-                    let prove = move || prover.prove_whole_step(&inputs, scan, &sources, limit);
+                    let units = scan.clone();
+                    let prove = move || {
+                        storage
+                            .run_scope(|| prover.prove_whole_step(&inputs, units, &sources, limit))
+                    };
                     let scheduler = &self.service.scheduler;
-                    break (scheduler.run_task(ticket, TaskKind::Final, cost, prove)).await??;
+                    if let Some(step) =
+                        (scheduler.run_task(ticket, TaskKind::Final, cost, prove)).await??
+                    {
+                        break step;
+                    }
+                    storage = fallback
+                        .take()
+                        .ok_or_else(|| RpcError::invalid(CircuitError::TooManyGroups(limit)))?;
                 }
                 Strategy::Ranges(ranges, costs) => {
                     self.admit_steps(&costs).await?;
@@ -103,15 +123,10 @@ impl TreeProver {
                         self.run_planning(|x| x.service.build_task(&x.query, piece, x.row_cost));
                     roots.extend(self.obtain_pieces(vec![task.await?]).await?);
                 }
-                Strategy::TooLarge(cost) => {
-                    roots = self.merge_level(&roots).await?.ok_or_else(|| {
-                        RpcError::invalid(format!(
-                            "the query has too many groups or distinct values: its final step needs {} MiB of memory, and the node's memory_budget_mib allows it {} MiB",
-                            cost.memory_bytes >> 20,
-                            self.get_max_job_bytes() >> 20
-                        ))
-                    })?;
-                }
+                Strategy::TooLarge(cost) => match self.merge_level(&roots).await? {
+                    Some(merged) => roots = merged,
+                    None => storage = fallback.take().ok_or_else(|| self.refuse_step(cost))?,
+                },
             }
         };
         let row_count = step.list_results().iter().map(|x| x.row_count).sum();
@@ -120,7 +135,21 @@ impl TreeProver {
         Ok((roots, step))
     }
 
-    fn choose_strategy(&self, roots: &[Subtree], scan: &PieceUnits) -> Result<Strategy, RpcError> {
+    fn refuse_step(&self, cost: JobCost) -> RpcError {
+        RpcError::invalid(format!(
+            "the query has too many groups or distinct values: its final step needs {} MiB of memory, and the node's memory_budget_mib allows it {} MiB",
+            cost.memory_bytes >> 20,
+            self.get_max_job_bytes() >> 20
+        ))
+    }
+
+    /// The caller applies `storage`. Workers prove key ranges with the default one only.
+    fn choose_strategy(
+        &self,
+        roots: &[Subtree],
+        scan: &PieceUnits,
+        storage: TreeStorage,
+    ) -> Result<Strategy, RpcError> {
         let (query, circuit) = (&self.query, self.query.compiled.circuit());
         let ((pieces, secrets), max_rows) = (split_outputs(roots), query.get_max_result_rows());
         if exceeds_row_count(circuit, &pieces, &secrets, max_rows).map_err(RpcError::internal)? {
@@ -152,7 +181,7 @@ impl TreeProver {
         };
         let job_count = count_jobs((cost, result_bytes))
             .max(cost.cpu_time.div_duration_f64(MAX_WHOLE_TIME).ceil() as u64);
-        if job_count > 1 && circuit.allows_key_ranges() {
+        if job_count > 1 && circuit.allows_key_ranges() && storage == TreeStorage::Default {
             if !scan.units.is_empty() {
                 return Ok(Strategy::TooLarge(cost));
             }
@@ -197,32 +226,35 @@ impl TreeProver {
         Ok(())
     }
 
+    /// Returns `None` if a hidden table has more than `max_group_count` groups.
     fn prove_whole_step(
         &self,
         roots: &[Subtree],
         scan: PieceUnits,
         sources: &PieceSources,
         max_group_count: usize,
-    ) -> Result<ProvedStep, RpcError> {
+    ) -> Result<Option<ProvedStep>, RpcError> {
         let (service, query) = (&self.service, &self.query);
         let (pieces, secrets) = split_outputs(roots);
         let merged = MergeStatement::new(pieces);
         let secret = merged.select_secret(query.get_geometry(), &secrets);
         let secret = secret.map_err(RpcError::internal)?;
         let statement = query.build_final_statement(&merged, Some(&sources.statement));
-        let ((result, proof), covers) = service.with_inputs(query, &scan, sources, |inputs| {
-            let proved =
-                statement.prove_result(&service.prover_key, &secret, inputs, max_group_count);
-            proved.map_err(RpcError::invalid)
+        let (outcome, covers) = service.with_inputs(query, &scan, sources, |inputs| {
+            Ok(statement.prove_result(&service.prover_key, &secret, inputs, max_group_count))
         })?;
+        let (result, proof) = match outcome {
+            Err(CircuitError::TooManyGroups(_)) => return Ok(None),
+            outcome => outcome.map_err(RpcError::invalid)?,
+        };
         (service.metrics.proved_rows).inc_by(sources.statement.count_rows() as u64);
-        Ok(ProvedStep::Whole {
+        Ok(Some(ProvedStep::Whole {
             unit_vectors: sources.list_unit_vectors(),
             result: EncodedResult::new(&query.compiled, &result),
             scan,
             covers,
             proof: proof.into(),
-        })
+        }))
     }
 
     async fn prove_ranges(

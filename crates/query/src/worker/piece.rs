@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use tallyhouse_circuit::{CircuitError, prove_bounded_piece, verify_piece};
+use tallyhouse_circuit::{CircuitError, TreeStorage, prove_bounded_piece, verify_piece};
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::RpcError;
@@ -14,7 +14,7 @@ use crate::{
     scheduler::{Job, JobCost, JobDescription, JobError, TaskKind},
     service::QueryService,
     sources::PieceSources,
-    statements::list_unit_vectors,
+    statements::{choose_tree_storage, list_unit_vectors},
     units::PieceUnits,
 };
 
@@ -76,8 +76,10 @@ impl PieceTask {
             let (task, service) = (self.clone(), service.clone());
             let plan = move || {
                 let sources = service.choose_sources(&task.query, &task.piece)?;
-                let (count, cost) = task.choose_group_limit(&service, &sources, exceeded_count)?;
-                let prove = move || task.prove_sources(&service, &sources, count);
+                let (count, storage, cost) =
+                    task.choose_group_limit(&service, &sources, exceeded_count)?;
+                let prove =
+                    move || storage.run_scope(|| task.prove_sources(&service, &sources, count));
                 Ok::<_, RpcError>((count, cost, prove))
             };
             let planned = scheduler.run_task(ticket, TaskKind::Plan, JobCost::SHORT, plan);
@@ -89,13 +91,13 @@ impl PieceTask {
         }
     }
 
-    /// Returns a limit on the groups that is above `exceeded_count`, and the cost within it.
+    /// Returns a limit on the groups that is above `exceeded_count`, and the storage and the cost within it.
     fn choose_group_limit(
         &self,
         service: &QueryService,
         sources: &PieceSources,
         exceeded_count: Option<usize>,
-    ) -> Result<(usize, JobCost), RpcError> {
+    ) -> Result<(usize, TreeStorage, JobCost), RpcError> {
         let max_bytes = (service.scheduler.get_job_limit(Duration::ZERO, 1)).memory_bytes;
         let group_count = sources.statement.count_possible_groups();
         let (worst_case_bytes, first_count) = match exceeded_count {
@@ -115,11 +117,17 @@ impl PieceTask {
         let counts = std::iter::successors(Some(first_count), |count| Some(count / 2));
         let counts = counts.take_while(|count| *count > exceeded_count.unwrap_or(0));
         let limits = std::iter::once((usize::MAX, worst_case_bytes));
-        for (count, max_bytes) in limits.chain(counts.map(|count| (count, max_bytes))) {
-            let cost =
-                (sources.statement.estimate_bounded_cost(count)).map_err(RpcError::invalid)?;
-            if cost.memory_bytes <= max_bytes {
-                return Ok((count, cost.into()));
+        for (count, limit_bytes) in limits.chain(counts.map(|count| (count, max_bytes))) {
+            // Smaller pieces, or an assumed number of groups, cost less than a compact tree.
+            let max_default_bytes = match self.piece.units.len() == 1 && limit_bytes == max_bytes {
+                true => max_bytes,
+                false => u64::MAX,
+            };
+            let (storage, cost) = choose_tree_storage(max_default_bytes, || {
+                sources.statement.estimate_bounded_cost(count)
+            })?;
+            if cost.memory_bytes <= limit_bytes {
+                return Ok((count, storage, cost));
             }
         }
         let message = format!(

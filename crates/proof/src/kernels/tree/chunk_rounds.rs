@@ -55,7 +55,9 @@ impl<P: Packed> ChunkRounds<P> {
         }
         let segments = tree.leaves.segments.iter().filter_map(|x| x.get_forms());
         let grid_segments = segments.filter(|segment| {
-            level < tree.first_stored_level && segment.count_grid_chunks(level) > 0
+            level < tree.first_stored_level
+                && layout.allows_grids()
+                && segment.count_grid_chunks(level) > 0
         });
         Self {
             level,
@@ -92,6 +94,7 @@ impl<P: Packed> ChunkRounds<P> {
             })
             .collect();
         let weights = &self.inner_weights[round];
+        let stored_round = levels[self.level].stored_round;
         let mut chunks = levels[self.level].split_storage(storage);
         let partial_sums = map_batches(&mut chunks, weights.len() * PAIR_COST_NS, |_, chunks| {
             let mut totals = [P::zero(); 2];
@@ -100,10 +103,25 @@ impl<P: Packed> ChunkRounds<P> {
                 prefetch(&self.outer_weights, *index + 1, 1);
                 let source = match *origin {
                     Origin::Grid(_) if round < GRID_ROUND_COUNT => continue,
-                    Origin::Recomputed if round < 2 => {
+                    Origin::Recomputed if round <= stored_round => {
                         let scratch = scratch.get_or_insert_with(|| create_scratch(self.level + 1));
                         let (nodes, scratch) = scratch.split_at_mut(CHUNK_LENGTH * NODE_WIDTH);
                         leaves.fill_nodes(self.level, *index * CHUNK_LENGTH, nodes, scratch);
+                        // The last of these rounds binds into `memory`, and the others in place.
+                        let mut sums = None;
+                        for earlier in 1..=round.min(stored_round - 1) {
+                            sums = Some(bind_and_sum_pairs(
+                                None,
+                                nodes,
+                                &self.inner_weights[earlier],
+                                &challenges[earlier - 1],
+                                (earlier == 1).then_some(lambda),
+                            ));
+                        }
+                        if let Some(sums) = sums.filter(|_| round < stored_round) {
+                            add_weighted(&mut totals, &self.outer_weights[*index], &sums);
+                            continue;
+                        }
                         Some(&*nodes)
                     }
                     _ => None,

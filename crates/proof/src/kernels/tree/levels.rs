@@ -9,6 +9,7 @@ use super::leaves::LeafSource;
 use super::segment::GRID_ROUND_COUNT;
 use super::{CHUNK_LENGTH, add_scalar_fractions, fill_constant};
 use crate::kernels::Segment;
+use crate::kernels::memory::count_unstored_rounds;
 use crate::kernels::parallel::is_worth_splitting;
 
 /// The approximate time to compute one chunk from its children.
@@ -18,7 +19,7 @@ const CHUNK_COST_NS: usize = 50 * CHUNK_LENGTH;
 #[derive(Clone, Copy)]
 pub enum Origin {
     Stored,
-    /// Computed from the columns in rounds 0 and 1.
+    /// Computed from the columns in each round up to [`Level::stored_round`].
     Recomputed,
     /// Covered by the grid of this segment, and computed from the columns after its rounds.
     Grid(usize),
@@ -35,6 +36,8 @@ pub struct Level {
     chunk_width: usize,
     /// Where the chunks start in the storage.
     offset: usize,
+    /// The round in which a recomputed chunk is first stored.
+    pub stored_round: usize,
 }
 
 impl Level {
@@ -48,6 +51,7 @@ impl Level {
             .collect();
         for (index, segment) in leaves
             .iter()
+            .filter(|_| self.allows_grids())
             .flat_map(|leaves| &leaves.segments)
             .enumerate()
         {
@@ -60,11 +64,16 @@ impl Level {
             .collect();
     }
 
+    /// A chunk of a grid is stored after the grid's rounds.
+    pub fn allows_grids(&self) -> bool {
+        self.stored_round <= GRID_ROUND_COUNT
+    }
+
     /// Returns the number of packed values that a chunk has when it is first stored.
     fn get_stored_width(&self, origin: Origin) -> usize {
         match origin {
             Origin::Stored => self.chunk_width,
-            Origin::Recomputed => self.chunk_width / 2,
+            Origin::Recomputed => self.chunk_width >> self.stored_round,
             Origin::Grid(_) => self.chunk_width >> GRID_ROUND_COUNT,
         }
     }
@@ -136,6 +145,7 @@ impl<'a, P: Packed> Levels<'a, P> {
         let first_stored_level = first_stored_level.min(levels.len() - 1);
         let (mut stored_length, mut working_length) = (0, 0);
         for (index, level) in levels.iter_mut().enumerate() {
+            level.stored_round = count_unstored_rounds(index, first_stored_level);
             level.assign_origins(index, (index < first_stored_level).then_some(&leaves));
             if index < first_stored_level {
                 working_length = level.count_stored_values().max(working_length);
