@@ -8,7 +8,7 @@
 
 **Fix.** The coordinator reads the width from the pieces' partial results, and estimates with it.
 
-**What remains.** Longer texts do need more memory, and above 23 bytes the limit is unchanged. Lifting it needs a final step that is divided by ranges of values. `test_many_long_texts_are_counted` is expected to fail.
+**Texts above 23 bytes** do need 42 limbs for each value, and were still refused. Their final step is now repeated with a [compact tree](compact-trees.md). `test_many_long_texts_are_counted` counts the documented 800,000 with 1 GiB. That took 106 s on one thread, at a load average above 100.
 
 **Test.** `test_texts_of_a_full_segment_are_matched_and_counted` counts 1,048,576 texts of 7 bytes.
 
