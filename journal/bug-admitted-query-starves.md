@@ -1,13 +1,15 @@
-# J39: in an overload, an admitted query can wait until its timeout
-
-**Open.**
+# J39: in an overload, an admitted query could wait until its timeout
 
 **Found by** the benchmark.
 
-**Symptom.** A query that others would delay by over 20 s should be refused before any proving, and a refusal returned at once. Four nodes with one thread each got 3,000 uncached queries a minute for 30 s, on a machine at a load average of about 100. Of 1,439 queries, 6 timed out after 30 s. Of the 68 refusals, 48 took at most 0.1 s and the others 4 to 30 s. No answer was wrong.
+**Symptom.** Four nodes with one thread each got 4,000 uncached queries a minute for 45 s, at a load average above 100. A quarter of 3,116 queries timed out after 25 s. Most refusals that looked late were timeouts too, whose last error came from a hedge.
 
-**Cause.** By the [scheduler's design](scheduler.md), admission estimates the delay from the queries that are already there, and cheaper ones that arrive later run first. The late refusals were not traced.
+| Cause | Fix |
+|---|---|
+| Admission used the uncorrected estimate of the final step, 17 ms, and the queue the corrected one, 40 ms. So admission saw the backlog as behind each new query, and predicted a median of 0.4 s for waits of 3.7 s | That estimate is corrected by measured times too |
+| Cheaper queries that arrived later ran first without a bound | A query that has waited longer than admission allows precedes all but the cheapest half of the load |
+| A final step far above its estimate was admitted a second time, after its pieces were proved | It is only ranked again |
 
-**Why it is open.** No fix was tried.
+**Tests.** `admission_corrects_a_low_estimate_of_the_final_step` and `a_scan_that_is_admitted_just_before_an_overload_finishes_during_it`, in simulated time.
 
-**Test.** `test_query_in_an_overload_is_answered_or_refused`, which is expected to fail. It passes on a machine that keeps up with its load.
+**Cost.** An overload now refuses the queries that timed out. Overdue scans can take half of a node from cheaper queries.

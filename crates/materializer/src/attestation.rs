@@ -215,7 +215,7 @@ impl Materializer {
                 let request = SignViews(keys);
                 let response = match node == self.context.node {
                     true => self.clone().sign_views(None, request).await,
-                    false => self.context.pool.call(node, &request, CALL_TIMEOUT).await,
+                    false => self.call_node(node, &request, CALL_TIMEOUT).await,
                 };
                 (node, indexes, response.unwrap_or_default())
             },

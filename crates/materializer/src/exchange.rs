@@ -20,6 +20,8 @@ use crate::{
 };
 
 const MAX_CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// Bounds the time for which a slow node delays a worker. It is assumed until one is measured.
+const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 /// Of a larger view, a node sends only the commitments.
 const MAX_COPIED_BYTES: u64 = 24 << 20;
 /// How long a node that failed a call or a check, or timed out, is not asked.
@@ -83,6 +85,20 @@ pub(crate) struct Exchange {
 }
 
 impl Materializer {
+    /// Adds three round trips to `timeout`, since a new connection takes two more.
+    pub(crate) async fn call_node<R: Rpc>(
+        &self,
+        node: NodeId,
+        request: &R,
+        timeout: Duration,
+    ) -> Result<R::Response, RpcError> {
+        let pool = &self.context.pool;
+        let round_trip = pool
+            .get_round_trip(node)
+            .map_or(MAX_ROUND_TRIP, |x| x.min(MAX_ROUND_TRIP));
+        pool.call(node, request, timeout + 3 * round_trip).await
+    }
+
     pub(crate) async fn serve_commitments(
         self: Arc<Self>,
         peer: Option<NodeId>,
@@ -175,11 +191,9 @@ impl Exchange {
             if (self.failure_times.get(&source)).is_some_and(|x| x.elapsed() < FAILURE_BACKOFF) {
                 continue;
             }
-            match (service
-                .context
-                .pool
-                .call(source, &request, self.timeout.min(MAX_CALL_TIMEOUT)))
-            .await
+            match service
+                .call_node(source, &request, self.timeout.min(MAX_CALL_TIMEOUT))
+                .await
             {
                 Ok(CommitmentsReply::Ready(claim)) => {
                     self.delivery_times.insert(source, Instant::now());

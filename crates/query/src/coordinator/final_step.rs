@@ -96,7 +96,7 @@ impl TreeProver {
             .await?
             {
                 Strategy::Whole(sources, cost, limit) => {
-                    self.admit_steps(&[cost]).await?;
+                    self.rank_steps(&[cost]);
                     let (prover, ticket) = (self.clone(), &self.query.ticket);
                     let units = scan.clone();
                     let prove = move || {
@@ -114,7 +114,7 @@ impl TreeProver {
                         .ok_or_else(|| RpcError::invalid(CircuitError::TooManyGroups(limit)))?;
                 }
                 Strategy::Ranges(ranges, costs) => {
-                    self.admit_steps(&costs).await?;
+                    self.rank_steps(&costs);
                     break self.prove_ranges(inputs, ranges.into(), costs).await?;
                 }
                 Strategy::TooLarge(_) if !scan.units.is_empty() => {
@@ -213,17 +213,12 @@ impl TreeProver {
         })
     }
 
-    /// Admits and ranks the query again if its pieces have far more groups than the plan assumed.
-    async fn admit_steps(&self, costs: &[JobCost]) -> Result<(), RpcError> {
+    /// Ranks the query again if its pieces have far more groups than the plan assumed.
+    fn rank_steps(&self, costs: &[JobCost]) {
         let cpu_time: Duration = costs.iter().map(|cost| cost.cpu_time).sum();
         if cpu_time > 2 * self.admitted_time + MAX_UNADMITTED_TIME {
-            (self
-                .service
-                .scheduler
-                .admit_jobs(&self.query.ticket, &[], costs))
-            .await?;
+            (self.service.scheduler).raise_later_cost(&self.query.ticket, cpu_time);
         }
-        Ok(())
     }
 
     /// Returns `None` if a hidden table has more than `max_group_count` groups.

@@ -89,7 +89,7 @@ impl QueryService {
         ticket.end_stage("plan");
         let missing = (plan.tasks.iter()).filter(|x| !self.checked_pieces.has_key(&x.cache_key));
         let jobs: Vec<_> = missing.map(|x| x.describe()).collect::<Result<_, _>>()?;
-        (self.scheduler.admit_jobs(ticket, &jobs, &[plan.final_cost])).await?;
+        (self.scheduler.admit_jobs(ticket, &jobs, plan.final_cost)).await?;
         ticket.end_stage("admit");
         query.check_header_age(&self.chain)?;
 

@@ -68,25 +68,23 @@ impl Scheduler {
         rank + if is_deferred { RANK_COUNT as f64 } else { 0.0 }
     }
 
-    /// Places the missing `jobs` of a query, or refuses it. `later_steps` follow them, and the last
-    /// of those runs on this node.
+    /// Places the missing `jobs` of a query, or refuses it. `final_step` follows them on this node.
     pub async fn admit_jobs(
         &self,
         ticket: &Ticket,
         jobs: &[JobDescription],
-        later_steps: &[JobCost],
+        final_step: JobCost,
     ) -> Result<(), RpcError> {
-        for cost in jobs.iter().map(|job| &job.cost).chain(later_steps) {
+        for cost in jobs.iter().map(|job| &job.cost).chain([&final_step]) {
             self.check_memory(*cost)?;
         }
-        let get_seconds = |cost: &JobCost| cost.cpu_time.as_secs_f64();
-        let later_seconds: f64 = later_steps.iter().map(get_seconds).sum();
-        let final_seconds = later_steps.last().map_or(0.0, get_seconds);
+        let class = WorkClass::for_admitted_final_step(ticket.state.lock().shape);
+        let later_seconds = self.costs.predict_seconds(class, final_step.cpu_time);
         let estimate_latency = |forecast: &Forecast| {
             let placements = forecast.assignment.placements.iter();
             let capacity = self.estimate_capacity(self.node, ticket, later_seconds);
             placements.map(|x| x.expected_seconds).fold(0.0, f64::max)
-                + capacity.estimate_deadline(later_seconds, final_seconds)
+                + capacity.estimate_deadline(later_seconds, later_seconds)
         };
         let mut forecast = self.forecast_jobs(ticket, jobs, later_seconds).await;
         let is_hedge = !ticket.client_wait.is_zero();
@@ -100,10 +98,10 @@ impl Scheduler {
             }
         }
         let node_seconds = &forecast.assignment.node_seconds;
-        let final_capacity = self.estimate_capacity(self.node, ticket, final_seconds);
+        let final_capacity = self.estimate_capacity(self.node, ticket, later_seconds);
         let mut demands = (node_seconds.iter())
             .map(|(node, seconds)| (forecast.capacities[node], *seconds))
-            .chain([(final_capacity, final_seconds)]);
+            .chain([(final_capacity, later_seconds)]);
         let query_seconds = forecast.query_seconds;
         if let Some(delay) =
             demands.find_map(|(capacity, x)| capacity.find_excessive_delay(x, is_hedge))
@@ -125,9 +123,17 @@ impl Scheduler {
         self.record_assignment(ticket, &forecast);
         let mut state = ticket.state.lock();
         (state.query_seconds, state.later_seconds) = (query_seconds, later_seconds);
+        state.final_estimate = Some(final_step.cpu_time);
         let keys = jobs.iter().map(|job| job.key);
         (state.placements).extend(keys.zip(forecast.assignment.placements));
         Ok(())
+    }
+
+    /// Ranks an admitted query by the `cpu_time` of later steps that far exceed their estimate.
+    pub fn raise_later_cost(&self, ticket: &Ticket, cpu_time: Duration) {
+        let mut state = ticket.state.lock();
+        state.later_seconds = state.later_seconds.max(cpu_time.as_secs_f64());
+        state.query_seconds = state.query_seconds.max(state.later_seconds);
     }
 
     /// Returns the placement of `job`, and makes one if the query was admitted without it.

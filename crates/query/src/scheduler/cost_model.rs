@@ -44,6 +44,15 @@ impl Default for Correction {
 }
 
 impl WorkClass {
+    /// A final step as planning estimates it. The jobs of kind `Final` are key ranges.
+    pub fn for_admitted_final_step(shape: u64) -> Self {
+        Self {
+            kind: TaskKind::Plan,
+            is_job: true,
+            shape,
+        }
+    }
+
     fn list_keys(self, estimate: Duration) -> [Key; 2] {
         let magnitude = (estimate.as_millis() + 1).ilog2() / 2;
         [Some(self.shape), None].map(|shape| ((self.kind, self.is_job, magnitude), shape))

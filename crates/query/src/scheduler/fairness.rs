@@ -8,7 +8,7 @@ use tallyhouse_primitives::Identity;
 
 /// The CPU time of a query of rank 0. Each further rank doubles it.
 const UNIT_SECONDS: f64 = 1.0 / 128.0;
-const COST_CLASS_COUNT: usize = 16;
+pub const COST_CLASS_COUNT: usize = 16;
 /// A query's cost counts half after this time, so that equal queries finish in order of arrival.
 /// Faster aging would put a burst's expensive queries, which are late anyway, before new cheap ones.
 const AGING_SECONDS: f64 = 4.0;
@@ -36,7 +36,7 @@ fn convert_to_rank(cpu_seconds: f64) -> f64 {
     (cpu_seconds / UNIT_SECONDS).log2()
 }
 
-fn get_cost_class(cpu_seconds: f64) -> usize {
+pub fn get_cost_class(cpu_seconds: f64) -> usize {
     (convert_to_rank(cpu_seconds) as usize).min(COST_CLASS_COUNT - 1)
 }
 
@@ -87,11 +87,15 @@ impl Demotions {
         remaining_seconds: f64,
         age_seconds: f64,
     ) -> f64 {
+        convert_to_rank(remaining_seconds / (1.0 + age_seconds / AGING_SECONDS))
+            + self.get_demotion(accounts, query_seconds)
+    }
+
+    pub fn get_demotion(&self, accounts: &[Account], query_seconds: f64) -> f64 {
         // Another node's list may be of any length.
         let demotions = self.0.iter().take(4 * MAX_SHARE_COUNT);
         let own = demotions.filter(|(account, _)| accounts.contains(account));
-        let demotion = own.map(|(_, ranks)| f64::from(ranks[get_cost_class(query_seconds)]));
-        convert_to_rank(remaining_seconds / (1.0 + age_seconds / AGING_SECONDS))
-            + demotion.sum::<f64>()
+        own.map(|(_, ranks)| f64::from(ranks[get_cost_class(query_seconds)]))
+            .sum()
     }
 }

@@ -20,11 +20,12 @@ use super::{
     JobCost, Scheduler, TaskKind, Ticket,
     cost_model::WorkClass,
     messages::{JobId, JobReply, RunJob},
+    stalls::Attempts,
 };
 
 /// Work is late after this time, plus twice the time that it was expected to take.
 const HEDGE_MARGIN: Duration = Duration::from_millis(300);
-/// Only bounds a leak. A job ends when its client leaves or its worker stops answering probes.
+/// Only bounds a leak. A job ends when its client leaves, it stalls, or its worker ignores probes.
 const JOB_TIMEOUT: Duration = Duration::from_secs(3_600);
 
 tokio::task_local! {
@@ -196,7 +197,17 @@ async fn dispatch_job<J: Job, T>(
     let (job, convert, estimate) = (&job, &convert, description.cost.cpu_time);
     // The time of this node's own check is no reason to start another attempt.
     let check_lock = &tokio::sync::Mutex::new(());
+    let (failover, delay) = (
+        &scheduler.failover,
+        compute_hedge_delay(placement.expected_seconds),
+    );
+    let (attempts, key) = (
+        &Attempts::new(scheduler.max_faulty_clusters),
+        description.key,
+    );
+    let stall_timeout = scheduler.stall_timeouts.get_timeout(&key, delay);
     let alternative = alternative.map(|alternative| async move {
+        let _pending = attempts.start_attempt();
         drop(check_lock.lock().await);
         alternative.await.map(Ok)
     });
@@ -204,7 +215,18 @@ async fn dispatch_job<J: Job, T>(
         drop(check_lock.lock().await);
         let attempt_index = attempt_count.fetch_add(1, Ordering::Relaxed);
         scheduler.metrics.job_retries.inc_by(attempt_index.min(1));
-        let (output, cpu_time) = request_output(service, job, worker).await?;
+        let pending = attempts.start_attempt();
+        let (output, cpu_time) = tokio::select! {
+            biased;
+            result = request_output(service, job, worker) => result?,
+            () = pending.wait_for_stall(stall_timeout), if worker != scheduler.node => {
+                failover.report_stall(worker);
+                scheduler.stall_timeouts.record_stall(key, start.elapsed());
+                return Err(RpcError::unavailable(format!(
+                    "node {worker} did not finish a job within {stall_timeout:.0?}, and the other holders failed"
+                )));
+            }
+        };
         let _checking = check_lock.lock().await;
         let checked = match job.clone().check(service, worker, output).await {
             Ok(checked) => checked,
@@ -242,10 +264,6 @@ async fn dispatch_job<J: Job, T>(
         );
         Ok(Ok(convert(checked)))
     };
-    let (failover, delay) = (
-        &scheduler.failover,
-        compute_hedge_delay(placement.expected_seconds),
-    );
     let result = match alternative {
         Some(_) => {
             failover

@@ -57,6 +57,15 @@ pub fn get_rank_index(rank: f64) -> usize {
     (rank as usize).min(RANK_COUNT - 1)
 }
 
+/// Returns the most delay with which a query of `idle_seconds` is admitted.
+pub fn compute_max_delay(idle_seconds: f64, is_saturated: bool) -> f64 {
+    let base_seconds = match is_saturated {
+        true => MAX_DELAY_SECONDS.0,
+        false => MAX_DELAY_SECONDS.1,
+    };
+    base_seconds + (MAX_SLOWDOWN * idle_seconds).min(MAX_SCAN_DELAY_SECONDS)
+}
+
 fn sum_shares(ranks: &[RankLoad]) -> f64 {
     (ranks.iter().map(|x| f64::from(x.share_permille) / 1e3)).sum()
 }
@@ -144,13 +153,9 @@ impl Capacity {
     pub fn find_excessive_delay(&self, cpu_seconds: f64, is_hedge: bool) -> Option<f64> {
         let idle_seconds = cpu_seconds / self.cores;
         let delay_seconds = (self.ahead_seconds + cpu_seconds) / self.free_cores - idle_seconds;
-        let base_seconds = match self.is_saturated {
-            true => MAX_DELAY_SECONDS.0,
-            false => MAX_DELAY_SECONDS.1,
-        };
         let limit = match is_hedge {
             true => MAX_HEDGE_DELAY_SECONDS,
-            false => base_seconds + (MAX_SLOWDOWN * idle_seconds).min(MAX_SCAN_DELAY_SECONDS),
+            false => compute_max_delay(idle_seconds, self.is_saturated),
         };
         // The shares outlast an overload, but its backlog does not.
         (delay_seconds > limit && self.ahead_seconds > 0.0).then_some(delay_seconds)

@@ -18,6 +18,7 @@ mod placement;
 mod queue;
 #[cfg(test)]
 mod simulation;
+mod stalls;
 mod ticket;
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
@@ -41,6 +42,7 @@ use self::{
     load::LoadReport,
     metrics::Metrics,
     queue::{RunQueue, TaskSpec, get_max_task_bytes},
+    stalls::StallTimeouts,
 };
 
 /// The tasks of a query with more CPU time run at a lower priority of the kernel.
@@ -82,6 +84,8 @@ pub struct Scheduler {
     executor: Arc<Executor>,
     costs: CostModel,
     intake: Intake,
+    max_faulty_clusters: usize,
+    stall_timeouts: StallTimeouts,
     peer_loads: Mutex<HashMap<NodeId, PeerLoad>>,
     metrics: Metrics,
 }
@@ -137,6 +141,8 @@ impl Scheduler {
             executor: Executor::new(thread_count),
             costs: CostModel::new(),
             intake: Intake::new(thread_count),
+            max_faulty_clusters,
+            stall_timeouts: StallTimeouts::new(),
             peer_loads: Mutex::default(),
             metrics: Metrics::register(registry),
         });
@@ -262,6 +268,15 @@ impl Scheduler {
         self.costs.record_time(class, cost.cpu_time, cpu_time);
         self.metrics.record_task(kind, queue_time);
         ticket.state.lock().used_time += cpu_time;
+        if let Some(estimate) =
+            (ticket.state.lock().final_estimate).take_if(|_| kind == TaskKind::Final)
+        {
+            (self.costs).record_time(
+                WorkClass::for_admitted_final_step(shape),
+                estimate,
+                cpu_time,
+            );
+        }
         jobs::record_task_time(kind, cpu_time);
         tracing::debug!(
             statement = ticket.log_id,

@@ -2,14 +2,14 @@
 //!
 //! Tasks run in order of their query's rank, and one of a lower rank preempts the others at once.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{cell::LazyCell, collections::BTreeMap, sync::Arc, time::Duration};
 
 use tokio::time::Instant;
 
 use super::{
     executor::Gate,
-    fairness::{Account, Demotions, Usage},
-    load::{LoadReport, RANK_COUNT, RankLoad, get_rank_index},
+    fairness::{Account, COST_CLASS_COUNT, Demotions, Usage, get_cost_class},
+    load::{LoadReport, RANK_COUNT, RankLoad, compute_max_delay, get_rank_index},
 };
 
 /// The time constant of the averages of usage and speed. It is longer than a burst.
@@ -23,6 +23,8 @@ const MAX_SECONDS_PER_CORE: f64 = 0.8;
 const THREADS_PER_EXTRA_CORE: usize = 3;
 /// A shorter task gains nothing from a second thread.
 const MIN_PARALLEL_SECONDS: f64 = 0.08;
+/// The share of the node that the cheapest queries keep ahead of those that are overdue.
+const PROTECTED_SHARE: f64 = 0.5;
 
 /// The tasks of one kind of one query.
 pub type GroupId = (u64, super::TaskKind);
@@ -50,6 +52,8 @@ pub struct RunQueue {
     demotions: Demotions,
     /// The recent share of the node's threads that each rank has taken.
     rank_shares: [f64; RANK_COUNT],
+    /// The same by cost class, without the queries that are overdue.
+    timely_shares: [f64; COST_CLASS_COUNT],
     /// The CPU time of recent tasks, and the core time that they were given.
     speed_sums: [f64; 2],
     charged_at: Instant,
@@ -63,6 +67,8 @@ struct Group {
     used_seconds: f64,
     remaining_seconds: f64,
     task_count: usize,
+    /// Whether other queries have delayed it by more than admission allows.
+    is_overdue: bool,
     rank: f64,
 }
 
@@ -106,6 +112,7 @@ impl RunQueue {
             usage: Usage::default(),
             demotions: Demotions::default(),
             rank_shares: [0.0; RANK_COUNT],
+            timely_shares: [0.0; COST_CLASS_COUNT],
             speed_sums: [0.0; 2],
             charged_at: now,
             refreshed_at: now,
@@ -134,6 +141,7 @@ impl RunQueue {
                 used_seconds: 0.0,
                 remaining_seconds: 0.0,
                 task_count: 0,
+                is_overdue: false,
                 rank: (self.demotions).compute_rank(&spec.accounts, seconds, seconds, age_seconds),
             }
         });
@@ -213,7 +221,11 @@ impl RunQueue {
             let factor = (-(now - self.refreshed_at).as_secs_f64() / WINDOW_SECONDS).exp();
             self.refreshed_at = now;
             self.usage.decay_shares(factor);
-            let averages = self.rank_shares.iter_mut().chain(&mut self.speed_sums);
+            let averages = self
+                .rank_shares
+                .iter_mut()
+                .chain(&mut self.timely_shares)
+                .chain(&mut self.speed_sums);
             averages.for_each(|average| *average *= factor);
         }
         let weight = 1.0 - (-elapsed_seconds / WINDOW_SECONDS).exp();
@@ -225,6 +237,9 @@ impl RunQueue {
             task.core_seconds += core_seconds;
             group.used_seconds += core_seconds * speed;
             self.rank_shares[get_rank_index(task.rank)] += share;
+            if !group.is_overdue {
+                self.timely_shares[get_cost_class(group.query_seconds)] += share;
+            }
             (self.usage).add_share(&group.accounts, group.query_seconds, share);
         }
         if is_refresh_due {
@@ -246,16 +261,32 @@ impl RunQueue {
             usage.add_share(&group.accounts, group.query_seconds, share);
         }
         self.demotions = usage.compute_demotions();
+        // An overdue query is not demoted for its own backlog.
+        let overdue_demotions = LazyCell::new(|| self.usage.compute_demotions());
+        let mut lower_share = 0.0;
+        let first_unprotected_class = self.timely_shares.iter().position(|share| {
+            lower_share += share;
+            lower_share > PROTECTED_SHARE
+        });
         for group in self.groups.values_mut() {
             // The query is assumed to have got as far on the other nodes.
             let local_seconds = group.used_seconds + group.remaining_seconds;
             let total_seconds = group.query_seconds.max(local_seconds);
+            let age_seconds = (now - group.arrival).as_secs_f64();
             group.rank = self.demotions.compute_rank(
                 &group.accounts,
                 total_seconds,
                 total_seconds * group.remaining_seconds / local_seconds,
-                (now - group.arrival).as_secs_f64(),
+                age_seconds,
             );
+            let idle_seconds = local_seconds / (speed * self.thread_count as f64);
+            group.is_overdue |= age_seconds > idle_seconds + compute_max_delay(idle_seconds, false);
+            // Admission then counts its backlog as ahead of that class, and refuses more queries.
+            if let Some(class) = first_unprotected_class.filter(|_| group.is_overdue) {
+                let fraction = (group.rank / RANK_COUNT as f64).clamp(0.0, 0.99);
+                let demotion = overdue_demotions.get_demotion(&group.accounts, total_seconds);
+                group.rank = group.rank.min(class as f64 - 1.0 + fraction + demotion);
+            }
         }
         for task in &mut self.tasks {
             task.rank = self.groups[&task.group].rank;

@@ -36,7 +36,9 @@ pub(super) struct TicketState {
     pub query_seconds: f64,
     /// That of the later steps alone.
     pub later_seconds: f64,
-    /// That of the merges that have begun, which the estimate of the later steps may have missed.
+    /// The uncorrected estimate of the final step with which the query was admitted.
+    pub final_estimate: Option<Duration>,
+    /// The CPU time of the merges that have begun, which the estimate of the later steps may have missed.
     merge_seconds: f64,
     /// The measured CPU time of its tasks on this node.
     pub used_time: Duration,

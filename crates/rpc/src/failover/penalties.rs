@@ -64,7 +64,7 @@ impl Failover {
     }
 
     /// Penalizes a node for which a call has waited in vain, for longer than a repeated call takes.
-    pub(super) fn report_stall(&self, node: NodeId) {
+    pub fn report_stall(&self, node: NodeId) {
         self.access_peer(node, |peer| {
             peer.failing_since.get_or_insert_with(Instant::now);
             if !peer.is_forger() {

@@ -254,3 +254,63 @@ async fn a_coordinator_with_slow_checks_does_not_repeat_its_jobs() {
     println!("CPU time {cpu_seconds:.1}");
     assert!(cpu_seconds < 3.0 * 5.0);
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_scan_that_is_admitted_just_before_an_overload_finishes_during_it() {
+    let mut traffic = Traffic::new(7);
+    let (_, query) = &mut traffic.add_queries(0.0..0.1, 10.0, DASHBOARDS)[0];
+    (query.runs, query.scan_seconds) = (0..5, 30.0);
+    traffic.add_queries(0.2..45.0, 400.0, SELECTIVE);
+    let outcomes = traffic
+        .replay_queries(&Network::start(LOCAL_ROUND_TRIP))
+        .await;
+    let slowest = compute_quantile(outcomes.iter().map(|x| x.latency_seconds), 1.0);
+    println!(
+        "scan {:.1}, slowest {slowest:.1}",
+        outcomes[0].latency_seconds
+    );
+    assert!(outcomes[0].is_answered && slowest < 26.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn admission_corrects_a_low_estimate_of_the_final_step() {
+    let (network, mut traffic) = (Network::start(LOCAL_ROUND_TRIP), Traffic::new(8));
+    *network.omitted_final_share.lock() = 0.8;
+    traffic.add_queries(0.0..1.0, 1.0, Mix(0.0, 0.0));
+    let (client, query) = (Client::new(&network), &traffic.queries[0].1);
+    // Twice the capacity of one node.
+    let send_query = async |index: u32| {
+        sleep(Duration::from_millis(6) * index).await;
+        let (start, key) = (Instant::now(), (index % u32::from(KEY_COUNT)) as u8);
+        _ = client
+            .send_to_coordinator(
+                0,
+                &Query {
+                    key,
+                    ..query.clone()
+                },
+            )
+            .await;
+        start.elapsed().as_secs_f64()
+    };
+    let slowest = compute_quantile(join_all((0..4_000).map(send_query)).await.into_iter(), 1.0);
+    println!("slowest {slowest:.1}");
+    assert!(slowest < 8.0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_job_whose_hedges_have_expired_fails_and_then_avoids_its_stalled_worker() {
+    let (network, mut traffic) = (Network::start(LOCAL_ROUND_TRIP), Traffic::new(9));
+    let (_, query) = &mut traffic.add_queries(0.0..1.0, 1.0, DASHBOARDS)[0];
+    (query.runs, query.scan_seconds) = (0..1, 120.0);
+    network.faults.lock().insert(1, Fault::Stalled);
+    let (client, start) = (Client::new(&network), Instant::now());
+    for is_answered in [false, true] {
+        *network.job_expiry.lock() = Some(Instant::now() + Duration::from_secs(9));
+        assert_eq!(
+            client.send_to_coordinator(9, query).await.is_ok(),
+            is_answered
+        );
+    }
+    assert!(start.elapsed() < Duration::from_secs(300));
+}

@@ -59,6 +59,10 @@ pub struct Network {
     pub faults: Mutex<HashMap<u16, Fault>>,
     /// How long each check waits for its start.
     pub check_delay: Mutex<Duration>,
+    /// The share of a final step's cost that its estimate at admission omits.
+    pub omitted_final_share: Mutex<f64>,
+    /// Workers refuse jobs from this time on, as after the expiry of a header.
+    pub job_expiry: Mutex<Option<Instant>>,
     /// By node.
     pub cpu_seconds: Mutex<[f64; MACHINE_COUNT as usize]>,
 }
@@ -142,6 +146,8 @@ impl Network {
             round_trip,
             faults: Mutex::default(),
             check_delay: Mutex::default(),
+            omitted_final_share: Mutex::default(),
+            job_expiry: Mutex::default(),
             cpu_seconds: Mutex::default(),
         });
         for (index, router) in (0..).zip(&network.routers) {
@@ -180,6 +186,13 @@ impl Client {
             failover: Failover::new(1).with_probes(pool.clone()),
             pool,
         }
+    }
+
+    pub async fn send_to_coordinator(&self, index: u16, query: &Query) -> Result<(), RpcError> {
+        let call = Answer(query.clone(), Duration::ZERO);
+        self.pool
+            .call(get_node(index), &call, Duration::from_secs(1_800))
+            .await
     }
 
     pub async fn send_query(&self, query: &Query) -> Result<(), Vec<RpcError>> {
@@ -227,10 +240,9 @@ impl Node {
             }));
         }
         let descriptions: Vec<_> = jobs.iter().map(Job::describe).collect::<Result<_, _>>()?;
-        (self
-            .scheduler
-            .admit_jobs(ticket, &descriptions, &[build_cost(FINAL_SECONDS)]))
-        .await?;
+        let final_step =
+            build_cost(FINAL_SECONDS * (1.0 - *self.network.omitted_final_share.lock()));
+        (self.scheduler.admit_jobs(ticket, &descriptions, final_step)).await?;
         try_join_all(jobs.into_iter().map(|job| self.obtain_job(Arc::new(job)))).await?;
         self.run_task(ticket, TaskKind::Final, FINAL_SECONDS, 1.0)
             .await
@@ -295,6 +307,14 @@ impl JobService for Node {
         _peer: Option<NodeId>,
         request: Bytes,
     ) -> Result<Arc<Self::Query>, RpcError> {
+        if self
+            .network
+            .job_expiry
+            .lock()
+            .is_some_and(|time| time <= Instant::now())
+        {
+            return Err(RpcError::unavailable("the header has expired"));
+        }
         let query: Query = codec::decode(&request).unwrap();
         Ok(Arc::new((query.clone(), query.build_ticket())))
     }

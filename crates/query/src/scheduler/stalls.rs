@@ -1,0 +1,81 @@
+//! The end of a job whose only pending workers may be faulty. The other holders refuse a late hedge,
+//! because its header has expired, so only a new request of the client can reach them.
+
+use std::time::Duration;
+
+use moka::sync::Cache;
+use tallyhouse_primitives::Digest;
+use tokio::{sync::watch, time::sleep};
+
+const MIN_STALL_TIMEOUT: Duration = Duration::from_secs(15);
+const HEDGE_DELAYS_PER_STALL: u32 = 4;
+const MAX_STALLED_JOB_COUNT: u64 = 4_096;
+
+/// The duration of each job's last stalled attempt, by its key.
+pub struct StallTimeouts(Cache<Digest, Duration>);
+
+/// The attempts of one job.
+pub struct Attempts {
+    max_faulty_clusters: usize,
+    counts: watch::Sender<AttemptCounts>,
+}
+
+#[derive(Default)]
+struct AttemptCounts {
+    started_count: usize,
+    /// The first success ends the job, so these have failed or were cancelled.
+    ended_count: usize,
+}
+
+pub struct PendingAttempt<'a>(&'a Attempts);
+
+impl StallTimeouts {
+    pub fn new() -> Self {
+        Self(Cache::new(MAX_STALLED_JOB_COUNT))
+    }
+
+    /// The timeout triples with each stall, since the worker may be honest, and it or its link slow.
+    pub fn get_timeout(&self, key: &Digest, hedge_delay: Duration) -> Duration {
+        MIN_STALL_TIMEOUT
+            .max(HEDGE_DELAYS_PER_STALL * hedge_delay)
+            .max(3 * self.0.get(key).unwrap_or_default())
+    }
+
+    pub fn record_stall(&self, key: Digest, elapsed: Duration) {
+        self.0.insert(key, elapsed);
+    }
+}
+
+impl Attempts {
+    pub fn new(max_faulty_clusters: usize) -> Self {
+        Self {
+            max_faulty_clusters,
+            counts: watch::Sender::default(),
+        }
+    }
+
+    pub fn start_attempt(&self) -> PendingAttempt<'_> {
+        self.counts.send_modify(|counts| counts.started_count += 1);
+        PendingAttempt(self)
+    }
+}
+
+impl PendingAttempt<'_> {
+    /// Returns after `timeout`, once another attempt has failed meanwhile and at most `f` are pending.
+    pub async fn wait_for_stall(&self, timeout: Duration) {
+        let mut receiver = self.0.counts.subscribe();
+        let previous_count = receiver.borrow().ended_count;
+        sleep(timeout).await;
+        let is_stalled = |counts: &AttemptCounts| {
+            counts.ended_count > previous_count
+                && counts.started_count - counts.ended_count <= self.0.max_faulty_clusters
+        };
+        _ = receiver.wait_for(is_stalled).await;
+    }
+}
+
+impl Drop for PendingAttempt<'_> {
+    fn drop(&mut self) {
+        self.0.counts.send_modify(|counts| counts.ended_count += 1);
+    }
+}

@@ -1,0 +1,13 @@
+# Lead: one silent holder stalled a long query or an audit until its timeout
+
+**Found by** a review of fixed timeouts (a model).
+
+**Cause.** A job is hedged after twice its expected time, and an audit after 10 s. By then the request's header can have expired, so honest holders refuse the hedge. The caller then waited for the silent node: a coordinator for up to an hour.
+
+**Fix.** Once only `f` attempts remain, a job fails after 15 s or four hedge delays, and an audit's unit after 20 s. The silent node is penalized, and the client repeats at a new header. Each timeout triples after a stall, since the node may be honest, and it or its link slow.
+
+**The same mistake elsewhere.** The calls for the signatures and commitments of views had timeouts of 0.5 to 3 s whatever the round trip. They now add three round trips. A transfer of commitments that is slower than that still ends, and the node computes them itself.
+
+**Test.** `a_job_whose_hedges_have_expired_fails_and_then_avoids_its_stalled_worker`, in simulated time.
+
+**Cost.** An honest job that takes over 15 s and eight times its estimate is started again, if its hedges are refused.
