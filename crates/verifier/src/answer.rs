@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyhouse_circuit::{Cut, FinalProof, PieceProof};
 use tallyhouse_ledger_types::{ManifestProof, ViewId};
-use tallyhouse_plan::{Cell, QueryPlan, QueryResult, ResultRow};
+use tallyhouse_plan::{Cell, QueryPlan, QueryResult, ResultRow, TableBounds};
 use tallyhouse_primitives::{I256, codec};
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_views::{Cover, ViewLayout};
@@ -135,12 +135,33 @@ impl CompiledQuery {
         count_result_row_bytes(self.circuit().plan())
     }
 
+    /// Returns the product of the numbers of values that the group keys can take.
+    fn count_possible_groups(&self) -> u64 {
+        let (schema, head) = (&self.table().definition.schema, &self.table().head);
+        let bounds = TableBounds::new(
+            schema,
+            |column| head.get_dictionary(column).length,
+            Some(head.days),
+        );
+        let count_values = |key| {
+            let range = bounds.bound_expression(key).ok()?;
+            u64::try_from(range.max.checked_sub(range.min)?)
+                .ok()?
+                .checked_add(1)
+        };
+        (self.circuit().plan().group_keys.iter())
+            .map(|key| count_values(key).unwrap_or(u64::MAX))
+            .fold(1, u64::saturating_mul)
+    }
+
     /// Decodes proofs and one result, within the memory that the largest valid result needs.
     pub(crate) fn decode_with_result<T: DeserializeOwned>(
         &self,
         encoded: &[u8],
     ) -> Result<T, AnswerError> {
-        let row_count = (self.get_max_result_rows() as u64).min(self.table().head.row_count);
+        let row_count = (self.get_max_result_rows() as u64)
+            .min(self.table().head.row_count)
+            .min(self.count_possible_groups());
         let max_heap_bytes = FIXED_PROOF_HEAP_BYTES
             + PROOF_HEAP_RATIO * encoded.len()
             + row_count as usize * self.count_result_row_bytes();

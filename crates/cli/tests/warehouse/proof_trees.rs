@@ -277,6 +277,16 @@ async fn the_decoder_allows_the_memory_of_a_result_that_the_table_can_have() {
         Answer::decode(&query, &encoded).unwrap().result.rows.len(),
         row_count
     );
+    // Twelve boolean keys allow 4,096 groups, however many rows the table has.
+    let plan = QueryPlan {
+        group_keys: vec![Expr::IsValid(3); 12],
+        ..plan
+    };
+    let query = CompiledQuery::new(fixture.network.genesis(), &table, &plan).unwrap();
+    assert!(matches!(
+        Answer::decode(&query, &encoded),
+        Err(AnswerError::Decode(_))
+    ));
 }
 
 #[tokio::test(flavor = "multi_thread")]
