@@ -99,3 +99,35 @@ def test_forked_worker_uses_its_own_connection(owner: User) -> None:
     worker.join(TIMEOUT_SECONDS)
     worker.kill()
     assert worker.exitcode == 0
+
+
+def test_forked_worker_drops_an_inherited_connection(owner: User) -> None:
+    connections = [tallyhouse.connect(owner.profile)]
+    connections[0].query("SHOW TABLES")
+
+    def replace_connection() -> None:
+        connections.pop().close()
+        tallyhouse.connect(owner.profile).query("SHOW TABLES", timeout=TIMEOUT_SECONDS)
+
+    worker = multiprocessing.get_context("fork").Process(target=replace_connection)
+    worker.start()
+    worker.join(TIMEOUT_SECONDS)
+    worker.kill()
+    assert worker.exitcode == 0
+    with connections[0] as connection:
+        connection.query("SHOW TABLES", timeout=TIMEOUT_SECONDS)
+
+
+def test_frame_that_release_0_2_saved_as_dates_is_not_added_again(
+    connection: tallyhouse.Connection,
+) -> None:
+    connection.query("CREATE TABLE upgraded (seen TIMESTAMP)", timeout=TIMEOUT_SECONDS)
+    first, second = date(2027, 1, 7), datetime(2027, 1, 8, 9, 30)
+    connection.append("upgraded", {"seen": [first, second.date()]}, allow_duplicates=False)
+    with pytest.raises(tallyhouse.InvalidRequestError, match=r"release 0\.2"):
+        connection.append("upgraded", {"seen": [first, second]}, allow_duplicates=False)
+    for expected in (3, 0):
+        receipt = connection.append(
+            "upgraded", {"seen": [first, first, second]}, allow_duplicates=False
+        )
+        assert receipt.added_row_count == expected

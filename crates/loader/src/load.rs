@@ -38,6 +38,8 @@ pub struct CheckedFile {
     batch_hashes: Vec<blake3::Hash>,
     /// Whether release 0.2 read other rows.
     depends_on_version: bool,
+    /// The input of earlier releases. It differs from `source` if the caller converted data to it.
+    earlier_source: Source,
     pub row_count: u64,
     pub dimension_values: DimensionValues,
 }
@@ -107,6 +109,7 @@ impl CheckedFile {
         }
         let rows_digest = Digest(hasher.finalize().into());
         Ok(Self {
+            earlier_source: source.clone(),
             source,
             schema: schema.clone(),
             options: options.clone(),
@@ -116,6 +119,11 @@ impl CheckedFile {
             row_count,
             dimension_values,
         })
+    }
+
+    /// Names the file to which releases 0.1 and 0.2 converted the same data, with other values.
+    pub fn set_earlier_source(&mut self, source: Source) {
+        (self.earlier_source, self.depends_on_version) = (source, true);
     }
 }
 
@@ -156,13 +164,17 @@ fn list_earlier_options(options: &ReadOptions, version: ReaderVersion) -> Vec<Re
         .collect()
 }
 
-/// Fails if release 0.1 misread `earlier`, because continuing its load would save more wrong rows.
-async fn check_release_0_1_reading(earlier: CheckedFile) -> Result<CheckedFile, ClientError> {
+/// Fails if release 0.1 misread `file` as `earlier`, because continuing would save more wrong rows.
+async fn check_release_0_1_reading(
+    file: &CheckedFile,
+    earlier: CheckedFile,
+) -> Result<CheckedFile, ClientError> {
     let options = ReadOptions {
         version: ReaderVersion::Release0_1,
         ..earlier.options
     };
-    let corrected = CheckedFile::check(earlier.source, &earlier.schema, &options, |_| {}).await;
+    let corrected =
+        CheckedFile::check(file.source.clone(), &earlier.schema, &options, |_| {}).await;
     (corrected.ok().filter(|file| file.rows_digest == earlier.rows_digest)).ok_or_else(|| {
         ClientError::invalid(
             "release 0.1 already loaded this file, and read its header, delimiter, encoding, timestamps or Parquet types differently; use --allow-duplicates to add all rows again, or load it into a new table",
@@ -177,7 +189,8 @@ impl Loader {
         file: &CheckedFile,
         options: ReadOptions,
     ) -> Result<Option<(CheckedFile, LoadOrigin)>, ClientError> {
-        let earlier = CheckedFile::check(file.source.clone(), &file.schema, &options, |_| {}).await;
+        let earlier =
+            CheckedFile::check(file.earlier_source.clone(), &file.schema, &options, |_| {}).await;
         let Some(earlier) = earlier
             .ok()
             .filter(|earlier| earlier.rows_digest != file.rows_digest)
@@ -208,7 +221,7 @@ impl Loader {
                 if let Some((earlier, LoadOrigin::Format1)) =
                     self.find_earlier_reading(file, options).await?
                 {
-                    return check_release_0_1_reading(earlier).await.map(Some);
+                    return check_release_0_1_reading(file, earlier).await.map(Some);
                 }
             }
         }
@@ -216,7 +229,7 @@ impl Loader {
             for options in list_earlier_options(&file.options, ReaderVersion::Release0_2) {
                 if self.find_earlier_reading(file, options).await?.is_some() {
                     return Err(ClientError::invalid(
-                        "an earlier load had these rows as release 0.2 read them: without rows of only blank fields, with \"\" as NULL or with NaN as a text; use --allow-duplicates to add all rows again",
+                        "an earlier load had these rows as release 0.2 read them: without rows of only blank fields, with \"\" as NULL, with NaN as a text or with a data frame's times as dates; use --allow-duplicates to add all rows again",
                     ));
                 }
             }

@@ -29,7 +29,7 @@ pyo3::import_exception!(tallyhouse.errors, VerificationError);
 #[pyclass(frozen)]
 struct Connection {
     client: Arc<Client>,
-    runtime: Runtime,
+    runtime: Arc<Runtime>,
     process_id: u32,
 }
 
@@ -169,6 +169,16 @@ fn convert_response<'py>(
     Ok(fields)
 }
 
+impl Drop for Connection {
+    /// A forked process has none of the threads that the destructors wait for, and shares the
+    /// parent's epoll instance, so it leaks both fields.
+    fn drop(&mut self) {
+        if process::id() != self.process_id {
+            std::mem::forget((self.client.clone(), self.runtime.clone()));
+        }
+    }
+}
+
 impl Connection {
     fn run_operation<T: Send>(
         &self,
@@ -196,7 +206,7 @@ impl Connection {
                 .map_err(convert_error)?;
             Ok(Self {
                 client: Arc::new(client),
-                runtime,
+                runtime: Arc::new(runtime),
                 process_id: process::id(),
             })
         })
@@ -261,6 +271,7 @@ impl Connection {
         python: Python<'_>,
         table: &str,
         path: PathBuf,
+        earlier_path: Option<PathBuf>,
         options: AppendOptions,
         timeout: f64,
     ) -> PyResult<(u64, u64, u64)> {
@@ -285,13 +296,16 @@ impl Connection {
                 .client
                 .find_table(&name, Instant::now() + timeout)
                 .await?;
-            let file = CheckedFile::check(
+            let mut file = CheckedFile::check(
                 Source::from_path(&path)?,
                 &table.definition.schema,
                 &options,
                 |_| {},
             )
             .await?;
+            if let Some(path) = &earlier_path {
+                file.set_earlier_source(Source::from_path(path)?);
+            }
             Ok::<_, ClientError>((table.head, file))
         };
         let (checked_head, file) = self.run_operation(python, check)?.map_err(convert_error)?;

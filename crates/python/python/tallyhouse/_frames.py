@@ -10,8 +10,11 @@ from typing import Any
 import pyarrow as pa
 
 
-def convert_to_arrow(data: Any) -> pa.Table:
-    """Return the pandas, Polars or Arrow table `data` in types that Parquet can hold."""
+def convert_to_arrow(data: Any) -> tuple[pa.Table, pa.Table | None]:
+    """Return the pandas, Polars or Arrow table `data` in types that Parquet can hold.
+
+    The second table is the conversion of releases 0.1 and 0.2, if it has other types.
+    """
     # Another thread may be importing pandas, which then lacks its attributes.
     frame_type: Any = getattr(sys.modules.get("pandas"), "DataFrame", ())
     if isinstance(data, frame_type):
@@ -21,6 +24,7 @@ def convert_to_arrow(data: Any) -> pa.Table:
     else:
         table = pa.table(data)
         sources = list(data.values()) if isinstance(data, Mapping) else []
+    date_columns = {}
     for index, (name, column) in enumerate(zip(table.column_names, table.columns, strict=True)):
         if pa.types.is_dictionary(column.type) and column.type.value_type == pa.string_view():
             chunks = [x.dictionary.cast(pa.large_string()).take(x.indices) for x in column.chunks]
@@ -34,7 +38,9 @@ def convert_to_arrow(data: Any) -> pa.Table:
         ):
             times = [_convert_to_datetime(value) for value in sources[index]]
             table = table.set_column(index, name, pa.array(times, from_pandas=True))
-    return table
+            date_columns[index] = column
+    earlier_columns = [date_columns.get(*entry) for entry in enumerate(table.columns)]
+    return table, pa.table(earlier_columns, names=table.column_names) if date_columns else None
 
 
 def _convert_to_datetime(value: object) -> object:

@@ -9,7 +9,12 @@ class Connection:
         self, sql: str, parameters: list[tuple[str | None, str]], timeout: float, window_scope: str
     ) -> dict[str, Any]: ...
     def append_file(
-        self, table: str, path: str, options: dict[str, bool], timeout: float
+        self,
+        table: str,
+        path: str,
+        earlier_path: str | None,
+        options: dict[str, bool],
+        timeout: float,
     ) -> tuple[int, int, int]: ...
     def accept_price(self, table: str, price: int) -> None: ...
     def flush_payments(self) -> None: ...

@@ -70,9 +70,16 @@ def _encode_parameter(value: object) -> tuple[str | None, str]:
     raise InvalidRequestError(f"a parameter of type {type(value).__name__} is not supported")
 
 
-def _write_parquet(data: Any, path: str) -> None:
+def _write_parquet(data: Any, path: str, allow_duplicates: bool) -> str | None:
+    """Return the path of a second file, if that identifies an earlier release's load of `data`."""
     try:
-        pq.write_table(convert_to_arrow(data), path)
+        table, earlier_table = convert_to_arrow(data)
+        pq.write_table(table, path)
+        if allow_duplicates or earlier_table is None:
+            return None
+        earlier_path = f"{path}.earlier"
+        pq.write_table(earlier_table, earlier_path)
+        return earlier_path
     except (pa.ArrowException, OverflowError, TypeError, ValueError) as error:
         raise InvalidRequestError(f"data cannot be converted to Arrow: {error}") from error
 
@@ -140,8 +147,9 @@ class Connection:
         }
         with tempfile.TemporaryDirectory(prefix="tallyhouse-") as directory:
             path = os.path.join(directory, "rows.parquet")
-            _write_parquet(data, path)
-            return Receipt(*self._get_open_native().append_file(table, path, options, timeout))
+            earlier_path = _write_parquet(data, path, allow_duplicates)
+            native = self._get_open_native()
+            return Receipt(*native.append_file(table, path, earlier_path, options, timeout))
 
     def accept_price(self, table: str, price: int) -> None:
         """Agree to pay up to `price` credits for each answer from `table`."""
