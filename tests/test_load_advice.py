@@ -69,6 +69,25 @@ def test_skipped_rows_stay_in_the_advice(owner: User) -> None:
     assert_has_ids(owner, "skipping", range(30))
 
 
+@pytest.mark.parametrize(
+    ("table", "rows"),
+    [
+        ("bad_value", "id,a,firm\n0,,\n1,,\nx,,\n2,,\n"),
+        ("short_row", "id,a,firm\n0,,\n1,,\n9\n2,,\n"),
+        ("bad_writer", "id,a,firm\n0,,\n1,,\n9,,acme\n2,,\n"),
+        ("bad_json", '{"id":0}\n{"id":1}\n{"id":\n{"id":2}\n'),
+    ],
+)
+def test_stream_resumes_after_an_invalid_row(owner: User, table: str, rows: str) -> None:
+    columns = "id INT NOT NULL, a TEXT, firm TEXT"
+    owner.run_sql(f"CREATE TABLE {table} ({columns}) WITH (writer_column='firm')")
+    for flags in ([], ["--skip-rows=2"]):
+        result = owner.run_command("load", *flags, table, "-", stdin=rows, expected_code=2)
+        assert "--skip-rows 2\n" in result.stderr
+    owner.run_command("load", "--skip-rows=3", table, "-", stdin=rows)
+    assert_has_ids(owner, table, range(3))
+
+
 def test_stream_saves_the_rows_before_another_writer_or_a_total(owner: User) -> None:
     owner.run_sql("CREATE TABLE prefix (id INT, note TEXT, firm TEXT) WITH (writer_column='firm')")
     for rows, cause in [("1,,\n2,,\n9,,acme\n", "writer column"), ("3,,\n4,,\n7,Total,\n", "sum")]:

@@ -43,6 +43,29 @@ fn count_lines(bytes: &[u8]) -> u64 {
     (memchr_iter(b'\n', bytes).count() + lone_returns.count()) as u64
 }
 
+/// Converts increasing offsets in a block, none of them inside a line break, to line numbers.
+pub(crate) struct LineCounter<'a> {
+    bytes: &'a [u8],
+    offset: usize,
+    line: u64,
+}
+
+impl<'a> LineCounter<'a> {
+    pub fn new(block: &'a Block) -> Self {
+        Self {
+            bytes: &block.bytes,
+            offset: 0,
+            line: block.first_line,
+        }
+    }
+
+    pub fn advance_to(&mut self, offset: usize) -> u64 {
+        self.line += count_lines(&self.bytes[self.offset..offset]);
+        self.offset = offset;
+        self.line
+    }
+}
+
 impl Block {
     /// Returns the line of the first byte from `offset` on that is not a line break.
     pub fn find_line(&self, offset: usize) -> u64 {
@@ -50,12 +73,7 @@ impl Block {
             .iter()
             .take_while(|byte| b"\r\n".contains(byte))
             .count();
-        self.get_record_line(offset + break_length)
-    }
-
-    /// Returns the line of the record that starts at `offset`, which may be empty.
-    pub fn get_record_line(&self, offset: usize) -> u64 {
-        self.first_line + count_lines(&self.bytes[..offset])
+        LineCounter::new(self).advance_to(offset + break_length)
     }
 
     /// Returns the text of the lines before the first invalid byte, and the error if there is one.

@@ -4,7 +4,7 @@ use tallyhouse_schema::{TableSchema, Value};
 
 use crate::{
     EmptyRows, InputError, QuotedEmpty, ReadOptions, ReaderVersion,
-    blocks::{Block, BlockReader},
+    blocks::{Block, BlockReader, LineCounter},
     columns::map_columns,
     error::quote_text,
     header::{
@@ -97,7 +97,7 @@ impl CsvParser {
 
     /// The reading of an earlier release only identifies a load, so it needs none of these checks.
     fn rejects_ambiguity(&self) -> bool {
-        self.pass == Pass::Load && self.options.version == ReaderVersion::Current
+        self.pass != Pass::Inference && self.options.version == ReaderVersion::Current
     }
 
     /// Sets `extra_field_count`. Fails if a delimiter in a value explains it in every sampled row.
@@ -274,20 +274,24 @@ impl CsvParser {
         let (text, encoding_error) = block.decode_text();
         let mut rows = ParsedRows::new(self.parsers.len());
         let (mut fields, mut offset) = (Vec::new(), 0);
+        let mut lines = LineCounter::new(block);
         while offset < text.len() {
-            let result = match self.dialect.split_record(&text[offset..], &mut fields) {
+            let mut locate_error = |error: InputError| error.at_line(lines.advance_to(offset));
+            let length = match self.dialect.split_record(&text[offset..], &mut fields) {
                 // The record continues on the line that cannot be decoded.
                 Err(RecordError::UnclosedQuote) if encoding_error.is_some() => break,
-                Err(error) => Err(InputError::new(error)),
-                Ok(length) if self.is_doubled_line_break(text, offset) => Ok(length),
-                Ok(length) => self.parse_record(&fields, &mut rows).map(|()| length),
+                Err(error) => return rows.finish(Some(locate_error(InputError::new(error)))),
+                Ok(length) => length,
             };
-            match result {
-                Ok(length) => offset += length,
-                Err(error) => {
-                    return rows.finish(Some(error.at_line(block.get_record_line(offset))));
+            if !self.is_doubled_line_break(text, offset)
+                && let Err(error) = self.parse_record(&fields, &mut rows)
+            {
+                match self.pass {
+                    Pass::Resume => rows.record_invalid_row(locate_error(error)),
+                    _ => return rows.finish(Some(locate_error(error))),
                 }
             }
+            offset += length;
         }
         rows.finish(encoding_error)
     }
@@ -306,7 +310,8 @@ impl CsvParser {
         if self.is_blank_record(fields, self.options.version) {
             let may_be_null = self.options.empty_rows.is_none()
                 && fields.len() == 1
-                && matches!(self.targets[..], [Some(target)] if self.parsers[target].column.is_nullable);
+                && matches!(self.targets[..], [Some(target)] if self.parsers[target].column.is_nullable)
+                && (fields[0].text.is_empty() || !self.is_typed_field(0));
             return match may_be_null && self.rejects_ambiguity() {
                 true => Err(InputError::new(EMPTY_LINE_ERROR)),
                 false => Ok(()),
@@ -334,7 +339,10 @@ impl CsvParser {
 
     /// Returns whether `fields` are a spacer, and not a row of NULLs and blank texts.
     fn is_blank_record(&self, fields: &[Field<'_>], version: ReaderVersion) -> bool {
-        if !fields.iter().all(Field::is_blank) || self.targets.len() == 1 && fields[0].is_quoted {
+        let is_quoted_row = self.targets.len() == 1
+            && fields[0].is_quoted
+            && (fields[0].text.is_empty() || !version.is_release_0_1());
+        if !fields.iter().all(Field::is_blank) || is_quoted_row {
             return false;
         }
         let fields = &fields[..fields.len().min(self.min_field_count)];

@@ -11,11 +11,12 @@ use tallyhouse_schema::{TableSchema, Value};
 
 use crate::{
     InputError, ReadOptions,
-    blocks::Block,
+    blocks::{Block, LineCounter},
     columns::{find_column, report_extra_column},
     number::convert_json_number,
     pipeline::ParsedRows,
     records::MAX_FIELDS,
+    source::Pass,
     text::ValueParser,
 };
 
@@ -74,23 +75,30 @@ pub(crate) struct JsonParser {
     schema: TableSchema,
     parsers: Vec<ValueParser>,
     options: ReadOptions,
+    pass: Pass,
 }
 
 impl JsonParser {
-    pub fn new(schema: &TableSchema, options: &ReadOptions) -> Self {
+    pub fn new(schema: &TableSchema, options: &ReadOptions, pass: Pass) -> Self {
         Self {
             schema: schema.clone(),
             parsers: ValueParser::build_for_schema(schema),
             options: options.clone(),
+            pass,
         }
     }
 
     pub fn parse_block(&self, block: &Block) -> ParsedRows {
         let (text, encoding_error) = block.decode_text();
         let (mut rows, mut targets) = (ParsedRows::new(self.parsers.len()), HashMap::new());
+        let mut lines = LineCounter::new(block);
         for (offset, line) in split_lines(text) {
             if let Err(error) = self.parse_line(line, &mut targets, &mut rows) {
-                return rows.finish(Some(error.at_line(block.find_line(offset))));
+                let error = error.at_line(lines.advance_to(offset));
+                match self.pass {
+                    Pass::Resume => rows.record_invalid_row(error),
+                    _ => return rows.finish(Some(error)),
+                }
             }
         }
         rows.finish(encoding_error)

@@ -108,7 +108,11 @@ impl ParquetColumn {
                 format!("a binary of {length} bytes, above the limit of {MAX_TEXT_BYTES}"),
             ),
             // For example, the integers of `pandas.period` count periods since 1970.
-            (_, Some(name)) if value_type.is_numeric() => Some(format!("the extension {name:?}")),
+            (_, Some(name))
+                if value_type.is_numeric() && version != ReaderVersion::Release0_1Uncorrected =>
+            {
+                Some(format!("the extension {name:?}"))
+            }
             _ => None,
         };
         Self {

@@ -35,6 +35,8 @@ pub(crate) struct RowNotes {
     pub total_labels: Vec<(usize, String)>,
     /// Whether release 0.2 read other rows.
     pub depends_on_version: bool,
+    /// The index and the error of each invalid row, which has only NULLs.
+    pub invalid_rows: Vec<(usize, InputError)>,
 }
 
 impl ParsedRows {
@@ -89,6 +91,16 @@ impl ParsedRows {
         }
         self.row_count += 1;
         Ok(())
+    }
+
+    /// Replaces the current row with a placeholder for `error`.
+    pub fn record_invalid_row(&mut self, error: InputError) {
+        for values in &mut self.rows.columns {
+            values.truncate(self.row_count);
+            values.push(Value::Null);
+        }
+        self.notes.invalid_rows.push((self.row_count, error));
+        self.row_count += 1;
     }
 
     /// Drops an incomplete row.

@@ -73,6 +73,8 @@ pub(crate) enum Pass {
     /// The column types are not known yet, so the checks that depend on them are left out.
     Inference,
     Load,
+    /// Like `Load`, but reading continues after an invalid row, which the caller may skip.
+    Resume,
 }
 
 struct CountingReader(Box<dyn Read + Send>, Arc<AtomicU64>);
@@ -302,7 +304,7 @@ impl Source {
                 }
             }
             Content::JsonLines(reader) => {
-                let parser = JsonParser::new(schema, options);
+                let parser = JsonParser::new(schema, options, pass);
                 read_text_tasks(
                     reader,
                     None,

@@ -7,12 +7,12 @@ use tallyhouse_client::{
     BatchReceipt, ClientError, LoadReport, TableWriter, WriteError, find_invalid_writer,
     insert_range,
 };
-use tallyhouse_primitives::Identity;
 use tallyhouse_schema::{MAX_BATCH_ROWS, RowBatch, TableSchema};
 use tokio::time::{Instant, sleep_until};
 
 use crate::{
-    Batches, InputError, Loader, ReadOptions, Source, load::report_interrupt, totals::ColumnTotals,
+    Batches, InputError, Loader, ReadOptions, Source, load::report_interrupt, source::Pass,
+    totals::ColumnTotals,
 };
 
 /// The longest that a row waits for others before it is sent.
@@ -27,12 +27,12 @@ struct RowCollector<'a> {
     batches: Batches,
     schema: &'a TableSchema,
     options: &'a ReadOptions,
-    writer: Identity,
     rows: RowBatch,
     /// The index of the first of `rows` in the input.
     first_row: u64,
     flush_time: Option<Instant>,
     totals: ColumnTotals,
+    skipped_rows: &'a [Range<u64>],
 }
 
 impl RowCollector<'_> {
@@ -45,10 +45,16 @@ impl RowCollector<'_> {
                 batch = self.batches.read_batch() => batch,
                 () = sleep_until(self.flush_time.unwrap_or_else(Instant::now)), if self.flush_time.is_some() => break,
             };
-            let batch = match batch {
+            let mut batch = match batch {
                 Ok(Some(batch)) => batch,
                 end => return Some(end.map(drop)),
             };
+            let first_row = self.first_row + self.rows.row_count() as u64;
+            let invalid_row = (std::mem::take(&mut batch.notes.invalid_rows).into_iter())
+                .find(|(row, _)| !is_skipped_row(first_row + *row as u64, self.skipped_rows));
+            if let Some((row, _)) = &invalid_row {
+                (batch.content.columns.iter_mut()).for_each(|values| values.truncate(*row));
+            }
             self.totals
                 .append_totals(ColumnTotals::from_rows(&batch.content), &batch.notes);
             for (values, new_values) in self.rows.columns.iter_mut().zip(batch.content.columns) {
@@ -56,6 +62,13 @@ impl RowCollector<'_> {
             }
             self.flush_time
                 .get_or_insert_with(|| Instant::now() + FLUSH_INTERVAL);
+            if let Some((row, mut error)) = invalid_row {
+                let number = first_row + row as u64 + 1;
+                error.cause += &format!(
+                    "; correct this row, or add its number, {number}, to the rows to skip"
+                );
+                return Some(Err(error));
+            }
         }
         None
     }
@@ -64,17 +77,14 @@ impl RowCollector<'_> {
     /// row of totals stays until more of the input decides.
     fn take_rows(&mut self, end: &mut InputEnd) -> RowBatch {
         let mut row_count = self.rows.row_count();
-        if let Some((tail_count, error)) = self.totals.find_total_row(self.schema, self.options) {
+        if let Some((tail_count, error)) = self.totals.find_total_row(self.schema, self.options)
+            && !is_skipped_row(
+                self.first_row + row_count as u64 - tail_count as u64,
+                self.skipped_rows,
+            )
+        {
             row_count = row_count.saturating_sub(tail_count);
             *end = end.is_some().then_some(Err(error));
-        }
-        if let Some((row, cause)) = find_invalid_writer(self.schema, &self.rows, self.writer)
-            && row < row_count
-        {
-            row_count = row;
-            *end = Some(Err(
-                InputError::new(cause).at_row(self.first_row + row as u64 + 1)
-            ));
         }
         self.first_row += row_count as u64;
         self.flush_time = None;
@@ -88,18 +98,20 @@ impl RowCollector<'_> {
     }
 }
 
+fn is_skipped_row(row: u64, skipped_rows: &[Range<u64>]) -> bool {
+    let index = skipped_rows.partition_point(|range| range.end <= row);
+    skipped_rows
+        .get(index)
+        .is_some_and(|range| range.start <= row)
+}
+
 /// Removes `skipped_rows` from `rows`, which start at `first_row`, and returns the others' indexes.
 fn remove_skipped_rows(
     rows: &mut RowBatch,
     first_row: u64,
     skipped_rows: &[Range<u64>],
 ) -> Vec<u64> {
-    let is_kept = |row: &u64| {
-        let index = skipped_rows.partition_point(|range| range.end <= *row);
-        skipped_rows
-            .get(index)
-            .is_none_or(|range| *row < range.start)
-    };
+    let is_kept = |row: &u64| !is_skipped_row(*row, skipped_rows);
     let indexes = Vec::from_iter((first_row..).take(rows.row_count()).filter(is_kept));
     if indexes.len() < rows.row_count() {
         for values in &mut rows.columns {
@@ -148,16 +160,16 @@ impl Loader {
         let writer = open.await.ok_or_else(report_interrupt)??;
         let schema = &writer.table().definition.schema;
         let mut collector = RowCollector {
-            batches: source.read_batches(schema, options, |rows| rows),
+            batches: source.start_pass(Pass::Resume, schema, options, |rows| rows),
             schema,
             options,
-            writer: self.session.identity(),
             rows: RowBatch {
                 columns: vec![Vec::new(); schema.columns().len()],
             },
             first_row: 0,
             flush_time: None,
             totals: ColumnTotals::default(),
+            skipped_rows: &skipped_rows,
         };
         let (mut writes, mut end, mut report) =
             (FuturesOrdered::new(), None, LoadReport::default());
@@ -186,7 +198,12 @@ impl Loader {
                 mut input_end = collector.collect_rows(), if end.is_none() && writes.len() < MAX_PENDING_WRITES => {
                     let (first_row, mut rows) = (collector.first_row, collector.take_rows(&mut input_end));
                     end = input_end.map(|result| result.map_err(ClientError::from));
-                    let indexes = remove_skipped_rows(&mut rows, first_row, &skipped_rows);
+                    let mut indexes = remove_skipped_rows(&mut rows, first_row, &skipped_rows);
+                    if let Some((row, cause)) = find_invalid_writer(schema, &rows, self.session.identity()) {
+                        end = Some(Err(InputError::new(cause).at_row(indexes[row] + 1).into()));
+                        indexes.truncate(row);
+                        rows.columns.iter_mut().for_each(|values| values.truncate(row));
+                    }
                     if !indexes.is_empty() {
                         match writer.submit_rows(rows).await {
                             Ok(write) => writes.push_back(async { (indexes, write.wait_for_receipts().await) }),

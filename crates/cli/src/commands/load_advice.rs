@@ -101,7 +101,7 @@ InputKind::CopiedStream => ". Sending this input through a pipe again duplicates
             )
         }
         _ => format!(
-            ". Sending a saved or an unconfirmed row again can duplicate it. To add the other rows, {resend} with every listed range in --skip-ranges. Only a query of the table shows which unconfirmed rows were saved"
+            ". Sending a saved or an unconfirmed row again can duplicate it. To add the other rows, {resend} with every listed range in --skip-ranges. Only a query of the table shows which unconfirmed rows were saved, and one that it lacks can still be saved later"
         ),
     };
     if let count @ 1.. = kinds.len() - failed_index - 1 {
