@@ -20,6 +20,12 @@ def test_saved_answer_keeps_its_window_scope(network: Network, tmp_path: Path) -
     assert verified["rows"] == [[None, "3"], [None, "3"]]
     assert (verified["window_scope"], verified["is_partial"]) == ("shown", True)
     assert "Windows:   shown data only" in buyer.run_command("verify", path).stdout
+    # This is how a file without a stored scope is read.
+    inferred = buyer.run_command("verify", "--format=json", "--window-scope=all", path).stdout
+    assert [json.loads(inferred)[key] for key in ("rows", "window_scope")] == [
+        verified["rows"],
+        "shown",
+    ]
 
     totals = buyer.query_json("SELECT NULL, sum(n) FROM scoped GROUP BY port ORDER BY port")
     assert (totals["rows"], totals["withheld_cells"]) == ([[None, 3], [None, None]], [[1, 1]])

@@ -1,6 +1,12 @@
 //! Answers saved to a file, and their offline verification.
 
-use std::{collections::BTreeMap, fs::File, io::Read, path::Path};
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    io::Read,
+    path::Path,
+    sync::atomic::{AtomicBool, Ordering},
+};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -57,6 +63,8 @@ struct SavedSource<'a> {
     certified: &'a CertifiedHeader,
     genesis: &'a Genesis,
     verifier_key: VerifierKey,
+    /// Set when the query asks for a total that the file lacks.
+    lacks_total: &'a AtomicBool,
 }
 
 impl SavedAnswer {
@@ -155,6 +163,36 @@ impl SavedAnswer {
     /// The file chooses the SQL, the namespace and the header. The caller shows them to the user:
     /// they are in the public fields and the response's commitments.
     pub async fn verify(&self, genesis: &Genesis) -> Result<QueryResponse, ClientError> {
+        Ok(self.verify_with_scope(genesis).await?.0)
+    }
+
+    /// As [`Self::verify`], and also returns the window scope of the rows. Release 0.2 did not store
+    /// it, but only under the scope `shown` does a query leave out the proof of a total.
+    pub async fn verify_with_scope(
+        &self,
+        genesis: &Genesis,
+    ) -> Result<(QueryResponse, WindowScope), ClientError> {
+        let lacks_total = AtomicBool::new(false);
+        let evaluate = |scope| Box::pin(self.evaluate_query(genesis, scope, &lacks_total));
+        let result = evaluate(self.window_scope).await;
+        if self.window_scope == WindowScope::AllRows
+            && lacks_total.load(Ordering::Relaxed)
+            && let Ok(shown) = evaluate(WindowScope::ShownData).await
+            && !result
+                .as_ref()
+                .is_ok_and(|all| all.output.rows == shown.output.rows)
+        {
+            return Ok((shown, WindowScope::ShownData));
+        }
+        Ok((result?, self.window_scope))
+    }
+
+    async fn evaluate_query(
+        &self,
+        genesis: &Genesis,
+        window_scope: WindowScope,
+        lacks_total: &AtomicBool,
+    ) -> Result<QueryResponse, ClientError> {
         if self.network_id != *genesis.network_id() {
             let message = format!(
                 "the answer is from network {}, expected {}",
@@ -180,6 +218,7 @@ impl SavedAnswer {
                 certified,
                 genesis,
                 verifier_key,
+                lacks_total,
             },
             self.namespace,
         );
@@ -188,7 +227,7 @@ impl SavedAnswer {
             now_microseconds: self.now_microseconds,
             parameters: self.parameters.iter().map(to_datum).collect(),
             parameter_types: self.parameter_types.clone(),
-            window_scope: self.window_scope,
+            window_scope,
         };
         let output =
             query
@@ -252,7 +291,9 @@ impl AnswerSource for SavedSource<'_> {
     }
 
     fn can_answer_plan(&self, plan_id: &Digest) -> bool {
-        self.saved.answers.contains_key(plan_id)
+        let has_answer = self.saved.answers.contains_key(plan_id);
+        self.lacks_total.fetch_or(!has_answer, Ordering::Relaxed);
+        has_answer
     }
 
     async fn answer_plan(

@@ -24,6 +24,9 @@ pub struct Arguments {
     /// Without --genesis, a profile that names the genesis file. Its key is not read
     #[arg(long, value_name = "FILE", env = "TALLYHOUSE_PROFILE")]
     profile: Option<PathBuf>,
+    /// The scope of window aggregates, `all` or `shown`, which release 0.2 did not save [default: the file's]
+    #[arg(long, value_name = "SCOPE")]
+    window_scope: Option<WindowScope>,
     #[command(flatten)]
     output: OutputArguments,
     /// A file that `tallyhouse sql --save-answer` wrote
@@ -91,8 +94,10 @@ impl Arguments {
             (None, Some(path)) => ProfileFile::read_genesis(path)?,
             (None, None) => bail!("verify needs --genesis FILE or --profile FILE"),
         };
-        let answer = SavedAnswer::load(&self.answer_file)?;
-        let response = answer.verify(&genesis).await?;
+        let mut answer = SavedAnswer::load(&self.answer_file)?;
+        answer.window_scope = self.window_scope.unwrap_or(answer.window_scope);
+        let (response, window_scope) = answer.verify_with_scope(&genesis).await?;
+        answer.window_scope = window_scope;
         let description = describe_answer(&answer, &response);
         match self.output.format {
             Format::Json => {
