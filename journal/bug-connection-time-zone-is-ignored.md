@@ -10,8 +10,9 @@ sends it.
 
 **Fix.** The binder reports whether a statement converts between an instant and a local time without
 naming a zone. The proxy refuses such a query or `INSERT` on that connection until it accepts UTC.
-The analysis is conservative, and does not cover catalog queries or the definitions of views and
-indexes.
+The analysis is conservative. It also covers the definitions of views and indexes, and a local time
+that becomes an instant and a local time again, which changes if the zone skips that hour. Catalog
+queries are not bound, so their casts, comparisons and calls are checked as they run.
 
 **Test.** `test_time_zone_of_the_options_is_not_ignored` in `tests/test_proxy_types.py`.
 

@@ -49,6 +49,17 @@ def test_numeric_columns_have_modifiers(
         ("INSERT INTO invoices (sent) VALUES ('2024-01-01 10:00')", None),
         ("INSERT INTO invoices (sent) VALUES (%s)", ["2024-01-01 10:00"]),
         ("INSERT INTO invoices (day) VALUES (now())", None),
+        ("SELECT timestamp '2024-03-31 02:30'::timestamptz::timestamp", None),
+        ("SELECT extract(hour FROM to_timestamp('2024-03-31 02', 'YYYY-MM-DD HH24'))", None),
+        ("SELECT to_char(max(day), 'HH24') FROM invoices", None),
+        (
+            "CREATE MATERIALIZED VIEW v AS SELECT sent::date, count(*) FROM invoices GROUP BY 1",
+            None,
+        ),
+        ("CREATE INDEX ON invoices (date_trunc('day', sent))", None),
+        ("SELECT '2024-01-01 23:30Z'::timestamptz::date FROM pg_namespace", None),
+        ("SELECT to_char('2024-01-01 23:30Z'::timestamptz, 'DD') FROM pg_namespace", None),
+        ("SELECT 1 FROM pg_namespace WHERE '2024-01-01 23:30Z'::timestamptz > %s", ["2024-01-02"]),
     ],
 )
 def test_time_zone_of_the_options_is_not_ignored(
@@ -68,5 +79,13 @@ def test_statements_that_need_no_time_zone_run(uri: str) -> None:
         WHERE sent BETWEEN '2024-01-01 00:00Z' AND %s AND day > '2024-01-01'"""
     with psycopg.connect(uri, options=AMSTERDAM) as connection:
         connection.execute(sql, ["2025-01-01 00:00+01"])
+        connection.execute(
+            "CREATE MATERIALIZED VIEW daily AS SELECT day, count(*) FROM invoices GROUP BY 1",
+            prepare=True,
+        )
+        sql = """SELECT signed_at > '2024-01-01 00:00Z',
+            '2025-01-01'::date > '2024-01-01'::timestamp
+            FROM tallyhouse.last_answer"""
+        assert connection.execute(sql).fetchall() == [(True, True)]
         connection.execute("SET TIME ZONE 'UTC'")
         connection.execute("SELECT current_date")

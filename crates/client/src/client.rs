@@ -232,14 +232,25 @@ impl Client {
     ) -> Result<Description, ClientError> {
         let (deadline, types) = (Instant::now() + options.timeout, &options.parameter_types);
         let columns = match &parse_statement(sql)? {
-            Statement::Query(query) => {
+            statement @ (Statement::Query(query) | Statement::CreateView { query, .. }) => {
                 let describe = |catalog: Arc<RemoteCatalog<'a>>| async move {
                     query.describe(catalog.as_ref(), types).await
                 };
-                return Ok(self
+                let (mut description, _) = self
                     .evaluate_at_header(Attempt::new(self)?, deadline, describe)
-                    .await?
-                    .0);
+                    .await?;
+                if matches!(statement, Statement::CreateView { .. }) {
+                    description.columns.clear();
+                }
+                return Ok(description);
+            }
+            Statement::CreateIndex { table, keys, .. } => {
+                let table = self.find_table(table, deadline).await?;
+                return Ok(Description {
+                    uses_time_zone: (keys.iter())
+                        .any(|key| key.uses_time_zone(&table.definition.schema)),
+                    ..Description::default()
+                });
             }
             Statement::Insert(insert) => {
                 let table = self.find_table(&insert.table, deadline).await?;

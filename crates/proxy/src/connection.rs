@@ -11,15 +11,12 @@ use pgwire::{
     error::{ErrorInfo, PgWireError},
     messages::response::TransactionStatus,
 };
-use sqlparser::{
-    dialect::PostgreSqlDialect,
-    tokenizer::{Token, Tokenizer},
-};
+use sqlparser::tokenizer::Token;
 use tallyhouse_client::{
-    Client, ClientError, InsertBuffer, QueryResponse, Response, StatementOptions,
+    Client, ClientError, InsertBuffer, QueryResponse, Response, StatementOptions, WriteError,
     sql::{
-        Datum, Description, OutputColumn, QueryOutput, SqlError, SqlState, SqlType, Statement,
-        TableName, parse_query_syntax, parse_statement,
+        Datum, Description, OutputColumn, QueryOutput, SqlState, SqlType, Statement, TableName,
+        parse_query_syntax, parse_statement, tokenize,
     },
 };
 use tokio::time::Instant;
@@ -138,9 +135,7 @@ impl Request {
             Err(error) if error.state == SqlState::LimitExceeded => return Err(error.into()),
             result => result.map(|statement| Effect::from_statement(&statement)),
         };
-        let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, sql)
-            .tokenize()
-            .map_err(SqlError::from)?;
+        let mut tokens = Vec::from_iter(tokenize(sql)?.into_iter().map(|token| token.token));
         tokens.retain(|token| !matches!(token, Token::Whitespace(_) | Token::SemiColon));
         if tokens
             .first()
@@ -269,21 +264,15 @@ impl Connection {
         parameters: &[Datum],
     ) -> Result<(), ClientError> {
         let settings = self.get_settings();
-        let Some(zone) = settings.get_unsupported_zone() else {
+        if settings.get_unsupported_zone().is_none() {
             return Ok(());
-        };
+        }
         let description = match (request, prepared) {
             (Request::Copy(query, _), _) => &self.describe_request(query, Vec::new()).await?,
             (_, Some(description)) => description,
             (_, None) => &self.describe_request(request, Vec::new()).await?,
         };
-        if !description.depends_on_time_zone(parameters) {
-            return Ok(());
-        }
-        let message = format!(
-            "the statement depends on the time zone, which is always UTC, but the connection asked for {zone:?}; name the zone in the SQL, as in AT TIME ZONE, or accept UTC with SET TIME ZONE 'UTC'"
-        );
-        Err(SqlState::Unsupported.with_message(message).into())
+        settings.check_zone_use(|| description.depends_on_time_zone(parameters))
     }
 
     pub fn set_buffering(&self, is_buffering: bool) {
@@ -307,10 +296,27 @@ impl Connection {
 
     /// Returns the number of buffered rows before the first that is not saved, and that row's error,
     /// which numbers the rows from the start of the pipeline.
-    pub async fn save_buffered_rows(&self) -> (usize, Result<(), ClientError>) {
+    pub async fn save_buffered_rows(
+        &self,
+        cancellation: impl Future<Output = ()>,
+    ) -> (usize, Result<(), ClientError>) {
         let mut buffer = self.buffer.lock().await;
         let row_count = buffer.get_row_count();
-        let result = buffer.save_rows().await;
+        let result = tokio::select! {
+            biased;
+            () = cancellation => None,
+            result = buffer.save_rows() => Some(result),
+        };
+        let result = result.unwrap_or_else(|| {
+            // Saving takes the rows out of the buffer before it sends any.
+            let has_started = std::mem::take(&mut *buffer).get_row_count() < row_count;
+            Err(WriteError {
+                unconfirmed_rows: Vec::from_iter(has_started.then_some(0..row_count as u64)),
+                ..ClientError::invalid("canceling statement due to user request")
+                    .with_sqlstate("57014")
+                    .into()
+            })
+        });
         let mut state = self.state.lock();
         let Err(error) = result else {
             state.saved_row_count += row_count as u64;
@@ -356,10 +362,10 @@ impl Connection {
         PgWireError::UserError(Box::new(info))
     }
 
-    pub fn record_error(&self) {
+    pub fn record_error(&self, error: &ErrorInfo) {
         let mut state = self.state.lock();
         (state.saved_row_count, state.earlier_row_count) = (0, 0);
-        state.transaction.record_error();
+        state.transaction.record_error(error);
     }
 
     /// Records that no batch of `INSERT`s continues past this point.

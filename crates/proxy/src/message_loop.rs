@@ -10,7 +10,7 @@ use pgwire::{
         ClientInfo, ClientPortalStore, DEFAULT_NAME, NoopHandler, PgWireConnectionState,
         store::PortalStore,
     },
-    error::{PgWireError, PgWireResult},
+    error::{ErrorInfo, PgWireError, PgWireResult},
     messages::{PgWireFrontendMessage as Message, response::TransactionStatus},
     tokio::server::{
         MaybeTls, PgWireMessageServerCodec, negotiate_tls, process_error, process_message,
@@ -26,7 +26,7 @@ use tokio_util::codec::{Decoder, Framed};
 
 use crate::{
     connection::Request,
-    protocol::{PreparedStatement, convert_error},
+    protocol::{PreparedStatement, convert_error, listen_for_cancellation},
     reply_writer::ReplyWriter,
     server::Handlers,
 };
@@ -141,7 +141,7 @@ impl MessageLoop {
             ),
         };
         if (!keeps_buffer || self.socket.get_ref().is_full())
-            && let Err(error) = self.save_buffered_rows().await?
+            && let Err(error) = self.save_buffered_rows(false).await?
         {
             self.send_error(error, true).await?;
         }
@@ -162,7 +162,8 @@ impl MessageLoop {
         };
         if let Err(error) = result {
             // The failure of an earlier `INSERT` comes first, and skips this message.
-            let save_error = self.save_buffered_rows().await?.err();
+            let is_cancelled = matches!(error, PgWireError::QueryCanceled);
+            let save_error = self.save_buffered_rows(is_cancelled).await?.err();
             if has_sql && save_error.is_none() {
                 connection.end_batch();
             }
@@ -203,12 +204,24 @@ impl MessageLoop {
     }
 
     /// Completes the buffered `INSERT`s up to the first that is not saved, and returns its error.
-    async fn save_buffered_rows(&mut self) -> io::Result<PgWireResult<()>> {
+    /// If `is_cancelled`, none is sent.
+    async fn save_buffered_rows(&mut self, is_cancelled: bool) -> io::Result<PgWireResult<()>> {
         if !self.socket.get_ref().is_delaying() {
             return Ok(Ok(()));
         }
         self.socket.flush().await?;
-        let (saved_count, result) = self.handlers.queries.0.save_buffered_rows().await;
+        let request = listen_for_cancellation(&self.socket);
+        let cancellation = async {
+            if !is_cancelled {
+                request.await;
+            }
+        };
+        let (saved_count, result) = self
+            .handlers
+            .queries
+            .0
+            .save_buffered_rows(cancellation)
+            .await;
         self.socket.get_mut().release_replies(saved_count).await?;
         Ok(result.map_err(convert_error))
     }
@@ -216,7 +229,9 @@ impl MessageLoop {
     /// Fails after a fatal `error`, so that no later message is read.
     async fn send_error(&mut self, error: PgWireError, awaits_sync: bool) -> io::Result<()> {
         let (connection, is_fatal) = (&self.handlers.queries.0, error.is_fatal());
-        connection.record_error();
+        let info = ErrorInfo::from(error);
+        connection.record_error(&info);
+        let error = PgWireError::UserError(Box::new(info));
         self.socket
             .set_transaction_status(connection.get_transaction_status());
         process_error(&mut self.socket, error, awaits_sync).await?;

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use futures::{Sink, SinkExt, stream};
 use pgwire::{
     api::{
-        ClientInfo, ClientPortalStore, Type,
+        ClientInfo, ClientPortalStore, ConnectionHandle, Type,
         copy::send_copy_out_response,
         portal::{Format, Portal},
         query::{
@@ -59,6 +59,20 @@ pub(crate) fn convert_error(error: impl Into<ClientError>) -> PgWireError {
         error.sqlstate,
         &error.message,
     )))
+}
+
+/// Completes at the first cancel request for `socket` after it is polled. The library listens only
+/// during a Query or an Execute.
+pub(crate) fn listen_for_cancellation<C: ClientInfo>(
+    socket: &C,
+) -> impl Future<Output = ()> + use<C> {
+    let handle = socket.session_extensions().get::<Arc<ConnectionHandle>>();
+    async move {
+        match handle {
+            Some(handle) if handle.start_query().await.await.is_ok() => {}
+            _ => std::future::pending().await,
+        }
+    }
 }
 
 fn report_protocol_violation(message: String) -> PgWireError {
@@ -247,7 +261,7 @@ impl QueryParser for Connection {
 
     async fn parse_sql<C>(
         &self,
-        _socket: &C,
+        socket: &C,
         sql: &str,
         types: &[Option<Type>],
     ) -> PgWireResult<Option<PreparedStatement>>
@@ -269,10 +283,11 @@ impl QueryParser for Connection {
             .iter()
             .map(|wire_type| wire_type.as_ref().map_or(Ok(None), to_sql_type));
         let types = types.collect::<Result<_, _>>().map_err(convert_error)?;
-        let description = self
-            .describe_request(&request, types)
-            .await
-            .map_err(convert_error)?;
+        let description = tokio::select! {
+            biased;
+            () = listen_for_cancellation(socket) => return Err(PgWireError::QueryCanceled),
+            result = self.describe_request(&request, types) => result.map_err(convert_error)?,
+        };
         Ok(Some(PreparedStatement {
             request,
             description,

@@ -1,6 +1,10 @@
 //! `SET` and `SHOW`. A value that would change results is refused, not ignored.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+    time::Duration,
+};
 
 use tallyhouse_client::{
     ClientError,
@@ -67,23 +71,24 @@ pub(crate) struct Settings {
     has_accepted_utc: bool,
 }
 
-/// Parses milliseconds, or a number with the unit `ms`, `s`, `min` or `h`.
+/// Parses milliseconds, or a number with the unit `us`, `ms`, `s`, `min`, `h` or `d`. As in
+/// PostgreSQL, it is rounded to milliseconds.
 fn parse_timeout(text: &str) -> Option<Duration> {
-    let (number, unit) = text.split_at(
-        text.find(|character: char| !character.is_ascii_digit())
-            .unwrap_or(text.len()),
-    );
-    let units = [
-        ("", 1),
-        ("ms", 1),
-        ("s", 1_000),
-        ("min", 60_000),
-        ("h", 3_600_000),
-    ];
-    let (_, factor) = units.into_iter().find(|(name, _)| *name == unit.trim())?;
-    Some(Duration::from_millis(
-        number.parse::<u32>().ok()?.checked_mul(factor)?.into(),
-    ))
+    let text = text.trim();
+    let number = text.trim_end_matches(|character: char| character.is_ascii_alphabetic());
+    let factor = match &text[number.len()..] {
+        "us" => 1e-3,
+        "" | "ms" => 1.0,
+        "s" => 1e3,
+        "min" => 60e3,
+        "h" => 3_600e3,
+        "d" => 86_400e3,
+        _ => return None,
+    };
+    let milliseconds = (number.trim_end().parse::<f64>().ok()? * factor).round_ties_even();
+    (0.0..=f64::from(u32::MAX))
+        .contains(&milliseconds)
+        .then(|| Duration::from_millis(milliseconds as u64))
 }
 
 /// Returns the settings `-c name=value` and `--name=value` of the startup parameter `options`.
@@ -144,6 +149,17 @@ impl Settings {
             .filter(|_| !self.has_accepted_utc)
     }
 
+    /// Fails if the client expects a time zone other than UTC, and `uses_zone` returns true.
+    pub fn check_zone_use(&self, uses_zone: impl FnOnce() -> bool) -> Result<(), ClientError> {
+        let Some(zone) = self.get_unsupported_zone().filter(|_| uses_zone()) else {
+            return Ok(());
+        };
+        let message = format!(
+            "the statement depends on the time zone, which is always UTC, but the connection asked for {zone:?}; name the zone in the SQL, as in AT TIME ZONE, or accept UTC with SET TIME ZONE 'UTC'"
+        );
+        Err(SqlState::Unsupported.with_message(message).into())
+    }
+
     fn get_flag(&self, name: &str) -> Option<bool> {
         let value = Datum::from(self.values.get(name)?.as_str());
         Some(matches!(
@@ -169,13 +185,14 @@ impl Settings {
             .unwrap_or(self.default_timeout)
     }
 
+    fn allows_partial_results(&self) -> bool {
+        self.get_flag(PARTIAL_RESULTS) == Some(true)
+    }
+
     /// Refuses a partial result unless the connection has opted in: most tools drop notices.
     pub fn check_partial_result(&self, output: &QueryOutput) -> Result<(), ClientError> {
-        let is_allowed = self.values.get(PARTIAL_RESULTS).is_some_and(|value| {
-            ["on", "true", "yes", "1"].contains(&value.to_ascii_lowercase().as_str())
-        });
         match output.partial_operation {
-            Some(operation) if !is_allowed => {
+            Some(operation) if !self.allows_partial_results() => {
                 let message = format!(
                     "{operation} would cover only the groups and values that the aggregate grant shows; exclude small groups with HAVING count(*) >= the grant's min_group_size, or accept such results with SET {PARTIAL_RESULTS} = on"
                 );
@@ -193,15 +210,18 @@ impl Settings {
     }
 
     /// Returns the name and the value of each setting.
-    pub fn list_values(&self) -> impl Iterator<Item = (&str, &str)> {
-        let changed = self
-            .values
-            .iter()
-            .map(|(name, value)| (name.as_str(), value.as_str()));
-        FIXED_SETTINGS
-            .into_iter()
-            .map(|(name, value, _)| (name, value))
-            .chain(changed)
+    pub fn list_values(&self) -> impl Iterator<Item = (&str, String)> {
+        let names = (FIXED_SETTINGS.into_iter().map(|(name, ..)| name))
+            .chain([
+                DEFAULT_READ_ONLY,
+                READ_ONLY,
+                PARTIAL_RESULTS,
+                "statement_timeout",
+                "window_scope",
+            ])
+            .chain(self.values.keys().map(String::as_str));
+        (BTreeSet::from_iter(names).into_iter())
+            .filter_map(|name| Some((name, self.get_value(name).ok()?)))
     }
 
     pub fn get_value(&self, name: &str) -> Result<String, ClientError> {
@@ -214,6 +234,8 @@ impl Settings {
             None if name == "statement_timeout" => {
                 Ok(format!("{}ms", self.get_timeout().as_millis()))
             }
+            None if name == PARTIAL_RESULTS => format_flag(self.allows_partial_results()),
+            None if name == "window_scope" => Ok(self.get_window_scope().to_string()),
             None => self.values.get(&name).cloned().ok_or_else(|| {
                 ClientError::invalid(format!("unrecognized configuration parameter {name:?}"))
                     .with_sqlstate("42704")

@@ -1,6 +1,6 @@
 //! Transaction blocks. A write is final when it returns, so undoing one is an error.
 
-use pgwire::messages::response::TransactionStatus;
+use pgwire::{error::ErrorInfo, messages::response::TransactionStatus};
 use tallyhouse_client::ClientError;
 
 use crate::settings::{READ_ONLY, Settings};
@@ -14,6 +14,8 @@ pub(crate) struct Transaction {
     start: Snapshot,
     savepoints: Vec<(String, Snapshot)>,
     current: Snapshot,
+    /// The error that failed the block. Drivers raise that of their `ROLLBACK` in its place.
+    failure: Option<String>,
 }
 
 #[derive(Clone)]
@@ -37,6 +39,7 @@ impl Transaction {
             start: current.clone(),
             savepoints: Vec::new(),
             current,
+            failure: None,
         }
     }
 
@@ -79,7 +82,10 @@ impl Transaction {
         self.current.write_count += statement_count;
     }
 
-    pub fn record_error(&mut self) {
+    pub fn record_error(&mut self, error: &ErrorInfo) {
+        if self.status == TransactionStatus::Transaction {
+            self.failure = Some(format!("{}: {}", error.code, error.message));
+        }
         self.status = self.status.to_error_state();
     }
 
@@ -141,7 +147,7 @@ impl Transaction {
         self.savepoints.truncate(index + 1);
         let snapshot = self.savepoints[index].1.clone();
         self.restore_snapshot(snapshot, &format!("after the savepoint {name:?}"))?;
-        self.status = TransactionStatus::Transaction;
+        (self.status, self.failure) = (TransactionStatus::Transaction, None);
         Ok(())
     }
 
@@ -162,9 +168,12 @@ impl Transaction {
             1 => "1 write".to_owned(),
             count => format!("{count} writes"),
         };
-        let message = format!(
+        let mut message = format!(
             "cannot roll back {writes} {scope}: a write that succeeded stays saved, and an unconfirmed one may still be saved"
         );
+        if let Some(failure) = &self.failure {
+            message += &format!(". The transaction had failed with {failure}");
+        }
         Err(ClientError::invalid(message).with_sqlstate("0A000"))
     }
 

@@ -17,7 +17,9 @@ mod query;
 mod statement;
 mod value;
 
-pub use bind::{TypeName, bind_type, call_function, derive_column_name};
+pub use bind::{
+    TypeName, bind_type, call_function, call_uses_zone, cast_uses_zone, derive_column_name,
+};
 pub use cancellation::{CancellationGuard, check_cancellation};
 pub use catalog::{
     Access, Bindings, Catalog, NamedRelation, PlanOutput, TableInfo, TableName, WindowScope,
@@ -28,6 +30,6 @@ pub use lower::MAX_FULL_READ_ROWS;
 pub use output::{Description, Explanation, OutputColumn, QueryOutput};
 pub use statement::{
     GrantStatement, IndexKey, Insert, MAX_STATEMENT_BYTES, Query, Statement, describe_options,
-    normalize_identifier, parse_query_syntax, parse_statement, split_statements,
+    normalize_identifier, parse_query_syntax, parse_statement, split_statements, tokenize,
 };
 pub use value::{Datum, SqlType, TimeInterval};

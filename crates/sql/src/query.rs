@@ -13,7 +13,7 @@ use crate::{
     QueryOutput, SqlError, SqlState, SqlType, TableName, WindowScope,
     bind::{Binder, Tables, Views},
     explain,
-    local::{Context, Evaluator, Rows},
+    local::{Context, Evaluator, Rows, check_result_bytes},
     logical::{
         ColumnId, Relation, empty::remove_empty_relations, fold,
         interval_fields::mark_interval_fields, limit::narrow_limits, prune::prune_columns,
@@ -258,9 +258,11 @@ impl Execution {
 
     fn evaluate_remainder(self) -> Result<QueryOutput, SqlError> {
         let evaluator = Evaluator::new(&self.results, self.window_scope);
+        let rows = evaluator.run(&self.relation, &Context::default())?.rows;
+        check_result_bytes(&rows)?;
         Ok(QueryOutput {
             columns: self.description.columns,
-            rows: evaluator.run(&self.relation, &Context::default())?.rows,
+            rows,
             partial_operation: self
                 .output
                 .partial_operation

@@ -9,8 +9,8 @@ use sqlparser::ast::{
 use tallyhouse_client::{
     ClientError,
     sql::{
-        Datum, SqlType, bind_type, call_function, check_cancellation, derive_column_name,
-        normalize_identifier,
+        Datum, SqlType, bind_type, call_function, call_uses_zone, cast_uses_zone,
+        check_cancellation, derive_column_name, normalize_identifier,
     },
 };
 
@@ -21,6 +21,7 @@ use super::{
     functions::ObjectKind,
     report_unsupported,
 };
+use crate::settings::Settings;
 
 #[rustfmt::skip]
 const AGGREGATES: [&str; 9] = ["array_agg", "bool_and", "bool_or", "count", "json_agg", "max", "min", "string_agg", "sum"];
@@ -48,9 +49,29 @@ fn compare_values(left: &Datum, right: &Datum) -> Ordering {
         Datum::Text(_) => value
             .cast(other.get_type())
             .unwrap_or_else(|_| value.clone()),
+        Datum::Date(_) | Datum::Timestamp(_)
+            if matches!(
+                other,
+                Datum::Date(_) | Datum::Timestamp(_) | Datum::TimestampTz(_)
+            ) =>
+        {
+            value
+                .cast(SqlType::TimestampTz)
+                .unwrap_or_else(|_| value.clone())
+        }
         _ => value.clone(),
     };
     convert(left, right).cmp(&convert(right, left))
+}
+
+/// Calls a function or operator that other queries have too.
+pub(super) fn call_sql_function(
+    settings: &Settings,
+    name: &str,
+    arguments: &[Datum],
+) -> Result<Datum> {
+    settings.check_zone_use(|| call_uses_zone(name, arguments))?;
+    Ok(call_function(name, arguments)?)
 }
 
 fn negate_if(is_negated: bool, value: Datum) -> Datum {
@@ -60,15 +81,27 @@ fn negate_if(is_negated: bool, value: Datum) -> Datum {
     }
 }
 
-fn apply_operator(left: &Datum, operator: &BinaryOperator, right: &Datum) -> Result<Datum> {
+fn apply_operator(
+    settings: &Settings,
+    left: &Datum,
+    operator: &BinaryOperator,
+    right: &Datum,
+) -> Result<Datum> {
     use BinaryOperator::*;
-    let compare = |test: fn(Ordering) -> bool| Datum::Boolean(test(compare_values(left, right)));
+    let compare = |test: fn(Ordering) -> bool| {
+        for (value, other) in [(left, right), (right, left)] {
+            settings.check_zone_use(|| {
+                matches!(other, Datum::TimestampTz(_))
+                    && cast_uses_zone(value, SqlType::TimestampTz)
+            })?;
+        }
+        Ok::<_, ClientError>(Datum::Boolean(test(compare_values(left, right))))
+    };
     let call_operator =
         |symbol: &str| match (symbol.strip_prefix('!'), [left.clone(), right.clone()]) {
-            (Some(positive), operands) => {
-                call_function(positive, &operands).map(|result| negate_if(true, result))
-            }
-            (None, operands) => call_function(symbol, &operands),
+            (Some(positive), operands) => call_sql_function(settings, positive, &operands)
+                .map(|result| negate_if(true, result)),
+            (None, operands) => call_sql_function(settings, symbol, &operands),
         };
     Ok(match operator {
         And | Or if [left, right].contains(&&Datum::Boolean(*operator == Or)) => {
@@ -76,12 +109,12 @@ fn apply_operator(left: &Datum, operator: &BinaryOperator, right: &Datum) -> Res
         }
         _ if left.is_null() || right.is_null() => Datum::Null,
         And | Or => left.clone(),
-        Eq => compare(Ordering::is_eq),
-        NotEq => compare(Ordering::is_ne),
-        Lt => compare(Ordering::is_lt),
-        LtEq => compare(Ordering::is_le),
-        Gt => compare(Ordering::is_gt),
-        GtEq => compare(Ordering::is_ge),
+        Eq => compare(Ordering::is_eq)?,
+        NotEq => compare(Ordering::is_ne)?,
+        Lt => compare(Ordering::is_lt)?,
+        LtEq => compare(Ordering::is_le)?,
+        Gt => compare(Ordering::is_gt)?,
+        GtEq => compare(Ordering::is_ge)?,
         PGCustomBinaryOperator(names) if let Some(symbol) = names.last() => call_operator(symbol)?,
         _ => call_operator(&operator.to_string())?,
     })
@@ -89,6 +122,7 @@ fn apply_operator(left: &Datum, operator: &BinaryOperator, right: &Datum) -> Res
 
 /// Evaluates `value operator ANY (elements)`, or `ALL` if `needs_all`.
 fn compare_elements(
+    settings: &Settings,
     value: &Datum,
     operator: &BinaryOperator,
     elements: &[Datum],
@@ -103,9 +137,10 @@ fn compare_elements(
         .iter()
         .try_fold(Datum::Boolean(needs_all), |result, element| {
             apply_operator(
+                settings,
                 &result,
                 &connective,
-                &apply_operator(value, operator, element)?,
+                &apply_operator(settings, value, operator, element)?,
             )
         })
 }
@@ -158,10 +193,17 @@ impl Interpreter<'_> {
     }
 
     fn evaluate_node(&self, syntax: &Expr, scope: &Scope) -> Result<Datum> {
+        let settings = &self.state.settings;
         let evaluate = |operand| self.evaluate(operand, scope);
         let test_membership = |operand, elements: Vec<Datum>, is_negated| {
-            compare_elements(&evaluate(operand)?, &BinaryOperator::Eq, &elements, false)
-                .map(|result| negate_if(is_negated, result))
+            compare_elements(
+                settings,
+                &evaluate(operand)?,
+                &BinaryOperator::Eq,
+                &elements,
+                false,
+            )
+            .map(|result| negate_if(is_negated, result))
         };
         Ok(match syntax {
             _ if let Some((table, name)) = split_column_name(syntax) => {
@@ -194,7 +236,7 @@ impl Interpreter<'_> {
             Expr::BinaryOp { left, op, right } => match (evaluate(left)?, op) {
                 (left @ Datum::Boolean(false), BinaryOperator::And)
                 | (left @ Datum::Boolean(true), BinaryOperator::Or) => left,
-                (left, _) => apply_operator(&left, op, &evaluate(right)?)?,
+                (left, _) => apply_operator(settings, &left, op, &evaluate(right)?)?,
             },
             Expr::InList {
                 expr,
@@ -219,6 +261,7 @@ impl Interpreter<'_> {
             } => {
                 let elements = parse_array(&evaluate(right)?)?;
                 compare_elements(
+                    settings,
                     &evaluate(left)?,
                     compare_op,
                     &elements,
@@ -268,6 +311,7 @@ impl Interpreter<'_> {
                     .map_or(Ok(Datum::Boolean(true)), evaluate)?;
                 for branch in conditions {
                     if apply_operator(
+                        settings,
                         &expected,
                         &BinaryOperator::Eq,
                         &evaluate(&branch.condition)?,
@@ -343,7 +387,9 @@ impl Interpreter<'_> {
         } else {
             Self::evaluate
         };
-        Ok(evaluate(self, operand, scope)?.cast(sql_type)?)
+        let value = evaluate(self, operand, scope)?;
+        (self.state.settings).check_zone_use(|| cast_uses_zone(&value, sql_type))?;
+        Ok(value.cast(sql_type)?)
     }
 
     fn read_literal(&self, literal: &ast::Value) -> Result<Datum> {
@@ -414,7 +460,7 @@ impl Interpreter<'_> {
             ("min", Some((first, rest))) => rest.iter().fold(first, Ord::min).clone(),
             ("max", Some((first, rest))) => rest.iter().fold(first, Ord::max).clone(),
             ("sum", Some((first, rest))) => rest.iter().try_fold(first.clone(), |sum, value| {
-                apply_operator(&sum, &BinaryOperator::Plus, value)
+                apply_operator(&self.state.settings, &sum, &BinaryOperator::Plus, value)
             })?,
             _ => return Err(report_unsupported(function)),
         })

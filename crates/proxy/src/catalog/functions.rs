@@ -4,12 +4,13 @@ use pgwire::api::Type;
 use sqlparser::{dialect::PostgreSqlDialect, parser::Parser};
 use tallyhouse_client::{
     parse_table_name,
-    sql::{Datum, SqlError, SqlType, call_function, normalize_identifier},
+    sql::{Datum, SqlError, SqlType, normalize_identifier},
 };
 
 use super::{
     Interpreter, Result,
     array::{format_array, parse_array},
+    expression::call_sql_function,
     relations::{DATABASE_NAME, SCHEMA_NAME, format_type},
 };
 use crate::{settings::SERVER_VERSION, values::WIRE_TYPES};
@@ -163,7 +164,7 @@ impl Interpreter<'_> {
                     length => Integer(length as i64),
                 }
             }
-            _ => call_function(name, arguments)?,
+            _ => call_sql_function(&self.state.settings, name, arguments)?,
         })
     }
 

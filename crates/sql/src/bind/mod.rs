@@ -1,6 +1,7 @@
 //! Name resolution and type checking, by PostgreSQL's rules.
 
 mod aggregate;
+mod constant_zone;
 mod expression;
 mod from;
 mod function;
@@ -20,6 +21,7 @@ use std::{
 use sqlparser::ast;
 use tallyhouse_schema::{DataType, TableSchema};
 
+pub use constant_zone::{call_uses_zone, cast_uses_zone};
 pub use function::call_function;
 pub use select::derive_column_name;
 pub use type_name::{TypeName, bind_type};

@@ -4,7 +4,7 @@ use std::fmt;
 
 use sqlparser::{ast::Ident, keywords::Keyword, parser::Parser, tokenizer::Token};
 use tallyhouse_plan::Expr;
-use tallyhouse_schema::{MICROSECONDS_PER_DAY, TableSchema};
+use tallyhouse_schema::{DataType, MICROSECONDS_PER_DAY, TableSchema};
 
 use super::{Statement, normalize_identifier, parser::parse_name};
 use crate::{
@@ -28,6 +28,13 @@ pub struct IndexKey {
 }
 
 impl IndexKey {
+    /// Returns whether the key is the day or hour of a `timestamptz`, which depends on the zone.
+    pub fn uses_time_zone(&self, schema: &TableSchema) -> bool {
+        let has_zone =
+            |index| schema.columns()[usize::from(index)].data_type == DataType::TimestampTz;
+        self.unit.is_some() && schema.find_column(&self.column).is_some_and(has_zone)
+    }
+
     pub fn to_expression(&self, schema: &TableSchema) -> Result<Expr> {
         let Some(index) = schema.find_column(&self.column) else {
             bail!(UndefinedColumn, "column {:?} does not exist", self.column);

@@ -18,9 +18,9 @@ pub use index::IndexKey;
 pub use insert::Insert;
 pub use parser::{
     MAX_STATEMENT_BYTES, normalize_identifier, parse_query_syntax, parse_statement,
-    split_statements,
+    split_statements, tokenize,
 };
-pub(crate) use parser::{TextCursor, parse_table_name, tokenize};
+pub(crate) use parser::{TextCursor, parse_table_name};
 
 use crate::TableName;
 

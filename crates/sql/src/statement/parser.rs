@@ -116,7 +116,8 @@ pub(super) fn parse_fully<T>(sql: &str, parse: impl FnOnce(&mut Parser) -> Resul
     Ok(parsed)
 }
 
-pub(crate) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
+/// Returns the tokens of `sql`, including whitespace and comments.
+pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     if sql.len() > MAX_STATEMENT_BYTES {
         bail!(
             LimitExceeded,
@@ -124,7 +125,30 @@ pub(crate) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
             sql.len()
         );
     }
-    Ok(Tokenizer::new(&StrictDialect::new(0), sql).tokenize_with_location()?)
+    let run_tokenizer =
+        |text| Tokenizer::new(&StrictDialect::new(0), text).tokenize_with_location();
+    if !sql.contains("||/*") {
+        return Ok(run_tokenizer(sql)?);
+    }
+    // `sqlparser` reads `||/` as a cube root. The first pass finds the occurrences outside quotes.
+    let (mut cursor, mut text) = (TextCursor::new(sql), sql.to_owned());
+    let (masked, mut operator_indexes) = (sql.replace("||/*", "| /*"), Vec::new());
+    for (index, token) in run_tokenizer(&masked)?.iter().enumerate() {
+        if token.token == Token::Pipe
+            && let offset = cursor.advance_to(token.span.start)
+            && sql[offset..].starts_with("||/*")
+        {
+            text.replace_range(offset..offset + 2, "| ");
+            operator_indexes.push(index);
+        }
+    }
+    let mut tokens = run_tokenizer(&text)?;
+    for (index, token) in tokens.iter_mut().enumerate() {
+        if operator_indexes.binary_search(&index).is_ok() {
+            token.token = Token::StringConcat;
+        }
+    }
+    Ok(tokens)
 }
 
 /// Bounds the depth of the syntax tree, which is dropped, cloned and printed recursively.
