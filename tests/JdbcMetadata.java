@@ -23,6 +23,9 @@ public class JdbcMetadata {
                 "SELECT count(*), sum(cost) FROM shipments WHERE port = ?");
             statement.setString(1, "SGSIN");
             printRows("result", statement.executeQuery(), "count", "sum");
+            ResultSet interval = connection.createStatement().executeQuery("SELECT interval '2 days'");
+            interval.next();
+            System.out.println(interval.getObject(1).getClass().getSimpleName() + " " + interval.getMetaData().getColumnType(1));
         }
     }
 

@@ -40,6 +40,7 @@ def test_jdbc_reads_metadata_and_rows(uri: str) -> None:
         "column 4 dwell_minutes int4 10 0 YES",
         "column 5 cost numeric 12 2 YES",
         "result 12 309.00",
+        "PGInterval 1111",
     ]
 
 

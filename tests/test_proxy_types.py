@@ -56,6 +56,7 @@ def test_numeric_columns_have_modifiers(
             "CREATE MATERIALIZED VIEW v AS SELECT sent::date, count(*) FROM invoices GROUP BY 1",
             None,
         ),
+        ("SELECT date_part(%s, date_trunc('month', day)) FROM invoices", ["epoch"]),
         ("CREATE INDEX ON invoices (date_trunc('day', sent))", None),
         ("SELECT '2024-01-01 23:30Z'::timestamptz::date FROM pg_namespace", None),
         ("SELECT to_char('2024-01-01 23:30Z'::timestamptz, 'DD') FROM pg_namespace", None),

@@ -131,3 +131,27 @@ def test_frame_that_release_0_2_saved_as_dates_is_not_added_again(
             "upgraded", {"seen": [first, first, second]}, allow_duplicates=False
         )
         assert receipt.added_row_count == expected
+
+
+def test_append_invents_no_dates(connection: tallyhouse.Connection) -> None:
+    connection.query("CREATE TABLE mixed (seen TIMESTAMP)", timeout=TIMEOUT_SECONDS)
+    day, time = date(2024, 1, 1), datetime(2024, 1, 2, 5)
+    for invalid in (pd.DataFrame({"seen": [time, 45_000]}), {"seen": [day, 0]}):
+        with pytest.raises(tallyhouse.InvalidRequestError, match=r"row 2, .* is a number"):
+            connection.append("mixed", invalid)
+    connection.append("mixed", {"seen": [day, pd.NaT]})
+    connection.append("mixed", pd.DataFrame({"seen": pd.Categorical([day, time, None])}))
+    answer = connection.query("SELECT seen FROM mixed ORDER BY 1", timeout=TIMEOUT_SECONDS)
+    assert answer.rows == [(datetime(2024, 1, 1),)] * 2 + [(time,)] + [(None,)] * 2
+
+
+def test_interval_beyond_the_range_of_nanoseconds_is_returned(
+    connection: tallyhouse.Connection,
+) -> None:
+    answer = connection.query("SELECT -2604001 * interval '1 hour'")
+    assert answer.to_polars().item() == timedelta(hours=-2_604_001)
+
+
+def test_lone_surrogate_is_an_invalid_request(connection: tallyhouse.Connection) -> None:
+    with pytest.raises(tallyhouse.InvalidRequestError, match="surrogate"):
+        connection.query("SELECT $1", ["\ud800"])

@@ -12,7 +12,7 @@ use pyo3::{
 use tallyhouse_client::{
     Client, ClientError, ErrorKind, Profile, ProfileFile, QueryResponse, Response, SavedAnswer,
     StatementOptions, parse_table_name, read_genesis_file, resolve_name,
-    sql::{Datum, SqlType},
+    sql::{Datum, QueryOutput, SqlType},
 };
 use tallyhouse_loader::{CheckedFile, Loader, ReadOptions, Source};
 use tokio::{runtime::Runtime, time::Instant};
@@ -121,6 +121,15 @@ fn run_interruptibly<T: Send>(
             Err(_) => python.check_signals()?,
         }
     }
+}
+
+/// Fails, before `output` is paid for, if Arrow cannot hold one of its numbers or intervals.
+fn check_conversion(output: &QueryOutput) -> Result<(), ClientError> {
+    let mut types = output.columns.iter().map(|column| column.sql_type);
+    if types.any(|sql_type| matches!(sql_type, SqlType::Numeric | SqlType::Interval)) {
+        output.to_record_batch()?;
+    }
+    Ok(())
 }
 
 fn encode_rows(response: &QueryResponse) -> Result<Vec<u8>, ClientError> {
@@ -245,8 +254,11 @@ impl Connection {
             CancellationToken::new(),
         );
         let _stop_guard = stop.clone().drop_guard();
-        let execute =
-            stop.run_until_cancelled_owned(async move { client.execute(&sql, &options).await });
+        let execute = stop.run_until_cancelled_owned(async move {
+            client
+                .execute_with_check(&sql, &options, &check_conversion)
+                .await
+        });
         let response = self.run_operation(python, async { tokio::spawn(execute).await })?;
         match response
             .ok()

@@ -7,6 +7,7 @@ use arrow::{
     datatypes::{Field, IntervalMonthDayNano, Schema, i256},
 };
 use tallyhouse_plan::QueryPlan;
+use tallyhouse_schema::MICROSECONDS_PER_DAY;
 
 use crate::{
     Datum, PartialOperation, SqlState, SqlType, TableName,
@@ -121,10 +122,21 @@ fn build_array(values: &[&Datum], sql_type: SqlType) -> Result<ArrayRef> {
                         interval.days,
                         nanoseconds,
                     ))),
-                    None => bail!(
-                        OutOfRange,
-                        "the interval {interval} is out of range for Arrow"
-                    ),
+                    // Nanoseconds cover only 292 years, so whole days move to their own field.
+                    None => match interval
+                        .days
+                        .checked_add((interval.microseconds / MICROSECONDS_PER_DAY) as i32)
+                    {
+                        Some(days) => Ok(Some(IntervalMonthDayNano::new(
+                            interval.months,
+                            days,
+                            interval.microseconds % MICROSECONDS_PER_DAY * 1000,
+                        ))),
+                        None => bail!(
+                            OutOfRange,
+                            "the interval {interval} is out of range for Arrow"
+                        ),
+                    },
                 },
                 _ => Ok(None),
             };
@@ -176,7 +188,7 @@ fn build_decimal_array(values: &[&Datum]) -> Result<ArrayRef> {
         }
         length => bail!(
             OutOfRange,
-            "a numeric column needs {length} digits; Arrow's limit is 76"
+            "a numeric column needs {length} digits; Arrow's limit is 76, so round it or cast it to text"
         ),
     };
     array.map_err(|error| SqlState::Internal.with_message(error.to_string()))

@@ -376,6 +376,13 @@ impl Interpreter<'_> {
                     .with_sqlstate("42P01")
             });
         }
+        // The catalogs name a function without its schema.
+        if name.trim_start_matches("pg_catalog.") == "regproc" {
+            return Ok(match self.evaluate(operand, scope)? {
+                Datum::Text(function) => function.trim_start_matches("pg_catalog.").into(),
+                other => other,
+            });
+        }
         let sql_type = match name.trim_start_matches("pg_catalog.") {
             "oid" | "int2" | "int4" | "int8" => SqlType::BigInt,
             "text" | "name" | "char" | "\"char\"" => SqlType::Text,

@@ -24,6 +24,8 @@ pub(super) type Row = Rc<[Datum]>;
 pub(super) struct Column {
     pub table: String,
     pub name: String,
+    /// Whether `USING` merged it with an earlier column, so that `*` omits it.
+    pub is_merged: bool,
 }
 
 #[derive(Clone)]
@@ -51,6 +53,8 @@ pub(super) struct Scope<'a> {
 struct Source<'a> {
     factor: &'a TableFactor,
     condition: Option<&'a Expr>,
+    /// The column of `USING`.
+    shared_column: Option<String>,
     is_outer: bool,
 }
 
@@ -59,6 +63,7 @@ impl Frame {
         let columns = names.into_iter().map(|name| Column {
             table: String::new(),
             name: name.into(),
+            is_merged: false,
         });
         Self {
             columns: columns.collect(),
@@ -120,24 +125,37 @@ fn find_column(columns: &[Column], table: Option<&str>, name: &str) -> Option<us
 }
 
 fn list_sources(items: &[ast::TableWithJoins]) -> Result<Vec<Source<'_>>> {
-    use {JoinConstraint::On, JoinOperator::*};
+    use {
+        JoinConstraint::{On, Using},
+        JoinOperator::*,
+    };
     let mut sources = Vec::new();
     for item in items {
         sources.push(Source {
             factor: &item.relation,
             condition: None,
+            shared_column: None,
             is_outer: false,
         });
         for join in &item.joins {
-            let (condition, is_outer) = match &join.join_operator {
-                CrossJoin(JoinConstraint::None) => (None, false),
-                Join(On(condition)) | Inner(On(condition)) => (Some(condition), false),
-                Left(On(condition)) | LeftOuter(On(condition)) => (Some(condition), true),
+            let is_outer = matches!(join.join_operator, Left(_) | LeftOuter(_));
+            let (condition, shared_column) = match &join.join_operator {
+                CrossJoin(JoinConstraint::None) => (None, None),
+                Join(constraint) | Inner(constraint) | Left(constraint) | LeftOuter(constraint) => {
+                    match constraint {
+                        On(condition) => (Some(condition), None),
+                        Using(names) if let [name] = &names[..] => {
+                            (None, Some(get_last_name(name)))
+                        }
+                        _ => return Err(report_unsupported(join)),
+                    }
+                }
                 _ => return Err(report_unsupported(join)),
             };
             sources.push(Source {
                 factor: &join.relation,
                 condition,
+                shared_column,
                 is_outer,
             });
         }
@@ -191,14 +209,36 @@ impl Interpreter<'_> {
             rows: Vec::from_iter((!is_empty).then(Row::default)),
         };
         for (source, frame) in sources.iter().zip(frames) {
-            let frame = match frame {
+            let mut frame = match frame {
                 Err(_) if is_empty || self.is_sample => self.build_empty_relation(),
                 frame => frame?,
             };
-            let key = source
+            let mut key = source
                 .condition
                 .or(filter)
                 .and_then(|condition| find_join_key(condition, &joined, &frame));
+            if let Some(name) = &source.shared_column {
+                key = find_column(&joined.columns, None, name).zip(find_column(
+                    &frame.columns,
+                    None,
+                    name,
+                ));
+                match key {
+                    Some((_, index)) => {
+                        frame.columns[index].is_merged = true;
+                        frame
+                            .rows
+                            .retain(|row| self.is_sample || !row[index].is_null());
+                    }
+                    None if self.is_sample || joined.rows.is_empty() || frame.rows.is_empty() => {}
+                    None => {
+                        return Err(report_unsupported(format!(
+                            "the unknown column {name} in USING"
+                        )));
+                    }
+                }
+                key = key.filter(|_| !self.is_sample);
+            }
             joined = self.join_frames(joined, frame, source, key, scope)?;
         }
         let mut rows = Vec::new();

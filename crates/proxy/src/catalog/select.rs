@@ -40,7 +40,11 @@ fn list_outputs<'a>(items: &'a [SelectItem], input: &Frame) -> Result<Vec<(Strin
     let list_inputs = |table: Option<String>| {
         let columns = input.columns.iter().enumerate();
         columns
-            .filter(move |(_, column)| table.as_ref().is_none_or(|table| column.table == *table))
+            .filter(move |(_, column)| {
+                table
+                    .as_ref()
+                    .map_or(!column.is_merged, |table| column.table == *table)
+            })
             .map(|(index, column)| (column.name.clone(), Output::Input(index)))
     };
     let mut outputs = Vec::new();

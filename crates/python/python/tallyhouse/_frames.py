@@ -3,7 +3,7 @@
 from __future__ import annotations
 
 import sys
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from datetime import date, datetime, time, timedelta
 from typing import Any
 
@@ -13,7 +13,7 @@ import pyarrow as pa
 def convert_to_arrow(data: Any) -> tuple[pa.Table, pa.Table | None]:
     """Return the pandas, Polars or Arrow table `data` in types that Parquet can hold.
 
-    The second table is the conversion of releases 0.1 and 0.2, if it has other types.
+    The second table is the conversion of releases 0.1 and 0.2, if it has other values.
     """
     # Another thread may be importing pandas, which then lacks its attributes.
     frame_type: Any = getattr(sys.modules.get("pandas"), "DataFrame", ())
@@ -29,18 +29,44 @@ def convert_to_arrow(data: Any) -> tuple[pa.Table, pa.Table | None]:
         if pa.types.is_dictionary(column.type) and column.type.value_type == pa.string_view():
             chunks = [x.dictionary.cast(pa.large_string()).take(x.indices) for x in column.chunks]
             table = table.set_column(index, name, pa.chunked_array(chunks, pa.large_string()))
-        # pyarrow takes the type from the first value, and would drop a later time of day.
-        # pandas' NaT is a datetime that differs from itself.
         elif (
-            pa.types.is_date(column.type)
-            and sources
-            and any(isinstance(value, datetime) and value == value for value in sources[index])
+            sources and (corrected := _correct_times(name, column.type, sources[index])) is not None
         ):
-            times = [_convert_to_datetime(value) for value in sources[index]]
-            table = table.set_column(index, name, pa.array(times, from_pandas=True))
+            table = table.set_column(index, name, corrected)
             date_columns[index] = column
     earlier_columns = [date_columns.get(*entry) for entry in enumerate(table.columns)]
     return table, pa.table(earlier_columns, names=table.column_names) if date_columns else None
+
+
+def _correct_times(name: str, data_type: pa.DataType, source: Any) -> pa.Array | None:
+    """Convert the Python objects `source` again, if their inferred `data_type` changes one.
+
+    pyarrow takes the type from the first value. It then reads a number as ticks and pandas' NaT as
+    the year 1, and drops a time of day after a date.
+    """
+    if pa.types.is_dictionary(data_type):
+        data_type = data_type.value_type
+    has_objects = isinstance(source, Sequence) or str(getattr(source, "dtype", "")) in (
+        "object",
+        "category",
+    )
+    if not (has_objects and pa.types.is_temporal(data_type)):
+        return None
+    values = list(source)
+    has_missing = has_time = False
+    for row, value in enumerate(values):
+        # NaT and NaN differ from themselves.
+        if isinstance(value, datetime | float) and value != value:
+            values[row], has_missing = None, True
+        elif isinstance(value, datetime):
+            has_time = True
+        elif isinstance(value, float) or hasattr(value, "__index__"):
+            raise ValueError(
+                f"row {row + 1}, column {name!r}: {value} is a number, expected a {data_type}"
+            )
+    if has_time and pa.types.is_date(data_type):
+        return pa.array([_convert_to_datetime(value) for value in values], from_pandas=True)
+    return pa.array(values, data_type, from_pandas=True) if has_missing else None
 
 
 def _convert_to_datetime(value: object) -> object:

@@ -119,7 +119,12 @@ class Connection:
         if isinstance(parameters, str | dict):
             raise InvalidRequestError("parameters must be a list or a tuple of values")
         encoded = [_encode_parameter(value) for value in parameters]
-        fields = self._get_open_native().execute(sql, encoded, timeout, window_scope)
+        try:
+            fields = self._get_open_native().execute(sql, encoded, timeout, window_scope)
+        except UnicodeEncodeError as error:
+            raise InvalidRequestError(
+                f"sql or a parameter is not valid Unicode: {error}", "22021"
+            ) from error
         fields["parameter_types"] = [type_name for _, type_name in encoded]
         return build_answer(fields | {"sql": sql, "parameters": [text for text, _ in encoded]})
 
