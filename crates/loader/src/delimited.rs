@@ -37,6 +37,8 @@ pub(crate) struct CsvParser {
     extra_field_count: Option<usize>,
     /// Whether spaces around a field are removed although `dialect` has no padding.
     trims_fields: bool,
+    /// Whether lines end in CR CR LF, which a program writes in text mode on Windows.
+    has_doubled_line_breaks: bool,
     parsers: Vec<ValueParser>,
     options: ReadOptions,
     pass: Pass,
@@ -61,6 +63,7 @@ impl CsvParser {
             min_field_count: column_count,
             extra_field_count: None,
             trims_fields: false,
+            has_doubled_line_breaks: false,
             parsers: ValueParser::build_for_schema(schema),
             options: options.clone(),
             pass,
@@ -105,6 +108,12 @@ impl CsvParser {
         if self.options.version != ReaderVersion::Current {
             return Ok(self);
         }
+        let (offset, ends_in_return) = match &self.header {
+            Some(header) => (0, header.text.ends_with('\r')),
+            None => (reader.peek_line(0)?)
+                .map_or((0, false), |line| (line.len(), line.ends_with(b"\r"))),
+        };
+        self.has_doubled_line_breaks = ends_in_return && reader.peek_line(offset)? == Some(b"\r\n");
         let mut position = Position {
             offset: 0,
             line: reader.get_next_line(),
@@ -144,18 +153,35 @@ impl CsvParser {
     /// Finds two adjacent `fields` that may be one number or text with an unquoted delimiter.
     fn find_split_value(&self, fields: &[Field<'_>]) -> Option<String> {
         let delimiter = char::from(self.dialect.delimiter);
+        let fits_target = |(field, target): (&Field<'_>, &Option<usize>)| {
+            target.is_none_or(|target| {
+                self.parsers[target]
+                    .parse_text(&field.text, &self.options)
+                    .is_ok()
+            })
+        };
         fields
             .windows(2)
             .zip(&self.targets)
-            .find_map(|(pair, target)| {
+            .enumerate()
+            .find_map(|(index, (pair, target))| {
+                // With more extra fields, a later value may be split too.
+                if fields.len() == self.targets.len() + 1
+                    && !(fields[index + 2..].iter().zip(&self.targets[index + 1..]))
+                        .all(fits_target)
+                {
+                    return None;
+                }
                 let (left, right) = (&pair[0], &pair[1]);
                 if pair.iter().any(|field| field.is_quoted || field.is_blank()) {
                     return None;
                 }
                 let parser = target.map(|target| &self.parsers[target]);
                 if right.has_leading_space {
-                    let is_text =
-                        !self.dialect.is_padded && parser.is_none_or(ValueParser::is_text);
+                    let is_text = matches!(delimiter, ',' | ';')
+                        && !self.dialect.is_padded
+                        && !is_typed_value(&right.text, &self.options)
+                        && parser.is_none_or(ValueParser::is_text);
                     return is_text.then(|| format!("{}{delimiter} {}", left.text, right.text));
                 }
                 let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
@@ -283,7 +309,7 @@ impl CsvParser {
                 Err(error) => return rows.finish(Some(locate_error(InputError::new(error)))),
                 Ok(length) => length,
             };
-            if !self.is_doubled_line_break(text, offset)
+            if !(self.has_doubled_line_breaks && text[offset..].starts_with("\r\n"))
                 && let Err(error) = self.parse_record(&fields, &mut rows)
             {
                 match self.pass {
@@ -294,15 +320,6 @@ impl CsvParser {
             offset += length;
         }
         rows.finish(encoding_error)
-    }
-
-    /// Returns whether `offset` is inside CR CR LF, which a program writes in text mode on Windows.
-    fn is_doubled_line_break(&self, text: &str, offset: usize) -> bool {
-        let previous = match &self.header {
-            Some(header) if offset == 0 => &header.text,
-            _ => &text[..offset],
-        };
-        previous.ends_with('\r') && text[offset..].starts_with("\r\n")
     }
 
     /// Adds a row to `rows`, unless the record is blank or a repeated header.
@@ -318,8 +335,7 @@ impl CsvParser {
             };
         }
         rows.notes.depends_on_version |= self.is_blank_record(fields, ReaderVersion::Release0_2);
-        let repeated_header = (self.header.as_ref())
-            .filter(|header| self.options.header_line.is_none() && header.is_repeated_by(fields));
+        let repeated_header = (self.header.as_ref()).filter(|header| header.is_repeated_by(fields));
         match repeated_header
             .filter(|_| self.options.version != ReaderVersion::Release0_1Uncorrected)
         {
@@ -328,6 +344,7 @@ impl CsvParser {
             Some(header) => {
                 match self.parse_row(fields, &mut ParsedRows::new(self.parsers.len())) {
                     Err(_) => Ok(()),
+                    Ok(()) if self.options.header_line.is_some() => self.parse_row(fields, rows),
                     Ok(()) => Err(InputError::new(format!(
                         "the line repeats the header; remove it, or use --header-line {} to load it as a row",
                         header.start.line

@@ -18,6 +18,7 @@ const METADATA_WORDS: [&str; 31] = [
     "exported", "filter", "filters", "from", "generated", "note", "notes", "period", "prepared", "printed", "report",
     "source", "statement", "summary", "title", "to", "unit", "units", "updated", "version", "year",
 ];
+const LABEL_SUFFIXES: [&str; 3] = ["_by", "_date", "as_of"];
 const COMMENT_PREFIXES: [&str; 5] = ["# ", "##", "//", "--", "sep="];
 /// A single field with more words is a sentence.
 const MAX_VALUE_WORDS: usize = 4;
@@ -102,11 +103,19 @@ impl TitleClassifier<'_> {
         {
             return LineClass::Title;
         }
+        let has_typed_value = values.iter().any(|value| self.fits_typed_column(value));
+        // Group headings and page numbers have gaps, and stand above columns of any type.
+        let is_heading = !has_typed_value
+            && fields[..values.len()].iter().any(Field::is_blank)
+            && fields.iter().zip(self.targets).any(|(field, target)| {
+                field.text.starts_with("Page ")
+                    || !field.is_blank()
+                        && target.is_some_and(|target| !self.parsers[target].is_text())
+            });
         match values[..] {
             [value] => self.classify_single_value(value, position),
-            _ if self.count_text_fields() >= self.targets.len().min(2)
-                || values.iter().any(|value| self.fits_typed_column(value)) =>
-            {
+            _ if is_heading => LineClass::Title,
+            _ if self.count_text_fields() >= self.targets.len().min(2) || has_typed_value => {
                 LineClass::Row
             }
             _ => LineClass::Title,
@@ -166,6 +175,12 @@ impl TitleClassifier<'_> {
         !is_typed_value(text, self.options)
             && (text.ends_with(':')
                 || text.contains(": ")
+                || text
+                    .strip_prefix('#')
+                    .is_some_and(|rest| rest.starts_with(char::is_alphabetic))
+                || LABEL_SUFFIXES
+                    .iter()
+                    .any(|suffix| normalize_name(text).ends_with(suffix))
                 || COMMENT_PREFIXES
                     .iter()
                     .any(|prefix| text.starts_with(prefix))

@@ -298,6 +298,10 @@ fn text_rows_above_a_header_differ_from_titles() {
         "Shipments, January 2024\n\n",
         "# Exported 2024-01-05,10:00\n# Hamburg,Kiel\n",
         "sep=,\n",
+        "Acme Shipping,,,Page 1\n\n",
+        ",Route,,Cargo\n",
+        "#shipments\n#v2\n",
+        "Start Date,2024-01-01\nAs of,2024-01-31\n",
         "Konto:,12345\nCreated,2024-01-05\nRun by,Ann\n\n",
         "City,Hamburg\n\n",
     ] {
@@ -428,5 +432,42 @@ fn serial_dates_are_not_proposed_as_numbers() {
         "id,day\n1,15\n",
     ] {
         assert_eq!(propose(content, false), Ok(2), "{content}");
+    }
+}
+
+#[test]
+fn a_repeated_header_that_is_no_row_is_skipped_under_header_line() {
+    let options = ReadOptions {
+        header_line: std::num::NonZero::new(2),
+        ..ReadOptions::default()
+    };
+    let content = "A,1\nid,port\n1,A\nid,port\n2,B\n";
+    assert_eq!(count_rows("id INT, port TEXT", content, &options), Ok(2));
+}
+
+#[test]
+fn line_breaks_add_and_remove_no_null() {
+    let options = ReadOptions {
+        is_headerless: true,
+        empty_rows: Some(EmptyRows::Null),
+        ..ReadOptions::default()
+    };
+    let content = String::from_iter((0..700_000).map(|id| format!("{id}\r\r\n")));
+    assert_eq!(count_rows("id INT", content, &options), Ok(700_000));
+    for content in ["1\r2\r\r", "1\r\r\n\r\r\n2\r\r\n"] {
+        assert_eq!(count_rows("id INT", content, &options), Ok(3));
+    }
+}
+
+#[test]
+fn a_trailing_delimiter_that_no_shift_explains_needs_no_option() {
+    for (columns, content) in [
+        ("name TEXT, n INT", "name\tn\nx\t  5\t\n"),
+        (
+            "cost DECIMAL(9, 2), n INT, day DATE",
+            "cost,n,day\n10,2,2024-01-01,\n",
+        ),
+    ] {
+        assert_eq!(count_rows(columns, content, &ReadOptions::default()), Ok(1));
     }
 }

@@ -12,7 +12,7 @@ use sqlparser::{
     parser::{IsOptional, Parser},
     tokenizer::{Location, Token},
 };
-use tallyhouse_client::sql::{Datum, SqlError, SqlState, SqlType};
+use tallyhouse_client::sql::{Datum, SqlError, SqlState, SqlType, tokenize};
 
 use crate::{connection::get_token_text, values::encode_row};
 
@@ -46,7 +46,7 @@ fn find_offset(sql: &str, location: Location) -> usize {
 
 /// Returns the query and the format of a `COPY` statement.
 pub(crate) fn parse_copy(sql: &str) -> Result<(String, CopyFormat), SqlError> {
-    let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(sql)?;
+    let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokenize(sql)?);
     parser.expect_keyword(Keyword::COPY)?;
     let query = if parser.consume_token(&Token::LParen) {
         let (start, mut depth) = (parser.get_current_token().span.end, 1);
