@@ -6,29 +6,26 @@ use std::ops::Range;
 const DATE_RANGE: Range<f64> = 9_863.0..73_051.0;
 /// The years 2000 to 2039.
 const RECENT_DATE_RANGE: Range<f64> = 36_526.0..51_136.0;
+#[rustfmt::skip]
+const DATE_WORDS: [&str; 8] = ["birthdate", "birthday", "date", "datetime", "datum", "dob", "fecha", "timestamp"];
+/// These also end the names of measures, such as `response_time`.
+#[rustfmt::skip]
+const FINAL_WORDS: [&str; 10] = ["at", "day", "deadline", "dt", "month", "on", "period", "time", "ts", "week"];
+/// The same for names of one word, such as `orderdate` or `shipped`.
+#[rustfmt::skip]
+const WORD_SUFFIXES: [&str; 12] = [
+    "arrival", "data", "date", "datum", "departure", "due", "ed", "edat", "eta", "start", "time", "when",
+];
 
 /// Returns the serial numbers that are plausible dates in a column with the normalized `name`, or
 /// `None` if the name does not suggest a date.
 pub(crate) fn find_serial_range(name: &str) -> Option<Range<f64>> {
-    match Vec::from_iter(name.split('_'))[..] {
+    let words = Vec::from_iter(name.split('_'));
+    match words.strip_suffix(&["utc"]).unwrap_or(&words) {
         [_, .., "to" | "per", _] => None,
-        [
-            ..,
-            "date" | "datetime" | "timestamp" | "datum" | "dob" | "birthday" | "birthdate",
-        ]
-        | ["date" | "fecha", ..] => Some(DATE_RANGE),
-        [
-            ..,
-            "at" | "on" | "dt" | "ts" | "day" | "week" | "month" | "period" | "time" | "deadline",
-        ]
-        | ["start" | "end" | "due" | "arrival" | "departure" | "eta" | "when" | "data"] => {
-            Some(RECENT_DATE_RANGE)
-        }
-        [word]
-            if ["date", "datum", "time", "ed", "edat"]
-                .iter()
-                .any(|suffix| word.ends_with(suffix)) =>
-        {
+        words if words.iter().any(|word| DATE_WORDS.contains(word)) => Some(DATE_RANGE),
+        [.., last] if FINAL_WORDS.contains(last) => Some(RECENT_DATE_RANGE),
+        [word] if WORD_SUFFIXES.iter().any(|suffix| word.ends_with(suffix)) => {
             Some(RECENT_DATE_RANGE)
         }
         _ => None,

@@ -92,8 +92,10 @@ impl TitleClassifier<'_> {
                 false => LineClass::Title,
             };
         }
-        // `Acme Company` starts a row as often as `Sales report` starts a title.
-        let word_limit = if values.len() <= 1 + usize::from(is_separated) {
+        // `Acme Company` or `Unit 4` starts a row as often as `Sales report` starts a title.
+        let word_limit = if values.len() > 1 && values[0].contains(char::is_numeric) {
+            0
+        } else if values.len() <= 1 + usize::from(is_separated) {
             usize::MAX
         } else {
             1

@@ -59,6 +59,7 @@ fn rows_above_a_wider_header_are_not_titles() {
         "1,A,x,y\n",
         "1,\n\n",
         "1;a\n\n",
+        "Unit 4,12\n",
         "1\n2\n\n",
         "A,1,x\n",
         "A,1,x\n\n",
@@ -419,6 +420,7 @@ fn serial_dates_are_not_proposed_as_numbers() {
     for content in [
         "id,date\n1,45306\n2,\n",
         "id,Arrived At\n1,45306.4166666667\n",
+        "id,Order Date (UTC)\n1,45306\n",
         "id,Date of birth\n1,21916\n",
         "{\"id\":1,\"OrderDate\":45306}\n",
     ] {

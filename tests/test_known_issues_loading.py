@@ -1,0 +1,18 @@
+"""Inputs that `load` misreads, because they have the structure of another valid input."""
+
+import pytest
+
+from known_issues import check_promise, mark_open_bug
+from network import User
+
+
+@mark_open_bug("ambiguous-files")
+@pytest.mark.parametrize(
+    "content", ["Ann\n\nname,note\nBob,x\n", "name,note\nDoe,Jane,\nRoe,Jim,\n"]
+)
+def test_text_row_is_not_skipped_or_shifted(owner: User, content: str) -> None:
+    owner.run_sql("CREATE TABLE IF NOT EXISTS people (name TEXT, note TEXT)")
+    with owner.start_command("load", "--dry-run", "people", "-") as load:
+        _, report = load.communicate(content)
+    assert load.returncode in (0, 2), report
+    check_promise(load.returncode == 2, report)
