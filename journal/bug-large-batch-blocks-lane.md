@@ -12,4 +12,4 @@ Found by an independent tester of recorded histories (a model).
 
 **Cost.** A Byzantine sequencer that sends slowly keeps a lane for as long as its unsaved rows take to reach all candidates at 2 Mbit/s: 12 s for each MB at `f` = 1. HTTP/2 frames have 16 KiB instead of 256 KiB; the effect on throughput was not measured. No encoding changes. A node of an earlier release refuses a renewal, which starts a new epoch.
 
-**Open, and caused by this fix (N20).** An independent tester of the fixes for slow links (a model) found that a sequencer with the only slow uplink now keeps its lane. At 3 Mbit/s a 15 MB stream and other writers' `INSERT`s timed out, where 0.2.0 replaced the sequencer and took 7 s. The fix stays, because this delay ends with the transfer and the old stall needed no faulty node. Untried: granting the allowance only after a rotation that did not help. `a_sequencer_with_the_only_slow_link_is_replaced` is an expected failure.
+This fix caused [N20](bug-slow-sequencer-keeps-lane.md), whose fix lowers the first cost.

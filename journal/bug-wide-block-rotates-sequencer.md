@@ -13,3 +13,5 @@ Found by an independent tester of storage (a model).
 **Cost.** A censoring sequencer that answers probes can delay the rows that complete a wide block by that estimate: 269 s for 128 nullable text columns, and nothing for a table of up to 7.
 
 **A fault of the first fix.** An independent tester of the fixes for slow links (a model) found that with 200 text columns a censoring sequencer was never replaced: the allowance outlasted the queued batch, whose resend started it again. It is now at most 240 s (`the_allowance_for_a_wide_block_ends_before_its_batches_expire`).
+
+The fix of [N20](bug-slow-sequencer-keeps-lane.md) denies that allowance to a sequencer that builds nothing.

@@ -29,7 +29,7 @@ macro_rules! fuzz_calls {
 
 fuzz_calls! {
     chain_calls: SubmitRecord, GetHeader, GetStatus, GetClock;
-    ingest_calls: SubmitBatches, GetReceipt, ProposeChunk, FetchObject;
+    ingest_calls: SubmitBatches, GetReceipt, ProposeChunk, CheckPendingChunk, ProbeLink, FetchObject;
     query_calls: AnswerQuery, FetchAnswer, ProvePiece, ProveMerge, GetWorkerLoad, ReadTexts;
     payment_calls: LockAccount, PayVoucher, ReportDiscard;
     health_calls: GetStorageHealth, ListAvoidedWorkers;

@@ -13,7 +13,8 @@ use parking_lot::Mutex;
 use tallyhouse_ledger::{LaneId, NodeSigned, Record, State, TableId};
 use tallyhouse_primitives::Signable;
 use tallyhouse_rpc::{
-    Finalized, Misbehavior, RpcError, ServiceContext, messages::health::GetStorageHealth,
+    Finalized, Misbehavior, RpcError, ServiceContext,
+    messages::{health::GetStorageHealth, ingest::ProbeLink},
 };
 use tallyhouse_runtime::{Consumer, Reservation};
 use tallyhouse_storage::{Durability, Object, StorageError, Store};
@@ -95,6 +96,8 @@ impl Node {
         let router = &node.context.router;
         router.register_method(&node, lane::handle_submission);
         router.register_method(&node, lane::handle_proposal);
+        router.register_method(&node, lane::handle_pending_check);
+        router.register(async |_, request: ProbeLink| Ok(request.nonce));
         router.register_method(&node, receipt::handle_receipt_request);
         router.register_method(&node, repair::handle_fetch);
         router.register_method(&node, async |node: Arc<Self>, _, _: GetStorageHealth| {

@@ -99,6 +99,10 @@ pub(super) fn request_signatures(
                     .is_preferred(&replicas, target_count, replica)
                     .then_some(())
             };
+            let check_epoch_end = || {
+                let lane = owner.get_state().get_lane(active.table, active.id);
+                (!lane.is_ok_and(|lane| lane.epoch == proposal.epoch)).then_some(())
+            };
             let (timeout, mut delay, mut first_attempt) =
                 (get_proposal_timeout(active.id), RETRY_DELAY, None);
             while !sender.is_closed() {
@@ -114,6 +118,8 @@ pub(super) fn request_signatures(
                     biased;
                     reply = owner.context.pool.call(replica, &*proposal, timeout + transfer_time) => reply,
                     never = active.probe_replica(&owner, replica), if target_count < replicas.len() => never,
+                    // A discarded chunk must not compete with those of the next epoch for the links.
+                    _ = wait_until(&active.change, Duration::MAX, check_epoch_end) => return,
                 };
                 match reply {
                     Err(error) if error.is_retryable() => {

@@ -1,7 +1,7 @@
 //! The clock of a lane's timeouts. It stops for the time that the lane's rows need on a slow link or
-//! processor, because a new sequencer would only start that work again.
+//! processor, if a new sequencer would only start that work again and be no faster.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
 use tallyhouse_ledger::{Lane, State, StateReader};
 use tallyhouse_primitives::Level;
@@ -9,105 +9,223 @@ use tallyhouse_rpc::compute_link_time;
 use tallyhouse_schema::{Encoding, Layout};
 use tallyhouse_storage::MAX_BATCH_BYTES;
 
-use super::{LaneState, queue::SESSION_TIMEOUT_MS};
+use super::{
+    LaneState,
+    queue::SESSION_TIMEOUT_MS,
+    speed::{Sample, request_processor_sample, request_uplink_sample},
+};
 use crate::node::Node;
 
 /// The clock slows by this factor while this node builds a chunk.
 const BUSY_CLOCK_DIVISOR: u32 = 8;
-/// Another replica may take this many times as long as this node to receive a chunk.
-const RECEIVE_TIME_FACTOR: u32 = 3;
-/// The time to commit to one value of a block, on one busy core without AVX-512 IFMA.
+/// Another node may take this many times as long as this one to receive, send or build a chunk.
+const PEER_TIME_FACTOR: u32 = 3;
+/// The time to commit to one text of a block, on one busy core without AVX-512 IFMA.
 const TEXT_COMMIT_TIME: Duration = Duration::from_micros(30);
-const DIGIT_COMMIT_TIME: Duration = Duration::from_micros(2);
+/// The number of other values that cost as much.
+const DIGITS_PER_TEXT: usize = 15;
 /// The part of that estimate which the watchdog's timeouts cover.
 const COVERED_BUILD_TIME: Duration = Duration::from_secs(16);
+/// The node measures its uplink once the clock has stopped for this long for a transfer.
+const MIN_MEASURED_TRANSFER_TIME: Duration = Duration::from_millis(300);
+/// A sequencer that exceeds the measured allowance by this much counts as slow.
+const MIN_SLOW_EXCESS: Duration = Duration::from_secs(1);
+
+/// Times for which the clock may stop, or has stopped.
+#[derive(Clone, Copy, Default)]
+struct Allowance {
+    transfer_time: Duration,
+    build_time: Duration,
+}
+
+impl Allowance {
+    /// Adds as much of `step` as `limit` permits, and returns that part.
+    fn add_step(&mut self, step: Duration, limit: Self) -> Duration {
+        let transfer_step = step.min(limit.transfer_time.saturating_sub(self.transfer_time));
+        let build_step =
+            (step - transfer_step).min(limit.build_time.saturating_sub(self.build_time));
+        self.transfer_time += transfer_step;
+        self.build_time += build_step;
+        transfer_step + build_step
+    }
+
+    fn get_total(self) -> Duration {
+        self.transfer_time + self.build_time
+    }
+}
 
 pub(super) struct LaneClock {
     progress_ms: u64,
-    /// The epoch and the row count to which the next two fields apply.
-    position: Option<(u64, u64)>,
+    /// The epoch and the row count to which the next three fields apply.
+    position: (u64, u64),
     initial_receive_time: Duration,
-    stopped_time: Duration,
+    /// The used parts of the allowance for the slowest supported hardware, and of that for this node's.
+    used_maximum: Allowance,
+    used_measured: Allowance,
+    /// The slow sequencers that were replaced since a chunk was saved within the measured allowance.
+    /// If there are more than `f`, rotation does not help, and the maximum allowance applies.
+    slow_sequencer_count: usize,
+    block_cost: usize,
     block_time: Duration,
+}
+
+fn count_replicated_bytes(lane: &Lane, byte_count: usize) -> usize {
+    byte_count * (lane.candidates.len() - 1)
 }
 
 /// Returns the time that a sequencer needs to send `byte_count` bytes to the other candidates.
 pub(super) fn estimate_replication_time(lane: &Lane, byte_count: usize) -> Duration {
-    compute_link_time(byte_count * (lane.candidates.len() - 1))
+    compute_link_time(count_replicated_bytes(lane, byte_count))
 }
 
-/// Returns the time for the commitments to one block of `lane`, beyond [`COVERED_BUILD_TIME`].
-pub(super) fn estimate_block_time(state: &State, lane: &Lane) -> Duration {
+/// Returns the number of texts whose commitments cost as much as those to one block of `lane`.
+fn estimate_block_cost(state: &State, lane: &Lane) -> usize {
     let Some(table) = state.get_table(lane.table) else {
-        return Duration::ZERO;
+        return 0;
     };
     let layout = Layout::new(&table.definition.schema);
     let texts = (layout.columns().iter()).filter(|x| matches!(x.encoding, Encoding::Text(_)));
-    let row_time =
-        TEXT_COMMIT_TIME * texts.count() as u32 + DIGIT_COMMIT_TIME * layout.vector_count() as u32;
     let row_count = state.genesis().geometry().row_capacity(Level::Block);
-    (row_time * row_count as u32).saturating_sub(COVERED_BUILD_TIME)
+    row_count * texts.count() + row_count * layout.vector_count() / DIGITS_PER_TEXT
 }
 
-/// The allowance must end before a waiting batch leaves the queue, since its resend starts a new clock.
+/// The allowance ends before a batch that is not resent leaves the queue, which would end this clock.
 fn compute_block_allowance(state: &State, lane: &Lane) -> Duration {
-    estimate_block_time(state, lane).min(Duration::from_millis(SESSION_TIMEOUT_MS / 5 * 4))
+    (TEXT_COMMIT_TIME.mul_f64(estimate_block_cost(state, lane) as f64))
+        .saturating_sub(COVERED_BUILD_TIME)
+        .min(Duration::from_millis(SESSION_TIMEOUT_MS / 5 * 4))
+}
+
+/// Returns `maximum`, or less if this node needs much less for `item_count` bytes or values.
+fn limit_by_sample(maximum: Duration, sample: Option<Sample>, item_count: usize) -> Duration {
+    sample.map_or(maximum, |sample| {
+        maximum.min(PEER_TIME_FACTOR * sample.extrapolate_time(item_count))
+    })
 }
 
 impl LaneClock {
     pub fn new(node: &Node, lane: &Lane) -> Self {
+        let state = node.get_state();
         Self {
             progress_ms: node.get_progress_ms(),
-            position: None,
-            initial_receive_time: Duration::ZERO,
-            stopped_time: Duration::ZERO,
-            block_time: compute_block_allowance(&node.get_state(), lane),
+            position: (lane.epoch, lane.row_count),
+            initial_receive_time: node.context.router.get_receive_time(lane.get_sequencer()),
+            used_maximum: Allowance::default(),
+            used_measured: Allowance::default(),
+            slow_sequencer_count: 0,
+            block_cost: estimate_block_cost(&state, lane),
+            block_time: compute_block_allowance(&state, lane),
         }
     }
 
-    /// Returns for how long the clock has stopped since the lane's epoch or row count changed.
+    /// Returns for how long the clock may have stopped since the lane's epoch or row count changed.
     pub fn get_stopped_ms(&self) -> u64 {
-        self.stopped_time.as_millis() as u64
+        self.used_maximum.get_total().as_millis() as u64
+    }
+
+    /// Returns whether the table is so wide that the clock stops while a block is built.
+    pub fn has_block_allowance(&self) -> bool {
+        !self.block_time.is_zero()
     }
 
     /// Adds the node's progress time since the last call to `shared.clock_ms`.
     pub fn advance_time(
         &mut self,
-        node: &Node,
+        node: &Arc<Node>,
         lane: &Lane,
         shared: &mut LaneState,
         is_busy: bool,
     ) {
         let previous_ms = std::mem::replace(&mut self.progress_ms, node.get_progress_ms());
         let step = Duration::from_millis(self.progress_ms - previous_ms);
-        let receive_time = node.context.router.get_receive_time(lane.get_sequencer());
-        let position = Some((lane.epoch, lane.row_count));
-        if std::mem::replace(&mut self.position, position) != position {
-            self.initial_receive_time = receive_time;
-            self.stopped_time = Duration::ZERO;
-        }
-
-        // The size of the unsaved rows bounds what a Byzantine sequencer gains by sending slowly.
-        let signed_bytes = shared.chunks.values().map(|chunk| chunk.byte_count).sum();
-        let byte_count = shared.queue.count_bytes().max(signed_bytes);
-        let mut allowance = estimate_replication_time(lane, byte_count.min(MAX_BATCH_BYTES));
-        if lane.get_sequencer() != node.context.node {
-            let observed_time = receive_time.saturating_sub(self.initial_receive_time);
-            allowance = allowance.min(RECEIVE_TIME_FACTOR * observed_time);
-        }
-
-        // A sequencer sends nothing while it builds a block.
-        let signed_ends = shared.chunks.values().map(|chunk| chunk.end.row_count);
-        let end_row = signed_ends.fold(lane.row_count + shared.queue.count_rows(), u64::max);
-        let block_bits = node.context.genesis.geometry().row_bits(Level::Block);
-        if end_row >> block_bits > lane.row_count >> block_bits {
-            allowance += self.block_time;
-        }
-
-        let stopped_step = allowance.saturating_sub(self.stopped_time).min(step);
-        self.stopped_time += stopped_step;
+        self.record_position(node, lane);
+        let [maximum, measured] = self.compute_allowances(node, lane, shared);
+        let maximum_step = self.used_maximum.add_step(step, maximum);
+        let measured_step = self.used_measured.add_step(step, measured);
+        let is_measured = lane.get_sequencer() != node.context.node
+            && self.slow_sequencer_count <= node.context.genesis.max_faulty_clusters();
+        let stopped_step = if is_measured {
+            measured_step
+        } else {
+            maximum_step
+        };
         let divisor = if is_busy { BUSY_CLOCK_DIVISOR } else { 1 };
         shared.clock_ms += ((step - stopped_step) / divisor).as_millis() as u64;
+    }
+
+    fn record_position(&mut self, node: &Node, lane: &Lane) {
+        let previous = std::mem::replace(&mut self.position, (lane.epoch, lane.row_count));
+        if previous == self.position {
+            return;
+        }
+        self.initial_receive_time = node.context.router.get_receive_time(lane.get_sequencer());
+        let [maximum, measured] = [&mut self.used_maximum, &mut self.used_measured]
+            .map(|x| std::mem::take(x).get_total());
+        let (is_slow, has_new_rows) = (
+            maximum >= measured + MIN_SLOW_EXCESS,
+            previous.1 != lane.row_count,
+        );
+        match (is_slow, has_new_rows) {
+            (true, false) => self.slow_sequencer_count += 1,
+            (false, true) => self.slow_sequencer_count = 0,
+            _ => {}
+        }
+    }
+
+    /// Returns the maximum and the measured allowance.
+    fn compute_allowances(
+        &self,
+        node: &Arc<Node>,
+        lane: &Lane,
+        shared: &LaneState,
+    ) -> [Allowance; 2] {
+        // The size of the unsaved rows bounds what a Byzantine sequencer gains by sending slowly.
+        let signed_bytes = shared.chunks.values().map(|chunk| chunk.byte_count).sum();
+        let byte_count = MAX_BATCH_BYTES.min(shared.queue.count_bytes().max(signed_bytes));
+        let signed_ends = shared.chunks.values().map(|chunk| chunk.end.row_count);
+        let signed_end = signed_ends.fold(lane.row_count, u64::max);
+        let queued_end = signed_end.max(lane.row_count + shared.queue.count_rows());
+        let block_bits = node.context.genesis.geometry().row_bits(Level::Block);
+        let [saved_blocks, signed_blocks, queued_blocks] =
+            [lane.row_count, signed_end, queued_end].map(|row_count| row_count >> block_bits);
+        let mut maximum = Allowance {
+            transfer_time: estimate_replication_time(lane, byte_count),
+            build_time: self.block_time * u32::from(queued_blocks > saved_blocks),
+        };
+        if lane.get_sequencer() == node.context.node {
+            // The sequencer measures nothing, and counts itself as slow if it is replaced.
+            return [maximum, Allowance::default()];
+        }
+
+        let receive_time = node.context.router.get_receive_time(lane.get_sequencer());
+        let observed_time = receive_time.saturating_sub(self.initial_receive_time);
+        maximum.transfer_time = maximum.transfer_time.min(PEER_TIME_FACTOR * observed_time);
+        // A sequencer sends nothing while it builds a block, so it is asked.
+        maximum.build_time *= u32::from(shared.working_epoch == Some(lane.epoch));
+
+        let mut measured = Allowance {
+            build_time: Duration::ZERO,
+            ..maximum
+        };
+        if self.used_maximum.transfer_time >= MIN_MEASURED_TRANSFER_TIME {
+            measured.transfer_time = limit_by_sample(
+                maximum.transfer_time,
+                request_uplink_sample(node, lane),
+                count_replicated_bytes(lane, byte_count),
+            );
+        }
+        if queued_blocks > signed_blocks && !maximum.build_time.is_zero() {
+            let sample = request_processor_sample(node, lane.id);
+            // A processor that is slower than the estimate assumes must still complete a block.
+            if let Some(sample) = sample {
+                let own_time = sample
+                    .subtract_queue_time()
+                    .extrapolate_time(self.block_cost);
+                maximum.build_time = maximum.build_time.max(own_time * 3 / 2);
+            }
+            measured.build_time = limit_by_sample(maximum.build_time, sample, self.block_cost);
+        }
+        [maximum, measured]
     }
 }
 

@@ -5,6 +5,7 @@ mod clock;
 mod queue;
 mod replica;
 mod sequencer;
+mod speed;
 mod watchdog;
 
 use std::{
@@ -18,7 +19,8 @@ pub(crate) use replica::handle_proposal;
 use tallyhouse_ledger::{Complaint, Lane, LaneId, Record, State, TableId};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{
-    ErrorKind, Misbehavior, RpcError, compute_link_time, messages::ingest::SubmitBatches,
+    ErrorKind, Misbehavior, RpcError, compute_link_time,
+    messages::ingest::{CheckPendingChunk, SubmitBatches},
 };
 use tallyhouse_runtime::{Consumer, Reservation};
 use tokio::{sync::Notify, time::Instant};
@@ -45,6 +47,7 @@ const MAX_UNCONDITIONAL_FORWARD_BYTES: usize = 64 << 10;
 const IDLE_INTERVAL: Duration = Duration::from_secs(1);
 /// A lane that has stalled for this long probes its sequencer, and repeats that at this interval.
 const PROBE_INTERVAL_MS: u64 = 350;
+const PENDING_CHECK_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The time for which a sequencer waits for one replica before it tries again, or another one.
 /// The transport reports a dead replica sooner.
@@ -84,6 +87,8 @@ struct LaneState {
     forwarding_epoch: Option<u64>,
     /// The earliest progress time of the next probe of the sequencer. `u64::MAX` during a probe.
     probe_at_ms: u64,
+    /// The epoch whose sequencer reported a pending chunk at its latest probe.
+    working_epoch: Option<u64>,
 }
 
 /// Returns the lane's state if this node is one of its candidates.
@@ -187,7 +192,9 @@ pub(crate) async fn handle_submission(
     batches.retain(|batch| {
         let key = get_session_key(batch);
         let saved_count = count_saved_batches(&state, table, key);
-        batch.info.sequence >= lane.shared.lock().queue.get_next_sequence(key, saved_count)
+        let queue = &mut lane.shared.lock().queue;
+        queue.renew_session(key, node.get_progress_ms());
+        batch.info.sequence >= queue.get_next_sequence(key, saved_count)
     });
     let mut reserved = Vec::new();
     for batch in batches {
@@ -226,6 +233,18 @@ pub(crate) async fn handle_submission(
     result
 }
 
+pub(crate) async fn handle_pending_check(
+    node: Arc<Node>,
+    _: Option<NodeId>,
+    CheckPendingChunk { table, lane }: CheckPendingChunk,
+) -> Result<bool, RpcError> {
+    let active = node.lanes.lock().get(&(table, lane)).cloned();
+    Ok(
+        active
+            .is_some_and(|active| active.is_building() || !active.shared.lock().chunks.is_empty()),
+    )
+}
+
 /// Sends the rows of `request` to `sequencer`, unless they are large and it has them already.
 async fn forward_request(
     node: &Node,
@@ -247,6 +266,10 @@ async fn forward_request(
 }
 
 impl ActiveLane {
+    fn is_building(&self) -> bool {
+        self.build_lock.try_lock().is_err()
+    }
+
     /// Votes to end `epoch`. The sequencer's own vote ends it at once.
     fn complain(&self, node: &Node, epoch: u64, reason: &str) {
         let mut shared = self.shared.lock();
@@ -310,8 +333,9 @@ impl ActiveLane {
         });
     }
 
-    /// Complains if the sequencer is down or partitioned.
-    fn probe_sequencer(self: &Arc<Self>, node: &Arc<Node>, lane: &Lane) {
+    /// Complains if the sequencer is down or partitioned. With `has_block_allowance`, also asks
+    /// whether it works on a chunk.
+    fn probe_sequencer(self: &Arc<Self>, node: &Arc<Node>, lane: &Lane, has_block_allowance: bool) {
         let mut shared = self.shared.lock();
         if node.get_progress_ms() < shared.probe_at_ms {
             return;
@@ -322,6 +346,13 @@ impl ActiveLane {
         node.spawn_task(async move {
             if let Err(error) = check_responsive(&owner, sequencer).await {
                 active.complain(&owner, epoch, &error.message);
+            } else if has_block_allowance {
+                let (table, lane) = (active.table, active.id);
+                let (pool, request) = (&owner.context.pool, CheckPendingChunk { table, lane });
+                if let Ok(is_pending) = pool.call(sequencer, &request, PENDING_CHECK_TIMEOUT).await
+                {
+                    active.shared.lock().working_epoch = is_pending.then_some(epoch);
+                }
             }
             active.shared.lock().probe_at_ms = owner.get_progress_ms() + PROBE_INTERVAL_MS;
         });
@@ -345,8 +376,7 @@ async fn run_lane(
             Ok(lane) => {
                 let (complaint, stall_ms) = {
                     let mut shared = active.shared.lock();
-                    let is_busy = active.build_lock.try_lock().is_err();
-                    clock.advance_time(&node, &lane, &mut shared, is_busy);
+                    clock.advance_time(&node, &lane, &mut shared, active.is_building());
                     let now_ms = shared.clock_ms;
                     if std::mem::replace(&mut pruned_height, state.header().height)
                         != state.header().height
@@ -368,7 +398,7 @@ async fn run_lane(
                 if !is_sequencer {
                     active.forward_batches(&node, &state, &lane);
                     if stall_ms + clock.get_stopped_ms() >= PROBE_INTERVAL_MS {
-                        active.probe_sequencer(&node, &lane);
+                        active.probe_sequencer(&node, &lane, clock.has_block_allowance());
                     }
                 } else if let Some(time) =
                     sequencer.propose_chunk(&node, &active, &state, &lane).await

@@ -12,7 +12,7 @@ use crate::batch::{ChunkCapacity, count_buffered_bytes};
 /// Keeps one writer from filling the node's memory budget. A first batch of any size fits.
 const MAX_WRITER_BYTES: usize = 16 << 20;
 const MAX_WRITER_SESSIONS: usize = 1_024;
-/// A session without a saved batch for this long is dropped. A live writer sends it again.
+/// A session of which no batch is saved or sent for this long is dropped.
 pub(super) const SESSION_TIMEOUT_MS: u64 = 300_000;
 
 pub(super) type SessionKey = (Identity, SessionId);
@@ -98,6 +98,14 @@ impl BatchQueue {
         let last = queued.and_then(|queued| queued.batches.back());
         last.map_or(0, |(batch, _)| batch.info.sequence + 1)
             .max(saved_count)
+    }
+
+    /// Restarts the timeout of a session whose writer has sent a batch again.
+    pub fn renew_session(&mut self, (writer, session): SessionKey, progress_ms: u64) {
+        let writer = self.writers.get_mut(&writer);
+        if let Some(session) = writer.and_then(|writer| writer.sessions.get_mut(&session)) {
+            session.expires_at_ms = progress_ms + SESSION_TIMEOUT_MS;
+        }
     }
 
     /// Appends `batch` to its session, unless it is saved or queued already.

@@ -12,7 +12,7 @@ use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{RpcError, run_with_transfer_timeout};
 use tokio::time::Instant;
 
-use super::LaneState;
+use super::{LaneState, speed::Speeds};
 use crate::{
     node::{Node, wait_until},
     repair::probe_peer,
@@ -70,6 +70,7 @@ pub(crate) struct Observations {
     build_times: Mutex<[Duration; 2]>,
     pub silent_peers: Suspects,
     replaced_sequencers: Suspects,
+    pub(super) speeds: Speeds,
 }
 
 /// Nodes that leave the set after [`SUSPICION_LIFETIME`], even if they are inserted again.
@@ -90,7 +91,7 @@ impl Suspects {
     }
 }
 
-fn is_bulk_lane(lane: LaneId) -> bool {
+pub(super) fn is_bulk_lane(lane: LaneId) -> bool {
     matches!(lane, LaneId::Bulk(_))
 }
 

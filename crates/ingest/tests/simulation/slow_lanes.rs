@@ -185,7 +185,6 @@ fn a_chunk_whose_transfer_outlasts_its_lifetime_is_not_sent_again() {
 }
 
 #[test]
-#[should_panic(expected = "the slow sequencer was not replaced")]
 fn a_sequencer_with_the_only_slow_link_is_replaced() {
     run_simulated(async {
         let mut fixture = Fixture::start_with_text_table().await;
@@ -208,5 +207,30 @@ fn a_sequencer_with_the_only_slow_link_is_replaced() {
             elapsed < Duration::from_secs(10),
             "the slow sequencer was not replaced"
         );
+    });
+}
+
+/// Each node's link is slow only while it is the sequencer, so every measurement promises too much.
+#[test]
+fn a_lane_keeps_a_slow_sequencer_once_rotation_has_not_helped() {
+    run_simulated(async {
+        let mut fixture = Fixture::start_with_text_table().await;
+        fixture.network.lock_faults().node_packet_time = SLOW_PACKET_TIME;
+        let writer = Writer::new(0, LaneId::Stream(0), 0);
+        let batch = [fixture.sign_texts(&writer, 200)];
+        for candidate in fixture.get_lane(writer.lane).candidates {
+            tokio::spawn(fixture.submit_batches(candidate, writer.lane, &batch));
+        }
+        let is_saved = |fixture: &Fixture| {
+            let lane = fixture.get_lane(writer.lane);
+            let others = lane
+                .candidates
+                .iter()
+                .filter(|x| **x != lane.get_sequencer());
+            fixture.network.lock_faults().fast_nodes = others.copied().collect();
+            fixture.count_saved_batches(&writer) == 1
+        };
+        fixture.wait_until(TIMEOUT, is_saved).await;
+        assert_eq!(fixture.get_lane(writer.lane).epoch, 2);
     });
 }

@@ -162,6 +162,38 @@ impl Rpc for ProposeChunk {
     type Response = Signature;
 }
 
+/// Returns whether the node is building a chunk of the lane, or has signed one that is undecided.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct CheckPendingChunk {
+    pub table: TableId,
+    pub lane: LaneId,
+}
+
+impl Rpc for CheckPendingChunk {
+    const METHOD: &'static str = "/tallyhouse.v1.Ingest/CheckPendingChunk";
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = bool;
+}
+
+/// Measures the caller's uplink. Returns `nonce`, which shows that `padding` has arrived.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ProbeLink {
+    pub padding: Bytes,
+    pub nonce: [u8; 32],
+}
+
+impl ProbeLink {
+    pub const MAX_PADDING_BYTES: usize = 1 << 20;
+}
+
+impl Rpc for ProbeLink {
+    const METHOD: &'static str = "/tallyhouse.v1.Ingest/ProbeLink";
+    const MAX_REQUEST_BYTES: usize = Self::MAX_PADDING_BYTES + 64;
+    const MAX_CONCURRENT_REQUESTS: usize = 16;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = [u8; 32];
+}
+
 /// Returns a byte range of a stored object, clipped to its length, or `None` if the node lacks
 /// the object. Only holders, replicas and read replicas of the object's segment may call it.
 #[derive(Debug, Clone, Serialize, Deserialize)]
