@@ -22,6 +22,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyhouse_commit::Commitment;
 use tallyhouse_primitives::{Digest, Geometry, codec};
 use tallyhouse_runtime::{Consumer, MemoryPool};
+use tallyhouse_storage::is_resource_error;
 use tallyhouse_views::{PartId, PartTree};
 
 use crate::{LoadedPart, PreparedView, ViewData, data::StoredPart};
@@ -188,6 +189,8 @@ impl ViewStore {
         let sections = sections.collect();
         let range = append_section(&mut bytes, id, &ViewFile { id, tree, sections });
         bytes.extend(((range.end - range.start) as u32).to_le_bytes());
+        // The directory may have been deleted. Any other error recurs below.
+        _ = fs::create_dir(&self.directory);
         let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
         file.write_all(&bytes)?;
         file.persist(self.directory.join(id.to_string()))?;
@@ -204,12 +207,12 @@ impl ViewStore {
         ids.into_iter().for_each(|id| self.remove_file(id));
     }
 
-    /// Discards the file if it has vanished, or if `read` returns `None`.
+    /// Discards the file if it cannot be opened, or if `read` returns `None`.
     fn read_file<T>(&self, id: Digest, read: impl FnOnce(&File) -> Option<T>) -> Option<T> {
         let path = (self.has_file(id)).then(|| self.directory.join(id.to_string()))?;
         let value = match File::open(path) {
             Ok(file) => read(&file),
-            Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+            Err(error) if !is_resource_error(&error) => None,
             Err(error) => {
                 tracing::warn!(%id, %error, "cannot open a view file");
                 return None;

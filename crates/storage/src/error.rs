@@ -29,3 +29,11 @@ impl From<io::Error> for StorageError {
         }
     }
 }
+
+/// Returns whether the process lacks a resource, which says nothing about the file that it opens.
+pub fn is_resource_error(error: &std::io::Error) -> bool {
+    matches!(
+        error.raw_os_error(),
+        Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM | libc::EAGAIN)
+    )
+}

@@ -27,7 +27,7 @@ mod tests;
 pub use append::{Append, BuiltUnits, build_units, compute_block_commitments};
 pub use batch::{MAX_BATCH_BYTES, get_max_batch_rows, pack_rows, unpack_rows};
 pub use disk::{Disk, Durability, FileContent, LocalDisk};
-pub use error::StorageError;
+pub use error::{StorageError, is_resource_error};
 pub use index::ObjectSummary;
 #[cfg(feature = "testing")]
 pub use memory_disk::MemoryDisk;

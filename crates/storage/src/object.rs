@@ -91,7 +91,7 @@ pub(crate) fn create_section_flags(section_count: usize) -> SectionFlags {
     (0..section_count).map(|_| AtomicBool::new(false)).collect()
 }
 
-/// An object whose header matches its digest. Sections are verified on first use.
+/// An object whose header matches its digest. Sections are verified when they are read.
 pub struct Object {
     digest: Digest,
     bytes: Bytes,
@@ -183,7 +183,7 @@ impl Object {
         Ok(object)
     }
 
-    /// Returns up to `length` bytes from `offset` on, after verifying the sections that they touch.
+    /// Returns up to `length` bytes from `offset` on, after [`Self::read_cached_section`].
     pub(crate) fn read_range(&self, offset: usize, length: usize) -> Result<Bytes, StorageError> {
         let [start, end] = [offset, offset.saturating_add(length)].map(|x| x.min(self.bytes.len()));
         for (index, section) in self.sections.iter().enumerate() {
@@ -192,7 +192,7 @@ impl Object {
                 if padding.iter().any(|byte| *byte != 0) {
                     return Err(self.report_corrupt("its padding is not zero"));
                 }
-                self.read_section(index)?;
+                self.read_cached_section(index)?;
             }
         }
         Ok(self.bytes.slice(start..end))
@@ -236,17 +236,30 @@ impl Object {
         &self.bytes
     }
 
+    fn get_section(&self, index: usize) -> Result<&Section, StorageError> {
+        (self.sections.get(index)).ok_or_else(|| self.report_absent(format!("section {index}")))
+    }
+
+    /// Hashes the section on every call, since a mapped file can be damaged at any time.
     pub(crate) fn read_section(&self, index: usize) -> Result<Bytes, StorageError> {
-        let section = self.sections.get(index);
-        let section = section.ok_or_else(|| self.report_absent(format!("section {index}")))?;
+        let section = self.get_section(index)?;
         let bytes = self.bytes.slice(section.range.clone());
-        if !self.verified_sections[index].load(Ordering::Relaxed) {
-            if Digest::hash_bytes(SECTION_NAMESPACE, &bytes) != section.digest {
-                return Err(self.report_corrupt(format!("section {index} fails its checksum")));
-            }
-            self.verified_sections[index].store(true, Ordering::Relaxed);
+        let is_intact = Digest::hash_bytes(SECTION_NAMESPACE, &bytes) == section.digest;
+        self.verified_sections[index].store(is_intact, Ordering::Relaxed);
+        self.check_readable()?;
+        match is_intact {
+            true => Ok(bytes),
+            false => Err(self.report_corrupt(format!("section {index} fails its checksum"))),
         }
-        self.check_readable().map(|()| bytes)
+    }
+
+    /// Hashes the section only if no earlier read has, and so misses later damage.
+    pub(crate) fn read_cached_section(&self, index: usize) -> Result<Bytes, StorageError> {
+        let range = self.get_section(index)?.range.clone();
+        match self.verified_sections[index].load(Ordering::Relaxed) {
+            true => self.check_readable().map(|()| self.bytes.slice(range)),
+            false => self.read_section(index),
+        }
     }
 
     pub(crate) fn report_corrupt(&self, reason: impl ToString) -> StorageError {

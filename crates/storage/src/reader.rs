@@ -136,7 +136,8 @@ impl UnitReader<'_> {
         self.store.record_corruption(result)
     }
 
-    /// Returns the values of `vector` at `rows`.
+    /// Returns the values of `vector` at `rows`. For few rows it does not hash the vector again, so the
+    /// caller must check its result against the commitments.
     ///
     /// # Panics
     ///
@@ -154,7 +155,7 @@ impl UnitReader<'_> {
         let mut sections = Vec::with_capacity(self.parts.len());
         for part in &self.parts {
             let packing = part.get_packing(vector)?;
-            let section = part.read_section(2 * usize::from(vector));
+            let section = part.read_cached_section(2 * usize::from(vector));
             let bytes = self.store.record_corruption(section)?;
             if bytes.len() != packing.compute_byte_count(part_row_count) {
                 return Err(part.report_corrupt(format!("vector {vector} has the wrong length")));

@@ -20,6 +20,7 @@ use tallyhouse_runtime::{Consumer, MemoryPool};
 use crate::{
     Disk, Durability, LocalDisk, Object, ObjectSummary, Origin, Spool, StorageError,
     index::{Entry, Index},
+    is_resource_error,
     mapping::MAX_MAPPING_COUNT,
 };
 
@@ -431,10 +432,9 @@ fn load_object(
     durability: Durability,
 ) -> Result<Object, StorageError> {
     let content = disk.open_file(&build_file_name(digest, durability));
-    let content = content.map_err(|error| match error.raw_os_error() {
-        // The process lacks a resource, which says nothing about the file.
-        Some(libc::EMFILE | libc::ENFILE | libc::ENOMEM | libc::EAGAIN) => StorageError::Io(error),
-        _ => StorageError::Corrupt {
+    let content = content.map_err(|error| match is_resource_error(&error) {
+        true => StorageError::Io(error),
+        false => StorageError::Corrupt {
             digest,
             reason: error.to_string(),
         },

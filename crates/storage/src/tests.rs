@@ -85,6 +85,20 @@ fn a_read_error_under_a_mapping_marks_the_object_for_repair() {
 }
 
 #[test]
+fn damage_after_the_first_read_is_found_by_the_next() {
+    let (_guard, directory) = (MAPPING_LOCK.lock(), tempfile::tempdir().unwrap());
+    let (store, objects) = (Store::open(directory.path()).unwrap(), [build_object(1)]);
+    let read_section = || store.get_object(objects[0].digest())?.read_section(0);
+    store.insert_objects(&objects).unwrap();
+    read_section().unwrap();
+    let path = directory.path().join(objects[0].digest().to_string());
+    let mut bytes = objects[0].bytes().to_vec();
+    *bytes.last_mut().unwrap() ^= 1;
+    fs::write(path, bytes).unwrap();
+    assert!(matches!(read_section(), Err(StorageError::Corrupt { .. })));
+}
+
+#[test]
 fn unsynced_objects_serve_reads_until_a_restart() {
     let directory = tempfile::tempdir().unwrap();
     let (store, objects) = (

@@ -13,7 +13,8 @@ use crate::node::Node;
 #[derive(Default)]
 pub(super) struct Verification {
     unverified_segments: BTreeSet<SegmentId>,
-    /// The store's count of corruptions when the latest pass ended.
+    /// The store's count of corruptions when the latest pass began. Damage that is found during a
+    /// pass may be newer than its earlier reads, so another pass follows.
     corruption_count: Option<u64>,
 }
 
@@ -51,8 +52,6 @@ pub(super) async fn verify_segments(node: Arc<Node>) {
             }
         };
         node.executor.run_blocking(audit_objects).await;
-        let mut verification = node.repair.verification.lock();
-        verification.unverified_segments.remove(&segment);
-        verification.corruption_count = Some(node.store.corruption_count());
+        (node.repair.verification.lock().unverified_segments).remove(&segment);
     }
 }

@@ -6,16 +6,25 @@ use tallyhouse_primitives::NodeId;
 
 use crate::fixture::{Fixture, run_simulated};
 
-/// Damages the end of each object of a holder, which leaves the headers intact.
-async fn start_with_damaged_node() -> (Fixture, NodeId) {
+async fn start_with_segments() -> (Fixture, NodeId) {
     let mut fixture = Fixture::start(4, 1, 1, 0).await;
     fixture.load_segments(100).await;
     fixture.wait_for_seconds(90).await;
-    let (id, node) = fixture.network.nodes.first_key_value().unwrap();
+    let id = *fixture.network.nodes.keys().next().unwrap();
+    (fixture, id)
+}
+
+/// Damages the end of each object of a holder, which leaves the headers intact.
+fn damage_objects(fixture: &Fixture, id: NodeId) {
+    let node = &fixture.network.nodes[&id];
     for (digest, summary) in node.store.list_objects() {
         (node.disk).corrupt_file(&digest.to_string(), summary.byte_count as usize - 1);
     }
-    let id = *id;
+}
+
+async fn start_with_damaged_node() -> (Fixture, NodeId) {
+    let (fixture, id) = start_with_segments().await;
+    damage_objects(&fixture, id);
     (fixture, id)
 }
 
@@ -50,6 +59,26 @@ fn a_running_node_that_finds_damage_reads_all_its_copies() {
         let has_damage = |x: &Fixture| x.network.read_metric(id, "incomplete_segments") > 0;
         let timeout = Duration::from_secs(10);
         fixture.wait_until(timeout, has_damage).await;
+        check_first_report_of_completion(&mut fixture, id).await;
+    });
+}
+
+#[test]
+fn damage_that_is_found_during_a_pass_starts_another() {
+    run_simulated(async {
+        let (mut fixture, id) = start_with_segments().await;
+        fixture
+            .network
+            .set_max_job_delay(Duration::from_millis(100));
+        fixture.network.crash_node(id);
+        fixture.network.start_node(id);
+        let is_nearly_done =
+            |x: &Fixture| (1..30).contains(&x.network.read_metric(id, "incomplete_segments"));
+        fixture
+            .wait_until(Duration::from_secs(10), is_nearly_done)
+            .await;
+        damage_objects(&fixture, id);
+        fixture.network.set_max_job_delay(Duration::ZERO);
         check_first_report_of_completion(&mut fixture, id).await;
     });
 }

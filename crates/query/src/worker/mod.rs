@@ -77,7 +77,7 @@ impl QueryService {
         verified: VerifiedPiece,
         batch: BatchVerifier,
     ) -> Result<CheckedPiece, CheckError> {
-        // This node's own inputs are checksummed, and the client verifies every proof again.
+        // This node has checked the equations of its own pieces, and its merges read no file.
         if worker != self.node {
             batch.verify()?;
             check_secret(&self.prover_key, &verified, &proved.secret)?;

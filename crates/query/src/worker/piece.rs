@@ -1,6 +1,11 @@
 //! The job that proves a piece over rows that a node holds.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeSet,
+    panic::{AssertUnwindSafe, catch_unwind, resume_unwind},
+    sync::Arc,
+    time::Duration,
+};
 
 use tallyhouse_circuit::{CircuitError, TreeStorage, prove_bounded_piece, verify_piece};
 use tallyhouse_commit::BatchVerifier;
@@ -78,8 +83,9 @@ impl PieceTask {
                 let sources = service.choose_sources(&task.query, &task.piece)?;
                 let (count, storage, cost) =
                     task.choose_group_limit(&service, &sources, exceeded_count)?;
-                let prove =
-                    move || storage.run_scope(|| task.prove_sources(&service, &sources, count));
+                let prove = move || {
+                    storage.run_scope(|| task.prove_intact_sources(&service, &sources, count))
+                };
                 Ok::<_, RpcError>((count, cost, prove))
             };
             let planned = scheduler.run_task(ticket, TaskKind::Plan, JobCost::SHORT, plan);
@@ -142,6 +148,25 @@ impl PieceTask {
         })
     }
 
+    /// As [`Self::prove_sources`]. If that fails on damaged files, it starts their repair, and reports
+    /// them as missing so that another holder proves the piece.
+    fn prove_intact_sources(
+        &self,
+        service: &QueryService,
+        sources: &PieceSources,
+        max_group_count: usize,
+    ) -> Result<Option<(LocalPiece, usize)>, RpcError> {
+        let prove = || self.prove_sources(service, sources, max_group_count);
+        let outcome = catch_unwind(AssertUnwindSafe(prove));
+        if !matches!(outcome, Ok(Ok(_))) {
+            for unit in &self.piece.units {
+                _ = service.store.audit_unit(unit.content);
+            }
+            service.check_units_held(&self.piece)?;
+        }
+        outcome.unwrap_or_else(|panic| resume_unwind(panic))
+    }
+
     /// Returns `None` if the piece has more than `max_group_count` groups.
     fn prove_sources(
         &self,
@@ -162,6 +187,10 @@ impl PieceTask {
             Err(CircuitError::TooManyGroups(_)) => return Ok(None),
             outcome => outcome.map_err(RpcError::invalid)?,
         };
+        // Rows are read in place, so they can be damaged after they were hashed.
+        let mut batch = BatchVerifier::new(service.prover_key.verifier_key());
+        verify_piece(&sources.statement, &proof, &mut batch).map_err(RpcError::unavailable)?;
+        batch.verify().map_err(RpcError::unavailable)?;
         let views = BTreeSet::from_iter(covers.iter().map(|x| Some(x.as_ref()?.view.0)));
         let proved = ProvedPiece {
             covers,
