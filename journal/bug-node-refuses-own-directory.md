@@ -11,5 +11,10 @@ with "belongs to node N".
 
 **Test.** `a_segment_that_the_other_holder_never_had_identifies_an_incomplete_owner`.
 
-**Cost.** None. A node that has lost `owner.v1` and every segment that distinguishes it from another
-holder still refuses its directory.
+**The remainder.** A node that had also lost every segment that distinguishes it from another holder
+still refused its directory. No inference can decide that case, since the files equal those of a foreign
+directory. So `chain/`, without which nothing is inferred, now has a second copy of `owner.v1`
+(`test_node_accepts_its_directory_whose_rows_match_another_holders`).
+
+**Cost.** One more small file. A node that loses both copies and those segments, but keeps its chain,
+still needs a new `data_dir`.

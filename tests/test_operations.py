@@ -116,7 +116,7 @@ def test_rows_identify_the_node_of_a_directory_without_an_owner_file(tmp_path: P
         network.owner.run_command("load", "a", tmp_path / "rows.csv")
         assert network.owner.query_rows("SELECT count(*) FROM a") == [[32 * 1024]]
     nodes = network.directory / "nodes"
-    for path in nodes.glob("*/data/owner.v1"):
+    for path in nodes.glob("*/data/**/owner.v1"):
         path.unlink()
     arguments = ["--config", nodes / "0.1/node.toml", "--data-dir", nodes / "0.0/data"]
     assert "belongs to node" in run_command("node", *arguments, expected_code=2).stderr

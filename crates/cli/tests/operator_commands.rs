@@ -168,6 +168,7 @@ fn node_refuses_the_data_directory_of_another_network_or_node() {
     };
     expect_refusal("--genesis other.json", "belongs to another network");
     expect_refusal("--key net/nodes/1.0/node.key", "belongs to node 0.0");
+    fs::remove_file(data_directory.join("chain/owner.v1")).unwrap();
     fs::write(data_directory.join("owner.v1"), "damaged").unwrap();
     expect_refusal("--genesis other.json", "belongs to another network");
     // Format 1 has no such file.

@@ -51,6 +51,7 @@ impl Owner {
     }
 
     fn write_file(&self, path: &Path) -> io::Result<()> {
+        path.parent().map_or(Ok(()), fs::create_dir_all)?;
         let temporary_path = path.with_extension("tmp");
         let mut file = File::create(&temporary_path)?;
         file.write_all(toml::to_string(self).map_err(io::Error::other)?.as_bytes())?;
@@ -86,9 +87,11 @@ pub(crate) fn bind_data_directory(
     genesis: &Arc<Genesis>,
     node: NodeId,
 ) -> anyhow::Result<()> {
-    let (path, directory) = (data_dir.join(OWNER_FILE), data_dir.display());
+    // Rows cannot tell a damaged directory from another node's, so the chain has its own copy.
+    let paths = [data_dir, &data_dir.join(CHAIN_DIRECTORY)].map(|parent| parent.join(OWNER_FILE));
+    let directory = data_dir.display();
     let expected = Owner::new(genesis.network_id().to_string(), node.to_string());
-    let stored = Owner::read_file(&path);
+    let stored = paths.iter().find_map(|path| Owner::read_file(path));
     let actual_node = match &stored {
         Some(actual) => {
             ensure!(
@@ -108,10 +111,12 @@ pub(crate) fn bind_data_directory(
          {REMEDY}"
     );
     // A node also starts on a full disk. The next start then infers the owner again.
-    if stored.is_none()
-        && let Err(error) = expected.write_file(&path)
-    {
-        tracing::error!(%error, path = %path.display(), "cannot record the directory's owner");
+    for path in &paths {
+        if Owner::read_file(path).as_ref() != Some(&expected)
+            && let Err(error) = expected.write_file(path)
+        {
+            tracing::error!(%error, path = %path.display(), "cannot record the directory's owner");
+        }
     }
     Ok(())
 }
@@ -242,14 +247,6 @@ mod tests {
         }
         assert!(own_segments.len() > 1);
         (chain, node, own_segments, other_nodes)
-    }
-
-    #[test]
-    #[should_panic(expected = "the node refuses its own directory")]
-    fn a_node_that_has_lost_all_its_segments_owns_its_directory() {
-        let (chain, node, ..) = build_chain();
-        let owner = find_other_holder(&chain.state, node, |x| x == Digest::default());
-        assert_eq!(owner, None, "the node refuses its own directory");
     }
 
     #[test]

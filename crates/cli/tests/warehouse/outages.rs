@@ -155,7 +155,9 @@ async fn a_coordinator_with_a_damaged_disk_is_not_taken_for_the_node_that_it_cop
 
     fixture.network.kill_nodes(&[node]).unwrap();
     let directory = fixture.network.get_data_directory(node);
-    std::fs::write(directory.join("owner.v1"), "damaged").unwrap();
+    for name in ["owner.v1", "chain/owner.v1"] {
+        std::fs::write(directory.join(name), "damaged").unwrap();
+    }
     std::fs::remove_file(directory.join(format!("units/{object}"))).unwrap();
     fixture.network.start_and_wait(TIMEOUT).await.unwrap();
     check_totals(&fixture.owner, ROW_COUNT).await;
