@@ -10,4 +10,6 @@ Found by an independent tester of the core (a model).
 
 **Test.** `a_stream_keeps_its_rate_if_the_sequencer_gets_only_forwarded_batches`. On real processes the slowest `INSERT` now takes 2.3 s.
 
-**Cost.** One more hop for such a writer. A Byzantine sequencer that acknowledges and drops batches of users, but saves forwarded ones, still limits a session to one resend a second.
+**The remainder.** A Byzantine sequencer that acknowledged and dropped users' batches, but saved forwarded ones, still limited a session to one resend a second. After two resends in a row that get only their own batches saved, the writer now turns to the next candidate too (`a_stream_keeps_its_rate_if_the_sequencer_drops_the_batches_that_it_acknowledges`). No build has this fault, so it was shown only in simulation.
+
+**Cost.** One more hop for such a writer. A sequencer that saves a batch just within each timeout is still not replaced.

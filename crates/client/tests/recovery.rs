@@ -10,7 +10,7 @@ use tallyhouse_ledger::{
     Lane, LaneId, StateReader, TableId, TableName,
     testing::{build_genesis_config, derive_user_key},
 };
-use tallyhouse_primitives::NodeId;
+use tallyhouse_primitives::{NodeId, codec};
 use tallyhouse_rpc::{
     Misbehavior, Pool, Rpc, RpcError, Transport,
     messages::ingest::{GetReceipt, SubmitBatches},
@@ -52,6 +52,24 @@ impl<F: Fn(NodeId, &str) -> Duration + Send + Sync + 'static> Transport for Dela
     }
 }
 
+/// Acknowledges and drops the batches for one node.
+struct DroppingTransport(Pool, NodeId);
+
+impl Transport for DroppingTransport {
+    fn send_request(
+        &self,
+        node: NodeId,
+        method: &'static str,
+        body: Bytes,
+        max_response_bytes: usize,
+    ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
+        match (node, method) == (self.1, SubmitBatches::METHOD) {
+            true => Box::pin(async { Ok(codec::encode(&Ok::<(), RpcError>(())).into()) }),
+            false => (self.0.transport()).send_request(node, method, body, max_response_bytes),
+        }
+    }
+}
+
 fn build_rows(row_count: u64) -> RowBatch {
     let columns = vec![vec![Value::Integer(0); row_count as usize]];
     RowBatch { columns }
@@ -90,7 +108,10 @@ impl Fixture {
         &mut self,
         get_delay: impl Fn(NodeId, &str) -> Duration + Send + Sync + 'static,
     ) {
-        let transport = DelayedTransport(self.network.create_pool(None), get_delay);
+        self.set_transport(DelayedTransport(self.network.create_pool(None), get_delay));
+    }
+
+    fn set_transport(&mut self, transport: impl Transport) {
         let session = Session::new(
             self.network.genesis(),
             Pool::from_transport(Arc::new(transport)),
@@ -98,6 +119,14 @@ impl Fixture {
             self._state_directory.path(),
         );
         self.session = Arc::new(session.with_clock(self.network.clock.clone()));
+    }
+
+    async fn create_text_table(&mut self) {
+        let column = Column::new("note", DataType::Varchar { max_length: None }, Role::Plain);
+        let schema = TableSchema::new(vec![column]).unwrap();
+        self.name.name = "notes".into();
+        self.table = (self.network.ledger).create_table(&derive_user_key(0), "notes", schema);
+        self.network.advance_block().await;
     }
 
     fn get_lane(&self, lane: LaneId) -> Lane {
@@ -231,11 +260,7 @@ async fn receipts_keep_up_with_the_chain_over_a_long_round_trip() {
 #[tokio::test(start_paused = true)]
 async fn the_size_of_a_batch_does_not_prolong_the_wait_for_a_silent_sequencer() {
     let mut fixture = Fixture::start(4, 1).await;
-    let column = Column::new("note", DataType::Varchar { max_length: None }, Role::Plain);
-    let schema = TableSchema::new(vec![column]).unwrap();
-    fixture.name.name = "notes".into();
-    fixture.table = (fixture.network.ledger).create_table(&derive_user_key(0), "notes", schema);
-    fixture.network.advance_block().await;
+    fixture.create_text_table().await;
     let writer = TableWriter::open(&fixture.session, &fixture.name, Duration::from_secs(600));
     let writer = fixture.network.run_until(writer).await.unwrap();
     let sequencer = fixture.get_lane(LaneId::Stream(0)).get_sequencer();
@@ -249,4 +274,23 @@ async fn the_size_of_a_batch_does_not_prolong_the_wait_for_a_silent_sequencer() 
         "{:?}",
         start.elapsed()
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_stream_keeps_its_rate_if_the_sequencer_drops_the_batches_that_it_acknowledges() {
+    let mut fixture = Fixture::start(4, 1).await;
+    fixture.create_text_table().await;
+    let sequencer = fixture.get_lane(LaneId::Stream(0)).get_sequencer();
+    fixture.set_transport(DroppingTransport(
+        fixture.network.create_pool(None),
+        sequencer,
+    ));
+    let writer = TableWriter::open(&fixture.session, &fixture.name, Duration::from_secs(600));
+    let writer = fixture.network.run_until(writer).await.unwrap();
+    let notes = (0..20 * SEGMENT_ROWS).map(|row| Value::Text(format!("{row:24}")));
+    let (start, columns) = (Instant::now(), vec![notes.collect()]);
+    let write = writer.write_rows(RowBatch { columns });
+    fixture.network.run_until(write).await.unwrap();
+    let elapsed = start.elapsed();
+    assert!(elapsed < Duration::from_secs(10), "{elapsed:?}");
 }

@@ -44,6 +44,8 @@ const MAX_WINDOW_BYTES: usize = 12 << 20;
 const MAX_LOAD_WINDOW_BATCHES: usize = 2;
 /// A resend to all candidates has the first unsaved batch, and further ones up to this total size.
 const MAX_BROADCAST_BYTES: usize = 32 << 10;
+/// After this many resends in a row that got only their own batches saved, the session uses a relay.
+const MAX_THROTTLED_BROADCASTS: u32 = 2;
 const RETRY_DELAY: Duration = Duration::from_millis(100);
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 /// A probe waits only behind the bytes that the socket and the link have buffered.
@@ -223,6 +225,9 @@ struct SessionTask {
     sequencer_failure_count: u32,
     /// The position of the recipient among the candidates, counted from the sequencer.
     recipient_offset: usize,
+    /// The end of the latest resend to all candidates, if the sequencer had accepted later batches.
+    partial_broadcast_end: Option<u64>,
+    throttled_broadcast_count: u32,
     /// Whether a node has refused a request since a batch was saved.
     has_refusal: bool,
     /// The height that nodes must have reached to accept the batches.
@@ -261,6 +266,8 @@ impl SessionTask {
             waiting: None,
             sequencer_failure_count: 0,
             recipient_offset: 0,
+            partial_broadcast_end: None,
+            throttled_broadcast_count: 0,
             has_refusal: false,
             min_height: 0,
             accepted_end: 0,
@@ -493,8 +500,16 @@ impl SessionTask {
         if now >= self.get_broadcast_time() {
             self.next_broadcast_time = now + self.get_pacing().resend_interval;
             self.last_broadcast_time = Some(now);
-            // A relay may have accepted the batches only to drop them.
-            if self.recipient_offset > 0 && self.accepted_end > saved_count {
+            let accepted_end = self.accepted_end;
+            // A load has too few batches in flight to gain from a relay.
+            let is_throttled =
+                self.partial_broadcast_end == Some(saved_count) && self.config.window.is_none();
+            self.throttled_broadcast_count =
+                (self.throttled_broadcast_count + 1) * u32::from(is_throttled);
+            // The recipient may have accepted the batches only to drop them.
+            if self.recipient_offset > 0 && accepted_end > saved_count
+                || self.throttled_broadcast_count >= MAX_THROTTLED_BROADCASTS
+            {
                 self.advance_recipient();
             }
             // The sequencer may have restarted, and the other candidates must see any censorship.
@@ -504,6 +519,8 @@ impl SessionTask {
                 self.accepted_end = saved_count;
             }
             let batch_count = self.count_broadcast_batches();
+            self.partial_broadcast_end =
+                Some(saved_count + batch_count as u64).filter(|end| *end < accepted_end);
             for node in &nodes {
                 self.start_submission(*node, None, saved_count, batch_count, nodes.len() as u32);
             }
@@ -551,6 +568,7 @@ impl SessionTask {
         let candidate_count = self.proven.as_ref().map_or(1, |x| x.lane.candidates.len());
         self.recipient_offset = (self.recipient_offset + 1) % candidate_count;
         (self.accepted_end, self.submitted_end) = (0, 0);
+        self.throttled_broadcast_count = 0;
         (self.is_submitting, self.sequencer_failure_count) = (false, 0);
     }
 
