@@ -8,8 +8,8 @@
 
 **Fix.** A reported holder that returns deletes a full segment, instead of attesting it, if `f + 2` other replicas hold it.
 
-A segment whose download is in progress at that moment still gets a surplus copy, and existing ones stay. A first version had the ledger keep only `f + 2` holders. `corrupt_and_withheld_copies_are_replaced` then found too few honest copies, because the ledger cannot tell a holder that has returned from one that withholds its copy.
+A first version had the ledger keep only `f + 2` holders. `corrupt_and_withheld_copies_are_replaced` then found too few honest copies, because the ledger cannot tell a holder that has returned from one that withholds its copy.
 
-**Test.** `crates/ingest/tests/simulation/surplus_copies.rs`.
+That left a surplus copy of each segment whose download was in progress. From format 3 on, the ledger remembers the report of a holder that attests again, and releases that holder when the repair ends. This also fixes [J19](bug-withholder-cancels-repair.md), which has the cost. Surplus copies of format 2 stay, as do those of a second replica that joins a slow repair.
 
-**Cost.** None.
+**Tests.** `crates/ingest/tests/simulation/surplus_copies.rs` and `a_holder_that_returns_during_its_repair_leaves_no_surplus_copy`.

@@ -44,19 +44,10 @@ impl Assignment {
         if is_unused && units.is_empty() && lane.complaints.is_empty() {
             return None;
         }
-        let required_count = if units.is_empty() {
-            0
-        } else {
-            genesis.append_quorum()
-        };
-        let assigned_holders = holders
-            .nodes
-            .iter()
-            .filter(|node| replica_set.contains(node));
         Some(Self {
             segment,
             is_open: segment == lane.get_open_segment(genesis.geometry()),
-            deficit: required_count.saturating_sub(assigned_holders.count()),
+            deficit: state.compute_holder_deficit(segment),
             holders,
             replica_set,
             units,

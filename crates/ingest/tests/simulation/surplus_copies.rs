@@ -1,6 +1,7 @@
 //! A full segment returns to `f + 2` copies after a holder's outage.
 
 use tallyhouse_ledger::{LaneId, Operation, testing::derive_user_key};
+use tallyhouse_rpc::Misbehavior;
 
 use crate::fixture::*;
 
@@ -41,4 +42,25 @@ fn a_returning_holder_leaves_no_surplus_copy() {
         );
         assert!(fixture.is_repaired());
     });
+}
+
+#[test]
+fn a_holder_that_withholds_its_copies_cannot_cancel_their_repair() {
+    for cluster_count in [4, 6] {
+        run_simulated(async {
+            let mut fixture = Fixture::start(cluster_count, 1, 1, 0).await;
+            fixture.load_segments(200).await;
+            fixture.wait_for_seconds(90).await;
+            fixture
+                .network
+                .set_max_job_delay(std::time::Duration::from_millis(100));
+            let (&faulty, node) = fixture.network.nodes.first_key_value().unwrap();
+            node.misbehavior.set_mode(Some(Misbehavior::DropData));
+            fixture.wait_for_seconds(90).await;
+            for (segment, unit) in fixture.list_units() {
+                let copies = fixture.list_copies(segment, &unit);
+                assert!(copies.len() >= 3 && !copies.contains(&faulty), "{copies:?}");
+            }
+        });
+    }
 }

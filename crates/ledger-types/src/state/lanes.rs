@@ -176,4 +176,28 @@ impl SegmentHolders {
         let nodes = order.into_iter().filter(|x| clusters.insert(x.cluster));
         nodes.take(genesis.candidate_count()).collect()
     }
+
+    /// Returns the replicas whose copies count toward the `f + 2` that `segment` needs. From format 3
+    /// on, a lost node counts for a full segment only if there are too few others, because it can
+    /// attest a copy that it withholds.
+    pub fn select_counted_replicas(
+        &self,
+        genesis: &Genesis,
+        lane: &Lane,
+        segment: SegmentId,
+        format_version: u16,
+    ) -> Vec<NodeId> {
+        let mut replicas = self.select_replica_set(genesis, lane, segment, format_version);
+        if format_version >= 3 && lane.get_open_segment(genesis.geometry()) != segment {
+            let unreported_count = replicas.partition_point(|node| !self.lost.contains(node));
+            replicas.truncate(unreported_count.max(genesis.append_quorum()));
+        }
+        replicas
+    }
+
+    /// Returns the number of further holders that `counted_replicas` must have.
+    pub fn compute_deficit(&self, genesis: &Genesis, counted_replicas: &[NodeId]) -> usize {
+        let holders = self.nodes.iter().filter(|x| counted_replicas.contains(x));
+        genesis.append_quorum().saturating_sub(holders.count())
+    }
 }

@@ -5,7 +5,7 @@ use tallyhouse_primitives::NodeId;
 use super::Executor;
 use crate::{
     Complaint, HolderAttestation, Lane, LossReport, MAX_VOTE_LIFETIME_BLOCKS, Rejection,
-    StateReader, Vote,
+    SegmentHolders, SegmentId, StateReader, Vote,
     internal::check_limit,
     state::entry::{Holders, Lanes},
 };
@@ -93,26 +93,32 @@ impl Executor {
         if !replica_set.contains(&node) && !holders.lost.contains(&node) {
             return Err(Rejection::NotAssigned { node, segment });
         }
-        holders.lost.retain(|lost| *lost != node);
+        if self.version < 3 || lane.get_open_segment(self.genesis.geometry()) == segment {
+            holders.lost.retain(|lost| *lost != node);
+        } else if !replica_set.contains(&node)
+            && holders.nodes.iter().any(|x| x.cluster == node.cluster)
+        {
+            // A lost node must not displace its replacement.
+            return Err(Rejection::NotAssigned { node, segment });
+        }
         holders
             .nodes
             .retain(|holder| holder.cluster != node.cluster);
         holders.nodes.push(node);
         holders.nodes.sort_unstable();
-        // Holders outside the replica set are released once the set has enough copies by itself.
-        let replica_set =
-            holders.select_replica_set(&self.genesis, &lane, segment, self.state.header.version);
-        let assigned_count = holders
-            .nodes
-            .iter()
-            .filter(|holder| replica_set.contains(holder))
-            .count();
-        if assigned_count >= self.genesis.append_quorum() {
-            holders.nodes.retain(|holder| replica_set.contains(holder));
-        }
+        self.release_holders(&mut holders, &lane, segment);
         self.state
             .put::<Holders>(segment.table, (segment.lane, segment.index), holders);
         Ok(())
+    }
+
+    /// Removes the other holders once the counted replicas have enough copies by themselves.
+    fn release_holders(&self, holders: &mut SegmentHolders, lane: &Lane, segment: SegmentId) {
+        let version = self.state.header.version;
+        let replicas = holders.select_counted_replicas(&self.genesis, lane, segment, version);
+        if holders.compute_deficit(&self.genesis, &replicas) == 0 {
+            holders.nodes.retain(|holder| replicas.contains(holder));
+        }
     }
 
     pub(super) fn apply_loss_report(
@@ -149,6 +155,8 @@ impl Executor {
             let mut lane = self.state.get_lane(segment.table, segment.lane)?;
             if lane.get_open_segment(self.genesis.geometry()) == segment {
                 self.replace_candidate(&mut lane, node, &holders.lost);
+            } else if self.version >= 3 {
+                self.release_holders(&mut holders, &lane, segment);
             }
         }
         self.state

@@ -274,6 +274,21 @@ impl State {
         nodes
     }
 
+    /// Returns the number of further replicas that must attest `segment`, or 0 if it has no rows.
+    pub fn compute_holder_deficit(&self, segment: SegmentId) -> usize {
+        let lane = self.find_lane(segment.table, segment.lane);
+        lane.zip(self.get_holders(segment))
+            .map_or(0, |(lane, holders)| {
+                let replicas = holders.select_counted_replicas(
+                    &self.genesis,
+                    &lane,
+                    segment,
+                    self.header.version,
+                );
+                holders.compute_deficit(&self.genesis, &replicas)
+            })
+    }
+
     /// Returns whether a full `segment` is still on its lane's candidates, because too few nodes of
     /// its replica set have attested it.
     pub fn is_segment_migrating(&self, segment: SegmentId) -> bool {
@@ -303,9 +318,8 @@ impl State {
         match (self.list_replica_set(segment), self.get_holders(segment)) {
             (Err(Rejection::UnknownTable(table)), _) => self.is_table_dropped(table),
             (Ok(replica_set), Some(holders)) => {
-                let assigned = holders.nodes.iter().filter(|x| replica_set.contains(x));
                 let is_surplus = holders.lost.contains(&node)
-                    && assigned.count() >= self.genesis.append_quorum()
+                    && self.compute_holder_deficit(segment) == 0
                     && (self.find_lane(segment.table, segment.lane))
                         .is_some_and(|x| x.get_open_segment(self.genesis.geometry()) != segment);
                 holders.nodes.len() >= self.genesis.append_quorum()

@@ -320,7 +320,13 @@ fn sequencer_rotates_on_enough_complaints_or_its_own() {
 
 #[test]
 fn lost_holder_is_replaced_in_repair_order() {
-    let mut fixture = Fixture::new();
+    [2, 3].into_iter().for_each(check_holder_replacement);
+}
+
+fn check_holder_replacement(format_version: u16) {
+    let mut config = tallyhouse_ledger::testing::build_genesis_config(10, 2);
+    config.version = format_version;
+    let mut fixture = Fixture::from_config(config);
     fixture.append_rows(STREAM, SEGMENT_ROWS);
     let segment = SegmentId {
         table: fixture.table,
@@ -360,8 +366,10 @@ fn lost_holder_is_replaced_in_repair_order() {
     assert!(fixture.chain.state.can_delete_segment(segment, order[0]));
 
     attest_segment(&mut fixture, segment, order[0], SEGMENT_ROWS).unwrap();
-    assert_holders(&fixture, segment, &order[..3]);
-    for node in &order[..3] {
+    // Before format 3, a lost holder's attestation displaced its replacement.
+    let holders = [if format_version < 3 { 0 } else { 4 }, 1, 2].map(|index| order[index]);
+    assert_holders(&fixture, segment, &holders);
+    for node in &holders {
         order[5..7]
             .iter()
             .for_each(|reporter| report_loss(&mut fixture, segment, *node, *reporter).unwrap());
@@ -557,9 +565,7 @@ fn a_table_gains_a_read_replica_with_each_segment_up_to_a_limit() {
     }
 }
 
-/// A known issue: the ledger cannot tell a holder that has returned from one that withholds its copy.
 #[test]
-#[should_panic(expected = "a surplus holder remains")]
 fn a_holder_that_returns_during_its_repair_leaves_no_surplus_copy() {
     let mut fixture = Fixture::new();
     fixture.append_rows(STREAM, SEGMENT_ROWS);

@@ -1,0 +1,15 @@
+# J19: A holder that withheld its copies cancelled their repair
+
+Suspected from reading the manual, and tried by a developer (a model).
+
+**Symptom.** SYMPTOM
+
+**Cause.** A reported holder could attest again at once. That erased the report and ended the deficit, so downloads that had not started never did.
+
+**Fix.** From format 3 on, a reported node's copy of a full segment counts only if too few other replicas are left. It stays a holder until the repair ends.
+
+**Test.** `a_holder_that_withholds_its_copies_cannot_cancel_their_repair`.
+
+**Cost.** A ledger rule. A segment that was reported during an outage is now copied even if its holder returns first.
+
+**What remains.** Audits sample, and a Byzantine holder can pass them by fetching from another holder. The fault model counts it among the `f`, which leaves two honest copies.
