@@ -8,10 +8,18 @@
 
 **Fix.** A batch is packed with provisional codes, and its values are registered just before it is sent. An abort still sends the batch whose registration has started. No more are registered while 4,096 values have no saved row.
 
-**What remains.** A killed process or an outage can leave 4,096 values, or one batch's. Two concurrent writers can both pass the check of the limit.
+**What remains.** A killed process or an outage can leave 4,096 values, or one batch's. Rows hold codes, so their values must be registered first. A resumed load uses them.
 
 **Tests.** `an_aborted_load_registers_only_the_values_of_its_saved_rows` and `a_load_whose_rows_are_not_saved_stops_registering_values`.
 
 **Cost.** Batches with many new values wait for each other: that load took 18.9 s in place of 11.2 s.
 
-**Expected failure.** `test_concurrent_load_above_the_dictionary_limit_adds_no_value`, which depends on a race.
+## Concurrent writes
+
+**Symptom.** Two loads each passed the check of the limit. The one that was refused later had added 65,536 rows and values.
+
+**Fix.** From format 3 on, a transaction that registers some of a write's values also reserves capacity for the others (`ReserveValues`), and no registration may use reserved capacity. A blocked write waits, since the other one may be adding the same values, and is refused when its own no longer fit.
+
+**Tests.** `of_concurrent_loads_above_a_dictionary_limit_the_refused_one_adds_no_value`, `a_load_keeps_its_dictionary_capacity_until_it_is_aborted_or_expires` and `tests/test_dictionary_limits.py`.
+
+**Cost.** A new operation and state entry. Near a limit, a killed load delays other writes by up to 120 s. A load that is paused for longer loses its reservation, and the files of one command reserve one at a time.

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use tallyhouse_client::{
-    Client, ClientError, ErrorKind, Load, LoadOptions, LoadReport, Session, StatementOptions,
-    TableWriter, WriteError,
+    Client, ClientError, DimensionValues, ErrorKind, Load, LoadOptions, LoadReport, Session,
+    StatementOptions, TableWriter, WriteError,
 };
 use tallyhouse_commit::ProverKey;
 use tallyhouse_ingest::testing::TestNetwork;
@@ -592,4 +592,96 @@ async fn a_load_whose_rows_are_not_saved_stops_registering_values() {
     drop(interrupt_load(&mut fixture, Duration::from_secs(6)).await);
     assert_eq!(fixture.read_ids().len(), 0);
     assert_eq!(list_registered_ids(&fixture).len(), 4_096);
+}
+
+/// Returns rows that each have their own dimension value.
+fn build_distinct_rows(ids: Range<i128>) -> RowBatch {
+    let mut rows = build_rows(ids.clone());
+    rows.columns[2] = ids.map(|id| Value::Text(id.to_string())).collect();
+    rows
+}
+
+/// Returns a writer that may register 5,242 values.
+async fn start_with_limited_writer() -> (Fixture, Arc<Session>) {
+    let mut config = build_genesis_config(4, 1);
+    config.parameters.dictionary_quota_percent = 2;
+    let mut fixture = Fixture::start_network(config).await;
+    let session = fixture.open_session(1);
+    let grant = Operation::Grant {
+        table: fixture.table,
+        grantee: Grantee::Key(session.identity()),
+        grant: Grant::Insert,
+    };
+    (fixture.network.ledger)
+        .execute_operation(&derive_user_key(0), grant)
+        .unwrap();
+    (fixture, session)
+}
+
+async fn start_checked_load(
+    session: &Arc<Session>,
+    name: &TableName,
+    id: u8,
+    rows: &RowBatch,
+) -> Load {
+    let options = LoadOptions {
+        id: Some(Digest([id; 32])),
+        timeout: TIMEOUT,
+        ..LoadOptions::default()
+    };
+    let mut load = Load::start(session, name, options).await.unwrap();
+    let values = DimensionValues::from_rows(&load.table().definition.schema, rows);
+    load.check_dimensions(values).await.unwrap();
+    load
+}
+
+#[tokio::test(start_paused = true)]
+async fn of_concurrent_loads_above_a_dictionary_limit_the_refused_one_adds_no_value() {
+    for (second_ids, expected_counts) in [(4_000..8_000, (1, 4_000)), (1_000..5_000, (2, 5_000))] {
+        let (mut fixture, session) = start_with_limited_writer().await;
+        let load_ids = async |(id, ids)| {
+            let rows = build_distinct_rows(ids);
+            let mut load = start_checked_load(&session, &fixture.name, id, &rows).await;
+            load.write_rows(rows).await?;
+            load.finish().await
+        };
+        let loads = join_all([(0, 0..4_000), (1, second_ids)].map(load_ids));
+        let results = fixture.network.run_until(loads).await;
+        let success_count = results.iter().flatten().count();
+        assert_eq!(
+            (success_count, list_registered_ids(&fixture).len()),
+            expected_counts
+        );
+        for error in results.into_iter().filter_map(Result::err) {
+            assert!(error.cause.message.contains("at most 5242"), "{error}");
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_keeps_its_dictionary_capacity_until_it_is_aborted_or_expires() {
+    for is_aborted in [false, true] {
+        let (mut fixture, session) = start_with_limited_writer().await;
+        let writer = fixture.open_writer(1).await.unwrap();
+        let write_rows = async {
+            let rows = build_distinct_rows(0..5_000);
+            let mut load = start_checked_load(&session, &fixture.name, 0, &rows).await;
+            load.write_rows(build_distinct_rows(0..1_024))
+                .await
+                .unwrap();
+            load.flush_batches().await.unwrap();
+            let write_others = || writer.write_rows(build_distinct_rows(6_000..7_000));
+            let error = write_others().await.unwrap_err();
+            assert!(error.cause.message.contains("have reserved"), "{error}");
+            match is_aborted {
+                true => _ = load.abort(ClientError::unavailable("interrupted")).await,
+                false => tokio::time::sleep(TIMEOUT).await,
+            }
+            let start = tokio::time::Instant::now();
+            write_others().await.unwrap();
+            assert!(start.elapsed() < TIMEOUT / 4);
+        };
+        fixture.network.run_until(write_rows).await;
+        assert_eq!(list_registered_ids(&fixture).len(), 2_024);
+    }
 }

@@ -38,14 +38,14 @@ pub use rejection::Rejection;
 pub use state::{
     access::Access,
     accounts::{Account, Contribution, Escrow, Purchases, Revenue, Totals},
-    dictionary_quota::DictionaryQuota,
+    dictionary_quota::{DictionaryQuota, VALUE_RESERVATION_LIFETIME_MS, ValueReservation},
     lanes::{Lane, SESSION_RETENTION_MS, SegmentHolders, Session, Vote},
     liveness::Liveness,
     reader::{Outcome, StateReader},
     runs::Reservation,
     tables::{
-        DictionaryHead, MAX_DICTIONARY_VALUES, Replication, Table, TableDefinition, TableHead,
-        TableUsage, View,
+        DictionaryHead, DictionaryUsage, MAX_DICTIONARY_VALUES, Replication, Table,
+        TableDefinition, TableHead, TableUsage, View,
     },
 };
 pub use tallyhouse_curve::CompressedPoint;

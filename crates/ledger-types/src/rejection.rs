@@ -102,6 +102,10 @@ pub enum Rejection {
     UnsupportedFormat { required: u16, current: u16 },
     #[error("another statement changed the AGGREGATE grant to {0} at the same time")]
     GrantChanged(Grantee),
+    #[error("concurrent writes have reserved the dictionary capacity that the new values need")]
+    ValuesReserved,
+    #[error("the table or the grantee has too many reservations of dictionary capacity")]
+    TooManyValueReservations,
 }
 
 impl Rejection {

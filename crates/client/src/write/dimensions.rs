@@ -37,6 +37,14 @@ impl DimensionValues {
         }
     }
 
+    pub(super) fn iter_values(&self) -> impl Iterator<Item = (ColumnIndex, &Value)> {
+        (self.0.iter()).flat_map(|(column, values)| values.iter().map(|value| (*column, value)))
+    }
+
+    pub(super) fn count_values(&self) -> usize {
+        self.0.values().map(BTreeSet::len).sum()
+    }
+
     /// Returns each column's number of values other than NULL.
     pub fn iter_counts(&self) -> impl Iterator<Item = (ColumnIndex, usize)> {
         let count_values =
@@ -52,11 +60,14 @@ impl DimensionValues {
         timeout: Duration,
     ) -> Result<(), ClientError> {
         let encoder = TableEncoder::open(session, name, timeout).await?;
-        self.check_encoder(&encoder).await
+        self.check_encoder(&encoder).await.map(drop)
     }
 
-    /// Checks these values against the table of `encoder`, which was just opened.
-    pub(super) async fn check_encoder(mut self, encoder: &TableEncoder) -> Result<(), ClientError> {
+    /// Checks these values against the table of `encoder`, which was just opened. Returns the new ones.
+    pub(super) async fn check_encoder(
+        mut self,
+        encoder: &TableEncoder,
+    ) -> Result<Self, ClientError> {
         let (session, timeout) = (&encoder.client, encoder.timeout);
         if let Some((index, column)) = encoder.schema().find_writer_column()
             && let Some(values) = self.0.get_mut(&index)
@@ -70,7 +81,8 @@ impl DimensionValues {
         let snapshot = encoder.get_snapshot();
         self.remove_registered(&snapshot.dictionaries);
         self.check_snapshot(session, &snapshot, Instant::now() + timeout)
-            .await
+            .await?;
+        Ok(self)
     }
 
     /// Checks that these values fit in a new table of `schema`.

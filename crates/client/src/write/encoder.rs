@@ -1,21 +1,17 @@
 //! Turning rows into packed batches, with the dictionary registrations that they need.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyhouse_ledger::{
-    LaneId, MAX_OPERATIONS, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_VALUES, Operation, Privilege,
-    Rejection, SessionId, Table, TableName,
-};
-use tallyhouse_primitives::codec;
+use tallyhouse_ledger::{LaneId, Privilege, Rejection, SessionId, Table, TableName};
 use tallyhouse_schema::{
-    BatchError, Dictionaries, Encoding, Layout, MAX_COLUMNS, Role, RowBatch, TableSchema, Value,
+    BatchError, Dictionaries, Encoding, Layout, Role, RowBatch, TableSchema, Value,
 };
 use tallyhouse_storage::{MAX_BATCH_BYTES, get_max_batch_rows};
 use tokio::time::Instant;
 
-use super::{DimensionValues, draft::DraftBatch, sender::SenderConfig};
+use super::{DimensionValues, draft::DraftBatch, registration::Registration, sender::SenderConfig};
 use crate::{ClientError, HeaderChoice, Session, TableSnapshot, retry_until};
 
 /// Leaves room in a batch for the description of each vector.
@@ -46,8 +42,7 @@ pub(super) struct TableEncoder {
     snapshot: Mutex<Arc<TableSnapshot>>,
     /// Shared by the drafts since the last registration.
     provisional_dictionaries: Mutex<Dictionaries>,
-    /// Holds the time at which the latest registration was saved.
-    registration_lock: tokio::sync::Mutex<Instant>,
+    pub registration: tokio::sync::Mutex<Registration>,
 }
 
 /// Converts an error about a batch whose first row has the index `first_row` in the input.
@@ -85,7 +80,7 @@ impl TableEncoder {
             timeout,
             snapshot: Mutex::new(Arc::new(snapshot)),
             provisional_dictionaries: Mutex::default(),
-            registration_lock: tokio::sync::Mutex::new(Instant::now()),
+            registration: tokio::sync::Mutex::new(Registration::new()),
         }))
     }
 
@@ -174,71 +169,7 @@ impl TableEncoder {
         Ok(())
     }
 
-    /// Registers `values`, or none of them if they exceed a limit together.
-    pub async fn register_values(&self, mut values: DimensionValues) -> Result<(), ClientError> {
-        if values.0.is_empty() {
-            return Ok(());
-        }
-        let start = Instant::now();
-        let mut progress_time = self.registration_lock.lock().await;
-        let mut deadline = start.max(*progress_time) + self.timeout;
-        self.provisional_dictionaries.lock().clear();
-        values.remove_registered(&self.get_snapshot().dictionaries);
-        let transactions = self.build_registrations(&values);
-        // One transaction is atomic by itself.
-        if transactions.len() > 1 {
-            let header = self.client.choose_current_header(false, deadline).await;
-            let snapshot = self.refresh_snapshot(header, deadline).await?;
-            values
-                .check_snapshot(&self.client, &snapshot, deadline)
-                .await?;
-        }
-        for operations in transactions {
-            let height = self
-                .client
-                .execute_transaction(operations, deadline)
-                .await?
-                .height;
-            let header = self.client.choose_recent_header(false, height);
-            self.refresh_snapshot(header, deadline).await?;
-            *progress_time = Instant::now();
-            deadline = *progress_time + self.timeout;
-        }
-        Ok(())
-    }
-
-    /// Returns the operations of each transaction that it takes to register `values`.
-    fn build_registrations(&self, values: &DimensionValues) -> Vec<Vec<Operation>> {
-        const _: () = assert!(MAX_COLUMNS <= MAX_OPERATIONS);
-        let mut transactions = Vec::<BTreeMap<_, Vec<_>>>::new();
-        let (mut index, mut byte_count, mut value_count) = (0, 0, 0);
-        for (column, values) in &values.0 {
-            for value in values {
-                if byte_count >= MAX_TRANSACTION_BYTES / 2 || value_count == MAX_TRANSACTION_VALUES
-                {
-                    (index, byte_count, value_count) = (index + 1, 0, 0);
-                }
-                byte_count += codec::encode(value).len();
-                value_count += 1;
-                transactions.resize_with(index + 1, BTreeMap::new);
-                transactions[index]
-                    .entry(*column)
-                    .or_default()
-                    .push(value.clone());
-            }
-        }
-        let build_operation = |(column, values)| Operation::RegisterValues {
-            table: self.table.id,
-            column,
-            values,
-        };
-        let transactions = transactions.into_iter();
-        Vec::from_iter(
-            transactions.map(|columns| columns.into_iter().map(build_operation).collect()),
-        )
-    }
-
-    async fn refresh_snapshot(
+    pub async fn refresh_snapshot(
         &self,
         header: HeaderChoice,
         deadline: Instant,

@@ -154,9 +154,13 @@ impl Load {
     }
 
     /// Checks that `values`, those of the whole input, fit in the dictionaries. Call it first, so
-    /// that an input which does not fit registers none.
+    /// that an input which does not fit registers none, and so that other writes leave room for it.
     pub async fn check_dimensions(&mut self, values: DimensionValues) -> Result<(), ClientError> {
-        values.check_encoder(&self.encoder).await
+        let values = values.check_encoder(&self.encoder).await?;
+        // No segment has this index. A resumed load takes over the reservation of a killed one.
+        let nonce = self.placer.derive_nonce(!self.options.first_segment);
+        self.encoder.plan_values(values, nonce).await;
+        Ok(())
     }
 
     /// Passing exactly this many rows to each [`Load::write_rows`] avoids a copy.
@@ -186,6 +190,7 @@ impl Load {
     pub async fn finish(mut self) -> Result<LoadReport, WriteError> {
         let result = self.flush_batches().await;
         if result.is_ok() {
+            self.encoder.release_values().await;
             self.wait_for_outcomes().await;
         }
         match result.err().or(self.first_error.clone()) {
@@ -205,6 +210,7 @@ impl Load {
         self.held.clear();
         self.placements.values().for_each(JoinHandle::abort);
         self.encodings.drain(..).for_each(|(_, task)| task.abort());
+        self.encoder.release_values().await;
         self.wait_for_outcomes().await;
         WriteError {
             cause,

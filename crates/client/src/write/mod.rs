@@ -10,6 +10,7 @@ mod load;
 mod outcome;
 mod placement;
 pub(crate) mod receipt;
+mod registration;
 mod sender;
 mod stream;
 mod uploads;

@@ -164,7 +164,7 @@ impl LoadPlacer {
     }
 
     /// The key hides the id, which would let others test a guess about the input.
-    fn derive_nonce(&self, segment: u64) -> [u8; 16] {
+    pub fn derive_nonce(&self, segment: u64) -> [u8; 16] {
         let seed = self.encoder.client.key().to_seed();
         let digest = Digest::hash_value("tallyhouse/load-session/v1", &(seed, self.id, segment));
         std::array::from_fn(|index| digest.0[index])

@@ -7,7 +7,7 @@ use tallyhouse_plan::{AggregatePolicy, DimensionUse, ViewDefinition};
 use tallyhouse_primitives::{ClusterId, Digest, Identity, Signable, Signed, codec::Extension};
 use tallyhouse_schema::{DayRange, TableSchema, Value};
 
-use crate::{SessionId, TableId};
+use crate::{DictionaryUsage, SessionId, TableId};
 
 pub const MAX_TRANSACTION_BYTES: usize = 512 << 10;
 pub const MAX_OPERATIONS: usize = 256;
@@ -130,6 +130,14 @@ pub enum Operation {
     },
     /// Replaces an AGGREGATE grant, unless it has changed since the owner read it. Owner only.
     UpdateGrant(#[serde(serialize_with = "Extension::<3>::serialize_variant")] GrantUpdate),
+    /// Keeps other registrations from using the dictionary capacity `usage`. It replaces the signer's
+    /// reservation with the same `nonce`, so an empty `usage` releases that. Needs INSERT.
+    ReserveValues {
+        #[serde(serialize_with = "Extension::<3>::serialize_variant")]
+        table: TableId,
+        nonce: [u8; 16],
+        usage: DictionaryUsage,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -30,6 +30,7 @@ impl Operation {
             Self::CloseEscrows { .. } | Self::WithdrawEscrows { .. } => {
                 genesis.cluster_count() * ESCROW_WORK
             }
+            Self::ReserveValues { usage, .. } => usage.value_counts.len(),
             _ => self.count_values(),
         };
         OPERATION_WORK + variable_work

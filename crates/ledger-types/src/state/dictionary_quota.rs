@@ -1,13 +1,34 @@
 //! The limits on new dictionary values. Validators apply them to each registration, and clients to
 //! a whole write before its first registration.
 
-use tallyhouse_primitives::codec;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::{Identity, codec};
 use tallyhouse_schema::{Column, ColumnIndex, Dictionary, Value};
 
 use super::tables::DictionaryUsage;
 use crate::{
     Grantee, MAX_DICTIONARY_VALUES, Parameters, Rejection, TableUsage, rejection::check_limit,
 };
+
+pub const VALUE_RESERVATION_LIFETIME_MS: u64 = 120_000;
+
+/// The capacity for the values that one write has yet to register.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ValueReservation {
+    pub writer: Identity,
+    pub nonce: [u8; 16],
+    /// `None` for the owner.
+    pub grantee: Option<Grantee>,
+    pub usage: DictionaryUsage,
+    pub expires_at_ms: u64,
+}
+
+/// Returns one grantee's share of a table's `quota`.
+fn compute_share(parameters: &Parameters, quota: u64) -> u128 {
+    u128::from(quota) * u128::from(parameters.dictionary_quota_percent) / 100
+}
 
 /// The usage that one writer's registrations in one table count toward.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -43,6 +64,41 @@ impl DictionaryQuota {
         }
     }
 
+    /// Checks that `reservations` still fit the limits on bytes, and those of `columns`, each of which
+    /// comes with the length of its dictionary.
+    pub fn check_reservations(
+        &self,
+        parameters: &Parameters,
+        columns: impl IntoIterator<Item = (ColumnIndex, u32)>,
+        reservations: &[Arc<ValueReservation>],
+    ) -> Result<(), Rejection> {
+        let is_within_limit =
+            |used: u64, limit: u64, get_amount: &dyn Fn(&DictionaryUsage) -> u64| {
+                let get_reserved = |x: &Arc<ValueReservation>| u128::from(get_amount(&x.usage));
+                let table_total =
+                    u128::from(used) + reservations.iter().map(get_reserved).sum::<u128>();
+                table_total <= u128::from(limit)
+                    && self.grantee_usage.as_ref().is_none_or(|(grantee, usage)| {
+                        let own = reservations.iter().filter(|x| x.grantee == Some(*grantee));
+                        u128::from(get_amount(usage)) + own.map(get_reserved).sum::<u128>()
+                            <= compute_share(parameters, limit)
+                    })
+            };
+        let has_value_capacity = columns.into_iter().all(|(column, length)| {
+            let count_values =
+                |x: &DictionaryUsage| x.value_counts.get(&column).map_or(0, |x| u64::from(*x));
+            is_within_limit(length.into(), MAX_DICTIONARY_VALUES.into(), &count_values)
+        });
+        let max_bytes = self.table_usage.compute_metadata_quota(parameters);
+        match has_value_capacity
+            && is_within_limit(self.table_usage.metadata_bytes, max_bytes, &|x| {
+                x.byte_count
+            }) {
+            true => Ok(()),
+            false => Err(Rejection::ValuesReserved),
+        }
+    }
+
     /// Appends the new ones of `values` to `dictionary`, and counts them. After an error, neither
     /// `self` nor `dictionary` may be stored.
     pub fn add_values<'a>(
@@ -73,20 +129,21 @@ impl DictionaryQuota {
         let Some((grantee, usage)) = &mut self.grantee_usage else {
             return Ok(());
         };
-        let percent = parameters.dictionary_quota_percent;
-        let compute_share = |quota: u64| u128::from(quota) * u128::from(percent) / 100;
         let value_count = usage.value_counts.entry(index).or_default();
         *value_count += new_count;
         check_limit(
             &format!("the values of column {name:?} registered by {grantee}"),
             *value_count,
-            compute_share(MAX_DICTIONARY_VALUES.into()),
+            compute_share(parameters, MAX_DICTIONARY_VALUES.into()),
         )?;
         usage.byte_count += byte_count;
         check_limit(
             &format!("the bytes of dictionary values registered by {grantee}"),
             usage.byte_count,
-            compute_share(self.table_usage.compute_metadata_quota(parameters)),
+            compute_share(
+                parameters,
+                self.table_usage.compute_metadata_quota(parameters),
+            ),
         )
     }
 }

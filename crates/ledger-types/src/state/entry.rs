@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_plan::DimensionAllowance;
 use tallyhouse_primitives::{ClusterId, Digest, Identity, NodeId};
 
-use super::{runs::RunAllocator, tables::DictionaryUsage};
+use super::{dictionary_quota::ValueReservation, runs::RunAllocator, tables::DictionaryUsage};
 use crate::{
     Account, Contribution, Escrow, Grant, Grantee, Lane, LaneId, Liveness, Outcome, Privilege,
     Purchases, Rejection, Replication, Reservation, Revenue, SegmentHolders, Session, SessionId,
@@ -122,6 +122,8 @@ define_collections! {
     DroppedTables: Identity, TableId => ();
     /// From format 3 on.
     NodeLiveness: (), () => Liveness;
+    /// From format 3 on. Expired ones remain until the table's next reservation.
+    ValueReservations: (), TableId => Vec<Arc<ValueReservation>>;
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

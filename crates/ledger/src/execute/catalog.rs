@@ -52,7 +52,10 @@ impl Executor {
         });
     }
 
-    fn load_definition(&self, table: TableId) -> Result<Arc<TableDefinition>, Rejection> {
+    pub(super) fn load_definition(
+        &self,
+        table: TableId,
+    ) -> Result<Arc<TableDefinition>, Rejection> {
         let definition = self.state.get::<TableDefinitions>(&(), &table);
         definition.cloned().ok_or(Rejection::UnknownTable(table))
     }
@@ -180,6 +183,7 @@ impl Executor {
         state.remove_group::<Grants>(&table);
         state.remove_group::<Allowances>(&table);
         state.remove_group::<DictionaryUsages>(&table);
+        state.remove::<ValueReservations>(&(), &table);
         state.remove_group::<Lanes>(&table);
         state.remove_group::<Holders>(&table);
         state.remove::<RunAllocators>(&(), &table);
@@ -394,6 +398,12 @@ impl Executor {
         if dictionary.len() == old_length {
             return Ok(());
         }
+        let reservations = self.list_value_reservations(table);
+        quota.check_reservations(
+            self.genesis.parameters(),
+            [(index, dictionary.len())],
+            &reservations,
+        )?;
         self.state.put::<TableUsages>((), table, quota.table_usage);
         if let Some((grantee, usage)) = quota.grantee_usage {
             self.state.put::<DictionaryUsages>(table, grantee, usage);

@@ -10,6 +10,7 @@ mod reservation;
 mod runs;
 mod transaction;
 mod upgrade;
+mod value_reservations;
 mod views;
 
 use std::sync::Arc;

@@ -158,6 +158,11 @@ impl Executor {
                 Ok(())
             }
             Operation::WithdrawEscrows { table } => self.withdraw_escrows(signer, table),
+            Operation::ReserveValues {
+                table,
+                nonce,
+                ref usage,
+            } => self.reserve_values(signer, table, nonce, usage),
             Operation::ReserveRows(request) => self.reserve_rows(signer, request),
             Operation::SetReplication {
                 table,

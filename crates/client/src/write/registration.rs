@@ -1,0 +1,198 @@
+//! Registering dictionary values. Each transaction reserves capacity for the write's later values.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use tallyhouse_ledger::{
+    DictionaryUsage, MAX_OPERATIONS, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_VALUES, Operation,
+    Rejection, VALUE_RESERVATION_LIFETIME_MS,
+};
+use tallyhouse_primitives::codec;
+use tallyhouse_schema::MAX_COLUMNS;
+use tokio::time::Instant;
+
+use super::{DimensionValues, encoder::TableEncoder};
+use crate::ClientError;
+
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(VALUE_RESERVATION_LIFETIME_MS / 4);
+const RETRY_DELAY: Duration = Duration::from_millis(500);
+/// A reservation that is not released in this time expires instead.
+const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The state that an encoder's registrations share.
+pub(super) struct Registration {
+    /// When the latest registration was saved.
+    progress_time: Instant,
+    /// The unregistered values of a whole load.
+    planned_values: DimensionValues,
+    nonce: [u8; 16],
+    /// Set while the ledger may hold the reservation `nonce`.
+    reserved_at: Option<Instant>,
+}
+
+impl Registration {
+    pub fn new() -> Self {
+        Self {
+            progress_time: Instant::now(),
+            planned_values: DimensionValues::default(),
+            nonce: rand::random(),
+            reserved_at: None,
+        }
+    }
+}
+
+impl TableEncoder {
+    /// Makes registrations reserve capacity for all of `values`. Loads with one `nonce` share it.
+    pub async fn plan_values(&self, values: DimensionValues, nonce: [u8; 16]) {
+        let registration = &mut *self.registration.lock().await;
+        (registration.planned_values, registration.nonce) = (values, nonce);
+    }
+
+    /// Frees the capacity that is still reserved when a load ends.
+    pub async fn release_values(&self) {
+        self.release_reservation(&mut *self.registration.lock().await)
+            .await;
+    }
+
+    async fn release_reservation(&self, registration: &mut Registration) {
+        if registration.reserved_at.take().is_some() {
+            let operation = self.build_reservation(registration.nonce, DictionaryUsage::default());
+            let deadline = Instant::now() + RELEASE_TIMEOUT;
+            _ = self
+                .client
+                .execute_transaction(vec![operation], deadline)
+                .await;
+        }
+    }
+
+    /// Registers `values`, or none of them if they and the planned values exceed a limit together.
+    pub async fn register_values(&self, values: DimensionValues) -> Result<(), ClientError> {
+        let is_renewal_due = || {
+            let reserved_at = self.registration.try_lock().ok()?.reserved_at?;
+            Some(reserved_at.elapsed() >= RENEWAL_INTERVAL)
+        };
+        if values.0.is_empty() && is_renewal_due() != Some(true) {
+            return Ok(());
+        }
+        let start = Instant::now();
+        let registration = &mut *self.registration.lock().await;
+        let deadline = start.max(registration.progress_time) + self.timeout;
+        let result = self.submit_values(registration, values, deadline).await;
+        if result.as_ref().is_err_and(|error| !error.is_retryable()) {
+            self.release_reservation(registration).await;
+        }
+        result
+    }
+
+    async fn submit_values(
+        &self,
+        registration: &mut Registration,
+        mut values: DimensionValues,
+        mut deadline: Instant,
+    ) -> Result<(), ClientError> {
+        let (mut is_renewal, mut can_reserve) = (values.0.is_empty(), true);
+        let (mut snapshot, mut is_blocked, mut missing_count) = (self.get_snapshot(), false, None);
+        loop {
+            values.remove_registered(&snapshot.dictionaries);
+            if values.0.is_empty() && !is_renewal {
+                return Ok(());
+            }
+            registration
+                .planned_values
+                .remove_registered(&snapshot.dictionaries);
+            let planned_values = &registration.planned_values;
+            let (mut operations, usage) = self.build_registration(&values, planned_values);
+            let value_count: usize = operations.iter().map(Operation::count_values).sum();
+            let later_count = usage.value_counts.values().sum::<u32>() as usize;
+            let previous_count = missing_count.replace(value_count + later_count);
+            // Another write may be registering the same values.
+            if missing_count < previous_count {
+                deadline = Instant::now() + self.timeout;
+            }
+            let list_all_values = || {
+                let mut all_values = planned_values.clone();
+                all_values.merge_values(values.clone());
+                all_values
+            };
+            // One transaction is atomic by itself.
+            if previous_count.is_none() && value_count < values.count_values() {
+                let header = self.client.choose_current_header(false, deadline).await;
+                snapshot = self.refresh_snapshot(header, deadline).await?;
+                list_all_values()
+                    .check_snapshot(&self.client, &snapshot, deadline)
+                    .await?;
+                continue;
+            }
+            if is_blocked {
+                list_all_values()
+                    .check_snapshot(&self.client, &snapshot, deadline)
+                    .await?;
+                if Instant::now() + 3 * RETRY_DELAY >= deadline {
+                    return Err(ClientError::unavailable(Rejection::ValuesReserved));
+                }
+                tokio::time::sleep(RETRY_DELAY).await;
+            }
+            let is_reserving = can_reserve
+                && snapshot.header().version >= 3
+                && operations.len() < MAX_OPERATIONS
+                && (later_count > 0 || registration.reserved_at.is_some() || is_blocked);
+            if is_reserving {
+                operations.insert(0, self.build_reservation(registration.nonce, usage));
+            }
+            let (header, result) = self.client.commit_transaction(operations, deadline).await?;
+            is_blocked = result == Err(Rejection::ValuesReserved);
+            match result {
+                Ok(()) => {
+                    registration.progress_time = Instant::now();
+                    registration.reserved_at = (is_reserving && later_count > 0).then(Instant::now);
+                    is_renewal = false;
+                }
+                Err(Rejection::ValuesReserved) => {}
+                Err(Rejection::TooManyValueReservations) => can_reserve = false,
+                Err(rejection) => return Err(rejection.into()),
+            }
+            let header = self.client.choose_recent_header(false, header.height);
+            snapshot = self.refresh_snapshot(header, deadline).await?;
+        }
+    }
+
+    fn build_reservation(&self, nonce: [u8; 16], usage: DictionaryUsage) -> Operation {
+        let table = self.table.id;
+        Operation::ReserveValues {
+            table,
+            nonce,
+            usage,
+        }
+    }
+
+    /// Returns the operations for as many of `values` as fit one transaction, and the capacity that
+    /// the other `values` and `planned_values` need.
+    fn build_registration(
+        &self,
+        values: &DimensionValues,
+        planned_values: &DimensionValues,
+    ) -> (Vec<Operation>, DictionaryUsage) {
+        const _: () = assert!(MAX_COLUMNS <= MAX_OPERATIONS);
+        let (mut columns, mut usage) = (BTreeMap::<_, Vec<_>>::new(), DictionaryUsage::default());
+        let mut byte_count = 0;
+        let is_later =
+            |(column, value): &(_, &_)| values.0.get(column).is_none_or(|x| !x.contains(*value));
+        let later_values = planned_values.iter_values().filter(is_later);
+        let max_count = values.count_values().min(MAX_TRANSACTION_VALUES);
+        for (index, (column, value)) in values.iter_values().chain(later_values).enumerate() {
+            let value_bytes = codec::encode(value).len();
+            if index < max_count && byte_count < MAX_TRANSACTION_BYTES / 2 {
+                byte_count += value_bytes;
+                columns.entry(column).or_default().push(value.clone());
+            } else {
+                usage.byte_count += value_bytes as u64;
+                *usage.value_counts.entry(column).or_default() += 1;
+            }
+        }
+        let build_operation = |(column, values)| Operation::RegisterValues {
+            table: self.table.id,
+            column,
+            values,
+        };
+        (columns.into_iter().map(build_operation).collect(), usage)
+    }
+}
