@@ -2,7 +2,7 @@
 
 Suspected from reading the manual, and tried by a developer (a model).
 
-**Symptom.** SYMPTOM
+**Symptom.** In simulation with slow disks, a node that served nothing stayed among the holders of its segments. On four real nodes of one machine, all 1,500 segments were repaired within 60 s even without the fix: there each download starts before the attestation arrives.
 
 **Cause.** A reported holder could attest again at once. That erased the report and ended the deficit, so downloads that had not started never did.
 

@@ -7,8 +7,9 @@ use tallyhouse_circuit::{
     CircuitError, Cut, FinalProof, KeyRanges, MAX_RANGE_COUNT, MergeStatement, TreeStorage,
     exceeds_row_count,
 };
+use tallyhouse_commit::BatchVerifier;
 use tallyhouse_primitives::{Digest, I256};
-use tallyhouse_rpc::{RpcError, messages::query::MAX_REPLY_BYTES};
+use tallyhouse_rpc::{ErrorKind, RpcError, messages::query::MAX_REPLY_BYTES};
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_views::Cover;
 
@@ -100,28 +101,32 @@ impl TreeProver {
                     let (prover, ticket) = (self.clone(), &self.query.ticket);
                     let units = scan.clone();
                     let prove = move || {
-                        storage
-                            .run_scope(|| prover.prove_whole_step(&inputs, units, &sources, limit))
+                        let prove_step =
+                            || prover.prove_whole_step(&inputs, units.clone(), &sources, limit);
+                        storage.run_scope(|| prover.service.audit_on_failure(&units, prove_step))
                     };
                     let scheduler = &self.service.scheduler;
-                    if let Some(step) =
-                        (scheduler.run_task(ticket, TaskKind::Final, cost, prove)).await??
-                    {
-                        break step;
+                    match (scheduler.run_task(ticket, TaskKind::Final, cost, prove)).await? {
+                        Ok(Some(step)) => break step,
+                        Ok(None) => {
+                            let report_error =
+                                || RpcError::invalid(CircuitError::TooManyGroups(limit));
+                            storage = fallback.take().ok_or_else(report_error)?;
+                        }
+                        Err(error)
+                            if error.kind == ErrorKind::NotFound && !scan.units.is_empty() =>
+                        {
+                            roots.extend(self.obtain_scan(std::mem::take(&mut scan)).await?);
+                        }
+                        Err(error) => return Err(error),
                     }
-                    storage = fallback
-                        .take()
-                        .ok_or_else(|| RpcError::invalid(CircuitError::TooManyGroups(limit)))?;
                 }
                 Strategy::Ranges(ranges, costs) => {
                     self.rank_steps(&costs);
                     break self.prove_ranges(inputs, ranges.into(), costs).await?;
                 }
                 Strategy::TooLarge(_) if !scan.units.is_empty() => {
-                    let piece = std::mem::take(&mut scan);
-                    let task =
-                        self.run_planning(|x| x.service.build_task(&x.query, piece, x.row_cost));
-                    roots.extend(self.obtain_pieces(vec![task.await?]).await?);
+                    roots.extend(self.obtain_scan(std::mem::take(&mut scan)).await?);
                 }
                 Strategy::TooLarge(cost) => match self.merge_level(&roots).await? {
                     Some(merged) => roots = merged,
@@ -133,6 +138,12 @@ impl TreeProver {
         self.query.check_result_rows(row_count)?;
         self.service.metrics.final_proofs.inc();
         Ok((roots, step))
+    }
+
+    /// Obtains `scan` as pieces, which any of its holders can prove.
+    async fn obtain_scan(self: &Arc<Self>, scan: PieceUnits) -> Result<Vec<Subtree>, RpcError> {
+        let task = self.run_planning(|x| x.service.build_task(&x.query, scan, x.row_cost));
+        self.obtain_pieces(vec![task.await?]).await
     }
 
     fn refuse_step(&self, cost: JobCost) -> RpcError {
@@ -242,6 +253,13 @@ impl TreeProver {
             Err(CircuitError::TooManyGroups(_)) => return Ok(None),
             outcome => outcome.map_err(RpcError::invalid)?,
         };
+        // An index reads rows that were last hashed by an earlier query.
+        if covers.iter().any(Option::is_some) {
+            let mut batch = BatchVerifier::new(service.prover_key.verifier_key());
+            (statement.verify_result(&result, &proof, &mut batch))
+                .map_err(RpcError::unavailable)?;
+            batch.verify().map_err(RpcError::unavailable)?;
+        }
         (service.metrics.proved_rows).inc_by(sources.statement.count_rows() as u64);
         Ok(Some(ProvedStep::Whole {
             unit_vectors: sources.list_unit_vectors(),

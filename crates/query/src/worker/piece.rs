@@ -84,7 +84,8 @@ impl PieceTask {
                 let (count, storage, cost) =
                     task.choose_group_limit(&service, &sources, exceeded_count)?;
                 let prove = move || {
-                    storage.run_scope(|| task.prove_intact_sources(&service, &sources, count))
+                    let prove_piece = || task.prove_sources(&service, &sources, count);
+                    storage.run_scope(|| service.audit_on_failure(&task.piece, prove_piece))
                 };
                 Ok::<_, RpcError>((count, cost, prove))
             };
@@ -146,25 +147,6 @@ impl PieceTask {
             // This kind makes the coordinator ask for smaller pieces.
             _ => RpcError::not_found(message),
         })
-    }
-
-    /// As [`Self::prove_sources`]. If that fails on damaged files, it starts their repair, and reports
-    /// them as missing so that another holder proves the piece.
-    fn prove_intact_sources(
-        &self,
-        service: &QueryService,
-        sources: &PieceSources,
-        max_group_count: usize,
-    ) -> Result<Option<(LocalPiece, usize)>, RpcError> {
-        let prove = || self.prove_sources(service, sources, max_group_count);
-        let outcome = catch_unwind(AssertUnwindSafe(prove));
-        if !matches!(outcome, Ok(Ok(_))) {
-            for unit in &self.piece.units {
-                _ = service.store.audit_unit(unit.content);
-            }
-            service.check_units_held(&self.piece)?;
-        }
-        outcome.unwrap_or_else(|panic| resume_unwind(panic))
     }
 
     /// Returns `None` if the piece has more than `max_group_count` groups.
@@ -331,6 +313,23 @@ impl Job for PieceTask {
 }
 
 impl QueryService {
+    /// Runs `prove`. If it fails on damaged files of `piece`, this starts their repair, and reports them
+    /// as missing so that another holder proves the piece.
+    pub(crate) fn audit_on_failure<T>(
+        &self,
+        piece: &PieceUnits,
+        prove: impl FnOnce() -> Result<T, RpcError>,
+    ) -> Result<T, RpcError> {
+        let outcome = catch_unwind(AssertUnwindSafe(prove));
+        if !matches!(outcome, Ok(Ok(_))) {
+            for unit in &piece.units {
+                _ = self.store.audit_unit(unit.content);
+            }
+            self.check_units_held(piece)?;
+        }
+        outcome.unwrap_or_else(|panic| resume_unwind(panic))
+    }
+
     pub(crate) fn check_units_held(&self, piece: &PieceUnits) -> Result<(), RpcError> {
         match piece.units.iter().find(|x| !self.store.has_unit(x.content)) {
             None => Ok(()),
