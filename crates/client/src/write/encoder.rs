@@ -1,6 +1,9 @@
 //! Turning rows into packed batches, with the dictionary registrations that they need.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -41,8 +44,10 @@ pub(super) struct TableEncoder {
     pub timeout: Duration,
     snapshot: Mutex<Arc<TableSnapshot>>,
     /// Shared by the drafts since the last registration.
-    provisional_dictionaries: Mutex<Dictionaries>,
+    pub provisional_dictionaries: Mutex<Dictionaries>,
     pub registration: tokio::sync::Mutex<Registration>,
+    /// The new values of the small writes that wait for `registration`.
+    pub waiting_values: Mutex<Vec<Weak<DimensionValues>>>,
 }
 
 /// Converts an error about a batch whose first row has the index `first_row` in the input.
@@ -81,6 +86,7 @@ impl TableEncoder {
             snapshot: Mutex::new(Arc::new(snapshot)),
             provisional_dictionaries: Mutex::default(),
             registration: tokio::sync::Mutex::new(Registration::new()),
+            waiting_values: Mutex::default(),
         }))
     }
 

@@ -17,7 +17,7 @@ use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered}
 use tallyhouse_ledger::{Table, TableHead, TableName};
 use tallyhouse_primitives::{Digest, Level};
 use tallyhouse_schema::{DayRange, RowBatch};
-use tokio::{sync::Semaphore, task::JoinHandle};
+use tokio::{sync::Semaphore, task::JoinHandle, time::Instant};
 
 use super::{
     DimensionValues,
@@ -36,6 +36,7 @@ const MAX_ENCODING_TASKS: usize = 16;
 /// The limit on the registered values whose rows are not saved, unless one batch has more. They
 /// remain in the dictionaries if the process is killed.
 const MAX_UNSAVED_VALUES: usize = 4_096;
+const DICTIONARY_POLL_INTERVAL: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Clone)]
 pub struct LoadOptions {
@@ -342,19 +343,38 @@ impl Load {
         }
     }
 
-    /// Waits until `value_count` more values may be registered. Fails if any batch has failed.
-    async fn wait_for_value_capacity(&mut self, value_count: usize) -> Result<(), ClientError> {
-        while let Some(Some((rows, outcome))) = self.outcomes.next().now_or_never() {
-            self.record_outcome(rows, outcome);
+    /// Returns the new values of `draft` with their number, once that many may be registered. Fails if
+    /// any batch has failed.
+    async fn wait_for_value_capacity(
+        &mut self,
+        draft: &DraftBatch,
+    ) -> Result<(DimensionValues, usize), ClientError> {
+        loop {
+            let values = self.encoder.list_new_values(draft).await?;
+            let value_count = values.iter_counts().map(|(_, count)| count).sum();
+            while let Some(Some((rows, outcome))) = self.outcomes.next().now_or_never() {
+                self.record_outcome(rows, outcome);
+            }
+            self.first_error.clone().map_or(Ok(()), Err)?;
+            let unsaved_count: usize = self.unsaved_value_counts.values().sum();
+            if value_count == 0 || unsaved_count <= MAX_UNSAVED_VALUES.saturating_sub(value_count) {
+                return Ok((values, value_count));
+            }
+            // If a load with the same id has saved this batch, the earlier ones get their outcome only
+            // after it is sent. That load has then registered its values.
+            let refresh_dictionaries = async {
+                tokio::time::sleep(DICTIONARY_POLL_INTERVAL).await;
+                let height = self.encoder.get_snapshot().header().height;
+                let header = self.encoder.client.choose_recent_header(false, height);
+                self.encoder
+                    .refresh_snapshot(header, Instant::now() + self.options.timeout)
+                    .await
+            };
+            tokio::select! {
+                Some((rows, outcome)) = self.outcomes.next() => self.record_outcome(rows, outcome),
+                result = refresh_dictionaries => drop(result?),
+            }
         }
-        while value_count > 0
-            && self.unsaved_value_counts.values().sum::<usize>()
-                > MAX_UNSAVED_VALUES.saturating_sub(value_count)
-            && let Some((rows, outcome)) = self.outcomes.next().await
-        {
-            self.record_outcome(rows, outcome);
-        }
-        self.first_error.clone().map_or(Ok(()), Err)
     }
 
     /// Sends as much of the first held batch as the first session takes, after registering its new
@@ -372,9 +392,7 @@ impl Load {
         let permit = (self.buffer.clone())
             .acquire_many_owned(draft.byte_count() as u32)
             .await;
-        let values = self.encoder.list_new_values(&draft).await?;
-        let value_count = values.iter_counts().map(|(_, count)| count).sum();
-        self.wait_for_value_capacity(value_count).await?;
+        let (values, value_count) = self.wait_for_value_capacity(&draft).await?;
         self.is_registering = value_count > 0;
         let registration = self.encoder.register_values(values).await;
         registration.inspect_err(|_| self.is_registering = false)?;
@@ -406,6 +424,7 @@ impl Load {
             .unsaved_counts
             .entry(rows.start / self.segment_rows)
             .or_insert(1) -= 1;
+        self.unsaved_value_counts.remove(&rows.start);
         self.unsaved_counts.retain(|_, count| *count > 0);
         match outcome {
             Ok(receipt) => {

@@ -1,6 +1,10 @@
 //! Registering dictionary values. Each transaction reserves capacity for the write's later values.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, Weak},
+    time::Duration,
+};
 
 use tallyhouse_ledger::{
     DictionaryUsage, MAX_OPERATIONS, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_VALUES, Operation,
@@ -14,6 +18,8 @@ use super::{DimensionValues, encoder::TableEncoder};
 use crate::ClientError;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(VALUE_RESERVATION_LIFETIME_MS / 4);
+/// Concurrent writes with up to this many new values each share a transaction.
+const MAX_COMBINED_WRITE_VALUES: usize = 1_024;
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A reservation that is not released in this time expires instead.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -73,14 +79,46 @@ impl TableEncoder {
         if values.0.is_empty() && is_renewal_due() != Some(true) {
             return Ok(());
         }
-        let start = Instant::now();
+        let (start, values) = (Instant::now(), Arc::new(values));
+        if values.count_values() <= MAX_COMBINED_WRITE_VALUES {
+            self.waiting_values.lock().push(Arc::downgrade(&values));
+        }
         let registration = &mut *self.registration.lock().await;
         let deadline = start.max(registration.progress_time) + self.timeout;
-        let result = self.submit_values(registration, values, deadline).await;
+        self.provisional_dictionaries.lock().clear();
+        self.register_waiting_values(deadline).await?;
+        let result = self
+            .submit_values(registration, Arc::unwrap_or_clone(values), deadline)
+            .await;
         if result.as_ref().is_err_and(|error| !error.is_retryable()) {
             self.release_reservation(registration).await;
         }
         result
+    }
+
+    /// Registers the values of the waiting writes together, if they fit one transaction. If the ledger
+    /// rejects it, each write tries alone.
+    async fn register_waiting_values(&self, deadline: Instant) -> Result<(), ClientError> {
+        self.waiting_values
+            .lock()
+            .retain(|values| values.strong_count() > 0);
+        let writes = Vec::from_iter(self.waiting_values.lock().iter().filter_map(Weak::upgrade));
+        if writes.len() < 2 {
+            return Ok(());
+        }
+        let mut values = DimensionValues::default();
+        writes
+            .into_iter()
+            .for_each(|write| values.merge_values((*write).clone()));
+        values.remove_registered(&self.get_snapshot().dictionaries);
+        let (operations, remainder) = self.build_registration(&values, &DimensionValues::default());
+        if !operations.is_empty() && remainder.value_counts.is_empty() {
+            self.waiting_values.lock().clear();
+            let (header, _) = self.client.commit_transaction(operations, deadline).await?;
+            let header = self.client.choose_recent_header(false, header.height);
+            self.refresh_snapshot(header, deadline).await?;
+        }
+        Ok(())
     }
 
     async fn submit_values(
