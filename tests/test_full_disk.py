@@ -4,10 +4,11 @@ import errno
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
@@ -79,3 +80,24 @@ def test_validator_survives_a_full_disk_and_votes_once_space_is_free(tmp_path: P
             filler_path.unlink()
             network.owner.run_sql("INSERT INTO a VALUES (3)")
             assert network.owner.query_rows("SELECT id FROM a ORDER BY id") == [[1], [2], [3]]
+
+
+def test_load_that_exceeds_all_disks_leaves_the_chain_running(tmp_path: Path) -> None:
+    rows_path = tmp_path / "rows.csv"
+    rows_path.write_text("id,note\n" + "".join(f"{x},n{x:0400}\n" for x in range(30_000)))
+    with (
+        run_network(tmp_path / "network", "--small-geometry", "--nodes-per-cluster=1") as network,
+        ExitStack() as stack,
+    ):
+        network.kill_clusters(range(4))
+        mount_paths = []
+        for config_path in network.directory.glob("nodes/*/node.toml"):
+            directory = config_path.with_name("small")
+            namespace_pid = stack.enter_context(mount_small_file_system(directory))
+            mount_paths.append(f"/proc/{namespace_pid}/root{directory}")
+            arguments: list[object] = ["--config", config_path, "--data-dir", directory]
+            stack.enter_context(run_node(namespace_pid, arguments, directory.with_suffix(".log")))
+        network.owner.run_sql("CREATE TABLE large (id INT, note TEXT)")
+        network.owner.run_command("load", "--timeout=10", "large", rows_path, expected_code=4)
+        assert min(shutil.disk_usage(path).free for path in mount_paths) > 1 << 20
+        network.owner.run_sql("DROP TABLE large")

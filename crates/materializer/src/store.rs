@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyhouse_commit::Commitment;
 use tallyhouse_primitives::{Digest, Geometry, codec};
 use tallyhouse_runtime::{Consumer, MemoryPool};
-use tallyhouse_storage::is_resource_error;
+use tallyhouse_storage::{check_free_space, is_resource_error};
 use tallyhouse_views::{PartId, PartTree};
 
 use crate::{LoadedPart, PreparedView, ViewData, data::StoredPart};
@@ -191,6 +191,7 @@ impl ViewStore {
         bytes.extend(((range.end - range.start) as u32).to_le_bytes());
         // The directory may have been deleted. Any other error recurs below.
         _ = fs::create_dir(&self.directory);
+        check_free_space(&self.directory, bytes.len())?;
         let mut file = tempfile::NamedTempFile::new_in(&self.directory)?;
         file.write_all(&bytes)?;
         file.persist(self.directory.join(id.to_string()))?;

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 
-use crate::{Spool, mapping::Mapping};
+use crate::{Spool, check_free_space, mapping::Mapping};
 
 /// A file up to this size is copied to the heap, which costs less than a mapping.
 const MAX_COPIED_BYTES: u64 = 4 << 10;
@@ -138,6 +138,10 @@ impl Disk for LocalDisk {
         if !self.directory.try_exists()? {
             self.restore_directory()?;
         }
+        check_free_space(
+            &self.directory,
+            files.iter().map(|(_, content)| content.len()).sum(),
+        )?;
         let write_file = |(name, content): &(&str, &[u8])| {
             let mut file = File::create_new(self.directory.join(name))?;
             file.write_all(content).map(|()| file)

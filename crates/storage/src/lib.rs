@@ -12,6 +12,7 @@ mod batch;
 mod block_check;
 mod disk;
 mod error;
+mod free_space;
 mod index;
 mod mapping;
 #[cfg(feature = "testing")]
@@ -28,6 +29,7 @@ pub use append::{Append, BuiltUnits, build_units, compute_block_commitments};
 pub use batch::{MAX_BATCH_BYTES, get_max_batch_rows, pack_rows, unpack_rows};
 pub use disk::{Disk, Durability, FileContent, LocalDisk};
 pub use error::{StorageError, is_resource_error};
+pub use free_space::check_free_space;
 pub use index::ObjectSummary;
 #[cfg(feature = "testing")]
 pub use memory_disk::MemoryDisk;

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 
-use crate::FileContent;
+use crate::{FileContent, check_free_space};
 
 /// Moves to an unnamed file beyond [`Self::MAX_HEAP_BYTES`]. The default has no directory for that.
 #[derive(Default)]
@@ -56,11 +56,15 @@ impl Spool {
 
 impl Write for Spool {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        if let (Some(directory), None) = (&self.directory, &self.file)
-            && self.bytes.len() + bytes.len() > Self::MAX_HEAP_BYTES
+        let byte_count = self.bytes.len() + bytes.len();
+        if let Some(directory) = &self.directory
+            && (self.file.is_some() || byte_count > Self::MAX_HEAP_BYTES)
         {
-            let file = self.file.insert(tempfile::tempfile_in(directory)?);
-            file.write_all(&std::mem::take(&mut self.bytes))?;
+            check_free_space(directory, byte_count)?;
+            if self.file.is_none() {
+                let file = self.file.insert(tempfile::tempfile_in(directory)?);
+                file.write_all(&std::mem::take(&mut self.bytes))?;
+            }
         }
         match &mut self.file {
             Some(file) => file.write(bytes),
