@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from known_issues import check_promise, mark_open_bug, poll_condition, run_small_network
-from network import TIMEOUT_SECONDS, Network, run_network
+from network import Network, run_network
 
 MEMORY_BUDGET_MIB = 256
 BUDGET_FLAG = f"--memory-budget-mib={MEMORY_BUDGET_MIB}"
