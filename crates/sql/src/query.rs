@@ -7,6 +7,7 @@ use std::{ops::ControlFlow, sync::Arc};
 use futures::future::try_join_all;
 use indexmap::IndexSet;
 use tallyhouse_plan::{Cell, QueryPlan};
+use tallyhouse_primitives::Identity;
 
 use crate::{
     Access, Bindings, Catalog, Datum, Description, Explanation, NamedRelation, PlanOutput, Query,
@@ -130,11 +131,17 @@ impl Query {
         declared_types: &[Option<SqlType>],
     ) -> Result<Execution, C::Error> {
         let (mut tables, mut views) = (Tables::new(), Views::new());
+        let mut default_namespace = None;
         loop {
-            let name = match self.try_bind(&tables, &views, declared_types)? {
+            let name = match self.try_bind(&tables, &views, default_namespace, declared_types)? {
                 Binding::Complete(execution) => return Ok(*execution),
                 Binding::Missing(name) => name,
             };
+            let unqualified = TableName {
+                namespace: None,
+                ..name.clone()
+            };
+            default_namespace = catalog.normalize_name(&unqualified).namespace;
             match catalog.get_relation(&name).await? {
                 NamedRelation::Table(table) => drop(tables.insert(name, table)),
                 NamedRelation::View(definition) => {
@@ -149,11 +156,13 @@ impl Query {
         &self,
         tables: &Tables,
         views: &Views,
+        default_namespace: Option<Identity>,
         declared_types: &[Option<SqlType>],
     ) -> Result<Binding, SqlError> {
         let create_binder = |types| {
             let mut binder = Binder::new(tables, types);
             binder.views = Some(views);
+            binder.default_namespace = default_namespace;
             binder
         };
         let mut inference = create_binder(declared_types);

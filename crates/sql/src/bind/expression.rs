@@ -13,7 +13,7 @@ use crate::{
     Datum, SqlType,
     error::{Result, bail},
     logical::{Comparison, Function, Node, Operator, Relation, Scalar, SubqueryKind},
-    statement::{normalize_identifier, parse_table_name},
+    statement::normalize_identifier,
 };
 
 impl<'a> Binder<'a> {
@@ -40,11 +40,8 @@ impl<'a> Binder<'a> {
     fn bind_operator(&mut self, syntax: &'a Expr) -> Result<Scalar> {
         match syntax {
             Expr::Identifier(name) => self.bind_column(None, name),
-            Expr::CompoundIdentifier(parts) if let [.., table, name] = parts.as_slice() => {
-                if parts.len() > 2 {
-                    parse_table_name(&parts[..parts.len() - 1].to_vec().into())?;
-                }
-                self.bind_column(Some(table), name)
+            Expr::CompoundIdentifier(parts) if let [table @ .., name] = parts.as_slice() => {
+                self.bind_column(Some(&table.to_vec().into()), name)
             }
             Expr::Collate { expr, collation } if collation.to_string() == "\"C\"" => {
                 let value = self.bind_expression(expr)?;
@@ -288,16 +285,17 @@ impl<'a> Binder<'a> {
         self.resolve_call(name, operands)
     }
 
-    fn bind_column(&mut self, table: Option<&ast::Ident>, name: &ast::Ident) -> Result<Scalar> {
-        let (table, name) = (table.map(normalize_identifier), normalize_identifier(name));
-        let is_match = |column: &&ScopeColumn| {
-            column.name == name
-                && if table.is_some() {
-                    column.table == table
-                } else {
-                    !column.needs_qualifier
-                }
+    fn bind_column(
+        &mut self,
+        table: Option<&ast::ObjectName>,
+        name: &ast::Ident,
+    ) -> Result<Scalar> {
+        let qualifier = table.map(|table| self.bind_qualifier(table)).transpose()?;
+        let name = normalize_identifier(name);
+        let is_visible = |column: &ScopeColumn| {
+            (qualifier.as_ref()).map_or(!column.needs_qualifier, |x| x.matches_column(column))
         };
+        let is_match = |column: &&ScopeColumn| column.name == name && is_visible(column);
         for scope in self.scopes.iter().rev() {
             let mut matches = scope.columns.iter().filter(is_match);
             match (matches.next(), matches.next()) {
@@ -305,18 +303,24 @@ impl<'a> Binder<'a> {
                 (Some(_), Some(_)) => {
                     bail!(AmbiguousColumn, "column reference {name:?} is ambiguous")
                 }
-                _ if table.is_some()
-                    && scope.columns.iter().any(|column| column.table == table) =>
-                {
+                _ if table.is_some() && scope.columns.iter().any(is_visible) => {
                     break;
                 }
                 _ => {}
             }
         }
+        if let Some(table) = table.filter(|table| table.0.len() > 1)
+            && !self.scopes.iter().flat_map(|x| &x.columns).any(is_visible)
+        {
+            bail!(
+                UndefinedTable,
+                "{table} matches no table of the FROM clause"
+            );
+        }
         bail!(
             UndefinedColumn,
             "column {:?} does not exist",
-            table.map_or(name.clone(), |table| format!("{table}.{name}"))
+            qualifier.map_or(name.clone(), |table| format!("{}.{name}", table.name))
         )
     }
 
@@ -431,17 +435,38 @@ impl<'a> Binder<'a> {
         list: &'a [Expr],
         is_negated: bool,
     ) -> Result<Scalar> {
-        let values = self.bind_expressions([operand].into_iter().chain(list))?;
-        let (mut values, _) = self.unify(values)?;
+        let mut values = self.bind_expressions([operand].into_iter().chain(list))?;
+        if !self.has_format_3_plans() {
+            values = self.unify(values)?.0;
+        }
         let operand = values.remove(0);
         operand.check_copies(values.len())?;
-        // PostgreSQL compares with several constants as with one array.
+        // PostgreSQL compares with several constants as with one array, and with each other value by
+        // itself.
         let is_constant = |value: &Scalar| value.list_columns().is_empty();
         let has_array = values.iter().filter(|value| is_constant(value)).count() > 1;
-        Ok(Scalar::any(values.into_iter().map(|value| Scalar {
-            is_explicit: !(is_negated || has_array && is_constant(&value)),
-            ..operand.clone().compare(Comparison::EQUAL, value)
-        })))
+        let mut array = vec![operand.clone()];
+        if has_array {
+            array.extend(values.iter().filter(|value| is_constant(value)).cloned());
+            array = self.unify(array)?.0;
+        }
+        let mut elements = array.split_off(1).into_iter();
+        let compare = |value: Scalar| {
+            let element = (has_array && is_constant(&value))
+                .then(|| elements.next())
+                .flatten();
+            let is_explicit = !is_negated && element.is_none();
+            let mut pair = match element {
+                Some(element) => vec![array[0].clone(), element],
+                None => self.unify(vec![operand.clone(), value])?.0,
+            };
+            Ok(Scalar {
+                is_explicit,
+                ..pair.remove(0).compare(Comparison::EQUAL, pair.remove(0))
+            })
+        };
+        let comparisons = values.into_iter().map(compare);
+        Ok(Scalar::any(comparisons.collect::<Result<Vec<_>>>()?))
     }
 
     fn bind_case(

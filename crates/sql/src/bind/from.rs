@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
-use super::{Binder, MAX_TABLE_REFERENCES, ScopeColumn, Table};
+use super::{Binder, MAX_TABLE_REFERENCES, Qualifier, ScopeColumn, Table};
 use crate::{
     Access, TableName,
     error::{Result, bail},
@@ -194,7 +194,7 @@ impl<'a> Binder<'a> {
         let (ids, mut columns) = self.define_columns(&table.schema);
         columns
             .iter_mut()
-            .for_each(|column| column.table = Some(name.name.clone()));
+            .for_each(|column| column.table = Some(self.qualify_table(&name)));
         Ok(Table {
             relation: Relation::new(
                 Node::Scan(Scan {
@@ -224,7 +224,7 @@ impl<'a> Binder<'a> {
         (self.common_tables, self.current_view) = (common_tables, None);
         let mut table = self.materialize(table?)?;
         for column in &mut table.columns {
-            column.table = Some(name.name.clone());
+            column.table = Some(self.qualify_table(name));
         }
         Ok(table)
     }
@@ -255,8 +255,14 @@ impl<'a> Binder<'a> {
 }
 
 fn check_distinct_names(left: &Table, right: &Table) -> Result<()> {
-    let [left, right] = [left, right]
-        .map(|table| BTreeSet::from_iter(table.columns.iter().flat_map(|column| &column.table)));
+    let [left, right] = [left, right].map(|table| {
+        BTreeSet::from_iter(
+            table
+                .columns
+                .iter()
+                .filter_map(|column| Some(&column.table.as_ref()?.name)),
+        )
+    });
     match left.intersection(&right).next() {
         Some(name) => bail!(Syntax, "table name {name:?} is specified more than once"),
         None => Ok(()),
@@ -288,7 +294,7 @@ fn apply_alias(table: &mut Table, alias: &ast::TableAlias) -> Result<()> {
         );
     }
     for (index, column) in table.columns.iter_mut().enumerate() {
-        column.table = Some(normalize_identifier(&alias.name));
+        column.table = Some(Qualifier::from_alias(&alias.name));
         if let Some(definition) = alias.columns.get(index) {
             column.name = normalize_identifier(&definition.name);
         }

@@ -8,6 +8,7 @@ mod function;
 mod grouping;
 mod literal;
 mod parameters;
+mod qualifier;
 mod query;
 mod select;
 mod type_name;
@@ -19,10 +20,12 @@ use std::{
 };
 
 use sqlparser::ast;
+use tallyhouse_primitives::Identity;
 use tallyhouse_schema::{DataType, TableSchema};
 
 pub use constant_zone::{call_uses_zone, cast_uses_zone};
 pub use function::call_function;
+use qualifier::Qualifier;
 pub use select::derive_column_name;
 pub use type_name::{TypeName, bind_type};
 
@@ -48,6 +51,8 @@ pub type Views = HashMap<TableName, Box<ast::Query>>;
 pub struct Binder<'a> {
     tables: &'a Tables,
     pub views: Option<&'a Views>,
+    /// The namespace that `public` names outside a view.
+    pub default_namespace: Option<Identity>,
     /// The view whose defining query is being bound.
     current_view: Option<&'a TableName>,
     /// Set when binding fails because this table is not in `tables`.
@@ -94,7 +99,7 @@ struct Scope<'a> {
 
 #[derive(Clone)]
 struct ScopeColumn {
-    table: Option<String>,
+    table: Option<Qualifier>,
     name: String,
     value: Scalar,
     /// Set for the two columns that `USING` merges into a third.
@@ -123,6 +128,7 @@ impl<'a> Binder<'a> {
         Self {
             tables,
             views: None,
+            default_namespace: None,
             current_view: None,
             missing_table: None,
             has_local_literal: false,

@@ -7,7 +7,7 @@ use crate::{
     SqlType,
     error::{Result, bail},
     logical::{ColumnId, Grouping, Node, Relation, Scalar, SortKey},
-    statement::{normalize_identifier, parse_table_name},
+    statement::normalize_identifier,
 };
 
 impl<'a> Binder<'a> {
@@ -169,15 +169,11 @@ impl<'a> Binder<'a> {
                 SelectItem::QualifiedWildcard(
                     SelectItemQualifiedWildcardKind::ObjectName(name),
                     options,
-                ) if *options == Default::default() => Some(parse_table_name(name)?.name),
+                ) if *options == Default::default() => Some(self.bind_qualifier(name)?),
                 _ => bail!(Unsupported, "the select item {item} is not supported"),
             };
             let is_selected = |column: &&ScopeColumn| {
-                if qualifier.is_some() {
-                    column.table == qualifier
-                } else {
-                    !column.needs_qualifier
-                }
+                (qualifier.as_ref()).map_or(!column.needs_qualifier, |x| x.matches_column(column))
             };
             let previous_count = outputs.len();
             outputs.extend(

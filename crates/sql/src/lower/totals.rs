@@ -171,6 +171,12 @@ impl<'a> Groups<'a> {
                 .calls
                 .iter()
                 .find(|(id, _)| Some(*id) == argument.as_column())?;
+            // A NULL fraction gives NULL although the group has values.
+            if let AggregateKind::Percentile { fraction, .. } = &inner.kind
+                && fraction.as_literal().is_none_or(Datum::is_null)
+            {
+                return None;
+            }
             if inner.kind != AggregateKind::Count {
                 let has_value = inner.argument.clone().test(Operator::IsNull).negate();
                 count.filter = Scalar::all([inner.filter.clone(), has_value]);

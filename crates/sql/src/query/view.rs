@@ -65,7 +65,8 @@ pub(super) async fn parse_view<C: Catalog>(
     }
     // The stored plan was derived from the original text.
     let (mut tables, views) = (Tables::new(), Views::new());
-    if let Ok(Binding::Missing(table_name)) = query.try_bind(&tables, &views, &[]) {
+    let namespace = catalog.normalize_name(name).namespace;
+    if let Ok(Binding::Missing(table_name)) = query.try_bind(&tables, &views, namespace, &[]) {
         let qualified = TableName {
             namespace: table_name.namespace.or(name.namespace),
             ..table_name.clone()
@@ -80,7 +81,7 @@ pub(super) async fn parse_view<C: Catalog>(
     // Returns `None` if the stored text does not give the stored plan.
     let check_unambiguous = move || {
         let has_stored_plan = |sql: &str| match Query::parse_text(sql)
-            .and_then(|query| query.try_bind(&tables, &views, &[]))
+            .and_then(|query| query.try_bind(&tables, &views, namespace, &[]))
         {
             Ok(Binding::Complete(execution)) => {
                 plan_view(*execution).is_ok_and(|(_, plan)| plan == stored.plan)
