@@ -11,3 +11,5 @@
 **Test.** `test_closing_escrows_pays_the_vouchers_that_a_coordinator_lost`.
 
 **Cost.** One more read of the state for each table.
+
+**A fault of the first version (N50).** An independent tester of the payment fixes (a model) found that an unreadable account blocked `close`, and that a new field made the accounts of earlier development builds unreadable. The field is now an extension, and `close` goes on with a warning. The same test and `an_account_without_an_overpayment_keeps_its_encoding` cover them.

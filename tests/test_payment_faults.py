@@ -37,6 +37,12 @@ def test_closing_escrows_pays_the_vouchers_that_a_coordinator_lost(tmp_path: Pat
         network.kill_clusters([cluster])
         run_credits(network.buyer, "close", "vouchers")
         assert run_credits(network.buyer, "show")[0]["spent"] == 5
+        network.buyer.run_sql("SELECT sum(weight) FROM vouchers")
+        paths = list(network.directory.glob("profiles/state/*/*.account.cell/*"))
+        assert paths
+        for path in paths:
+            path.rename(path.with_name(path.name[:-2]))
+        assert "not settled" in network.buyer.run_command("credits", "close", "vouchers").stderr
 
 
 def test_coordinator_that_cannot_store_accounts_locks_no_credits(tmp_path: Path) -> None:

@@ -10,7 +10,7 @@ use tallyhouse_sql::TableName;
 use tokio::time::Instant;
 
 use crate::{
-    Client, ClientError, HeaderChoice, catalog::resolve_name, retry_until,
+    Client, ClientError, ErrorKind, HeaderChoice, catalog::resolve_name, retry_until,
     tables::report_unknown_table,
 };
 
@@ -101,7 +101,13 @@ impl Client {
         for &table in &selected {
             // A process that was killed, or a coordinator that failed, can leave answers unpaid.
             if !matches!(build_operation(table), Operation::ClaimRevenue { .. }) {
-                self.settle_payments(table, deadline).await?;
+                match self.settle_payments(table, deadline).await {
+                    // A damaged `state_dir` must not lock the escrows.
+                    Err(error) if error.kind == ErrorKind::Invalid => {
+                        tracing::warn!(%error, "the stored vouchers were not settled")
+                    }
+                    result => result?,
+                }
             }
         }
         for tables in selected.chunks(MAX_OPERATIONS) {

@@ -2,6 +2,7 @@
 //! what they have paid. See `journal/payment-states.md`.
 
 use serde::{Deserialize, Serialize};
+use tallyhouse_primitives::codec::Extension;
 use tallyhouse_rpc::messages::payment::count_free_discards;
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,6 +44,7 @@ pub(crate) struct Account {
     /// Payments for verified answers that have not been returned. Later answers use them up.
     advance: Totals,
     /// The credits that remain of advances for answers at a higher price.
+    #[serde(with = "Extension::<3>")]
     overpaid_amount: u64,
     /// The UTC day of the fields below, after which the coordinator forgets unpaid answers.
     day: u64,
@@ -250,6 +252,17 @@ mod tests {
             assert!(account.payable.answer_count <= account.discarded.answer_count + 8);
         }
         assert_eq!(account.debt.amount, 20 * 50);
+    }
+
+    #[test]
+    fn an_account_without_an_overpayment_keeps_its_encoding() {
+        let stored = [1, 5, 0, 0, 0, 0, 7, 0, 0, 0, 0, 0, 2];
+        let account: Account = tallyhouse_primitives::codec::decode(&stored).unwrap();
+        let expected = Account {
+            signed: Totals::new(1, 5),
+            ..Account::from_unpaid_count(2, 7)
+        };
+        assert_eq!(account, expected);
     }
 
     #[test]
