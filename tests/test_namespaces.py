@@ -1,4 +1,4 @@
-"""Tables of one name in the namespaces of two keys."""
+"""The relations that names refer to."""
 
 from network import Network
 
@@ -22,3 +22,17 @@ def test_qualified_columns_refer_to_the_table_of_their_namespace(network: Networ
         assert "matches no table" in result.stderr
     owner.run_sql(f"CREATE MATERIALIZED VIEW order_sums AS SELECT sum({own}.id) FROM orders")
     assert owner.query_rows("SELECT public.order_sums.sum FROM order_sums") == [[6]]
+
+
+def test_drop_removes_only_the_kind_of_relation_that_it_names(network: Network) -> None:
+    owner = network.owner
+    owner.run_sql("""
+        CREATE TABLE kinds (day DATE, id INT);
+        CREATE INDEX kinds_index ON kinds (day);
+        CREATE MATERIALIZED VIEW kinds_view AS SELECT sum(id) FROM kinds""")
+    names = {"INDEX": "kinds_index", "MATERIALIZED VIEW": "kinds_view", "TABLE": "kinds"}
+    for kind, name in names.items():
+        for other in names.keys() - {kind}:
+            result = owner.run_sql(f"DROP {other} IF EXISTS {name}", expected_code=2)
+            assert f"use DROP {kind}" in result.stderr
+        owner.run_sql(f"DROP {kind} {name}; DROP {kind} IF EXISTS {name}")

@@ -42,7 +42,7 @@ def test_closing_escrows_pays_the_vouchers_that_a_coordinator_lost(tmp_path: Pat
         assert paths
         for path in paths:
             path.rename(path.with_name(path.name[:-2]))
-        assert "not settled" in network.buyer.run_command("credits", "close", "vouchers").stderr
+        run_credits(network.buyer, "close", "vouchers")
 
 
 def test_coordinator_that_cannot_store_accounts_locks_no_credits(tmp_path: Path) -> None:

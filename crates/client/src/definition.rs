@@ -5,7 +5,7 @@ mod grants;
 use std::sync::Arc;
 
 use tallyhouse_ledger::{
-    Grantee, Header, Operation, Privilege, ProvenState, StateQuery, StateReader, Table,
+    Grantee, Header, Operation, Privilege, ProvenState, StateQuery, StateReader, Table, TableId,
 };
 use tallyhouse_plan::{ViewDefinition, ViewKind};
 use tallyhouse_schema::TableSchema;
@@ -21,6 +21,16 @@ use crate::{
     retry_until,
     tables::{UNKNOWN_TABLE_SQLSTATE, report_unknown_table},
 };
+
+const WRONG_OBJECT_TYPE_SQLSTATE: &str = "42809";
+
+fn report_wrong_kind(name: &TableName, kind_name: &str) -> ClientError {
+    let message = format!(
+        "{name} is another kind of relation; use DROP {}",
+        kind_name.to_uppercase()
+    );
+    ClientError::invalid(message).with_sqlstate(WRONG_OBJECT_TYPE_SQLSTATE)
+}
 
 pub(crate) fn get_kind_name(kind: ViewKind) -> &'static str {
     match kind {
@@ -152,7 +162,13 @@ impl Client {
             self.execute_operations(vec![Operation::DropTable { table }], deadline)
                 .await
         };
-        ignore_error(drop_table.await, UNKNOWN_TABLE_SQLSTATE, if_exists)?;
+        let result = drop_table.await;
+        if (result.as_ref()).is_err_and(|error| error.sqlstate == UNKNOWN_TABLE_SQLSTATE)
+            && let Some((_, kind)) = self.find_view_kind(name, deadline).await?
+        {
+            return Err(report_wrong_kind(name, get_kind_name(kind)));
+        }
+        ignore_error(result, UNKNOWN_TABLE_SQLSTATE, if_exists)?;
         Ok(Response::from_tag("DROP TABLE"))
     }
 
@@ -263,6 +279,24 @@ impl Client {
         ignore_error(result, DUPLICATE_TABLE_SQLSTATE, if_not_exists)
     }
 
+    /// Returns the table and the kind of the index or materialized view `name`.
+    async fn find_view_kind(
+        &self,
+        name: &TableName,
+        deadline: Instant,
+    ) -> Result<Option<(TableId, ViewKind)>, ClientError> {
+        let name = resolve_name(name, self.namespace());
+        self.read_current_state(vec![StateQuery::View(name.clone())], deadline, |state| {
+            let table = state.find_view_table(&name)?;
+            let mut views = state.list_views(table).into_iter();
+            Some((
+                table,
+                views.find(|view| view.name == name.name)?.definition.kind,
+            ))
+        })
+        .await
+    }
+
     pub(crate) async fn drop_view(
         &self,
         kind: ViewKind,
@@ -270,19 +304,21 @@ impl Client {
         if_exists: bool,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
-        let view = resolve_name(view, self.namespace());
         let kind_name = get_kind_name(kind);
-        let table = self
-            .read_current_state(vec![StateQuery::View(view.clone())], deadline, |state| {
-                state.find_view_table(&view)
-            })
-            .await?;
-        match table {
-            Some(table) => {
+        let found = self.find_view_kind(view, deadline).await?;
+        let name = resolve_name(view, self.namespace());
+        if found.is_none() && self.read_current_table(&name, deadline).await?.1.is_some() {
+            return Err(report_wrong_kind(view, "table"));
+        }
+        match found {
+            Some((_, actual)) if actual != kind => {
+                return Err(report_wrong_kind(view, get_kind_name(actual)));
+            }
+            Some((table, _)) => {
                 self.execute_operations(
                     vec![Operation::DropView {
                         table,
-                        name: view.name,
+                        name: name.name,
                     }],
                     deadline,
                 )

@@ -69,3 +69,20 @@ fn a_buyer_counts_functions_that_cannot_fail() {
         assert_eq!(query_value(&mut database, User::Buyer, sql), "2");
     }
 }
+
+#[test]
+fn a_negated_interval_has_the_plan_of_a_product_in_format_1() {
+    let mut database = ReferenceDatabase::default();
+    database.format_version = Some(1);
+    let sql = "CREATE TABLE calls (a TIMESTAMP, b TIMESTAMP)";
+    database.run_statement(User::Owner, sql).unwrap();
+    let [negation, product] = ["-(a - b)", "(a - b) * -1"].map(|duration| {
+        query_value(
+            &mut database,
+            User::Owner,
+            &format!("SELECT sum({duration}) FROM calls"),
+        );
+        database.executed_plans.lock().pop().unwrap()
+    });
+    assert_eq!(negation, product);
+}

@@ -86,3 +86,15 @@ fn long_key_lists_are_refused() {
         assert_eq!(run_query(sql), Err("54000".into()));
     }
 }
+
+#[test]
+fn joins_without_conditions_do_not_overflow_the_stack() {
+    for count in [127, 2_000, 100_000] {
+        let sql = format!("SELECT 1 FROM t{}", " JOIN t".repeat(count));
+        let mut database = ReferenceDatabase::default();
+        database
+            .run_statement(User::Owner, "CREATE TABLE t (x INT)")
+            .unwrap();
+        database.run_statement(User::Owner, &sql).unwrap_err();
+    }
+}

@@ -212,7 +212,11 @@ async fn replace_views(
                 execute_statement(
                     owner,
                     &format!(
-                        "DROP MATERIALIZED VIEW \"{}\"",
+                        "DROP {} \"{}\"",
+                        match view.definition.kind {
+                            tallyhouse_plan::ViewKind::Materialized => "MATERIALIZED VIEW",
+                            tallyhouse_plan::ViewKind::Index => "INDEX",
+                        },
                         view.name.replace('"', "\"\"")
                     ),
                 )

@@ -333,14 +333,16 @@ impl<'a> Binder<'a> {
                     *operator == UnaryOperator::Minus,
                 );
                 match value.sql_type {
-                    SqlType::Interval if is_negated => {
+                    SqlType::Interval if is_negated && !self.has_format_1_plans() => {
                         let zero = Scalar::from_datum(
                             Datum::Interval(Default::default()),
                             SqlType::Interval,
                         );
                         Ok(zero.combine(Function::Subtract, value))
                     }
-                    sql_type if sql_type.is_number() => {
+                    sql_type
+                        if sql_type.is_number() || is_negated && sql_type == SqlType::Interval =>
+                    {
                         let sign = Datum::Integer(if is_negated { -1 } else { 1 });
                         self.resolve_call(
                             "*",

@@ -207,6 +207,10 @@ impl<'a> Binder<'a> {
         self.tables.values().all(|table| table.has_format_3_plans())
     }
 
+    fn has_format_1_plans(&self) -> bool {
+        self.tables.values().any(|table| table.format_version == 1)
+    }
+
     fn define_columns(&mut self, schema: &TableSchema) -> (Vec<ColumnId>, Vec<ScopeColumn>) {
         let define = |column: &tallyhouse_schema::Column| {
             let id = self.allocator.allocate();

@@ -191,7 +191,7 @@ impl RequestBuilder<'_> {
         }
     }
 
-    fn add_counts(&mut self, argument: &Scalar, filter: Expr) -> Result<Scalar> {
+    pub(super) fn add_counts(&mut self, argument: &Scalar, filter: Expr) -> Result<Scalar> {
         let validity = self.lowerer.lower_validity(argument)?;
         let branches = if argument.operator == Operator::Case && validity != Expr::TRUE {
             self.lowerer.list_branches(argument)?

@@ -5,7 +5,7 @@ use bigdecimal::RoundingMode;
 use tallyhouse_plan::Expr;
 use tallyhouse_schema::MICROSECONDS_PER_DAY;
 
-use super::request::RequestBuilder;
+use super::{aggregate::split_factors, request::RequestBuilder};
 use crate::{
     Datum, SqlType, TimeInterval,
     error::{Result, bail},
@@ -40,7 +40,13 @@ impl RequestBuilder<'_> {
         } else if call.kind == AggregateKind::Sum {
             return Ok(total);
         } else {
-            let remainder = total.clone().combine(Modulo, day.clone());
+            // An average rounds each field. With whole days for each row, it rounds only once.
+            let mut unit = day.clone();
+            if self.lowerer.table.has_format_3_plans() {
+                let count = self.add_counts(split_factors(&call.argument).0, filter)?;
+                unit = unit.combine(Multiply, count.cast(SqlType::Numeric));
+            }
+            let remainder = total.clone().combine(Modulo, unit);
             total
                 .clone()
                 .combine(Subtract, remainder)

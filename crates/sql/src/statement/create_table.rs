@@ -2,7 +2,9 @@
 
 use sqlparser::{
     ast::{self, BinaryOperator, ColumnDef, ColumnOption, Expr, TableConstraint},
+    keywords::Keyword,
     parser::Parser,
+    tokenizer::Token,
 };
 use tallyhouse_schema::{Column, ColumnIndex, DataType, Role, TableSchema};
 
@@ -28,7 +30,9 @@ const ROLE_OPTIONS: [(&str, Role); 5] = [
 
 /// Parses `(columns) [WITH (roles)]`.
 pub fn parse_schema(parser: &mut Parser) -> Result<TableSchema> {
+    let start = parser.index();
     let (definitions, constraints) = parser.parse_columns()?;
+    check_no_dropped_option(parser, start)?;
     let options = Options::parse(parser, &ROLE_OPTIONS.map(|(name, _)| name))?;
     let mut checks = Vec::new();
     let mut columns = definitions
@@ -37,7 +41,9 @@ pub fn parse_schema(parser: &mut Parser) -> Result<TableSchema> {
         .collect::<Result<Vec<_>>>()?;
     for constraint in &constraints {
         match constraint {
-            TableConstraint::Check(check) => checks.push(&check.expr),
+            TableConstraint::Check(check) if check.enforced != Some(false) => {
+                checks.push(&check.expr)
+            }
             _ => bail!(
                 Unsupported,
                 "the constraint {constraint} is not supported; only NOT NULL and CHECK ranges are"
@@ -67,6 +73,31 @@ pub fn parse_schema(parser: &mut Parser) -> Result<TableSchema> {
         .map_err(|error| SqlState::InvalidDefinition.with_message(error.to_string()))
 }
 
+/// `sqlparser` consumes these options of other dialects at the end of a column, and returns nothing.
+fn check_no_dropped_option(parser: &Parser, start: usize) -> Result<()> {
+    use Keyword::{AS, ASC, AUTO_INCREMENT, AUTOINCREMENT, DESC, IDENTITY, SRID, UPDATE};
+    let (mut depth, mut previous) = (0, &Token::EOF);
+    for token in (start..parser.index()).map(|index| &parser.token_at(index).token) {
+        if let (1, Token::Word(word), Token::Comma | Token::RParen) = (depth, previous, token)
+            && let AS | ASC | AUTO_INCREMENT | AUTOINCREMENT | DESC | IDENTITY | SRID | UPDATE =
+                word.keyword
+        {
+            bail!(
+                Unsupported,
+                "{word} is not supported in a column; only NOT NULL and CHECK ranges are"
+            );
+        }
+        match token {
+            Token::Whitespace(_) => continue,
+            Token::LParen => depth += 1,
+            Token::RParen => depth -= 1,
+            _ => {}
+        }
+        previous = token;
+    }
+    Ok(())
+}
+
 fn convert_column<'a>(definition: &'a ColumnDef, checks: &mut Vec<&'a Expr>) -> Result<Column> {
     let name = normalize_identifier(&definition.name);
     let mut column = Column::new(
@@ -78,7 +109,7 @@ fn convert_column<'a>(definition: &'a ColumnDef, checks: &mut Vec<&'a Expr>) -> 
         match &option.option {
             ColumnOption::Null => {}
             ColumnOption::NotNull => column.is_nullable = false,
-            ColumnOption::Check(check) => checks.push(&check.expr),
+            ColumnOption::Check(check) if check.enforced != Some(false) => checks.push(&check.expr),
             other => bail!(
                 Unsupported,
                 "column {name:?}: {other} is not supported; only NOT NULL and CHECK ranges are"

@@ -20,6 +20,7 @@ const BASE: PostgreSqlDialect = PostgreSqlDialect {};
 
 const MIN_OPERAND_BUDGET: usize = 1 << 16;
 const OPERANDS_PER_TOKEN: usize = 4;
+const MAX_NESTABLE_JOINS: usize = 128;
 
 type Parsed<T> = Option<std::result::Result<T, ParserError>>;
 
@@ -28,12 +29,14 @@ pub struct StrictDialect {
     /// The number of operands that may still be parsed. `sqlparser` backtracks, which nesting can
     /// make exponential.
     remaining_operands: Cell<usize>,
+    join_count: Cell<usize>,
 }
 
 impl StrictDialect {
     pub fn new(token_count: usize) -> Self {
         Self {
             remaining_operands: Cell::new(MIN_OPERAND_BUDGET + OPERANDS_PER_TOKEN * token_count),
+            join_count: Cell::new(0),
         }
     }
 
@@ -70,6 +73,13 @@ impl Dialect for StrictDialect {
 
     fn dialect(&self) -> TypeId {
         BASE.dialect()
+    }
+
+    /// `false` allows `a JOIN b JOIN c ON ... ON ...`. `sqlparser` asks once for each join, and does not
+    /// count that nesting against its recursion limit.
+    fn supports_left_associative_joins_without_parens(&self) -> bool {
+        self.join_count.update(|count| count + 1);
+        self.join_count.get() > MAX_NESTABLE_JOINS
     }
 
     /// A sign or a comment after an operator is no part of it, as in `x>-1`.
