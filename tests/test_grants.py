@@ -43,6 +43,29 @@ def test_counts_reveal_no_pattern_of_nulls_and_no_hidden_value(owner: User, buye
     owner.run_sql("DROP TABLE counted")
 
 
+def test_time_bounds_cannot_search_the_last_second_of_a_day(owner: User, buyer: User) -> None:
+    rows = ", ".join(["('2026-03-01 10:00')"] * 10)
+    owner.run_sql(f"""
+        CREATE TABLE timed (at TIMESTAMP) WITH (time_column = 'at');
+        INSERT INTO timed VALUES {rows}, ('2026-03-01 23:59:59.271828'), ('2026-03-02 10:00');
+        GRANT AGGREGATE ON timed TO '{buyer.get_identity()}'""")
+    sql = "SELECT count(*) FROM timed WHERE at"
+    for condition, expected_count in [
+        ("< '2026-03-01 23:59:59'", 10),
+        ("<= '2026-03-01 23:59:59'", 10),
+        ("<= '2026-03-01 23:59:59.999'", 11),
+        ("<= '2026-03-01 23:59:59.999999'", 11),
+        ("BETWEEN '2026-03-01' AND '2026-03-02'", 11),
+    ]:
+        assert buyer.query_rows(f"{sql} {condition}") == [[expected_count]]
+    probe = f"{sql} <= '2026-03-01 23:59:59.271827'"
+    denial, statement = buyer.run_sql(probe, expected_code=3).stderr.split("can allow it with: ")
+    assert "the nearest range that it allows is at < '2026-03-02 00:00:00'" in denial
+    owner.run_sql(statement)
+    assert buyer.query_rows(probe) == [[10]]
+    owner.run_sql("DROP TABLE timed")
+
+
 @pytest.mark.xfail(strict=True, reason="the counts of a breakdown locate a column's only NULL")
 def test_breakdowns_do_not_give_every_dimension_of_the_only_row_with_a_null(
     owner: User, buyer: User

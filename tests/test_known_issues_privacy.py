@@ -88,9 +88,10 @@ def test_all_options_do_not_disclose_a_whole_row_of_a_static_table(network: Netw
 def test_default_grant_does_not_disclose_a_time_within_a_day(network: Network) -> None:
     create_shipments(network, "leak_times")
     append_secret_row(network.owner, "leak_times", time="23:59:59.271828")
-    sql = "SELECT count(*) FROM leak_times WHERE arrived_at <= '2026-03-01 23:59:59.{}'"
-    counts = [network.buyer.query_rows(sql.format(fraction)) for fraction in (271_827, 271_828)]
-    check_promise(counts != [[[300]], [[301]]], "two counts give a row's time to the microsecond")
+    sql = "SELECT count(*) FROM leak_times WHERE arrived_at"
+    bounds = "<= '2026-03-01 23:59:59'", "< '2026-03-02'"
+    counts = [network.buyer.query_rows(f"{sql} {bound}") for bound in bounds]
+    check_promise(counts != [[[300]], [[301]]], "two counts put a row in the day's last second")
 
 
 @mark_open_bug("padded-groups")

@@ -145,6 +145,7 @@ impl PlanChecker<'_> {
             ..AggregatePolicy::default()
         };
         let mut daily_checker = PlanChecker::new(&daily_policy, self.schema);
+        daily_checker.time_bounds = self.time_bounds;
         daily_checker.check_classifier(weight)?;
         if daily_checker.first_denied_usage.is_some() {
             return Err(PolicyViolation::new(

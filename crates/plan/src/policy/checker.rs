@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyhouse_schema::{Column, ColumnIndex, DataType, Role, TableSchema};
 
-use super::{AggregatePolicy, PolicyViolation, format_column_sets};
+use super::{AggregatePolicy, PolicyViolation, format_column_sets, time::TimeBounds};
 use crate::{Aggregate, AggregateFunction, Expr, Fraction};
 
 /// Returns whether a percentile other than the median can be the least or the greatest of
@@ -19,6 +19,8 @@ fn selects_extreme(fraction: Fraction, min_count: u32) -> bool {
 pub(super) struct PlanChecker<'a> {
     pub policy: &'a AggregatePolicy,
     pub schema: &'a TableSchema,
+    /// The bounds that `all_time_columns` allows.
+    pub time_bounds: TimeBounds,
     /// The dimensions that the plan uses so far.
     dimensions: BTreeSet<ColumnIndex>,
     pub first_denied_usage: Option<String>,
@@ -33,6 +35,7 @@ impl<'a> PlanChecker<'a> {
         Self {
             policy,
             schema,
+            time_bounds: TimeBounds::LastSecond,
             dimensions: BTreeSet::new(),
             first_denied_usage: None,
             missing_flags: BTreeSet::new(),

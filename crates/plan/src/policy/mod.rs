@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::codec::Extension;
 use tallyhouse_schema::{ColumnIndex, Role, TableSchema};
 
-use self::checker::PlanChecker;
+use self::{checker::PlanChecker, time::TimeBounds};
 use crate::{AggregateFunction, Expr, QueryPlan, Suppression};
 
 const SECONDS_PER_DAY: u32 = 86_400;
@@ -178,7 +178,8 @@ impl AggregatePolicy {
         plan: &QueryPlan,
         schema: &TableSchema,
     ) -> Result<(), PolicyViolation> {
-        self.run_checker(plan, schema)?.into_dimensions().map(drop)
+        let checker = self.run_checker(plan, schema, TimeBounds::LastSecond)?;
+        checker.into_dimensions().map(drop)
     }
 
     /// Checks a validated plan, and returns the dimensions that it groups or filters by.
@@ -187,7 +188,7 @@ impl AggregatePolicy {
         plan: &QueryPlan,
         schema: &TableSchema,
     ) -> Result<BTreeSet<ColumnIndex>, PolicyViolation> {
-        let mut checker = self.run_checker(plan, schema)?;
+        let mut checker = self.run_checker(plan, schema, TimeBounds::Inclusive)?;
         for aggregate in &plan.aggregates {
             if aggregate.function == AggregateFunction::CountDistinct {
                 checker.check_distinct_count(aggregate)?;
@@ -200,6 +201,7 @@ impl AggregatePolicy {
         &'a self,
         plan: &QueryPlan,
         schema: &'a TableSchema,
+        time_bounds: TimeBounds,
     ) -> Result<PlanChecker<'a>, PolicyViolation> {
         if plan.suppression != Some(self.suppression) {
             return Err(PolicyViolation::new(
@@ -208,6 +210,7 @@ impl AggregatePolicy {
             ));
         }
         let mut checker = PlanChecker::new(self, schema);
+        checker.time_bounds = time_bounds;
         for expression in std::iter::once(&plan.filter).chain(&plan.group_keys) {
             checker.check_classifier(expression)?;
         }

@@ -19,15 +19,39 @@ pub(super) struct TimeUse<'e> {
     function: Option<&'e StepFunction>,
 }
 
+/// The times with which a timestamp may be compared.
+#[derive(Clone, Copy)]
+pub(super) enum TimeBounds {
+    /// Multiples of the granularity, with `<` and `>=`.
+    Aligned,
+    /// Those multiples, and a period's last second with a fraction of only nines or none, as in
+    /// `23:59:59.999`, with any operator. A granularity of one second allows every time.
+    Inclusive,
+    /// Also every other time in that second, which a binary search turns into exact values. Only
+    /// saved answers have such bounds.
+    LastSecond,
+}
+
+impl TimeBounds {
+    /// Returns whether a value may change `offset` µs after a multiple of `period` µs.
+    fn allows_offset(self, offset: i128, period: i128) -> bool {
+        let distance = period - offset;
+        match self {
+            Self::Aligned => offset == 0,
+            _ if offset <= 1 || period == MICROSECONDS_PER_SECOND => true,
+            Self::Inclusive => (0..=6).any(|x| matches!(10i128.pow(x) - distance, 0 | 1)),
+            Self::LastSecond => distance <= MICROSECONDS_PER_SECOND,
+        }
+    }
+}
+
 impl TimeUse<'_> {
-    /// Returns whether the value changes only at multiples of `seconds`. An inclusive bound, such
-    /// as `<= '00:00:00'` or `<= '23:59:59'`, is up to 1 µs after one or 1 s before it.
-    fn is_aligned(&self, seconds: u32, allows_inclusive_bounds: bool) -> bool {
+    /// Returns whether the value changes only where `bounds` allow at a granularity of `seconds`.
+    fn is_aligned(&self, seconds: u32, bounds: TimeBounds) -> bool {
         let period = i128::from(seconds) * MICROSECONDS_PER_SECOND;
         let is_boundary = |(start, _): (I256, i128)| {
             let offset = ((start % period).as_i128() * (self.divisor % period)).rem_euclid(period);
-            let is_inclusive = offset == 1 || offset >= period - MICROSECONDS_PER_SECOND;
-            offset == 0 || allows_inclusive_bounds && is_inclusive
+            bounds.allows_offset(offset, period)
         };
         self.is_date
             || self.divisor % period == 0
@@ -91,16 +115,20 @@ impl PlanChecker<'_> {
 
     pub(super) fn allows_time_use(&self, time: &TimeUse) -> bool {
         let allows_all = self.policy.extensions.allows_all_time_columns;
+        let bounds = match allows_all {
+            true => self.time_bounds,
+            false => TimeBounds::Aligned,
+        };
         (allows_all || self.get_column(time.column).role == Role::Time)
-            && time.is_aligned(self.policy.time_granularity_seconds, allows_all)
+            && time.is_aligned(self.policy.time_granularity_seconds, bounds)
     }
 
     /// Requires the options that allow `time`. Returns false if none do.
     pub(super) fn require_time_use(&mut self, time: &TimeUse) -> bool {
         let current = self.policy.time_granularity_seconds;
         let mut candidates = [current].into_iter().chain(PROPOSED_GRANULARITIES);
-        let Some(seconds) =
-            candidates.find(|x| current.is_multiple_of(*x) && time.is_aligned(*x, true))
+        let Some(seconds) = candidates
+            .find(|x| current.is_multiple_of(*x) && time.is_aligned(*x, self.time_bounds))
         else {
             return false;
         };
@@ -111,7 +139,7 @@ impl PlanChecker<'_> {
             usage += &format!(" (the nearest range that it allows is {range})");
         }
         self.require_granularity(seconds, &usage);
-        if !time.is_aligned(seconds, false) {
+        if !time.is_aligned(seconds, TimeBounds::Aligned) {
             self.require_all_time_columns(&usage);
         }
         true
