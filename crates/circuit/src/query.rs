@@ -153,7 +153,7 @@ impl QueryCircuit {
             aggregates,
             contributors,
             key_indexes: None,
-            has_fixed_classes: is_allowed_by_default(plan, schema),
+            has_fixed_classes: is_allowed_by_default(plan, schema, FormatVersion::LATEST),
         })
     }
 
@@ -164,7 +164,11 @@ impl QueryCircuit {
             2 => FormatVersion::V2,
             _ => FormatVersion::LATEST,
         };
-        Self { version, ..self }
+        Self {
+            version,
+            has_fixed_classes: is_allowed_by_default(&self.plan, &self.schema, version),
+            ..self
+        }
     }
 
     /// Returns a circuit with the pieces and merges of this one, whose final step proves `coarser`.
@@ -317,12 +321,14 @@ impl Requirement {
 
 /// Returns whether an aggregate grant without opt-ins allows the validated `plan`. Other plans need
 /// classes to be affordable: the highest capacity of a histogram is one row for each table row.
-fn is_allowed_by_default(plan: &QueryPlan, schema: &TableSchema) -> bool {
+/// Before format 3, `all_time_columns` counts as an opt-in.
+fn is_allowed_by_default(plan: &QueryPlan, schema: &TableSchema, version: FormatVersion) -> bool {
     plan.suppression.is_some_and(|suppression| {
-        let policy = AggregatePolicy {
+        let mut policy = AggregatePolicy {
             suppression,
             ..AggregatePolicy::default()
         };
+        policy.extensions.allows_all_time_columns = version >= FormatVersion::V3;
         policy.check_plan(plan, schema).is_ok()
     })
 }

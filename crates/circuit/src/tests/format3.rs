@@ -1,7 +1,10 @@
-//! Sets of texts, and limits on the groups under fixed classes.
+//! Sets of texts, the plans with fixed classes, and limits on their groups.
 
-use tallyhouse_plan::{AggregateFunction::*, Expr, StepFunction};
-use tallyhouse_schema::{DayRange, encode_text};
+use tallyhouse_plan::{AggregateFunction::*, Expr, QueryPlan, StepFunction};
+use tallyhouse_schema::{
+    Column, DataType, DayRange, MICROSECONDS_PER_DAY, Role, RowBatch, TableSchema, Value,
+    encode_text,
+};
 
 use super::{fixture::*, shipments::*};
 use crate::{
@@ -65,4 +68,55 @@ fn the_shape_under_a_group_limit_does_not_depend_on_the_groups() {
     assert_eq!(build_program(40_000, 3), Some(few_groups));
     assert_eq!(build_program(80_000, 3), None);
     assert_eq!(build_program(80_000, 2).unwrap().0, 2 * MIN_GROUP_LIMIT);
+}
+
+#[test]
+fn inclusive_bounds_and_other_times_have_one_shape_for_any_number_of_hidden_groups() {
+    let (time, paid, day) = (1, 3, i128::from(MICROSECONDS_PER_DAY));
+    let columns = [
+        ("port", DataType::Integer, Role::Dimension),
+        ("time", DataType::Timestamp, Role::Time),
+        ("dwell", DataType::Integer, Role::Measure),
+        ("paid", DataType::Timestamp, Role::Plain),
+    ];
+    let columns = columns.map(|(name, data_type, role)| Column::new(name, data_type, role));
+    let build_batch = |ports: Vec<i128>, time: i128| {
+        let repeat_value = |value| vec![Value::Integer(value); ports.len()];
+        let codes = ports.iter().copied().map(Value::Integer).collect();
+        RowBatch {
+            columns: vec![
+                codes,
+                repeat_value(time),
+                repeat_value(1),
+                repeat_value(time),
+            ],
+        }
+    };
+    // The first unit gives both tables one dictionary, and the filters exclude it.
+    let tables = [299, 37].map(|port_count| {
+        let ports = (0..299).map(|row| row % port_count).chain([299; 40]);
+        let batches = [
+            build_batch((0..300).collect(), 0),
+            build_batch(ports.collect(), 2 * day),
+        ];
+        TestTable::new(TableSchema::new(columns.to_vec()).unwrap(), &batches)
+    });
+    for (column, start) in [(time, day + 1), (paid, day)] {
+        let plan = QueryPlan {
+            filter: Expr::Value(column).apply_step(StepFunction::at_least(start.into())),
+            ..require_size(build_plan(PORT, &[Sum]), 10)
+        };
+        let [first, second] = tables.each_ref().map(|table| {
+            let answer = table.prove_query(&plan, 1);
+            assert_eq!(answer.verify(), Ok(()));
+            let proofs = [&answer.pieces[0].1.0, &answer.proof.0];
+            let classes = proofs.map(|proof| proof.capacity_classes.clone());
+            (answer.result, classes)
+        });
+        assert!(first.0.has_suppressed_groups);
+        assert_eq!(first, second);
+        // Saved answers of format 2 name classes.
+        let query = tables[0].compile_query(&plan).unwrap();
+        assert!(!query.with_format_version(2).has_fixed_classes());
+    }
 }
