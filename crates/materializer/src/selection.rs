@@ -5,7 +5,7 @@ use std::{cmp::Reverse, sync::Arc};
 use tallyhouse_ledger::{Access, Unit, ViewAttestation};
 use tallyhouse_plan::{Aggregate, DimensionUse, Expr, QueryPlan, RowFacts};
 use tallyhouse_schema::ColumnIndex;
-use tallyhouse_verifier::CompiledQuery;
+use tallyhouse_verifier::{CompiledQuery, allows_separators};
 use tallyhouse_views::{Cover, SortKey};
 
 use crate::PreparedView;
@@ -108,6 +108,9 @@ fn covers_keys(access: &Access, query: &CompiledQuery, keys: &[SortKey]) -> bool
             })
         })
     };
+    let allows_counts = |rule| allows_separators(rule, query.table());
     access.can_select
-        || access.aggregate.is_some() && find_missing_use(&counts).is_some_and(is_claimed)
+        || access.aggregate.is_some()
+            && plan.suppression.is_some_and(allows_counts)
+            && find_missing_use(&counts).is_some_and(is_claimed)
 }

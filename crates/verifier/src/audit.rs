@@ -4,10 +4,10 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_circuit::{AuditProof, AuditStatement, AuditedRows, CircuitError, KeyRanks};
 use tallyhouse_commit::{BatchVerifier, Commitment, VerifierKey};
 use tallyhouse_ledger_types::{Access, Table};
-use tallyhouse_plan::{Aggregate, Expr, QueryPlan};
+use tallyhouse_plan::{Aggregate, Expr, QueryPlan, Suppression};
 use tallyhouse_primitives::{Digest, Geometry, I256, Level, codec};
 use tallyhouse_schema::{Dictionaries, Encoding, Layout, TableSchema, Value};
-use tallyhouse_views::{CoverError, NULL_KEY, SortKey, TreeDisclosure, ViewLayout};
+use tallyhouse_views::{CoverError, NULL_KEY, Separator, SortKey, TreeDisclosure, ViewLayout};
 
 use crate::AnswerError;
 
@@ -59,6 +59,13 @@ impl KeyDomain {
     }
 }
 
+/// Returns whether the rows that share a separator satisfy `suppression`, in a network of the default
+/// geometry. They need not have any contributor. Before format 3, nodes and clients ignore this.
+pub fn allows_separators(suppression: Suppression, table: &Table) -> bool {
+    let row_count = Separator::get_min_row_count(Geometry::DEFAULT);
+    table.head.get_format_version() < 3 || suppression.shows_group(row_count as u64, 0)
+}
+
 /// Returns how many leading `keys` the grant in `access` lets its holder count rows by, without a
 /// further claim. An audit shows the separators of only those.
 pub fn count_auditable_keys(access: &Access, table: &Table, keys: &[SortKey]) -> usize {
@@ -74,7 +81,8 @@ pub fn count_auditable_keys(access: &Access, table: &Table, keys: &[SortKey]) ->
                 aggregates: vec![Aggregate::COUNT_ROWS],
                 suppression: Some(terms.policy.suppression),
             };
-            matches!(access.find_missing_use(table, &plan), Ok(None))
+            allows_separators(terms.policy.suppression, table)
+                && matches!(access.find_missing_use(table, &plan), Ok(None))
         });
         access.can_select || allows_counts
     };

@@ -31,7 +31,7 @@ mod verify;
 pub use answer::{
     ANSWER_FORMAT_VERSION, Answer, FinalStep, Merge, Piece, RangeStep, count_result_row_bytes,
 };
-pub use audit::{AuditEvidence, UnitAudit, count_auditable_keys};
+pub use audit::{AuditEvidence, UnitAudit, allows_separators, count_auditable_keys};
 pub use delta::{KnownPieces, encode_answer};
 pub use error::AnswerError;
 pub use freshness::{FreshnessError, check_freshness};

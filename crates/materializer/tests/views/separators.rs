@@ -5,8 +5,11 @@ use std::collections::BTreeSet;
 use tallyhouse_ledger::{
     AggregateTerms, Grant, Grantee, Operation, StateReader, testing::derive_user_key,
 };
-use tallyhouse_plan::{Aggregate, AggregateFunction, AggregatePolicy, Expr, QueryPlan};
+use tallyhouse_plan::{
+    Aggregate, AggregateFunction, AggregatePolicy, ContributorMinimum, Expr, QueryPlan, Suppression,
+};
 use tallyhouse_schema::{Layout, MICROSECONDS_PER_DAY};
+use tallyhouse_verifier::count_auditable_keys;
 use tallyhouse_views::{NULL_KEY, Separator, SortKey};
 
 use crate::fixture::*;
@@ -107,6 +110,60 @@ fn separators_are_served_only_for_keys_that_the_grant_covers() {
         list_key_counts(&[&[FIRM, PORT, DUE]], of_firm),
         [None, Some(4), Some(3)]
     );
+}
+
+#[test]
+fn separators_are_hidden_if_their_rows_could_be_a_withheld_group() {
+    let mut fixture = Fixture::new(false);
+    let two_firms = ContributorMinimum {
+        column: FIRM,
+        min_count: 2,
+    };
+    for (min_group_size, contributors, is_visible) in [
+        (256, None, true),
+        (257, None, false),
+        (10, Some(two_firms), false),
+    ] {
+        let suppression = Suppression {
+            min_group_size,
+            contributors,
+        };
+        let (table, buyer) = (fixture.table.id, derive_user_key(1).identity());
+        let operation = Operation::Grant {
+            table,
+            grantee: Grantee::Key(buyer),
+            grant: Grant::Aggregate(AggregateTerms {
+                policy: AggregatePolicy {
+                    suppression,
+                    dimension_sets: vec![BTreeSet::from([PORT])],
+                    ..AggregatePolicy::default()
+                },
+                price: 0,
+                query_budget: None,
+            }),
+        };
+        let owner = derive_user_key(0);
+        fixture.chain.execute_operation(&owner, operation).unwrap();
+        fixture.access = fixture.chain.state.get_access(table, buyer).unwrap();
+        let plan = QueryPlan {
+            suppression: Some(suppression),
+            ..build_plan(
+                test_codes(PORT, [3]),
+                Vec::new(),
+                vec![Aggregate::COUNT_ROWS],
+            )
+        };
+        let usable = fixture.list_usable_views(&plan);
+        assert_eq!(usable.iter().any(|x| x.key_count > 0), is_visible);
+        let keys = fixture.views[0].layout.get_keys();
+        let audited_count = count_auditable_keys(&fixture.access, &fixture.table, keys);
+        assert_eq!(audited_count > 0, is_visible);
+        let answer = fixture.prove_answer(&plan, |views| views.last().copied());
+        assert_eq!(
+            fixture.verify_answer(&plan, &answer).unwrap(),
+            fixture.execute_reference(&plan)
+        );
+    }
 }
 
 #[test]
