@@ -16,4 +16,5 @@ No fixtures of format 3 are stored yet, because it is not final.
 | Limits on the work of a block, and on the dictionary values of a transaction | The block's version. Proposers apply the first in every format |
 | Plans: equal columns for all references to a `WITH` query with ties; PostgreSQL's inference of parameters; labels for each representation of equal values; a day sum for `extract` of interval sums; row-wise quotients in covariances, and all digits of doubles; counts evaluate fallible functions; fallible aggregates stay above a left join | The head's version |
 | Fixed classes also for plans that need only `all_time_columns`. No separators under `min_contributors` or a `min_group_size` above 256 | The head's version |
+| Workers prove a plan before its dimension is claimed, for a coordinator that may fetch its rows | The version of the request's header |
 | Circuit version 3: a public limit on groups under fixed classes, and text `IN` lists. `RowSample(n)` delivers only `n` rows | The head's version |

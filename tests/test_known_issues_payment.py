@@ -65,25 +65,6 @@ def exhaust_budget(outcomes: Iterator[bool]) -> None:
         wait_until(lambda: next(outcomes))
 
 
-@mark_open_bug("failed-query-uses-claim")
-def test_failed_breakdown_can_be_retried_after_an_append(network: Network) -> None:
-    owner, buyer = network.owner, network.buyer
-    create_table(network, "claims", "dimension_sets = 'port'")
-    sql = "SELECT firm, sum(weight) FROM claims GROUP BY firm"
-
-    def has_failed_after_claim() -> bool:
-        buyer.run_command("sql", "--timeout=3", sql, expected_code=4)
-        return "firm" in str(owner.query_rows("SHOW GRANTS ON claims"))
-
-    network.set_misbehavior("never-answer")
-    try:
-        wait_until(has_failed_after_claim)
-    finally:
-        network.set_misbehavior("none")
-    owner.run_sql("INSERT INTO claims (port, firm, weight) VALUES ('p0', 'f0', 5)")
-    check_promise(is_query_allowed(buyer, sql, denial="breakdown"), "the retry is denied")
-
-
 @mark_open_bug("discarded-answers-are-paid", is_deterministic=False)
 def test_statements_without_a_result_cost_nothing(network: Network) -> None:
     create_table(network, "discards", "price = 5")

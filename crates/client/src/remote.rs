@@ -1,8 +1,10 @@
 //! Tables and answers from the network.
 
+mod claim;
 mod purchase;
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc,
         atomic::{AtomicUsize, Ordering},
@@ -12,7 +14,7 @@ use std::{
 
 use bytes::Bytes;
 pub(crate) use purchase::{PurchaseQueue, Purchases};
-use tallyhouse_ledger::{Operation, StateProof, StateQuery, TableId, TableName};
+use tallyhouse_ledger::{Access, StateProof, StateQuery, TableId, TableName};
 use tallyhouse_plan::{QueryPlan, ViewDefinition};
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
@@ -27,6 +29,7 @@ use tokio::{
     time::Instant,
 };
 
+use self::claim::Claim;
 use crate::{
     Client, ClientError, Session, TableSnapshot,
     caches::{PlanRequest, QueryCaches},
@@ -80,6 +83,8 @@ pub(crate) struct RemoteSource<'a> {
     pending_replies: RwLock<()>,
     /// The plans that the statement has requested.
     plans: parking_lot::Mutex<Vec<(TableId, QueryPlan)>>,
+    /// The key's access to each table, after the claims of those plans.
+    claimed_access: parking_lot::Mutex<BTreeMap<TableId, Access>>,
 }
 
 fn check_not_overtaken(newer_height: Option<u64>) -> Result<(), ClientError> {
@@ -113,6 +118,7 @@ impl<'a> RemoteSource<'a> {
             header: Mutex::default(),
             pending_replies: RwLock::default(),
             plans: Default::default(),
+            claimed_access: Default::default(),
         }
     }
 
@@ -146,28 +152,6 @@ impl<'a> RemoteSource<'a> {
         }
     }
 
-    /// Records the plan's and the source plan's uses of a dimension in the grant, unless they are there
-    /// already. Returns the height of the block that did so, or 0.
-    async fn claim_dimension(
-        &self,
-        snapshot: &TableSnapshot,
-        plan: &QueryPlan,
-        source_plan: Option<&QueryPlan>,
-    ) -> Result<u64, ClientError> {
-        let (table, mut operations) = (snapshot.table.id, Vec::new());
-        for plan in source_plan.into_iter().chain([plan]) {
-            let requested = snapshot.access.find_missing_use(&snapshot.table, plan)?;
-            operations
-                .extend(requested.map(|requested| Operation::ClaimDimension { table, requested }));
-        }
-        operations.dedup();
-        if operations.is_empty() {
-            return Ok(0);
-        }
-        let header = self.session.execute_transaction(operations, self.deadline);
-        Ok(header.await?.height)
-    }
-
     /// Records `plan`, and returns the first earlier plan from whose pieces it follows.
     fn find_source_plan(&self, table: TableId, plan: &QueryPlan) -> Option<QueryPlan> {
         let mut plans = self.plans.lock();
@@ -199,15 +183,17 @@ impl<'a> RemoteSource<'a> {
             plan_id,
             known_pieces: self.caches.get_known_pieces(plan_id),
         });
+        let mut claim = self.prepare_claim(table, plan, query.source_plan.as_ref())?;
         loop {
             match self
-                .request_from_coordinators(table, plan, &query, &mut pending_reply)
+                .request_from_coordinators(table, plan, &query, &mut claim, &mut pending_reply)
                 .await
             {
-                // An attempt at a newer header could not use the answers that were delivered.
+                // An attempt at a newer header could not use the delivered answers or the claim.
                 Err(error)
-                    if error.sqlstate == NODE_OVERLOADED_SQLSTATE
+                    if (error.sqlstate == NODE_OVERLOADED_SQLSTATE
                         && self.has_purchases(table)
+                        || claim.needs_retry(&error))
                         && self
                             .check_remaining_time(table, REFUSAL_RETRY_DELAY)
                             .is_ok() =>
@@ -219,12 +205,13 @@ impl<'a> RemoteSource<'a> {
         }
     }
 
-    async fn request_from_coordinators(
-        &self,
+    async fn request_from_coordinators<'s>(
+        &'s self,
         table: &TableSnapshot,
         plan: &QueryPlan,
         query: &Arc<PlanRequest>,
-        pending_reply: &mut Option<RwLockReadGuard<'_, ()>>,
+        claim: &mut Claim,
+        pending_reply: &mut Option<RwLockReadGuard<'s, ()>>,
     ) -> Result<PlanAnswer, ClientError> {
         let (table_id, plan_id) = (table.table.id, query.plan_id);
         let mut coordinators = rank_coordinators(self.session, self.caches, table, plan_id).await?;
@@ -237,20 +224,25 @@ impl<'a> RemoteSource<'a> {
                     .await?;
             }
         }
-        let claim_height = self
-            .claim_dimension(table, plan, query.source_plan.as_ref())
-            .await?;
         let (mut errors, funded_coordinators) = (Vec::new(), coordinators.clone());
         while !coordinators.is_empty() {
             let (start, pending_count) = (Instant::now(), &AtomicUsize::new(0));
+            let current_claim = &*claim;
             let attempt = |coordinator| async move {
                 let is_hedge = pending_count.fetch_add(1, Ordering::Relaxed) > 0;
                 let waited = Some(start.elapsed()).filter(|x| is_hedge && *x >= CLIENT_HEDGE_DELAY);
                 let waited_ms = waited.unwrap_or_default().as_millis() as u32;
-                let reply =
-                    self.fetch_reply(coordinator, table, plan, claim_height, waited_ms, query);
-                reply
-                    .await
+                let reply = self.fetch_reply(
+                    coordinator,
+                    table,
+                    plan,
+                    current_claim.height,
+                    waited_ms,
+                    query,
+                );
+                current_claim
+                    .filter_reply(reply.await)
+                    .map(|reply| (coordinator, reply))
                     .inspect_err(|_| _ = pending_count.fetch_sub(1, Ordering::Relaxed))
             };
             // The timeout grows with each repetition, since the pending coordinator may be honest.
@@ -266,7 +258,12 @@ impl<'a> RemoteSource<'a> {
                 )
                 .await;
             let reply = match result {
-                Ok(reply) => reply,
+                Ok((_, Some(reply))) => reply,
+                Ok((prover, None)) => {
+                    self.submit_claim(table, claim, pending_reply).await?;
+                    coordinators.sort_by_key(|coordinator| *coordinator != prover);
+                    continue;
+                }
                 Err(failures) => {
                     errors.extend(failures);
                     break;

@@ -53,6 +53,11 @@ impl State {
         Ok(segments)
     }
 
+    /// Returns whether `node` may fetch the rows and views of `segment`.
+    pub fn can_fetch_segment(&self, segment: SegmentId, node: NodeId) -> bool {
+        self.list_assigned_nodes(segment).contains(&node) || self.is_read_replica(segment, node)
+    }
+
     /// Returns whether `node` may copy `segment` because it coordinates the table's queries.
     pub fn is_read_replica(&self, segment: SegmentId, node: NodeId) -> bool {
         self.is_coordinator(segment.table, node) == Ok(true)

@@ -1,14 +1,19 @@
 //! The checks that every node makes before it works on a request, cache hits included.
 
 use std::{
+    collections::BTreeSet,
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use bytes::Bytes;
 use tallyhouse_ledger::{AggregateTerms, Privilege, Rejection, State, StateReader, Table};
+use tallyhouse_plan::DimensionUse;
 use tallyhouse_primitives::{Digest, Signed};
-use tallyhouse_rpc::{Chain, Finalized, RpcError, messages::query::QueryRequest};
+use tallyhouse_rpc::{
+    Chain, Finalized, RpcError,
+    messages::query::{CLAIM_REQUIRED_MESSAGE, QueryRequest},
+};
 use tallyhouse_verifier::{CompiledQuery, check_freshness};
 
 use crate::{
@@ -105,7 +110,7 @@ impl QueryService {
             None => compiled,
         };
         let piece_plan = message.source_plan.as_ref().unwrap_or(&message.plan);
-        let terms = check_policy(&latest.state, &table, &request)?;
+        let (terms, missing_use) = check_policy(&latest.state, &table, &request)?;
         if terms.is_some() && !block.header().is_release_point() {
             let reason = format!(
                 "an aggregate grant is answered at release points only, and height {} is not one",
@@ -123,7 +128,7 @@ impl QueryService {
             sizes,
             view_ids,
         ));
-        Ok(Arc::new(AdmittedQuery {
+        let query = AdmittedQuery {
             plan_id: Digest::hash_value(
                 "tallyhouse/plan-id/v3",
                 &(table.id, table.head.get_format_version(), piece_plan),
@@ -136,7 +141,15 @@ impl QueryService {
             terms,
             ticket,
             encoded_request: OnceLock::new(),
-        }))
+        };
+        // Workers return unsuppressed groups, so only a coordinator that may read the rows anyway can
+        // prove ahead of the claim. Workers of format 2 never allow it.
+        if let Some(requested) = missing_use
+            && (query.block.header().version < 3 || !query.can_coordinator_read_rows()?)
+        {
+            return Err(deny_unclaimed_use(requested));
+        }
+        Ok(Arc::new(query))
     }
 }
 
@@ -186,39 +199,52 @@ impl AdmittedQuery {
         .map_err(RpcError::unavailable)
     }
 
-    /// Checks the grant again, since proving can outlast a revocation.
+    /// Checks the grant again, since proving can outlast a revocation or precede the claim.
     pub fn check_delivery(&self, chain: &Chain) -> Result<(), RpcError> {
         let (latest, now_ms) = (chain.get_latest(), chain.clock().now_ms());
         check_freshness(chain.genesis().parameters(), latest.header(), now_ms)
             .map_err(RpcError::unavailable)?;
-        check_policy(&latest.state, self.compiled.table(), &self.request).map(drop)
+        let (_, missing_use) = check_policy(&latest.state, self.compiled.table(), &self.request)?;
+        missing_use.map_or(Ok(()), |requested| Err(deny_unclaimed_use(requested)))
+    }
+
+    /// Returns whether the request's coordinator may fetch every unit that the answer covers.
+    fn can_coordinator_read_rows(&self) -> Result<bool, RpcError> {
+        let (state, coordinator) = (&self.block.state, self.request.message.coordinator);
+        let units = self.list_units()?;
+        let segments = BTreeSet::from_iter(units.iter().map(|unit| self.get_segment(unit.id)));
+        Ok((segments.into_iter()).all(|segment| state.can_fetch_segment(segment, coordinator)))
     }
 }
 
-/// Checks a validated plan against the requester's grant in `state`, and returns its terms.
+fn deny_unclaimed_use(requested: DimensionUse) -> RpcError {
+    RpcError::denied(format!(
+        "the aggregate grant has no record of {requested:?}; {CLAIM_REQUIRED_MESSAGE}"
+    ))
+}
+
+/// Checks a validated plan against the requester's grant in `state`, and returns its terms and
+/// the use of a dimension that must be claimed before the delivery.
 fn check_policy(
     state: &State,
     table: &Table,
     request: &Signed<QueryRequest>,
-) -> Result<Option<AggregateTerms>, RpcError> {
+) -> Result<(Option<AggregateTerms>, Option<DimensionUse>), RpcError> {
     let access = state
         .get_access(table.id, request.signer)
         .ok_or(Rejection::UnknownTable(table.id))?;
     if access.can_select {
-        return Ok(None);
+        return Ok((None, None));
     }
     if access.aggregate.is_none() {
         return Err(RpcError::denied("the requester has no grant on the table"));
     }
+    let mut missing_use = None;
     for plan in [&request.message.plan]
         .into_iter()
         .chain(&request.message.source_plan)
     {
-        if let Some(requested) = access.find_missing_use(table, plan)? {
-            return Err(RpcError::denied(format!(
-                "the aggregate grant has no record of {requested:?}; the buyer must first claim it with a transaction"
-            )));
-        }
+        missing_use = missing_use.or(access.find_missing_use(table, plan)?);
     }
-    Ok(access.aggregate)
+    Ok((access.aggregate, missing_use))
 }

@@ -70,6 +70,20 @@ impl Access {
         Ok((!lacking.is_empty()).then_some(requested))
     }
 
+    /// As [`Self::find_missing_use`], and adds that use to the allowances, as its claim would.
+    pub fn add_plan_use(&mut self, table: &Table, plan: &QueryPlan) -> Result<(), Rejection> {
+        if let Some(requested) = self.find_missing_use(table, plan)? {
+            let (schema, version) = (&table.definition.schema, table.head.get_format_version());
+            let extended = self.extend_allowances_in_format(requested, schema, version)?;
+            for entry in &mut self.allowances {
+                if let Some(update) = extended.iter().find(|update| update.0 == entry.0) {
+                    entry.clone_from(update);
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Returns the allowances to which `requested` has to be added.
     ///
     /// A key keeps the claims of its own grant if a later PUBLIC grant contradicts them.

@@ -85,9 +85,12 @@ impl QueryService {
         self.metrics.answer_requests.inc();
         let query = self.corrupt_query(query).await;
         ticket.end_stage("billing");
-        let answer = self.encode_reply(&query, call.known_pieces).await?;
-        query.check_delivery(&self.chain)?;
-        let reply = self.billing.build_reply(sale, answer);
+        let answer = self.encode_reply(&query, call.known_pieces).await;
+        // An exceeded limit depends on the rows, so it needs the claim like an answer.
+        if !answer.as_ref().is_err_and(RpcError::is_retryable) {
+            query.check_delivery(&self.chain)?;
+        }
+        let reply = self.billing.build_reply(sale, answer?);
         ticket.end_stage("reply");
         Ok(reply)
     }

@@ -1,0 +1,106 @@
+//! Claiming a plan's use of a dimension, once a coordinator has proved its answer.
+//!
+//! A claim cannot be released, and that of a breakdown holds for one row count. So the plan is sent
+//! without it first, and again at the same header after it.
+
+use std::time::Duration;
+
+use tallyhouse_ledger::Operation;
+use tallyhouse_plan::{DimensionUse, QueryPlan};
+use tallyhouse_rpc::messages::query::CLAIM_REQUIRED_MESSAGE;
+use tokio::{sync::RwLockReadGuard, time::Instant};
+
+use super::{OVERTAKEN_SQLSTATE, RemoteSource, Reply, check_not_overtaken};
+use crate::{ClientError, ErrorKind, TableSnapshot};
+
+/// The time that must remain for a breakdown's claim to be finalized and its answer to be fetched.
+const CLAIM_MARGIN: Duration = Duration::from_secs(1);
+
+/// The claim that one plan needs.
+pub(super) struct Claim {
+    /// Empty if the grant has a record of them at the plan's header.
+    uses: Vec<DimensionUse>,
+    /// The height of the block that recorded the claim, or 0.
+    pub height: u64,
+}
+
+impl Claim {
+    /// Returns `None` if the coordinator asks for this claim.
+    pub fn filter_reply(
+        &self,
+        reply: Result<Reply, ClientError>,
+    ) -> Result<Option<Reply>, ClientError> {
+        let is_pending = self.height == 0 && !self.uses.is_empty();
+        match reply {
+            Err(error)
+                if is_pending
+                    && error.kind == ErrorKind::Denied
+                    && error.message.contains(CLAIM_REQUIRED_MESSAGE) =>
+            {
+                Ok(None)
+            }
+            reply => reply.map(Some),
+        }
+    }
+
+    fn has_breakdown(&self) -> bool {
+        self.uses.iter().any(|x| x.breakdown_row_count.is_some())
+    }
+
+    /// Returns whether the plan should be sent again at the claimed header after `error`.
+    pub fn needs_retry(&self, error: &ClientError) -> bool {
+        self.height > 0
+            && self.has_breakdown()
+            && error.kind == ErrorKind::Unavailable
+            && error.sqlstate != OVERTAKEN_SQLSTATE
+    }
+}
+
+impl RemoteSource<'_> {
+    /// Fails if the grant cannot allow the plans together with the statement's earlier ones.
+    pub(super) fn prepare_claim(
+        &self,
+        TableSnapshot { table, access, .. }: &TableSnapshot,
+        plan: &QueryPlan,
+        source_plan: Option<&QueryPlan>,
+    ) -> Result<Claim, ClientError> {
+        let mut uses = Vec::new();
+        for plan in source_plan.into_iter().chain([plan]) {
+            if let Some(requested) = access.find_missing_use(table, plan)? {
+                let mut claimed_access = self.claimed_access.lock();
+                let claimed = claimed_access.entry(table.id);
+                (claimed.or_insert_with(|| access.clone())).add_plan_use(table, plan)?;
+                uses.push(requested);
+            }
+        }
+        uses.dedup();
+        Ok(Claim { uses, height: 0 })
+    }
+
+    /// Submits `claim` once the statement's other plans have replies, if its rows can still be returned.
+    pub(super) async fn submit_claim<'s>(
+        &'s self,
+        snapshot: &TableSnapshot,
+        claim: &mut Claim,
+        pending_reply: &mut Option<RwLockReadGuard<'s, ()>>,
+    ) -> Result<(), ClientError> {
+        drop(pending_reply.take());
+        drop(self.pending_replies.write().await);
+        *pending_reply = Some(self.pending_replies.read().await);
+        if claim.has_breakdown() {
+            check_not_overtaken(self.delivery.reserve_table(snapshot).await?)?;
+            if Instant::now() + CLAIM_MARGIN > self.deadline {
+                return Err(ClientError::unavailable(format!(
+                    "the breakdown was not claimed, because less than {CLAIM_MARGIN:?} of the timeout remains"
+                )));
+            }
+            self.check_remaining_time(snapshot, CLAIM_MARGIN)?;
+        }
+        let table = snapshot.table.id;
+        let to_operation = |&requested| Operation::ClaimDimension { table, requested };
+        let operations = claim.uses.iter().map(to_operation).collect();
+        let header = self.session.execute_transaction(operations, self.deadline);
+        claim.height = header.await?.height;
+        Ok(())
+    }
+}

@@ -1,0 +1,64 @@
+"""A statement that returns no rows leaves the grant's claims as they were."""
+
+from collections.abc import Iterator
+
+import pytest
+
+from known_issues import check_promise, mark_open_bug, run_small_network
+from network import Network, wait_until
+
+
+@pytest.fixture(scope="module")
+def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    with run_small_network(tmp_path_factory.mktemp("claims"), "--clusters=6") as running_network:
+        yield running_network
+
+
+def create_table(network: Network, table: str, grant_options: str, row_count: int = 40) -> None:
+    rows = ", ".join(f"({i % 2}, {i % 4 // 2}, '2026-03-01')" for i in range(row_count))
+    script = f"""
+        CREATE TABLE {table} (port INT, firm INT, day DATE)
+            WITH (dimensions = 'port, firm', time_column = 'day');
+        ALTER TABLE {table} SET (max_read_replicas = 0, replicated_segments = 0);
+        INSERT INTO {table} VALUES {rows};
+        GRANT AGGREGATE ON {table} TO '{network.buyer.get_identity()}' WITH ({grant_options});"""
+    network.owner.run_command("sql", stdin=script)
+
+
+def fail_breakdown(network: Network, table: str) -> bool:
+    """Let a breakdown by `firm` time out, and return whether the grant has its claim."""
+    sql = f"SELECT count(*) FROM {table} GROUP BY firm"
+    network.buyer.run_command("sql", "--timeout=3", sql, expected_code=4)
+    return "firm" in str(network.owner.query_rows(f"SHOW GRANTS ON {table}"))
+
+
+def test_denied_statement_claims_no_dimension(network: Network) -> None:
+    create_table(network, "conflict", "price = 0")
+    by_port, by_firm = (f"SELECT count(*) FROM conflict GROUP BY {x}, day" for x in ("port", "firm"))
+    network.buyer.run_sql(f"{by_port} UNION ALL {by_firm}", expected_code=3)
+    grants = str(network.owner.query_rows("SHOW GRANTS ON conflict"))
+    assert "port" not in grants and "firm" not in grants
+
+
+def test_failed_breakdown_can_be_retried_after_an_append(network: Network) -> None:
+    create_table(network, "retried", "dimension_sets = 'port', price = 5")
+    network.set_misbehavior("never-answer", range(6))
+    try:
+        assert not fail_breakdown(network, "retried")
+    finally:
+        network.set_misbehavior("none", range(6))
+    network.owner.run_sql("INSERT INTO retried (port, firm) VALUES (0, 0)")
+    sql = "SELECT firm, count(*) FROM retried GROUP BY ROLLUP (firm) ORDER BY 1"
+    wait_until(lambda: network.buyer.query_rows("SELECT count(*) FROM retried") == [[41]])
+    assert network.buyer.query_rows(sql) == [[0, 21], [1, 20], [None, 41]]
+
+
+@mark_open_bug("failed-query-uses-claim", is_deterministic=False)
+def test_failed_breakdown_of_unreplicated_segments_can_be_retried(network: Network) -> None:
+    create_table(network, "unreplicated", "dimension_sets = 'port'", row_count=12_000)
+    network.set_misbehavior("never-answer", range(6))
+    try:
+        has_claim = fail_breakdown(network, "unreplicated")
+    finally:
+        network.set_misbehavior("none", range(6))
+    check_promise(not has_claim, "a breakdown that returned no rows is claimed")
