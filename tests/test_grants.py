@@ -1,5 +1,7 @@
 """What grants and their denials tell the owner and the buyer."""
 
+from zlib import crc32
+
 import pytest
 
 from network import User
@@ -19,6 +21,28 @@ def test_choice_of_dimension_is_announced_and_its_denial_has_a_remedy(
     assert "this grant exposes: a single row's measures" in owner.run_sql(statement).stderr
     assert buyer.query_json(by_firm)["rows"] == buyer.query_json(by_port)["rows"] == [[2]]
     owner.run_sql("DROP TABLE chosen")
+
+
+@pytest.mark.parametrize(
+    "sql",
+    [
+        "SELECT max(weight) FROM plans UNION ALL SELECT count(DISTINCT weight) FROM plans",
+        "SELECT count(*) FROM plans WHERE weight >= (SELECT min(weight) FROM plans)",
+        "SELECT count(*) FROM plans GROUP BY GROUPING SETS ((port, firm), (port, ship))",
+        "SELECT max(weight) FROM plans GROUP BY GROUPING SETS (port, firm, ship)",
+    ],
+)
+def test_remedy_of_a_denial_allows_every_plan(owner: User, buyer: User, sql: str) -> None:
+    table = f"plans_{crc32(sql.encode())}"
+    sql = sql.replace("plans", table)
+    owner.run_sql(f"""
+        CREATE TABLE {table} (port INT, firm INT, ship INT, weight INT)
+          WITH (dimensions = 'port, firm, ship', measures = 'weight');
+        INSERT INTO {table} VALUES (1, 1, 1, 5), (1, 1, 1, 6);
+        GRANT AGGREGATE ON {table} TO '{buyer.get_identity()}' WITH (min_group_size = 2)""")
+    _, statements = buyer.run_sql(sql, expected_code=3).stderr.split("can allow it with: ")
+    owner.run_sql(statements)
+    assert buyer.query_rows(sql)
 
 
 def test_counts_reveal_no_pattern_of_nulls_and_no_hidden_value(owner: User, buyer: User) -> None:

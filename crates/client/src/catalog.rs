@@ -1,5 +1,7 @@
 //! The evaluation of one query at one header, from a node's answers or from saved ones.
 
+mod remedy;
+
 use std::{
     collections::BTreeMap,
     sync::Arc,

@@ -319,6 +319,10 @@ impl Client {
             }
             Ok(lines)
         };
+        let explain = |catalog: Arc<RemoteCatalog<'a>>| async move {
+            let result = explain(catalog.clone()).await;
+            catalog.complete_remedy(query, bindings, result).await
+        };
         let mut attempt = Attempt::new(self)?;
         // The result shows versions, so it takes part in the order of answers.
         let lines = loop {

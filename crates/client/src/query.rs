@@ -140,7 +140,10 @@ impl Client {
             let execute = |catalog: Arc<RemoteCatalog<'a>>| async move {
                 match stale_record {
                     Some(record) if has_equal_tables(&catalog, record).await? => Ok(None),
-                    _ => query.execute(catalog.as_ref(), bindings).await.map(Some),
+                    _ => {
+                        let result = query.execute(catalog.as_ref(), bindings).await.map(Some);
+                        catalog.complete_remedy(query, bindings, result).await
+                    }
                 }
             };
             let (output, mut record) = self

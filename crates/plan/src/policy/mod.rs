@@ -82,6 +82,9 @@ impl Default for AggregatePolicy {
 }
 
 impl PolicyViolation {
+    /// Precedes the statement of [`Self::with_statement`], which ends the message.
+    pub const STATEMENT_PREFIX: &str = "the owner can allow it with: ";
+
     pub(crate) fn new(usage: impl Into<String>, remedy: &str) -> Self {
         Self {
             usage: usage.into(),
@@ -104,7 +107,8 @@ impl PolicyViolation {
         if let Some(options) = &self.options {
             let table = table_name.replace('"', "\"\"");
             self.remedy = format!(
-                "the owner can allow it with: GRANT AGGREGATE ON \"{table}\" TO {grantee} WITH ({options})"
+                "{}GRANT AGGREGATE ON \"{table}\" TO {grantee} WITH ({options})",
+                Self::STATEMENT_PREFIX
             );
         }
         self

@@ -1,0 +1,94 @@
+//! The `GRANT` statements that allow all plans of a denied query.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use tallyhouse_ledger::Grant;
+use tallyhouse_plan::PolicyViolation;
+use tallyhouse_sql::{Bindings, GrantStatement, Query, Statement, parse_statement};
+
+use super::{AnswerSource, RecordingCatalog};
+use crate::{ClientError, ErrorKind, TableSnapshot};
+
+const MAX_ADDED_STATEMENTS: usize = 32;
+
+fn find_statement(error: &ClientError) -> Option<String> {
+    let (_, sql) = (error.message).rsplit_once(PolicyViolation::STATEMENT_PREFIX)?;
+    (error.kind == ErrorKind::Denied).then(|| sql.to_owned())
+}
+
+/// Returns `snapshot` as it would be after `statement` changed the key's aggregate grant.
+fn simulate_grant(snapshot: &TableSnapshot, statement: &GrantStatement) -> Option<TableSnapshot> {
+    let (schema, current) = (
+        &snapshot.table.definition.schema,
+        snapshot.get_aggregate_terms()?,
+    );
+    let terms = match statement.to_grants(schema, Some(current)).ok()?.pop()? {
+        Grant::Aggregate(terms) if terms != *current => terms,
+        _ => return None,
+    };
+    let mut changed = snapshot.clone();
+    let (access, policy) = (&mut changed.access, &terms.policy);
+    let allowances = std::mem::take(&mut access.allowances).into_iter();
+    let allowances = allowances.filter_map(|(grantee, allowance)| {
+        match grantee == snapshot.access.aggregate_grantee {
+            true => Some((grantee, policy.inherit_allowance(allowance, schema)?)),
+            false => (policy.dimension_sets.is_empty()).then_some((grantee, allowance)),
+        }
+    });
+    access.allowances = allowances.collect();
+    access.aggregate = Some(terms);
+    Some(changed)
+}
+
+impl<S: AnswerSource> RecordingCatalog<S> {
+    /// If `result` is a denial that ends in a statement, appends those that the query's other plans
+    /// need. The catalog then has simulated grants, and must not be used again.
+    pub async fn complete_remedy<T>(
+        &self,
+        query: &Query,
+        bindings: &Bindings,
+        result: Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
+        let Err(mut error) = result else {
+            return result;
+        };
+        let mut statement = find_statement(&error);
+        for _ in 0..MAX_ADDED_STATEMENTS {
+            if statement.and_then(|sql| self.apply_grant(&sql)).is_none() {
+                break;
+            }
+            let denial = self.check_plans(query, bindings).await.err();
+            statement = denial.as_ref().and_then(find_statement);
+            error
+                .message
+                .extend(statement.iter().map(|sql| format!("; {sql}")));
+        }
+        Err(error)
+    }
+
+    /// Returns `None` if `sql` changes no recorded table.
+    fn apply_grant(&self, sql: &str) -> Option<()> {
+        let Ok(Statement::Grant(statement)) = parse_statement(sql) else {
+            return None;
+        };
+        let mut record = self.record.lock();
+        let mut tables = (record.tables.iter_mut()).filter(|(x, _)| x.name == statement.table.name);
+        tables.find_map(|(_, (snapshot, info))| {
+            *snapshot = Arc::new(simulate_grant(snapshot, &statement)?);
+            *info = Arc::new(snapshot.to_table_info());
+            Some(())
+        })
+    }
+
+    /// Checks the query's plans against their grants, and requests no answer under one.
+    async fn check_plans(&self, query: &Query, bindings: &Bindings) -> Result<(), ClientError> {
+        let mut accesses = BTreeMap::new();
+        for (name, plan) in query.explain(self, bindings).await?.plans {
+            let (snapshot, _) = self.open_table(&name).await?;
+            let access = accesses.entry(snapshot.table.id);
+            (access.or_insert_with(|| snapshot.access.clone()))
+                .add_plan_use(&snapshot.table, &plan)?;
+        }
+        Ok(())
+    }
+}
