@@ -149,6 +149,19 @@ impl QueryService {
         {
             return Err(deny_unclaimed_use(requested));
         }
+        let (signer, coordinator) = (query.request.signer, query.request.message.coordinator);
+        let is_own_request = genesis
+            .get_cluster(coordinator.cluster)
+            .is_some_and(|cluster| {
+                cluster.operator == signer
+                    || cluster.nodes.iter().any(|node| node.identity == signer)
+            });
+        // No denial, since the client can use a coordinator of another cluster.
+        if is_own_request && query.terms.is_some() && !query.can_coordinator_read_rows()? {
+            return Err(RpcError::unavailable(format!(
+                "node {coordinator} cannot coordinate a query of its own operator over rows that it may not copy"
+            )));
+        }
         Ok(Arc::new(query))
     }
 }

@@ -13,6 +13,7 @@ mod forgeries;
 mod known_issues;
 mod mutations;
 mod outages;
+mod partial_results;
 mod payments;
 mod proof_trees;
 mod queries;

@@ -1,0 +1,68 @@
+//! What a coordinator gets from workers under an aggregate grant of its own.
+
+use tallyhouse_client::{Client, ClientError, Profile, retry_until};
+use tallyhouse_deploy::NetworkOptions;
+use tallyhouse_primitives::{Geometry, Level};
+use tallyhouse_query::messages::ProvePiece;
+use tallyhouse_rpc::credentials::read_key_file;
+use tokio::time::Instant;
+
+use crate::{endpoints::find_tail_piece, fixture::*, sharing::build_allowed_plan};
+
+/// Each segment has other replicas, and those of the second exclude the first coordinator.
+pub async fn start_without_copies() -> Fixture {
+    let mut options = NetworkOptions::default();
+    options.parameters.run_length = 1;
+    let fixture = Fixture::start_network(options).await;
+    for statement in [
+        "ALTER TABLE calls SET (max_read_replicas = 0, replicated_segments = 0)",
+        "GRANT AGGREGATE ON calls TO PUBLIC WITH (min_group_size = 10, price = 5)",
+    ] {
+        run_sql(&fixture.owner, statement).await.unwrap();
+    }
+    fixture.append_rows(0..ROW_COUNT).await;
+    fixture
+}
+
+/// Asks for the second segment's piece as the first coordinator, with a request by `signer`.
+pub async fn request_foreign_piece(fixture: &Fixture, signer: &Client) -> Result<(), ClientError> {
+    let coordinator = fixture.list_coordinators(&*fixture.read_table(signer).await)[0];
+    let pool = fixture.open_node_pool(coordinator);
+    let request_piece = async |worker| {
+        let table = fixture.read_table(signer).await;
+        let mut piece = find_tail_piece(fixture, &table).await;
+        piece.0[0].level = Level::Segment;
+        piece.0[0].first_row = Geometry::SMALLEST.row_capacity(Level::Segment) as u64;
+        let call = fixture.sign_request(signer, &table, &build_allowed_plan());
+        let call = ProvePiece::new(&call.request, piece);
+        match pool.call(worker, &call, TIMEOUT).await {
+            Err(error) if error.message.contains("its own operator") => Ok(Err(error.into())),
+            outcome => Ok(outcome.map(|_| Ok(()))?),
+        }
+    };
+    let nodes = fixture.network.list_nodes().into_iter();
+    let mut workers = nodes.filter(|node| *node != coordinator).cycle();
+    let attempt = || request_piece(workers.next().unwrap());
+    (retry_until(Instant::now() + TIMEOUT, attempt).await).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_gets_no_partial_result_under_its_own_aggregate_grant() {
+    let fixture = start_without_copies().await;
+    let nodes = fixture.list_coordinators(&*fixture.read_table(&fixture.owner).await);
+    let profile = Profile {
+        key: read_key_file(&fixture.network.load_node_config(nodes[0]).unwrap().key).unwrap(),
+        ..fixture.load_profile("buyer")
+    };
+    let operator = Client::from_profile(&profile).unwrap();
+    (request_foreign_piece(&fixture, &operator).await)
+        .expect_err("the signer of the request received an unsuppressed piece");
+
+    let grant = "GRANT AGGREGATE ON calls TO PUBLIC WITH (price = 0)";
+    run_sql(&fixture.owner, grant).await.unwrap();
+    // Each plan has its own order of coordinators.
+    for day in 1..=12 {
+        let sql = format!("SELECT count(*) FROM calls WHERE arrived_at >= '2023-01-{day}'");
+        assert_eq!(query_lines(&operator, &sql).await, [ROW_COUNT.to_string()]);
+    }
+}
