@@ -17,4 +17,5 @@ No fixtures of format 3 are stored yet, because it is not final.
 | Plans: equal columns for all references to a `WITH` query with ties; PostgreSQL's inference of parameters; labels for each representation of equal values; a day sum for `extract` of interval sums; row-wise quotients in covariances, and all digits of doubles; counts evaluate fallible functions; fallible aggregates stay above a left join | The head's version |
 | Fixed classes also for plans that need only `all_time_columns`. No separators under `min_contributors` or a `min_group_size` above 256 | The head's version |
 | Workers prove a plan before its dimension is claimed, for a coordinator that may fetch its rows | The version of the request's header |
+| `TableHead::isolated_row_count`, by which a small table allows no breakdown | The block's version |
 | Circuit version 3: a public limit on groups under fixed classes, and text `IN` lists. `RowSample(n)` delivers only `n` rows | The head's version |

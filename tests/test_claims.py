@@ -14,13 +14,14 @@ def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
         yield running_network
 
 
-def create_table(network: Network, table: str, grant_options: str, row_count: int = 40) -> None:
-    rows = ", ".join(f"({i % 2}, {i % 4 // 2}, '2026-03-01')" for i in range(row_count))
+def create_table(network: Network, table: str, grant_options: str, batch_count: int = 1) -> None:
+    rows = ", ".join(f"({i % 2}, {i % 4 // 2}, '2026-03-01')" for i in range(1000))
+    inserts = f"INSERT INTO {table} VALUES {rows};" * batch_count
     script = f"""
         CREATE TABLE {table} (port INT, firm INT, day DATE)
             WITH (dimensions = 'port, firm', time_column = 'day');
         ALTER TABLE {table} SET (max_read_replicas = 0, replicated_segments = 0);
-        INSERT INTO {table} VALUES {rows};
+        {inserts}
         GRANT AGGREGATE ON {table} TO '{network.buyer.get_identity()}' WITH ({grant_options});"""
     network.owner.run_command("sql", stdin=script)
 
@@ -49,13 +50,13 @@ def test_failed_breakdown_can_be_retried_after_an_append(network: Network) -> No
         network.set_misbehavior("none", range(6))
     network.owner.run_sql("INSERT INTO retried (port, firm) VALUES (0, 0)")
     sql = "SELECT firm, count(*) FROM retried GROUP BY ROLLUP (firm) ORDER BY 1"
-    wait_until(lambda: network.buyer.query_rows("SELECT count(*) FROM retried") == [[41]])
-    assert network.buyer.query_rows(sql) == [[0, 21], [1, 20], [None, 41]]
+    wait_until(lambda: network.buyer.query_rows("SELECT count(*) FROM retried") == [[1001]])
+    assert network.buyer.query_rows(sql) == [[0, 501], [1, 500], [None, 1001]]
 
 
 @mark_open_bug("failed-query-uses-claim", is_deterministic=False)
 def test_failed_breakdown_of_unreplicated_segments_can_be_retried(network: Network) -> None:
-    create_table(network, "unreplicated", "dimension_sets = 'port'", row_count=12_000)
+    create_table(network, "unreplicated", "dimension_sets = 'port'", batch_count=12)
     network.set_misbehavior("never-answer", range(6))
     try:
         has_claim = fail_breakdown(network, "unreplicated")

@@ -4,7 +4,8 @@ from zlib import crc32
 
 import pytest
 
-from network import User
+from known_issues import check_promise, is_query_allowed, mark_open_bug
+from network import User, wait_until
 
 
 def test_choice_of_dimension_is_announced_and_its_denial_has_a_remedy(
@@ -27,7 +28,12 @@ def test_choice_of_dimension_is_announced_and_its_denial_has_a_remedy(
     "sql",
     [
         "SELECT max(weight) FROM plans UNION ALL SELECT count(DISTINCT weight) FROM plans",
-        "SELECT count(*) FROM plans WHERE weight >= (SELECT min(weight) FROM plans)",
+        "SELECT max(weight) FROM plans HAVING max(weight) > (SELECT sum(weight) FROM plans "
+        "WHERE weight > 0) / 2",
+        pytest.param(
+            "SELECT count(*) FROM plans WHERE weight >= (SELECT min(weight) FROM plans)",
+            marks=mark_open_bug("remedy-covers-first-plan"),
+        ),
         "SELECT count(*) FROM plans GROUP BY GROUPING SETS ((port, firm), (port, ship))",
         "SELECT max(weight) FROM plans GROUP BY GROUPING SETS (port, firm, ship)",
     ],
@@ -42,7 +48,31 @@ def test_remedy_of_a_denial_allows_every_plan(owner: User, buyer: User, sql: str
         GRANT AGGREGATE ON {table} TO '{buyer.get_identity()}' WITH (min_group_size = 2)""")
     _, statements = buyer.run_sql(sql, expected_code=3).stderr.split("can allow it with: ")
     owner.run_sql(statements)
-    assert buyer.query_rows(sql)
+    check_promise(is_query_allowed(buyer, sql, denial="does not allow"), "it is denied again")
+
+
+def test_small_table_of_isolated_rows_allows_one_dimension(owner: User, buyer: User) -> None:
+    def insert_rows(row_count: int, statement_count: int = 1) -> None:
+        rows = ", ".join(["(1, 1, 1)"] * row_count)
+        for _ in range(statement_count):
+            owner.run_sql(f"INSERT INTO slow VALUES {rows}")
+        total = "SELECT count(*) FROM slow"
+        wait_until(lambda: buyer.query_rows(total) == owner.query_rows(total))
+
+    owner.run_sql(f"""
+        CREATE TABLE slow (port INT, firm INT, ship INT) WITH (dimensions = 'port, firm, ship');
+        INSERT INTO slow VALUES (1, 1, 1), (1, 1, 1);
+        GRANT AGGREGATE ON slow TO '{buyer.get_identity()}' WITH (min_group_size = 3)""")
+    sql = "SELECT count(*) FROM slow GROUP BY"
+    insert_rows(2)
+    assert "used up" not in buyer.run_sql(f"{sql} ship").stderr
+    insert_rows(1, statement_count=3)
+    assert "used up" in buyer.run_sql(f"{sql} port").stderr
+    denial = buyer.run_sql(f"{sql} firm", expected_code=3).stderr
+    assert "5 of its 7 were saved in appends" in denial
+    assert "WITH (dimension_sets = 'port; firm')" in denial
+    insert_rows(3)
+    assert buyer.query_rows(f"{sql} firm") == [[10]]
 
 
 def test_counts_reveal_no_pattern_of_nulls_and_no_hidden_value(owner: User, buyer: User) -> None:

@@ -21,6 +21,15 @@ use crate::{
 /// The limit on expression nodes times dimension values. A larger plan is not a breakdown.
 const MAX_EVALUATED_NODES: usize = 1 << 22;
 
+/// From this row count on, searching a breakdown for known rows is taken to be too expensive.
+pub const SMALL_TABLE_ROW_LIMIT: u64 = 10_000;
+
+/// Returns whether a table of `row_count` rows allows breakdowns. Differences of versions give the
+/// measures of `isolated_count` of them, and the sum of a group of such rows identifies its members.
+pub fn allows_breakdowns(row_count: u64, isolated_count: u64) -> bool {
+    row_count >= SMALL_TABLE_ROW_LIMIT || isolated_count <= row_count / 2
+}
+
 /// How one plan uses a dimension that its grant does not name.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DimensionUse {
@@ -45,6 +54,11 @@ pub struct DimensionAllowance {
 }
 
 impl AggregatePolicy {
+    /// Returns whether a version that adds `row_count` rows differs from the last by a small group.
+    pub fn is_small_append(&self, row_count: u64) -> bool {
+        (1..self.suppression.min_group_size.into()).contains(&row_count)
+    }
+
     /// Returns the allowance of a new grant, or `None` if it limits no dimension of the table.
     pub fn create_allowance(&self, schema: &TableSchema) -> Option<DimensionAllowance> {
         let unlimited = BTreeSet::from_iter(self.dimension_sets.iter().flatten().copied());

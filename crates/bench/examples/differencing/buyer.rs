@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use tallyhouse_plan::{
     Aggregate, AggregateFunction, AggregatePolicy, Cell, DimensionAllowance, Expr, QueryPlan,
-    StepFunction, TableBounds, reference::execute_plan,
+    StepFunction, TableBounds, allows_breakdowns, reference::execute_plan,
 };
 use tallyhouse_schema::ColumnIndex;
 
@@ -68,7 +68,12 @@ impl<'a> Buyer<'a> {
         let requested = self
             .policy
             .find_dimension_use(&plan, schema, row_count, get_max_code);
-        if let Some((requested, allowance)) = requested.ok()?.zip(self.allowance.lock().as_mut()) {
+        if let Some((mut requested, allowance)) =
+            requested.ok()?.zip(self.allowance.lock().as_mut())
+        {
+            let counts = batches.iter().map(|batch| batch.row_count as u64);
+            let isolated_count = counts.filter(|x| self.policy.is_small_append(*x)).sum();
+            (requested.breakdown_row_count).take_if(|x| !allows_breakdowns(*x, isolated_count));
             allowance.add_use(requested, schema).ok()?;
         }
         let result = execute_plan(&plan, layout, batches);

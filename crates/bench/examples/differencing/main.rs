@@ -4,6 +4,7 @@
 mod buyer;
 mod linking;
 mod table;
+mod withholding;
 
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
@@ -42,6 +43,9 @@ struct Arguments {
     step_count: usize,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Measure the withholding of small differences, in place of the attacks
+    #[arg(long)]
+    withholding: bool,
 }
 
 struct Experiment {
@@ -174,19 +178,20 @@ impl Experiment {
         }
     }
 
-    /// Groups one day by each dimension at successive release points, a second apart.
-    fn compare_versions(&self, rows_per_second: usize, is_late: bool) {
-        let Arguments {
-            history_rows,
-            step_count,
-            seed,
-        } = self.arguments;
-        let rng = &mut derive_rng("stream", &[seed]);
-        let row_counts = Vec::from_iter((0..step_count).map(|_| {
+    /// Returns the rows that one day gains at successive release points, a second apart.
+    fn sample_row_counts(&self, rows_per_second: usize, is_late: bool) -> Vec<usize> {
+        let rng = &mut derive_rng("stream", &[self.arguments.seed]);
+        Vec::from_iter((0..self.arguments.step_count).map(|_| {
             let rows = 0..rows_per_second;
             rows.filter(|_| !is_late || rng.random_ratio(1, ROWS_PER_LATE_ROW_OF_ONE_DAY))
                 .count()
-        }));
+        }))
+    }
+
+    /// Groups one day by each dimension at successive release points.
+    fn compare_versions(&self, rows_per_second: usize, is_late: bool) {
+        let history_rows = self.arguments.history_rows;
+        let row_counts = self.sample_row_counts(rows_per_second, is_late);
         let (table, versions) = self.build_table(history_rows, HISTORY_DAY, &row_counts);
         let filter = table.match_days(&[HISTORY_DAY]);
         let sets = Vec::from_iter(versions.iter().map(|x| select_rows(*x, &filter)));
@@ -296,11 +301,18 @@ fn main() {
         workload,
         arguments,
     };
+    let streams = [(5_000, true), (50_000, true), (5_000, false)];
+    if experiment.arguments.withholding {
+        for (rows_per_second, is_late) in streams {
+            experiment.measure_withheld_share(rows_per_second, is_late);
+        }
+        return experiment.subtract_two_groups(1_000);
+    }
     println!(
         "| Attack | Grant | Answers | Rows | All measures | And 1+ dimensions | 2+ | 3+ | All 6 | False claims |"
     );
     println!("|---|---|---|---|---|---|---|---|---|---|");
-    for (rows_per_second, is_late) in [(5_000, true), (50_000, true), (5_000, false)] {
+    for (rows_per_second, is_late) in streams {
         experiment.compare_versions(rows_per_second, is_late);
     }
     for row_count in [5, 30, 1_000] {

@@ -1,6 +1,8 @@
 //! What one key may do with one table.
 
-use tallyhouse_plan::{DimensionAllowance, DimensionUse, QueryPlan};
+use tallyhouse_plan::{
+    DimensionAllowance, DimensionUse, QueryPlan, SMALL_TABLE_ROW_LIMIT, allows_breakdowns,
+};
 use tallyhouse_schema::TableSchema;
 
 use crate::{AggregateTerms, FORMAT_VERSION, Grantee, Rejection, Table};
@@ -46,12 +48,21 @@ impl Access {
                 );
                 Rejection::PolicyViolation(violation.to_string())
             })?;
-        let Some(requested) = requested else {
+        let Some(mut requested) = requested else {
             return Ok(None);
         };
+        let denied_breakdown = (requested.breakdown_row_count)
+            .take_if(|row_count| !allows_breakdowns(*row_count, head.isolated_row_count));
         let lacking = self.list_lacking_allowances(requested, schema, head.get_format_version());
         for (grantee, allowance) in &lacking {
             if let Err(mut violation) = allowance.clone().add_use(requested, schema) {
+                if let Some(row_count) = denied_breakdown {
+                    violation.usage = format!(
+                        "a breakdown by the further dimension {:?}, which could reveal whole rows until the table has {SMALL_TABLE_ROW_LIMIT} rows: {} of its {row_count} were saved in appends of fewer than min_group_size rows",
+                        schema.get_column(requested.column).map_or("", |x| &x.name),
+                        head.isolated_row_count
+                    );
+                }
                 if *grantee == Grantee::Public {
                     violation.usage += SHARED_LIMIT_NOTE;
                 }

@@ -31,6 +31,10 @@ pub struct TableHead {
     pub version: u64,
     /// The digest of the previous version; at version 0, the digest of the definition.
     pub previous: Digest,
+    /// The rows of versions that added fewer than the `min_group_size` of both the default and a
+    /// current grant. It is 0 from [`tallyhouse_plan::SMALL_TABLE_ROW_LIMIT`] rows on.
+    #[serde(with = "Extension::<3>")]
+    pub isolated_row_count: u64,
     pub row_count: u64,
     /// The union of all units' [`Unit::column_days`].
     #[serde(with = "Extension::<2>")]

@@ -2,6 +2,7 @@
 
 mod append;
 mod catalog;
+mod isolated_rows;
 mod liveness;
 mod metadata_size;
 mod payments;
@@ -265,13 +266,17 @@ impl Executor {
             if let (Ok(content), Some(head)) =
                 (state.get_content(table), state.get_table_head(table))
             {
-                let head = content.build_head(
+                let mut next = content.build_head(
                     table,
                     self.version,
                     head.version + 1,
                     head.compute_digest(),
                 );
-                state.put::<TableHeads>((), table, head);
+                if self.version >= 3 {
+                    next.isolated_row_count =
+                        isolated_rows::count_isolated_rows(&state, head, next.row_count);
+                }
+                state.put::<TableHeads>((), table, next);
             }
         }
         let parent = state.header;

@@ -83,6 +83,7 @@ impl TableContent {
             format_version: (format_version > 1).then_some(format_version),
             version,
             previous,
+            isolated_row_count: 0,
             row_count: self.row_count,
             column_days: summary
                 .map(|x| x.bounds.column_days.clone())

@@ -262,12 +262,14 @@ fn read_table(
         let shared = base.units.get(&unit.id).filter(|shared| **shared == unit);
         content.insert_unit(shared.cloned().unwrap_or(unit));
     }
-    let actual = content.build_head(
+    let mut actual = content.build_head(
         head.table,
         head.get_format_version(),
         head.version,
         head.previous,
     );
+    // It does not follow from the content, and the state root covers it.
+    actual.isolated_row_count = head.isolated_row_count;
     check_table(head, actual == *head)?;
     if content.units == base.units {
         (content.units, content.manifest) = (base.units.clone(), base.manifest.clone());
