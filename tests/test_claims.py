@@ -35,7 +35,9 @@ def fail_breakdown(network: Network, table: str) -> bool:
 
 def test_denied_statement_claims_no_dimension(network: Network) -> None:
     create_table(network, "conflict", "price = 0")
-    by_port, by_firm = (f"SELECT count(*) FROM conflict GROUP BY {x}, day" for x in ("port", "firm"))
+    by_port, by_firm = (
+        f"SELECT count(*) FROM conflict GROUP BY {x}, day" for x in ("port", "firm")
+    )
     network.buyer.run_sql(f"{by_port} UNION ALL {by_firm}", expected_code=3)
     grants = str(network.owner.query_rows("SHOW GRANTS ON conflict"))
     assert "port" not in grants and "firm" not in grants

@@ -2,8 +2,9 @@
 
 use tallyhouse_plan::{AggregateFunction::*, Expr, QueryPlan, StepFunction};
 use tallyhouse_schema::{
-    Column, DataType, DayRange, MICROSECONDS_PER_DAY, Role, RowBatch, TableSchema, Value,
-    encode_text,
+    Column, DataType, DayRange, MICROSECONDS_PER_DAY,
+    Role::{Dimension, Measure, Plain, Time},
+    RowBatch, TableSchema, Value, encode_text,
 };
 
 use super::{fixture::*, shipments::*};
@@ -74,10 +75,10 @@ fn the_shape_under_a_group_limit_does_not_depend_on_the_groups() {
 fn inclusive_bounds_and_other_times_have_one_shape_for_any_number_of_hidden_groups() {
     let (time, paid, day) = (1, 3, i128::from(MICROSECONDS_PER_DAY));
     let columns = [
-        ("port", DataType::Integer, Role::Dimension),
-        ("time", DataType::Timestamp, Role::Time),
-        ("dwell", DataType::Integer, Role::Measure),
-        ("paid", DataType::Timestamp, Role::Plain),
+        ("port", DataType::Integer, Dimension),
+        ("time", DataType::Timestamp, Time),
+        ("dwell", DataType::Integer, Measure),
+        ("paid", DataType::Timestamp, Plain),
     ];
     let columns = columns.map(|(name, data_type, role)| Column::new(name, data_type, role));
     let build_batch = |ports: Vec<i128>, time: i128| {
