@@ -8,7 +8,12 @@ use tallyhouse_query::messages::ProvePiece;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use crate::{endpoints::find_tail_piece, fixture::*, sharing::build_allowed_plan};
+use crate::{
+    endpoints::find_tail_piece,
+    fixture::*,
+    partial_results::{DISABLE_COPIES, start_with_short_runs},
+    sharing::build_allowed_plan,
+};
 
 const DIMENSIONS: [&str; 3] = ["port", "firm", "hold"];
 const HISTORY_ROW_COUNT: i64 = 120;
@@ -23,7 +28,10 @@ async fn insert_rows(fixture: &Fixture, rows: &str) {
 }
 
 async fn start_with_three_dimensions() -> Fixture {
-    let fixture = Fixture::start().await;
+    recreate_with_three_dimensions(Fixture::start().await).await
+}
+
+async fn recreate_with_three_dimensions(fixture: Fixture) -> Fixture {
     run_sql(&fixture.owner, "DROP TABLE calls").await.unwrap();
     let statement = "CREATE TABLE calls (port VARCHAR, firm VARCHAR, hold BOOLEAN, dwell INTEGER, arrived_at TIMESTAMP) \
                      WITH (dimensions = 'port, firm, hold', measures = 'dwell', time_column = 'arrived_at')";
@@ -142,7 +150,9 @@ async fn nodes_allow_each_breakdown_until_the_table_changes() {
     let fixture = start_with_three_dimensions().await;
     let (buyer, denied) = (&fixture.buyer, [Err(ErrorKind::Denied); 2]);
     let by_firm = build_allowed_plan();
-    assert_eq!(send_unclaimed_plan(&fixture, &by_firm).await, denied);
+    // The coordinator holds these rows, so workers prove ahead of the claim.
+    let outcomes = send_unclaimed_plan(&fixture, &by_firm).await;
+    assert_eq!(outcomes, [Err(ErrorKind::Denied), Ok(())]);
     for (dimension, group_count) in DIMENSIONS.into_iter().zip([3, 4, 2]) {
         let cells = query_cells(&fixture, dimension, "").await.unwrap();
         assert_eq!(cells.len(), group_count);
@@ -185,4 +195,25 @@ async fn nodes_allow_each_breakdown_until_the_table_changes() {
     let grants = query_lines(buyer, "SHOW GRANTS ON calls").await;
     let expected = format!(",port, hold,firm at 121 rows,{options}, all_time_columns = true");
     assert!(grants[0].ends_with(&expected), "{grants:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn workers_deny_an_unclaimed_plan_over_rows_that_the_coordinator_may_not_copy() {
+    let fixture = recreate_with_three_dimensions(start_with_short_runs().await).await;
+    run_sql(&fixture.owner, DISABLE_COPIES).await.unwrap();
+    for _ in 0..3 {
+        insert_rows(
+            &fixture,
+            &["('p0', 'f0', false, 7, '2024-01-01')"; 1_000].join(", "),
+        )
+        .await;
+    }
+    // A segment stays on the candidates until its replicas have it.
+    let is_denied = async {
+        while send_unclaimed_plan(&fixture, &build_allowed_plan()).await
+            != [Err(ErrorKind::Denied); 2]
+        {}
+    };
+    tokio::time::timeout(TIMEOUT, is_denied).await.unwrap();
+    assert_eq!(query_cells(&fixture, "firm", "").await.unwrap().len(), 4);
 }

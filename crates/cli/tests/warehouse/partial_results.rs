@@ -1,27 +1,66 @@
 //! What a coordinator gets from workers under an aggregate grant of its own.
 
+use std::time::Duration;
+
 use tallyhouse_client::{Client, ClientError, Profile, retry_until};
 use tallyhouse_deploy::NetworkOptions;
-use tallyhouse_primitives::{Geometry, Level};
+use tallyhouse_primitives::{Geometry, Level, NodeId};
 use tallyhouse_query::messages::ProvePiece;
-use tallyhouse_rpc::credentials::read_key_file;
+use tallyhouse_rpc::{ErrorKind, credentials::read_key_file, messages::ingest::FetchObject};
 use tokio::time::Instant;
 
-use crate::{endpoints::find_tail_piece, fixture::*, sharing::build_allowed_plan};
+use crate::{
+    endpoints::{find_object, find_tail_piece},
+    fixture::*,
+    sharing::build_allowed_plan,
+};
+
+pub const DISABLE_COPIES: &str =
+    "ALTER TABLE calls SET (max_read_replicas = 0, replicated_segments = 0)";
 
 /// Each segment has other replicas, and those of the second exclude the first coordinator.
-pub async fn start_without_copies() -> Fixture {
+pub async fn start_with_short_runs() -> Fixture {
     let mut options = NetworkOptions::default();
     options.parameters.run_length = 1;
-    let fixture = Fixture::start_network(options).await;
+    Fixture::start_network(options).await
+}
+
+/// Returns once the first coordinator has lost its access to a segment.
+pub async fn start_without_copies() -> Fixture {
+    let fixture = start_with_short_runs().await;
     for statement in [
-        "ALTER TABLE calls SET (max_read_replicas = 0, replicated_segments = 0)",
+        DISABLE_COPIES,
         "GRANT AGGREGATE ON calls TO PUBLIC WITH (min_group_size = 10, price = 5)",
     ] {
         run_sql(&fixture.owner, statement).await.unwrap();
     }
     fixture.append_rows(0..ROW_COUNT).await;
+    let coordinator = fixture.list_coordinators(&*fixture.read_table(&fixture.owner).await)[0];
+    let wait = async {
+        while !is_any_object_denied(&fixture, coordinator).await {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+        }
+    };
+    tokio::time::timeout(TIMEOUT, wait).await.unwrap();
     fixture
+}
+
+async fn is_any_object_denied(fixture: &Fixture, caller: NodeId) -> bool {
+    let pool = fixture.open_node_pool(caller);
+    for node in fixture.network.list_nodes() {
+        if let Some(digest) = find_object(fixture, node)
+            && let call = (FetchObject {
+                digest,
+                offset: 0,
+                length: 1,
+            })
+            && let Err(error) = pool.call(node, &call, TIMEOUT).await
+            && error.kind == ErrorKind::Denied
+        {
+            return true;
+        }
+    }
+    false
 }
 
 /// Asks for the second segment's piece as the first coordinator, with a request by `signer`.
