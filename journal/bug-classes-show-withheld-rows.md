@@ -10,4 +10,4 @@
 
 **Test.** `inclusive_bounds_and_other_times_have_one_shape_for_any_number_of_hidden_groups` in `crates/circuit/src/tests/format3.rs`.
 
-**Cost.** Such plans lose range classes and key ranges under every aggregate grant, and their tables are sized by public bounds.
+**Cost.** Such plans lose range classes and key ranges under every aggregate grant, and their tables are sized by public bounds. On 1.2 million rows, in single runs on a loaded machine, six such queries took 0.5 to 2.1 times the CPU time of before. One with about a million groups (two days and 800 ports) used to be answered, and is now refused where a job may have 819 MiB.

@@ -8,7 +8,13 @@
 
 **Fix.** A count that tests two nullable columns is no breakdown, unless one of the grant's `expressions` reads them all. A distinct count may not merge a hidden column's NULLs with a value, whatever its type. A review of the other aggregates found that `distinct_counts` alone compared timestamps to the microsecond, which now needs an option that exposes exact times. The rules are in the check that nodes run, and not in the one that planning depends on, so saved answers still verify.
 
-One case remains, within what the manual allows for a breakdown: if a column is NULL in only one row of the table, `count(*)` minus its count locates that row in each dimension. Averages need that count.
+One case remains, within what the manual allows for a breakdown: if a column is NULL in only one row of the table, `count(*)` minus its count locates that row in each dimension. `test_breakdowns_do_not_give_every_dimension_of_the_only_row_with_a_null` shows it, and is expected to fail. These fixes were reasoned about and not built:
+
+| Rule | Why not |
+|---|---|
+| Withhold the count in a group with 1 to `k - 1` NULLs | The one withheld cell locates the row as well |
+| Withhold it in groups without NULLs too | An exact average gives its count, so a nullable column without NULLs would have no averages |
+| Deny the breakdown if the whole column has 1 to `k - 1` NULLs | It closes the case, but denies `avg` of an ordinary column, which the default grant promises. No node knows that count without a further scan |
 
 **Test.** `tests/test_grants.py::test_counts_reveal_no_pattern_of_nulls_and_no_hidden_value`.
 

@@ -1,4 +1,4 @@
-# X7, J1, J2, J3, J48: the difference of two aggregate answers is a row
+# X7, J1, J2, J3: the difference of two aggregate answers is a row
 
 **Open.**
 
@@ -10,13 +10,22 @@
 |---|---|---|---|
 | X7, J1 | Default | One appended row, or a filter that leaves out one row | Its measures, day and one dimension. With one dimension, that is every declared column |
 | J2 | Default | One appended row, with the public row counts of `credits audit` | Also its writer |
-| J48 | Default | A bound within the last second of a day | The time of a row in that second, to the microsecond |
 | J3 | `all_options` | A threshold at a measure's maximum | A whole row of a table that never changes |
 
 **Cause.** The minimum group size applies to each answer, and not to their differences.
 
-**Why it is open.** No fix was built, because withholding cannot be one. If an exact sum is answered before and after one row arrives, their difference is that row. Answers must be exact and at most 10 s old, so a node would have to refuse the second one until each cell has gained no row or at least `k` since *every* earlier answer to any buyer, under every pair of overlapping filters. Coordinators share no record of answered cells, and a past day that gains a few late rows would stay unanswerable for good. The refusal would itself show the cell. [Noise](differencing.md#next-step-provable-noise) avoids that, and gives up exact answers.
+**No fix keeps the promises.** A group of `k` rows must be shown, exactly, from a state at most 10 s old. Let a table of `k` rows gain one. Its total before, and its total 10 s later, must both be answered, and their difference is that row. Without a stream, the total and the total without one rare value must both be answered too. `all_options` only adds filters.
 
-That argument does not cover the two additions. J2 needs writers' row counts to be hidden, although the ledger divides revenue by them. J48 needs the default grant to deny bounds within that second; `all_time_columns = false` does. Neither change was tried.
+**The attempt** gave up the first promise. An auditor remembers the rows of every shown group, and withholds a group that differs from one of them by 1 to `k - 1` rows. It was built against true rows, and not into nodes: `cargo run -p tallyhouse-bench --example differencing -- --withholding`. An honest buyer asks for one day, by port and in total, at 31 release points:
 
-**Tests.** The first five of `tests/test_known_issues_privacy.py`, which are expected to fail.
+| Day; rows/s | Groups of 10 or more rows that are withheld | Withheld totals |
+|---|---|---|
+| Today; 5,000 | 17,382 of 24,197 (72%) | 0 of 31 |
+| Past; 5,000 | 462 of 20,584 (2%) | 26 of 31 |
+| Past; 50,000 | 3,004 of 20,641 (15%) | 0 of 31 |
+
+It also fails. The total of two large ports and a rare one, minus the totals of those two, is the rare port's row, and no two of these groups are close. In a static table of 1,000 rows, each of the 91 pairs of large ports gave another row. A sound auditor must refuse whatever puts a row in the linear span of all earlier answers, which withholds at least those unions too. Either needs every coordinator to agree on the rows of each answer before it replies, and one buyer's queries would deny another's. [Noise](differencing.md#next-step-provable-noise) avoids that, and gives up exact answers.
+
+Two narrower rules were landed: for [small, slowly written tables](bug-whole-rows-of-slow-tables.md), and for [the last second of a day](bug-exact-times-in-last-second.md).
+
+**Tests.** The first four of `tests/test_known_issues_privacy.py`, which are expected to fail.

@@ -64,16 +64,16 @@ Seed 1. The columns after `Rows` count the rows whose four measures were recover
 | Slow stream, after 68500 rows | Benchmark's | 104 | 44 | 44 | 44 | 44 | 37 | 0 |
 | Slow stream and public state, after 68500 rows | Default | 99 | 44 | 44 | 44 | 42 | 0 | 0 |
 | Slow stream and public state, after 68500 rows | Benchmark's | 104 | 44 | 44 | 44 | 44 | 44 | 0 |
-| Slow stream, after 12 rows | Default | 933 | 32 | 32 | 32 | 32 | 28 | 0 |
+| Slow stream, after 12 rows | Default | 928 | 32 | 32 | 32 | 0 | 0 | 0 |
 | Slow stream, after 12 rows | Benchmark's | 938 | 32 | 32 | 32 | 32 | 28 | 0 |
-| Slow stream and public state, after 12 rows | Default | 933 | 32 | 32 | 32 | 32 | 32 | 11 |
+| Slow stream and public state, after 12 rows | Default | 928 | 32 | 32 | 32 | 32 | 25 | 0 |
 | Slow stream and public state, after 12 rows | Benchmark's | 938 | 32 | 32 | 32 | 32 | 32 | 11 |
 | Thresholds below the maximum | Default | 14 | 68500 | 0 | 0 | 0 | 0 | 0 |
 | Thresholds below the maximum | Benchmark's | 254 | 68500 | 30 | 30 | 30 | 30 | 29 |
 
-In the slow streams the buyer takes only one breakdown under either grant; with the benchmark's it could use the first attack instead. Seeds 2 and 3 have zeros in the same cells of the default grant's rows, and 3 and 7 whole rows in place of 11.
+In the slow streams the buyer takes only one breakdown under either grant; with the benchmark's it could use the first attack instead. Before [small tables of isolated rows lost their breakdowns](bug-whole-rows-of-slow-tables.md), the default grant equalled the benchmark's in the streams after 12 rows. Seeds 2 and 3 then had zeros in the same cells, and 3 and 7 whole rows in place of 11.
 
-Whole rows remain only in a table so small that its breakdowns are solvable, and whose dictionaries grow with nearly every row. Two dimensions also leak wherever writers are a dimension and their rows arrive alone, because each writer's row count is public.
+In a new table, dictionaries grow with nearly every row, and give several of its dimensions. Two dimensions also leak wherever writers are a dimension and their rows arrive alone, because each writer's row count is public.
 
 ## Proof shapes
 
