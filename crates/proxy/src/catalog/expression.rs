@@ -44,7 +44,7 @@ pub(super) fn split_column_name(syntax: &Expr) -> Option<(Option<String>, String
 }
 
 /// Literals and parameters are text until they meet a value of another type.
-fn compare_values(left: &Datum, right: &Datum) -> Ordering {
+pub(super) fn compare_values(left: &Datum, right: &Datum) -> Ordering {
     let convert = |value: &Datum, other: &Datum| match value {
         Datum::Text(_) => value
             .cast(other.get_type())
@@ -259,7 +259,10 @@ impl Interpreter<'_> {
                 compare_op,
                 right,
             } => {
-                let elements = parse_array(&evaluate(right)?)?;
+                let elements = match evaluate(right)? {
+                    Datum::Null => vec![Datum::Null],
+                    array => parse_array(&array)?,
+                };
                 compare_elements(
                     settings,
                     &evaluate(left)?,
@@ -383,11 +386,16 @@ impl Interpreter<'_> {
                 other => other,
             });
         }
+        let mut modifier = None;
         let sql_type = match name.trim_start_matches("pg_catalog.") {
             "oid" | "int2" | "int4" | "int8" => SqlType::BigInt,
             "text" | "name" | "char" | "\"char\"" => SqlType::Text,
             _ if matches!(target, DataType::Array(_)) => SqlType::Text,
-            _ => bind_type(target)?.sql_type,
+            _ => {
+                let bound = bind_type(target)?;
+                modifier = bound.length;
+                bound.sql_type
+            }
         };
         let evaluate = if sql_type == SqlType::Text {
             Self::evaluate_output
@@ -396,7 +404,14 @@ impl Interpreter<'_> {
         };
         let value = evaluate(self, operand, scope)?;
         (self.state.settings).check_zone_use(|| cast_uses_zone(&value, sql_type))?;
-        Ok(value.cast(sql_type)?)
+        let value = value.cast(sql_type)?;
+        match modifier.filter(|_| !value.is_null()) {
+            None => Ok(value),
+            Some(length) if sql_type == SqlType::Text => {
+                Ok(String::from_iter(value.to_string().chars().take(length as usize)).into())
+            }
+            Some(_) => Err(report_unsupported(target)),
+        }
     }
 
     fn read_literal(&self, literal: &ast::Value) -> Result<Datum> {

@@ -108,12 +108,17 @@ impl<'a> Scope<'a> {
     }
 
     pub fn find_value(&self, table: Option<&str>, name: &str) -> Option<Datum> {
-        match [name, ANY_COLUMN]
-            .into_iter()
-            .find_map(|name| find_column(self.columns, table, name))
-        {
-            Some(index) => Some(self.row[index].clone()),
-            None => self.outer?.find_value(table, name),
+        let scopes = || std::iter::successors(Some(self), |scope| scope.outer);
+        let find_in = |scope: &Scope, name| {
+            find_column(scope.columns, table, name).map(|index| scope.row[index].clone())
+        };
+        match table {
+            Some(_) => scopes()
+                .find_map(|scope| find_in(scope, name).or_else(|| find_in(scope, ANY_COLUMN))),
+            // A known column of an enclosing query comes before a relation with unknown columns.
+            None => [name, ANY_COLUMN]
+                .into_iter()
+                .find_map(|name| scopes().find_map(|scope| find_in(scope, name))),
         }
     }
 }

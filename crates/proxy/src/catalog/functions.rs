@@ -10,7 +10,7 @@ use tallyhouse_client::{
 use super::{
     Interpreter, Result,
     array::{format_array, parse_array},
-    expression::call_sql_function,
+    expression::{call_sql_function, compare_values},
     relations::{DATABASE_NAME, SCHEMA_NAME, format_type},
 };
 use crate::{settings::SERVER_VERSION, values::WIRE_TYPES};
@@ -117,7 +117,7 @@ impl Interpreter<'_> {
                 .cloned()
                 .unwrap_or(Null),
             ("nullif", [value, other]) => {
-                if value == other {
+                if compare_values(value, other).is_eq() {
                     Null
                 } else {
                     value.clone()

@@ -83,7 +83,17 @@ fn find_output(key: &Expr, names: &[String]) -> Option<usize> {
 }
 
 /// Returns the row indexes below `row_count` in the order of `keys`. `values` has a column for each key.
-fn sort_indexes(row_count: usize, keys: &[OrderByExpr], values: &[Vec<Datum>]) -> Vec<usize> {
+fn sort_indexes(
+    row_count: usize,
+    keys: &[OrderByExpr],
+    values: &[Vec<Datum>],
+) -> Result<Vec<usize>> {
+    if keys
+        .iter()
+        .any(|key| matches!(key.options.sort, Some(OrderBySort::Using(_))))
+    {
+        return Err(report_unsupported("ORDER BY ... USING"));
+    }
     let mut indexes = Vec::from_iter(0..row_count);
     indexes.sort_by(|left, right| {
         let compare = |(key, column): (&OrderByExpr, &Vec<Datum>)| {
@@ -104,7 +114,7 @@ fn sort_indexes(row_count: usize, keys: &[OrderByExpr], values: &[Vec<Datum>]) -
             .map(compare)
             .fold(Ordering::Equal, Ordering::then)
     });
-    indexes
+    Ok(indexes)
 }
 
 fn remove_duplicates(frame: &mut Frame) {
@@ -236,12 +246,15 @@ impl Interpreter<'_> {
             }
             GroupByExpr::Expressions(keys, _) => {
                 let keys = keys.iter().map(|key| {
-                    match find_output(key, &names).map(|index| &outputs[index]) {
-                        Some(Output::Expression(syntax)) => syntax,
-                        _ => key,
+                    let is_input = matches!(key, Expr::Identifier(name)
+                        if input.columns.iter().any(|column| column.name == normalize_identifier(name)));
+                    match find_output(key, &names).filter(|_| !is_input).map(|index| &outputs[index]) {
+                        Some(Output::Expression(syntax)) => Ok(*syntax),
+                        Some(_) => Err(report_unsupported(format!("GROUP BY {key} for * or a window"))),
+                        None => Ok(key),
                     }
                 });
-                Some(self.group_rows(&input, &Vec::from_iter(keys), outer)?)
+                Some(self.group_rows(&input, &keys.collect::<Result<Vec<_>>>()?, outer)?)
             }
             syntax => return Err(report_unsupported(syntax)),
         };
@@ -315,7 +328,7 @@ impl Interpreter<'_> {
             Some(index) => Ok(frame.rows.iter().map(|row| row[index].clone()).collect()),
             None => self.evaluate_column(&key.expr, scopes),
         });
-        let indexes = sort_indexes(scopes.len(), keys, &values.collect::<Result<Vec<_>>>()?);
+        let indexes = sort_indexes(scopes.len(), keys, &values.collect::<Result<Vec<_>>>()?)?;
         Ok(Frame {
             rows: indexes
                 .into_iter()
@@ -335,7 +348,7 @@ impl Interpreter<'_> {
             scopes.len(),
             &window.order_by,
             &values.collect::<Result<Vec<_>>>()?,
-        ) {
+        )? {
             let row_count = row_counts
                 .entry(self.evaluate_all(&window.partition_by, &scopes[index])?)
                 .or_insert(0);

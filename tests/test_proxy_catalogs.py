@@ -1,0 +1,41 @@
+"""Catalog queries return PostgreSQL's rows, or are refused."""
+
+from collections.abc import Iterator
+
+import psycopg
+import pytest
+
+from network import User
+
+
+@pytest.fixture(scope="module")
+def connection(owner: User) -> Iterator[psycopg.Connection]:
+    with owner.run_proxy() as uri, psycopg.connect(uri, autocommit=True) as open_connection:
+        yield open_connection
+
+
+@pytest.mark.parametrize(
+    ("output", "clause", "expected"),
+    [
+        ("left(nspname, 1) AS nspname", "GROUP BY nspname", ["p", "p"]),
+        (
+            "(SELECT nspname FROM pg_database LEFT JOIN pg_description ON false)",
+            "ORDER BY 1",
+            ["pg_catalog", "public"],
+        ),
+        ("nspname::varchar(2)", "ORDER BY 1", ["pg", "pu"]),
+        ("count(nullif(oid, '11'))", "", [1]),
+        ("count(*)", "WHERE NOT nspname = ANY (NULL::text[])", [0]),
+    ],
+)
+def test_catalog_query_has_standard_semantics(
+    connection: psycopg.Connection, output: str, clause: str, expected: list[object]
+) -> None:
+    rows = connection.execute(f"SELECT {output} FROM pg_namespace {clause}").fetchall()
+    assert [value for (value,) in rows] == expected
+
+
+@pytest.mark.parametrize("clause", ["ORDER BY oid USING >", "WHERE oid::numeric(9, 2) IS NULL"])
+def test_unsupported_syntax_is_not_ignored(connection: psycopg.Connection, clause: str) -> None:
+    with pytest.raises(psycopg.NotSupportedError):
+        connection.execute(f"SELECT nspname FROM pg_namespace {clause}")
