@@ -38,6 +38,8 @@ pub struct Store {
     /// The objects whose files are being written, which must not be unlinked. The lock also orders
     /// insertions and deletions in the index, and readers never take it.
     pending_insertions: Mutex<Vec<Digest>>,
+    /// The files that could not be indexed at the start.
+    unreadable_files: Mutex<Vec<Digest>>,
     temporary_file_count: AtomicU64,
     corruption_count: AtomicU64,
     listeners: RwLock<Vec<ChangeListener>>,
@@ -109,6 +111,9 @@ impl Store {
         for (digest, entry) in entries? {
             index.insert_entry(digest, entry);
         }
+        let digests = names.iter().filter_map(|name| parse_file_name(name));
+        let unreadable_files =
+            Mutex::new(digests.filter(|x| index.get_entry(*x).is_none()).collect());
         // The previous process may have been killed between a rename and its directory sync.
         disk.sync_directory()?;
         Ok(Self {
@@ -116,6 +121,7 @@ impl Store {
             index: RwLock::new(index),
             cache: build_cache(memory),
             pending_insertions: Mutex::default(),
+            unreadable_files,
             temporary_file_count: AtomicU64::new(temporary_file_count),
             corruption_count: AtomicU64::new(0),
             listeners: RwLock::default(),
@@ -263,6 +269,22 @@ impl Store {
         match result {
             Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error.into()),
             _ => Ok(()),
+        }
+    }
+
+    /// Deletes the files whose header or length was wrong at the start, and still is. One that cannot
+    /// be opened stays, since its content may be intact.
+    pub fn remove_malformed_files(&self) {
+        for digest in std::mem::take(&mut *self.unreadable_files.lock()) {
+            let name = build_file_name(digest, Durability::Synced);
+            let pending = self.pending_insertions.lock();
+            if !pending.contains(&digest)
+                && let Ok(content) = self.disk.open_file(&name)
+                && Object::parse(digest, content).is_err()
+                && let Err(error) = self.disk.remove_file(&name)
+            {
+                tracing::warn!(%error, name, "cannot delete a malformed file");
+            }
         }
     }
 

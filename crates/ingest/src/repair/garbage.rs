@@ -14,7 +14,7 @@ use tallyhouse_storage::{Durability, Origin};
 use crate::node::Node;
 
 /// Queries may name any retained state, and take some time to read its units.
-const DELETION_DELAY_MS: u64 = RETENTION_MS + 10_000;
+pub(super) const DELETION_DELAY_MS: u64 = RETENTION_MS + 10_000;
 /// The interval between checks of objects that become garbage without a change to their segment.
 const POLL_INTERVAL_MS: u64 = 5_000;
 const SCRUB_INTERVAL: Duration = Duration::from_secs(1);

@@ -15,7 +15,7 @@ use tallyhouse_storage::Origin;
 use super::{
     ROUND_INTERVAL,
     assignment::{Assignment, list_changed_segments, list_table_segments},
-    garbage::Garbage,
+    garbage::{DELETION_DELAY_MS, Garbage},
     get_max_round_votes,
     verification::list_unverified_segments,
 };
@@ -134,6 +134,10 @@ impl Maintainer {
         (node.metrics.incomplete_segments)
             .set(self.incomplete_count + unverified_segments.len() as i64);
         node.metrics.has_scanned.store(true, Ordering::Release);
+        // A damaged header names no segment, so the file stays while any segment could need it.
+        if now_ms >= DELETION_DELAY_MS && node.metrics.incomplete_segments.get() == 0 {
+            node.store.remove_malformed_files();
+        }
     }
 
     fn take_due_segments(&mut self, state: &State, now_ms: u64) -> BTreeSet<SegmentId> {

@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
+use tallyhouse_ledger::{Operation, testing::derive_user_key};
 use tallyhouse_primitives::NodeId;
+use tallyhouse_storage::Disk;
 
 use crate::fixture::{Fixture, run_simulated};
 
@@ -81,4 +83,30 @@ fn damage_that_is_found_during_a_pass_starts_another() {
         fixture.network.set_max_job_delay(Duration::ZERO);
         check_first_report_of_completion(&mut fixture, id).await;
     });
+}
+
+#[test]
+fn files_with_damaged_headers_are_replaced_or_deleted() {
+    for is_dropped in [false, true] {
+        run_simulated(async {
+            let (mut fixture, id) = start_with_segments().await;
+            let disk = &fixture.network.nodes[&id].disk;
+            let names = disk.list_files().unwrap();
+            names.iter().for_each(|name| disk.corrupt_file(name, 20));
+            fixture.network.crash_node(id);
+            if is_dropped {
+                let operation = Operation::DropTable {
+                    table: fixture.table,
+                };
+                (fixture.network.ledger)
+                    .execute_operation(&derive_user_key(0), operation)
+                    .unwrap();
+            }
+            fixture.network.start_node(id);
+            fixture.wait_for_seconds(90).await;
+            let names = fixture.network.nodes[&id].disk.list_files().unwrap();
+            assert_eq!(names.is_empty(), is_dropped);
+            assert!(fixture.is_repaired());
+        });
+    }
 }
