@@ -294,3 +294,48 @@ async fn a_stream_keeps_its_rate_if_the_sequencer_drops_the_batches_that_it_ackn
     let elapsed = start.elapsed();
     assert!(elapsed < Duration::from_secs(10), "{elapsed:?}");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_load_with_many_new_values_ends_after_a_repeated_load_overtakes_it() {
+    let mut fixture = Fixture::start(4, 1).await;
+    // The long texts divide one segment into two batches, with 5,120 new values together.
+    let build_column = |index: usize| {
+        let (role, width) = if index == 0 {
+            (Role::Plain, 24_000)
+        } else {
+            (Role::Dimension, 1)
+        };
+        let values = (0..1_024).map(|row| Value::Text(format!("{row:width$}")));
+        let data_type = DataType::Varchar { max_length: None };
+        (
+            Column::new(format!("c{index}"), data_type, role),
+            Vec::from_iter(values),
+        )
+    };
+    let (schema, columns) = (0..6).map(build_column).unzip();
+    let (schema, rows) = (TableSchema::new(schema).unwrap(), RowBatch { columns });
+    fixture.name.name = "notes".into();
+    (fixture.network.ledger).create_table(&derive_user_key(0), "notes", schema);
+    let (other_session, heal_time) = (
+        fixture.session.clone(),
+        Instant::now() + Duration::from_secs(20),
+    );
+    fixture.delay_requests(move |_, method| {
+        Duration::MAX * u32::from(method == GetReceipt::METHOD && Instant::now() < heal_time)
+    });
+    let load_rows = async |(session, delay_seconds)| {
+        sleep(Duration::from_secs(delay_seconds)).await;
+        let options = LoadOptions {
+            id: Some(Default::default()),
+            ..LoadOptions::default()
+        };
+        let mut load = Load::start(session, &fixture.name, options).await?;
+        load.write_rows(rows.clone()).await?;
+        load.finish().await
+    };
+    let loads = join_all([(&fixture.session, 0), (&other_session, 5)].map(load_rows));
+    let loads = tokio::time::timeout(Duration::from_secs(60), loads);
+    for report in fixture.network.run_until(loads).await.unwrap() {
+        assert_eq!(report.unwrap().row_count, 1_024);
+    }
+}

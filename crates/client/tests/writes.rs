@@ -696,38 +696,3 @@ async fn concurrent_writes_register_their_values_together() {
     assert!(results.iter().all(Result::is_ok));
     assert!(fixture.network.ledger.state.header().height < start_height + 20);
 }
-
-#[tokio::test(start_paused = true)]
-async fn a_load_with_many_new_values_ends_after_a_repeated_load_overtakes_it() {
-    let mut fixture = Fixture::start().await;
-    // The long texts divide one segment into two batches, with 5,120 new values together.
-    let build_column = |index: usize| {
-        let (role, width) = if index == 0 {
-            (Role::Plain, 24_000)
-        } else {
-            (Role::Dimension, 1)
-        };
-        let values = (0..1_024).map(|row| Value::Text(format!("{row:width$}")));
-        let data_type = DataType::Varchar { max_length: None };
-        (
-            Column::new(format!("c{index}"), data_type, role),
-            Vec::from_iter(values),
-        )
-    };
-    let (schema, columns) = (0..6).map(build_column).unzip();
-    let (schema, rows) = (TableSchema::new(schema).unwrap(), RowBatch { columns });
-    fixture.name.name = "notes".into();
-    (fixture.network.ledger).create_table(&derive_user_key(0), "notes", schema);
-    let session = fixture.open_session(0);
-    let load_twice = async {
-        let mut load = start_checked_load(&session, &fixture.name, 0, &rows).await;
-        load_rows(&session, &fixture.name, 0, vec![rows.clone()]).await?;
-        load.write_rows(rows).await?;
-        load.finish().await
-    };
-    let result = fixture
-        .network
-        .run_until(tokio::time::timeout(TIMEOUT, load_twice))
-        .await;
-    assert_eq!(result.unwrap().unwrap().skipped_row_count, 1_024);
-}

@@ -79,7 +79,13 @@ fn damage_that_is_found_during_a_pass_starts_another() {
         fixture
             .wait_until(Duration::from_secs(10), is_nearly_done)
             .await;
-        damage_objects(&fixture, id);
+        // The pass has read the first segment, and has yet to read the last.
+        let (node, mut units) = (&fixture.network.nodes[&id], fixture.list_units());
+        units.retain(|(segment, unit)| fixture.list_copies(*segment, unit).contains(&id));
+        units.sort_by_key(|(segment, _)| *segment);
+        for (_, unit) in [&units[0], &units[units.len() - 1]] {
+            node.disk.corrupt_file(&unit.content.to_string(), 20);
+        }
         fixture.network.set_max_job_delay(Duration::ZERO);
         check_first_report_of_completion(&mut fixture, id).await;
     });
@@ -101,6 +107,7 @@ fn files_with_damaged_headers_are_replaced_or_deleted() {
                 (fixture.network.ledger)
                     .execute_operation(&derive_user_key(0), operation)
                     .unwrap();
+                fixture.network.advance_block().await;
             }
             fixture.network.start_node(id);
             fixture.wait_for_seconds(90).await;
