@@ -36,4 +36,4 @@ pub use pool::{Pool, Transport};
 pub use progress::{BodyObserver, compute_link_time, run_with_transfer_timeout};
 pub use resolver::AddressResolver;
 pub use router::{Router, Rpc};
-pub use transport::{MAX_ROUND_TRIP, connect_first_available, serve_router};
+pub use transport::{MAX_ROUND_TRIP, serve_router};

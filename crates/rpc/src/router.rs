@@ -227,15 +227,21 @@ impl Route {
 }
 
 impl AdmittedRequest {
+    /// Replaces the reservation by one of `byte_count` bytes.
+    pub(crate) fn resize_reservation(&mut self, byte_count: usize) -> Result<(), RpcError> {
+        self.reservation = Reservation::default();
+        let memory = &self.route.get_limits(self.peer).memory;
+        self.reservation = memory.reserve_bytes(byte_count)?;
+        Ok(())
+    }
+
     /// Decodes `body`, and replaces its reservation by one for the decoded request.
     fn decode_request<R: Rpc>(&mut self, body: Bytes) -> Result<R, RpcError> {
         let (body_bytes, max_heap_bytes) = (body.len(), FIXED_REQUEST_HEAP_BYTES + 2 * body.len());
         let decoded = codec::decode_with_limit(&body, max_heap_bytes);
         let (request, heap_bytes) = decoded.map_err(RpcError::invalid)?;
         if heap_bytes > body_bytes {
-            self.reservation = Reservation::default();
-            let memory = &self.route.get_limits(self.peer).memory;
-            self.reservation = memory.reserve_bytes(heap_bytes)?;
+            self.resize_reservation(heap_bytes)?;
         }
         Ok(request)
     }

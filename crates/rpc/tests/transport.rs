@@ -9,7 +9,8 @@ use tallyhouse_primitives::{ClusterId, NodeId, SigningKey};
 use tallyhouse_rpc::{ErrorKind, Pool, Router, Rpc, serve_router};
 use tallyhouse_runtime::{Consumer, MemoryPool};
 use tokio::{
-    net::TcpListener,
+    io::{self, AsyncReadExt},
+    net::{TcpListener, TcpStream},
     sync::{mpsc, oneshot},
 };
 
@@ -220,4 +221,36 @@ async fn limits_apply_and_dropped_call_cancels_handler() {
             .unwrap()
             .is_err()
     );
+}
+
+#[tokio::test]
+async fn stalled_upload_releases_its_memory() {
+    let (genesis, router) = start_server(testing::derive_node_key(SERVER)).await;
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let mut config = genesis.config().clone();
+    let proxy_address = listener.local_addr().unwrap().to_string();
+    let address = std::mem::replace(&mut config.clusters[0].nodes[0].address, proxy_address);
+    let stalled_pool = Pool::new(Arc::new(Genesis::new(config).unwrap()), None);
+    let request = Echo(vec![7; 16 << 20].into());
+    let stall_upload = async {
+        let (mut client_reader, mut client_writer) =
+            listener.accept().await.unwrap().0.into_split();
+        let (mut server_reader, mut server_writer) =
+            TcpStream::connect(address).await.unwrap().into_split();
+        tokio::spawn(async move { io::copy(&mut server_reader, &mut client_writer).await });
+        io::copy(&mut (&mut client_reader).take(1 << 20), &mut server_writer)
+            .await
+            .unwrap();
+        // The received part stays reserved, unlike after the request's timeout.
+        while !(1..=1 << 20).contains(&router.memory().get_used_bytes(Consumer::UserMessages)) {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        Pool::new(genesis, None)
+            .call(SERVER, &request, TIMEOUT)
+            .await
+            .unwrap();
+    };
+    let stalled_call = stalled_pool.call(SERVER, &request, TIMEOUT);
+    let (result, _) = tokio::join!(tokio::time::timeout(TIMEOUT, stall_upload), stalled_call);
+    result.unwrap();
 }

@@ -21,7 +21,7 @@ use tower::ServiceExt;
 
 use super::{
     BODY_BYTES_KEY, BytesCodec, CONNECT_TIMEOUT, CONNECTION_WINDOW_BYTES, MAX_FRAME_BYTES,
-    STREAM_WINDOW_BYTES, configure_socket, connect_first_available, observe_body, tls,
+    STREAM_WINDOW_BYTES, configure_socket, dialer::connect_first_available, observe_body, tls,
 };
 use crate::{AddressResolver, BodyObserver, RpcError, Transport};
 

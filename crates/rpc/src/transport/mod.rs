@@ -20,7 +20,6 @@ use tonic::{
 use crate::BodyObserver;
 
 pub(crate) use client::TlsTransport;
-pub use dialer::connect_first_available;
 pub use server::serve_router;
 
 /// The metadata that declares the length of a request's body, so that a node can refuse it unread.

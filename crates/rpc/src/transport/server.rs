@@ -4,12 +4,13 @@ use std::{
     collections::HashMap,
     convert::Infallible,
     io,
+    pin::pin,
     sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use bytes::Bytes;
-use futures::{StreamExt, future, stream};
+use futures::{FutureExt, StreamExt, future, stream};
 use http_body_util::BodyExt;
 use tallyhouse_ledger::Genesis;
 use tallyhouse_primitives::{Identity, NodeId, SigningKey, codec};
@@ -35,6 +36,8 @@ const MAX_CONCURRENT_HANDSHAKES: usize = 512;
 const MAX_STREAMS_PER_CONNECTION: u32 = 2_048;
 /// The time for which a request's body may make no progress, since it holds a concurrency permit.
 const BODY_TIMEOUT: Duration = Duration::from_secs(60);
+/// A body that makes no progress for this long keeps only the memory of its received bytes.
+const STALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// The interval and the timeout of the pings that find connections of vanished callers.
 const PING_INTERVAL: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -179,7 +182,7 @@ async fn answer_request(
     let service = tower::service_fn(move |request: tonic::Request<Streaming<Bytes>>| {
         let (admission, reservation, meter) = state.take().expect("tonic calls the service once");
         async move {
-            let result = read_and_handle(admission, request.into_inner(), meter).await;
+            let result = read_and_handle(admission, body_bytes, request.into_inner(), meter).await;
             let encode_error = |error| codec::encode(&Err::<(), _>(error)).into();
             let body = result.map_or_else(encode_error, |(body, reserved)| {
                 reservation.get_or_init(|| reserved);
@@ -202,20 +205,46 @@ async fn answer_request(
 
 async fn read_and_handle(
     admission: Result<AdmittedRequest, RpcError>,
+    body_bytes: usize,
     mut messages: Streaming<Bytes>,
     meter: TransferMeter,
 ) -> Result<(Bytes, Reservation), RpcError> {
-    let request = admission?;
+    let mut request = admission?;
     let body = run_with_transfer_timeout(
         BODY_TIMEOUT,
         || meter.get_totals().duration,
-        messages.message(),
+        read_body(&mut request, body_bytes, &mut messages, &meter),
     )
     .await
-    .ok_or_else(|| RpcError::unavailable(format!("no request body within {BODY_TIMEOUT:?}")))?
-    .map_err(|status| RpcError::invalid(status.message()))?
-    .ok_or_else(|| RpcError::invalid("the request has no body"))?;
+    .ok_or_else(|| RpcError::unavailable(format!("no request body within {BODY_TIMEOUT:?}")))??;
     // The stream's buffer shares the body's allocation, and HTTP/2 would buffer further data for it.
     drop(messages);
     request.run_handler(body).await
+}
+
+/// Fails as overloaded if a stalled body resumes after other requests have taken its memory.
+async fn read_body(
+    request: &mut AdmittedRequest,
+    body_bytes: usize,
+    messages: &mut Streaming<Bytes>,
+    meter: &TransferMeter,
+) -> Result<Bytes, RpcError> {
+    let (mut message, mut stall_timer) = (pin!(messages.message()), pin!(sleep(STALL_TIMEOUT)));
+    let (mut received_bytes, mut is_stalled) = (0, false);
+    let result = future::poll_fn(|context| {
+        let poll = message.poll_unpin(context);
+        let byte_count = meter.get_totals().byte_count;
+        if std::mem::replace(&mut received_bytes, byte_count) < byte_count {
+            stall_timer.set(sleep(STALL_TIMEOUT));
+            if std::mem::take(&mut is_stalled) {
+                request.resize_reservation(body_bytes)?;
+            }
+        }
+        if poll.is_pending() && !is_stalled && stall_timer.poll_unpin(context).is_ready() {
+            is_stalled = true;
+            request.resize_reservation(received_bytes.min(body_bytes))?;
+        }
+        poll.map_err(|status| RpcError::invalid(status.message()))
+    });
+    (result.await?).ok_or_else(|| RpcError::invalid("the request has no body"))
 }
