@@ -10,4 +10,4 @@ Found by an independent tester of operations (a model).
 
 **Test.** `test_nodes_keep_working_while_their_prover_key_is_overwritten`.
 
-**Cost.** 124 MB of disk for each machine, or for each node if the key's directory is read-only. An unreadable sector of the copy still ends the node.
+**Cost.** 124 MB of disk for each machine, or for each node if the key's directory is read-only. An unreadable sector of the copy still ends a running node. Its next start reads the copy before it maps it, and replaces it after an error. No test injects that fault.

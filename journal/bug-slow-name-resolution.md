@@ -14,5 +14,8 @@ lookups are slow or fail. The mesh is given a resolved address for a name that i
 **Tests.** The unit tests of `rpc/src/resolver.rs` and `consensus/src/validator/addresses.rs`.
 
 **Cost.** A validator looks up each peer's name every 10 s. After an address changes and while lookups take
-over 100 ms, one attempt goes to the old address. `status` waits only 3 s, so it still reports nodes as
-unreachable during such an outage.
+over 100 ms, one attempt goes to the old address.
+
+**Later fixes.** `status` waited only 3 s, and now waits 15 s for its first call: `test_status_waits_for_slow_name_lookups`.
+A host's first address could take the whole connection timeout by dropping packets. The next one is now tried
+beside it after 250 ms: `address_that_drops_packets_does_not_hide_the_next_one`.

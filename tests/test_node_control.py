@@ -87,6 +87,15 @@ def test_control_script_stops_nodes_through_a_symbolic_link(deployment: Path) ->
     assert list_node_pids(deployment) == []
 
 
+def test_control_script_starts_and_stops_the_child_of_a_wrapper(deployment: Path) -> None:
+    wrapper = deployment / "wrapper.sh"
+    wrapper.write_text(f'#!/bin/sh\n"{EXECUTABLE}" "$@"\necho "exit code $?"\n')
+    wrapper.chmod(0o755)
+    assert run_control_script(deployment, "start", wrapper) == 0
+    assert run_control_script(deployment, "stop", wrapper) == 0
+    wait_until(lambda: list_node_pids(deployment) == [])
+
+
 def test_control_script_fails_if_a_node_does_not_start(deployment: Path) -> None:
     assert run_control_script(deployment, "start", deployment / "missing") == 1
     (deployment / "nodes/2.0/node.key").unlink()

@@ -226,6 +226,19 @@ fn ceremony_and_public_keys_give_a_genesis_file() {
     }
     fs::write(shell.0.path().join("spec.toml"), spec).unwrap();
     let network_id = shell.expect_success(command);
+    let key_path = shell.0.path().join("key.json");
+    let text = fs::read_to_string(&key_path).unwrap();
+    let key = serde_json::from_str::<serde_json::Value>(&text).unwrap()["key"].to_string();
+    let (mut damaged_key, command) = (key.clone(), command.replace("genesis.json", "second.json"));
+    // This character belongs to the digest of the prover key.
+    damaged_key.replace_range(30..31, if &key[30..31] == "0" { "1" } else { "0" });
+    fs::write(&key_path, text.replace(&key, &damaged_key)).unwrap();
+    shell.expect_failure(&command, 2, "the verifier key is damaged");
+    fs::write(&key_path, key).unwrap();
+    shell.expect_success(&command);
+    let [first, second] = ["genesis.json", "second.json"]
+        .map(|name| read_genesis_file(&shell.0.path().join(name)).unwrap());
+    assert_eq!(first.config().verifier_key, second.config().verifier_key);
     let genesis = read_genesis_file(&shell.0.path().join("genesis.json")).unwrap();
     assert_eq!(genesis.network_id().to_string(), network_id);
     let actual = genesis

@@ -28,13 +28,29 @@ has_exited() {
     ! grep -qs '^State:[[:space:]]*[^[:space:]ZX]' "/proc/$pid"/task/*/status
 }
 
-is_listening() {
+# Usage: list_process_tree PID
+list_process_tree() {
+    echo "$1"
+    children=$(cat "/proc/$1"/task/*/children 2>/dev/null) || true
+    for child in $children; do
+        list_process_tree "$child"
+    done
+}
+
+# TALLYHOUSE may be a wrapper that runs the node as its child, which is then the one to stop.
+record_listening_process() {
     sockets=$(awk '$4 == "0A" { print "socket:[" $10 "]" }' /proc/net/tcp*)
-    [ -n "$sockets" ] && readlink "/proc/$pid"/fd/* | grep -qxF "$sockets"
+    [ -n "$sockets" ] || return 1
+    for process in $(list_process_tree "$pid"); do
+        readlink "/proc/$process"/fd/* | grep -qxF "$sockets" || continue
+        [ "$process" = "$pid" ] || echo "$process" >"$directory/node.pid"
+        return 0
+    done
+    return 1
 }
 
 has_started_or_exited() {
-    has_exited || is_listening
+    has_exited || record_listening_process
 }
 
 # Usage: wait_until SECONDS CONDITION

@@ -8,6 +8,7 @@ mod localnet;
 mod process;
 mod spec;
 mod status;
+mod verifier_key_file;
 
 pub use bundle::{INITIAL_BALANCE, NetworkOptions};
 pub use hosts::write_deployment;
@@ -17,3 +18,4 @@ pub use spec::{GenesisSpec, generate_key_files};
 pub use status::query_statuses;
 #[cfg(feature = "byzantine")]
 pub use tallyhouse_node::Faults;
+pub use verifier_key_file::{read_verifier_key_file, write_verifier_key_file};

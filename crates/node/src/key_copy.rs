@@ -4,6 +4,7 @@
 
 use std::{
     fs::{self, File},
+    io,
     os::unix::fs::MetadataExt,
     path::Path,
 };
@@ -36,7 +37,11 @@ fn load_copy(key: &ProverKey, original: &Path, directory: &Path) -> anyhow::Resu
     _ = lock.lock();
     // The inode number keeps a recursive copy of another directory from overwriting this file.
     let path = directory.join(format!("{prefix}{}", lock.metadata()?.ino()));
-    if !path.exists() {
+    // A read error in the mapping would be a `SIGBUS` at every start.
+    if File::open(&path)
+        .and_then(|mut file| io::copy(&mut file, &mut io::sink()))
+        .is_err()
+    {
         for entry in fs::read_dir(directory)?.flatten() {
             if entry.file_name().to_string_lossy().starts_with(&prefix) {
                 _ = fs::remove_file(entry.path());

@@ -1,14 +1,12 @@
 //! `tallyhouse ceremony`.
 
-use std::{
-    fs,
-    path::{Path, PathBuf},
-};
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use tallyhouse_commit::ceremony::{
     Receipt, add_contribution, finalize_ceremony, initialize_ceremony, verify_ceremony,
 };
+use tallyhouse_deploy::write_verifier_key_file;
 
 use super::network_arguments::GeometryArguments;
 
@@ -90,8 +88,8 @@ impl Arguments {
                 check_output_is_new(&verifier_key)?;
                 let (key, summary) = finalize_ceremony(&input).context(name_file(&input))?;
                 key.save(&prover_key).context(name_file(&prover_key))?;
-                let text = serde_json::to_string(key.verifier_key())? + "\n";
-                fs::write(&verifier_key, text).context(name_file(&verifier_key))?;
+                write_verifier_key_file(&verifier_key, key.verifier_key())
+                    .context(name_file(&verifier_key))?;
                 print_receipts(&summary.receipts);
             }
         }

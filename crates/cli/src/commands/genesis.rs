@@ -1,9 +1,9 @@
 //! `tallyhouse genesis`.
 
-use std::{fs, path::PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Context;
-use tallyhouse_deploy::GenesisSpec;
+use tallyhouse_deploy::{GenesisSpec, read_verifier_key_file};
 use tallyhouse_rpc::credentials::write_genesis_file;
 
 use super::ceremony::check_output_is_new;
@@ -24,9 +24,8 @@ pub struct Arguments {
 impl Arguments {
     pub fn run(self) -> anyhow::Result<()> {
         check_output_is_new(&self.output)?;
-        let read_key = || anyhow::Ok(serde_json::from_slice(&fs::read(&self.verifier_key)?)?);
-        let key =
-            read_key().with_context(|| format!("cannot read {}", self.verifier_key.display()))?;
+        let key = read_verifier_key_file(&self.verifier_key)
+            .with_context(|| format!("cannot read {}", self.verifier_key.display()))?;
         let genesis =
             GenesisSpec::load(&self.spec)?.build_genesis(&self.spec.with_file_name(""), &key)?;
         genesis.parameters().check_new_network()?;

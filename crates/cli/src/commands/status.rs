@@ -16,15 +16,18 @@ use tallyhouse_client::Profile;
 use tallyhouse_deploy::query_statuses;
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{
-    Clock, Pool, RpcError,
+    Clock, Pool, Rpc, RpcError,
     credentials::read_genesis_file,
     messages::{
-        chain::{GetClock, GetStatus},
+        chain::{GetClock, GetStatus, NodeStatus},
         health::{GetStorageHealth, ListAvoidedWorkers},
         version::{GetVersion, NodeVersion},
     },
 };
 
+/// Includes the name lookup, which takes 5 s for each silent name server. The transport ends an
+/// attempt to connect to a silent node sooner.
+const FIRST_CALL_TIMEOUT: Duration = Duration::from_secs(15);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
@@ -65,6 +68,20 @@ fn describe_formats(versions: &[Result<NodeVersion, RpcError>]) -> BTreeSet<Stri
         }
     };
     versions.iter().flatten().map(describe).collect()
+}
+
+/// Returns the response of each of `nodes`, or its error in `statuses`.
+async fn query_reachable_nodes<R: Rpc>(
+    pool: &Pool,
+    nodes: &[NodeId],
+    statuses: &[Result<NodeStatus, RpcError>],
+    request: &R,
+) -> Vec<Result<R::Response, RpcError>> {
+    join_all(nodes.iter().zip(statuses).map(async |(node, status)| {
+        status.as_ref().map_err(RpcError::clone)?;
+        pool.call(*node, request, STATUS_TIMEOUT).await
+    }))
+    .await
 }
 
 /// Returns bounds on the clock of `node` minus the local one, in milliseconds.
@@ -109,11 +126,11 @@ impl Arguments {
         };
         let nodes = Vec::from_iter(genesis.list_nodes().map(|(node, _)| node));
         let pool = Pool::new(genesis.clone(), None);
-        let (statuses, storages, avoided_workers, versions) = tokio::join!(
-            query_statuses(&pool, &nodes, &GetStatus, STATUS_TIMEOUT),
-            query_statuses(&pool, &nodes, &GetStorageHealth, STATUS_TIMEOUT),
-            query_statuses(&pool, &nodes, &ListAvoidedWorkers, STATUS_TIMEOUT),
-            query_statuses(&pool, &nodes, &GetVersion, STATUS_TIMEOUT),
+        let statuses = query_statuses(&pool, &nodes, &GetStatus, FIRST_CALL_TIMEOUT).await;
+        let (storages, avoided_workers, versions) = tokio::join!(
+            query_reachable_nodes(&pool, &nodes, &statuses, &GetStorageHealth),
+            query_reachable_nodes(&pool, &nodes, &statuses, &ListAvoidedWorkers),
+            query_reachable_nodes(&pool, &nodes, &statuses, &GetVersion),
         );
         let mut output = io::stdout().lock();
         let mut print_row = |[
