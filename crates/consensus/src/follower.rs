@@ -20,7 +20,7 @@ use tallyhouse_rpc::{
     },
 };
 use tokio::{
-    sync::Mutex,
+    sync::{Mutex, SetOnce},
     time::{Instant, sleep, timeout},
 };
 
@@ -67,6 +67,7 @@ pub(crate) struct Fetcher {
     directory: PathBuf,
     /// Held from the request for a snapshot until the blocks after it are imported.
     snapshot_lock: Mutex<()>,
+    unsupported_version: SetOnce<u16>,
 }
 
 impl Fetcher {
@@ -79,7 +80,13 @@ impl Fetcher {
             node,
             directory,
             snapshot_lock: Mutex::default(),
+            unsupported_version: SetOnce::new(),
         }
+    }
+
+    /// Returns once a peer has proved that the chain is in a format that this release lacks.
+    pub async fn wait_for_unsupported_format(&self) -> CertificateError {
+        CertificateError::UnsupportedVersion(*self.unsupported_version.wait().await)
     }
 
     /// Imports what `source` has above the tip, and returns the number of heights gained.
@@ -111,16 +118,10 @@ impl Fetcher {
                 }
                 return Some(outcome);
             }
-            Err(error)
-                if matches!(
-                    error.downcast_ref(),
-                    Some(CertificateError::UnsupportedVersion(_))
-                ) =>
-            {
-                tracing::error!("{error}");
-                sleep(SNAPSHOT_TIMEOUT).await;
-            }
             Err(error) => {
+                if let Some(CertificateError::UnsupportedVersion(version)) = error.downcast_ref() {
+                    _ = self.unsupported_version.set(*version);
+                }
                 tracing::debug!(%source, "cannot fetch blocks: {error:#}");
                 self.record_failure(source, started.elapsed() >= wait + TRANSFER_TIMEOUT);
             }

@@ -127,6 +127,9 @@ impl Consensus {
             node.store.discard_unreadable_files();
         }
         tasks.spawn(version::report_version(node.clone()));
+        let follower = node.clone();
+        tasks
+            .spawn(async move { Err(follower.fetcher.wait_for_unsupported_format().await.into()) });
         router.register_method(&node, async |node: Arc<Node>, _, GetVersion| {
             Ok(node.get_version())
         });

@@ -120,6 +120,9 @@ impl Store {
                 .map_err(Into::into)
                 .and_then(|file| replica.import_snapshot_from(file))
         {
+            if let Some(CertificateError::UnsupportedVersion(_)) = error.downcast_ref() {
+                return Err(io::Error::other(error));
+            }
             tracing::warn!(path = %snapshot_path.display(), "ignoring the snapshot: {error:#}");
             self.has_unreadable_snapshot.store(true, Ordering::Relaxed);
             if has_read_error(&snapshot_path) {

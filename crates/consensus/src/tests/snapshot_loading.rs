@@ -111,3 +111,31 @@ fn file_without_read_permission_is_an_error_and_not_damage() {
         assert!(error.to_string().contains(name), "{error}");
     }
 }
+
+#[tokio::test]
+async fn newer_format_in_a_snapshot_or_at_a_peer_is_fatal() {
+    let (mut chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
+    let (source, router) = (create_replica(&chain), Router::default());
+    extend_replica(&mut chain, &source, 2);
+    let version = source.get_header().version;
+    let genesis = tallyhouse_ledger::Genesis::new(chain.genesis.config().clone()).unwrap();
+    chain.genesis = Arc::new(genesis.with_supported_version(version - 1));
+    let expected = tallyhouse_ledger::CertificateError::UnsupportedVersion(version);
+
+    let snapshot = encode_snapshot(&source.get_chain().unwrap().get_latest());
+    fs::write(directory.path().join("snapshot.v1"), snapshot).unwrap();
+    let error = Store::open(directory.path(), &create_replica(&chain)).err();
+    assert_eq!(error.unwrap().to_string(), expected.to_string());
+
+    register_sync_handlers(&router, &source, directory.path().into());
+    let pool = Pool::from_transport(Arc::new(RouterTransport(router)));
+    let fetcher = Fetcher::new(create_replica(&chain), pool, PEER, directory.path().into());
+    assert_eq!(
+        fetcher.fetch_blocks(PEER, Duration::from_secs(600)).await,
+        0
+    );
+    assert_eq!(
+        fetcher.wait_for_unsupported_format().now_or_never(),
+        Some(expected)
+    );
+}
