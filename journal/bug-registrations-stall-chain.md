@@ -10,7 +10,7 @@
 
 Smaller transactions alone took each node past 3 GiB in the same case, because every retained state had its own copy of most of a dictionary's persistent hash map. That map is now merged into a sorted index of 8 bytes for each entry. In one run of a debug build, at a load average above 100 on 32 cores, all twelve loads then finished within 38 s, with a longest gap of 1.2 s and a peak of 615 MiB.
 
-The estimate depends only on the record. `DROP TABLE` counts a constant, although its work grows with the table's sessions.
+The estimate depends only on the record. [`DROP TABLE`](bug-drop-table-work.md) spreads its work over blocks.
 
 **Test.** `crates/client/tests/statements/registrations.rs`.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Nodes purge in units of 64 KiB, and use no huge pages under a budget of 512 MiB. As the resident size nears the budget, a node releases freed memory, then its caches, and then cancels its largest proof.
 
-**What remains.** Other work is not cancelled, so the chain's state and unfetched answers can still exceed the budget.
+**What remains.** Other work is not cancelled, so unfetched answers can still exceed the budget. The chain's state has [its own limit](bug-chain-state-exceeds-budget.md).
 
 **Tests.** `nodes_stay_within_a_small_memory_budget_and_answer_every_query`, and unit tests of each step.
 

@@ -22,3 +22,5 @@ No fixtures of format 3 are stored yet, because it is not final.
 | Validators announce large records on mesh channel 6, and fetch them with `GetPendingRecord` | The tip's version |
 | The call `ReportDiscard`, and a coordinator's `discards-v1/` | Nothing: older coordinators refuse the call |
 | Circuit version 3: a public limit on groups under fixed classes, and text `IN` lists. `RowSample(n)` delivers only `n` rows | The head's version |
+| Heartbeats have `memory_budget_mib`, and transactions cannot grow the state beyond a share of it | The block's version |
+| `SessionCleanups`: a block deletes at most 1,024 sessions of dropped tables | The block's version |

@@ -41,7 +41,11 @@ pub(crate) async fn report_version(node: Arc<Node>) -> anyhow::Result<()> {
             }
         }
         if state.header().version > 1 && state.get_node_version(config.node) != version {
-            let report = VersionReport { version, height };
+            let report = VersionReport {
+                version,
+                memory_budget_mib: None,
+                height,
+            };
             let signed = NodeSigned::sign(&config.genesis, config.node, &config.key, report);
             _ = node
                 .submitter

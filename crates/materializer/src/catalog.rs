@@ -1,6 +1,6 @@
 //! The layouts of a table's views.
 
-use std::sync::Arc;
+use std::{cell::LazyCell, sync::Arc};
 
 use moka::sync::Cache;
 use parking_lot::Mutex;
@@ -29,7 +29,7 @@ pub struct PreparedView {
     pub id: ViewId,
     pub layout: ViewLayout,
     pub layout_digest: Digest,
-    pub(crate) table_layout: Layout,
+    pub(crate) table_layout: Arc<Layout>,
     /// The vectors of each part, in the order of its commitments.
     pub(crate) vectors: Vec<VectorIndex>,
     /// Whether the first key is a date or timestamp, of which queries select long ranges.
@@ -40,7 +40,15 @@ pub struct PreparedView {
 
 impl PreparedView {
     pub fn new(id: ViewId, layout: ViewLayout, schema: &TableSchema) -> Self {
-        let table_layout = Layout::new(schema);
+        Self::with_table_layout(id, layout, schema, Arc::new(Layout::new(schema)))
+    }
+
+    fn with_table_layout(
+        id: ViewId,
+        layout: ViewLayout,
+        schema: &TableSchema,
+        table_layout: Arc<Layout>,
+    ) -> Self {
         let first_column = (layout.get_keys().first()).and_then(|x| schema.get_column(x.column));
         Self {
             id,
@@ -98,14 +106,24 @@ impl Catalog {
         Self(Cache::new(MAX_CACHED_VIEWS))
     }
 
+    pub fn remove_view(&self, table: TableId, view: ViewId) {
+        self.0.invalidate(&(table, view));
+    }
+
     /// Returns the views of `table` in order of id.
     pub fn list_views(&self, state: &State, table: &Table) -> Vec<Arc<PreparedView>> {
         let (geometry, schema) = (state.genesis().geometry(), &table.definition.schema);
+        let table_layout = LazyCell::new(|| Arc::new(Layout::new(schema)));
         let mut views = Vec::from_iter(state.list_views(table.id).iter().filter_map(|view| {
             self.0.get_with((table.id, view.id), || {
                 let layout = ViewLayout::new(geometry, schema, &view.definition)
                     .inspect_err(|error| tracing::warn!(view.name, %error, "ignoring a view"));
-                Some(Arc::new(PreparedView::new(view.id, layout.ok()?, schema)))
+                Some(Arc::new(PreparedView::with_table_layout(
+                    view.id,
+                    layout.ok()?,
+                    schema,
+                    table_layout.clone(),
+                )))
             })
         }));
         views.sort_by_key(|view| view.id);

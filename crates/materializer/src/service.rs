@@ -37,7 +37,7 @@ pub struct Materializer {
     pub(crate) context: ServiceContext,
     pub(crate) units: Arc<Store>,
     pub files: Arc<ViewStore>,
-    catalog: Catalog,
+    pub(crate) catalog: Catalog,
     pub(crate) changes: Arc<Changes>,
     /// The background jobs, and the urgent ones.
     queues: [JobQueue; 2],

@@ -124,6 +124,7 @@ impl Tracker {
             let mut tracked = earlier_tables.remove(&id).unwrap_or_default();
             let row_count = state.get_table_head(id).map(|head| head.row_count);
             if (is_rotation_due || tracked.row_count != row_count)
+                && row_count > Some(0)
                 && let Some(table) = state.get_table(id)
             {
                 let views = self.service.list_views(state, &table);
@@ -140,6 +141,11 @@ impl Tracker {
                 });
             }
             self.tables.insert(id, tracked);
+        }
+        for (id, dropped) in earlier_tables {
+            for (view, _) in dropped.views {
+                self.service.catalog.remove_view(id, view.id);
+            }
         }
         let rotation_count = ROTATION_SEGMENT_COUNT * usize::from(is_rotation_due);
         let rotated = Vec::from_iter(self.rotation.by_ref().take(rotation_count));

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
-    hash::BuildHasher,
+    hash::{BuildHasher, RandomState},
     sync::Arc,
 };
 
@@ -12,9 +12,12 @@ use tallyhouse_primitives::Digest;
 use crate::{ColumnIndex, Value};
 
 pub const MAX_DICTIONARY_TEXT_BYTES: usize = 256;
-/// Each retained state keeps its own copy of the changed nodes of a persistent map, and many
-/// insertions change nearly all of them. So that map is merged into a compact index at this length.
-const MAX_LATER_CODES: usize = 4_096;
+/// Each retained state that adds an entry keeps its own copy of `later_codes`, which is therefore
+/// merged into `merged_codes` at this length.
+const MAX_LATER_CODES: usize = 256;
+
+/// The hash and the code of some entries, in ascending order.
+type CodeRun = Arc<Vec<(u32, u32)>>;
 
 /// The dictionaries of a table. A missing entry is an empty dictionary.
 pub type Dictionaries = BTreeMap<ColumnIndex, Dictionary>;
@@ -22,15 +25,17 @@ pub type Dictionaries = BTreeMap<ColumnIndex, Dictionary>;
 /// The distinct values of a dimension. Code 0 is NULL, and entries have the codes 1 to `len()`.
 ///
 /// Cloning takes constant time.
-#[derive(Debug, Clone, Default, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[serde(from = "Vec<Value>", into = "Vec<Value>")]
 pub struct Dictionary {
     values: imbl::Vector<Value>,
     /// The entries from before the first clone. A flat table is far smaller than a persistent one.
     initial_codes: Arc<HashMap<Value, u32>>,
-    /// The hash and the code of each entry that has left `later_codes`, in ascending order.
-    merged_codes: Arc<[(u32, u32)]>,
-    later_codes: imbl::HashMap<Value, u32>,
+    /// The entries that have left `later_codes`. Each run is at least twice as long as the next, so
+    /// retained states share the long ones.
+    merged_codes: Arc<Vec<CodeRun>>,
+    later_codes: CodeRun,
+    hasher: RandomState,
     digest: Digest,
 }
 
@@ -39,6 +44,8 @@ impl PartialEq for Dictionary {
         self.digest == other.digest
     }
 }
+
+impl Eq for Dictionary {}
 
 impl Dictionary {
     pub fn len(&self) -> u32 {
@@ -58,32 +65,38 @@ impl Dictionary {
         if *value == Value::Null {
             Some(0)
         } else {
-            let code = self.initial_codes.get(value);
-            let code = code.or_else(|| self.later_codes.get(value)).copied();
-            code.or_else(|| self.find_merged_code(value))
+            let code = self.initial_codes.get(value).copied();
+            code.or_else(|| self.find_hashed_code(value))
         }
     }
 
     fn compute_hash(&self, value: &Value) -> u32 {
-        self.later_codes.hasher().hash_one(value) as u32
+        self.hasher.hash_one(value) as u32
     }
 
-    fn find_merged_code(&self, value: &Value) -> Option<u32> {
+    fn find_hashed_code(&self, value: &Value) -> Option<u32> {
         let hash = self.compute_hash(value);
-        let start = self.merged_codes.partition_point(|entry| entry.0 < hash);
-        (self.merged_codes[start..].iter())
-            .map_while(|&(other_hash, code)| (other_hash == hash).then_some(code))
-            .find(|code| self.get_value(*code) == Some(value))
+        self.merged_codes
+            .iter()
+            .chain([&self.later_codes])
+            .find_map(|entries| {
+                let start = entries.partition_point(|entry| entry.0 < hash);
+                (entries[start..].iter())
+                    .map_while(|&(other_hash, code)| (other_hash == hash).then_some(code))
+                    .find(|code| self.get_value(*code) == Some(value))
+            })
     }
 
     fn merge_later_codes(&mut self) {
-        let later =
-            (self.later_codes.iter()).map(|(value, code)| (self.compute_hash(value), *code));
-        let mut entries = Vec::from_iter(self.merged_codes.iter().copied().chain(later));
-        // The stable sort takes advantage of the sorted prefix.
+        let mut entries = Arc::unwrap_or_clone(std::mem::take(&mut self.later_codes));
+        let runs = Arc::make_mut(&mut self.merged_codes);
+        while let Some(run) = runs.pop_if(|run| run.len() <= entries.len()) {
+            entries.extend_from_slice(&run);
+        }
+        // The stable sort takes advantage of the sorted runs.
         entries.sort();
-        self.merged_codes = entries.into();
-        self.later_codes.clear();
+        entries.shrink_to_fit();
+        runs.push(entries.into());
     }
 
     pub fn get_value(&self, code: u32) -> Option<&Value> {
@@ -104,12 +117,15 @@ impl Dictionary {
             return code;
         }
         self.digest = Digest::hash_value("tallyhouse/dictionary/v1", &(self.digest, &value));
-        self.values.push_back(value.clone());
-        let code = self.len();
-        match code == 1 || Arc::strong_count(&self.initial_codes) == 1 {
-            true => Arc::make_mut(&mut self.initial_codes).insert(value, code),
-            false => self.later_codes.insert(value, code),
-        };
+        let code = self.len() + 1;
+        if code == 1 || Arc::strong_count(&self.initial_codes) == 1 {
+            Arc::make_mut(&mut self.initial_codes).insert(value.clone(), code);
+        } else {
+            let entry = (self.compute_hash(&value), code);
+            let later_codes = Arc::make_mut(&mut self.later_codes);
+            later_codes.insert(later_codes.partition_point(|other| *other < entry), entry);
+        }
+        self.values.push_back(value);
         if self.later_codes.len() == MAX_LATER_CODES {
             self.merge_later_codes();
         }
@@ -150,6 +166,20 @@ mod tests {
         drop(original);
         assert_eq!([&c, &b, &a].map(|x| clone.insert(x.clone())), [3, 2, 1]);
         assert_eq!(clone, Dictionary::from(vec![a, b, c]));
+    }
+
+    #[test]
+    fn retained_versions_share_most_of_their_index() {
+        let (mut dictionary, mut versions) = (Dictionary::default(), Vec::new());
+        for value in 0..100_000 {
+            dictionary.insert(Value::Integer(value));
+            versions.extend((value % 1_000 == 0).then(|| dictionary.clone()));
+        }
+        let runs = versions
+            .iter()
+            .flat_map(|x| x.merged_codes.iter().chain([&x.later_codes]));
+        let capacities = BTreeMap::from_iter(runs.map(|run| (Arc::as_ptr(run), run.capacity())));
+        assert!(capacities.values().sum::<usize>() < 6 * dictionary.len() as usize);
     }
 
     #[test]

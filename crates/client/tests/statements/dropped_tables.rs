@@ -35,6 +35,7 @@ async fn upgrade_to_format_3(fixture: &mut Fixture) {
             node,
             VersionReport {
                 version: 3,
+                memory_budget_mib: None,
                 height: 1,
             },
         );

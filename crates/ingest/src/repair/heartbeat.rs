@@ -10,12 +10,20 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
 pub(super) async fn send_heartbeats(node: Arc<Node>) {
     let version = node.context.genesis.supported_version();
+    let memory_budget_mib = Some(node.context.memory.budget_bytes() >> 20);
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
         let state = node.get_state();
         let height = state.header().height;
         if state.is_heartbeat_due(node.context.node, height) {
-            node.submit_vote(Record::VersionReport, VersionReport { version, height });
+            node.submit_vote(
+                Record::VersionReport,
+                VersionReport {
+                    version,
+                    memory_budget_mib,
+                    height,
+                },
+            );
         }
     }
 }

@@ -124,6 +124,8 @@ define_collections! {
     NodeLiveness: (), () => Liveness;
     /// From format 3 on. Expired ones remain until the table's next reservation.
     ValueReservations: (), TableId => Vec<Arc<ValueReservation>>;
+    /// The dropped tables that may still have sessions without an expiry. From format 3 on.
+    SessionCleanups: (), TableId => ();
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

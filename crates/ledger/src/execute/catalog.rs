@@ -12,7 +12,7 @@ use super::{
 };
 use crate::{
     AggregateTerms, Grant, GrantUpdate, Grantee, MAX_DICTIONARY_VALUES, Privilege, Rejection,
-    Revenue, SessionId, StateReader, TableDefinition, TableId, TableName, View, ViewId,
+    Revenue, StateReader, TableDefinition, TableId, TableName, View, ViewId,
     internal::check_limit,
     state::{content::TableContent, entry::*},
 };
@@ -160,15 +160,10 @@ impl Executor {
             account.deposited -= deposit;
             account.table_count -= 1;
         });
+        self.delete_permanent_sessions(table);
         let state = &mut self.state;
         for view in state.list_views(table) {
             state.remove::<ViewNames>(&signer, &view.name);
-        }
-        for (key @ (writer, session), _) in state.list::<Sessions>(&table) {
-            if session.expires_at_ms == SessionId::NEVER_EXPIRES {
-                state.remove::<Sessions>(&table, &key);
-                state.update::<Contributions>(table, writer, |writer| writer.session_count -= 1);
-            }
         }
         if self.version >= 3 {
             state.put::<DroppedTables>(signer, table, ());

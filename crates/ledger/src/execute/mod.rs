@@ -9,6 +9,9 @@ mod payments;
 mod repair;
 mod reservation;
 mod runs;
+mod selection;
+mod session_cleanup;
+mod state_memory;
 mod transaction;
 mod upgrade;
 mod value_reservations;
@@ -18,9 +21,13 @@ use std::sync::Arc;
 
 use tallyhouse_primitives::codec;
 
+use self::{
+    selection::{BlockCapacity, sort_records},
+    state_memory::MemoryUsage,
+};
 use crate::{
-    Block, BlockContext, BlockError, Genesis, Header, MAX_BLOCK_BYTES, MAX_BLOCK_RECORDS,
-    MAX_BLOCK_WORK, Record, Rejection, Reservation, State, StateReader, TableId,
+    Block, BlockContext, BlockError, Genesis, Header, MAX_BLOCK_RECORDS, Record, Rejection,
+    Reservation, State, StateReader, TableId,
     state::{
         content::TableContent,
         entry::{Contributions, Entry, NetworkTotals, ReservationCounts, TableHeads},
@@ -51,6 +58,8 @@ struct Executor {
     height: u64,
     timestamp_ms: u64,
     changed_tables: imbl::OrdSet<TableId>,
+    memory: MemoryUsage,
+    deleted_session_count: usize,
 }
 
 impl State {
@@ -69,24 +78,22 @@ impl State {
         let mut executor =
             Executor::start_block(self, self.choose_next_version(), context.timestamp_ms)?;
         let mut offered = Vec::from_iter(records.into_iter().enumerate());
-        offered.sort_by_key(|(_, record)| match record {
-            Record::Append(certificate) => certificate.message.first_row,
-            _ => u64::MAX,
-        });
+        sort_records(&mut offered);
         let (mut records, mut rejected) = (Vec::new(), Vec::new());
-        let (mut free_bytes, mut free_work) = (MAX_BLOCK_BYTES, MAX_BLOCK_WORK);
+        let (mut capacity, mut append_capacity) =
+            (BlockCapacity::FULL, self.compute_append_capacity(&offered));
         for (index, record) in offered {
-            if records.len() == MAX_BLOCK_RECORDS {
-                break;
-            }
-            let remaining_bytes = free_bytes.checked_sub(record.compute_charged_bytes());
-            let remaining_work = free_work.checked_sub(record.estimate_work(&self.genesis));
-            let Some(remaining) = remaining_bytes.zip(remaining_work) else {
+            let remaining_for_appends = match record {
+                Record::Append(_) => append_capacity.subtract_record(record, &self.genesis),
+                _ => Some(append_capacity),
+            };
+            let remaining = capacity.subtract_record(record, &self.genesis);
+            let Some(remaining) = remaining.zip(remaining_for_appends) else {
                 continue;
             };
             match executor.apply_record(record) {
                 Ok(()) => {
-                    (free_bytes, free_work) = remaining;
+                    (capacity, append_capacity) = remaining;
                     records.push(record.clone());
                 }
                 Err(rejection) => rejected.push((index, rejection)),
@@ -155,6 +162,8 @@ impl Executor {
             height: parent.header.height + 1,
             timestamp_ms,
             changed_tables: imbl::OrdSet::new(),
+            memory: MemoryUsage::new(parent),
+            deleted_session_count: 0,
         }
     }
 
@@ -176,6 +185,7 @@ impl Executor {
         executor.delete_expired_entries();
         if version >= 3 {
             executor.update_liveness();
+            executor.continue_session_cleanups();
         }
         Ok(executor)
     }

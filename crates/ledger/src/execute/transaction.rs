@@ -36,9 +36,11 @@ impl Executor {
                     MAX_TRANSACTION_VALUES,
                 )?;
             }
-            operations
-                .iter()
-                .try_for_each(|operation| executor.apply_operation(signed.signer, operation))
+            operations.iter().try_for_each(|operation| {
+                executor.run_within_memory_limit(operation, |executor| {
+                    executor.apply_operation(signed.signer, operation)
+                })
+            })
         });
         self.state.put::<Outcomes>(
             (),

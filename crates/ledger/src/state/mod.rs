@@ -46,6 +46,10 @@ impl Item for Leaf {
         &self.path
     }
 
+    fn is_permanent(&self) -> bool {
+        self.entry.get_deletion_time_ms().is_none()
+    }
+
     fn summarize_leaf(&self) -> Digest {
         entry::hash_leaf(&self.path, &self.entry.compute_digest())
     }

@@ -22,6 +22,8 @@ use crate::{
     DictionaryHead, FORMAT_VERSION, Genesis, Header, State, StateReader, TableHead, TableId, Unit,
 };
 
+const MAX_DUPLICATED_VALUES: u32 = 2_048;
+
 /// A whole state, without any cached digest.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Snapshot {
@@ -229,14 +231,17 @@ fn read_table(
             head,
             decoder.decode_value::<(ColumnIndex, u32)>()? == (*column, expected.length),
         )?;
-        // Values that are added to a shared dictionary take more memory, so a short one is rebuilt.
-        let shared_lengths = expected.length / 2..=expected.length;
         let prefix = base
             .dictionaries
             .get(column)
-            .filter(|x| shared_lengths.contains(&x.len()));
+            .filter(|x| x.len() <= expected.length);
         let mut dictionary: Dictionary = prefix.cloned().unwrap_or_default();
+        let mut _first_clone = None;
         for code in 1..=expected.length {
+            // Until its first clone, a dictionary keeps a second copy of each value.
+            if code == MAX_DUPLICATED_VALUES {
+                _first_clone = Some(dictionary.clone());
+            }
             let value: Value = decoder.decode_value()?;
             check_table(head, dictionary.insert(value) == code)?;
         }

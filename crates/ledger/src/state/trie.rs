@@ -12,6 +12,10 @@ pub(crate) trait Item: Sized {
 
     /// The key of the item. All paths have the same length.
     fn path(&self) -> &[u8];
+    /// Whether the item remains until a record removes it.
+    fn is_permanent(&self) -> bool {
+        true
+    }
     fn summarize_leaf(&self) -> Self::Summary;
     fn summarize_branch(bit: u16, children: [&Self::Summary; 2]) -> Self::Summary;
 }
@@ -28,13 +32,21 @@ pub(crate) enum Content<T: Item> {
 pub(crate) struct Node<T: Item> {
     pub content: Content<T>,
     summary: OnceLock<T::Summary>,
+    permanent_count: usize,
 }
 
 pub(crate) struct Trie<T: Item>(Option<Arc<Node<T>>>);
 
 impl<T: Item> Node<T> {
     fn new(content: Content<T>) -> Arc<Self> {
+        let permanent_count = match &content {
+            Content::Leaf(item) => item.is_permanent().into(),
+            Content::Branch { children, .. } => {
+                children[0].permanent_count + children[1].permanent_count
+            }
+        };
         Arc::new(Self {
+            permanent_count,
             content,
             summary: OnceLock::new(),
         })
@@ -111,6 +123,10 @@ impl<T: Item> Node<T> {
 impl<T: Item> Trie<T> {
     pub fn root(&self) -> Option<&Node<T>> {
         self.0.as_deref()
+    }
+
+    pub fn count_permanent_items(&self) -> usize {
+        self.root().map_or(0, |root| root.permanent_count)
     }
 
     fn find_subtree(&self, prefix: &[u8]) -> Option<&Node<T>> {

@@ -11,6 +11,7 @@ mod proofs;
 mod random_history;
 mod rejections;
 mod runs;
+mod state_memory;
 mod transactions;
 mod upgrades;
 mod work;

@@ -26,7 +26,14 @@ fn reload_snapshot(state: &State) -> State {
 
 fn sign_report(chain: &TestChain, node: NodeId, version: u16) -> Record {
     let height = chain.state.header().height;
-    Record::VersionReport(chain.sign_as_node(node, VersionReport { version, height }))
+    Record::VersionReport(chain.sign_as_node(
+        node,
+        VersionReport {
+            version,
+            memory_budget_mib: None,
+            height,
+        },
+    ))
 }
 
 /// Returns the number of blocks until the upgrade, after the report.
