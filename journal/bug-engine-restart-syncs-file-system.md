@@ -15,5 +15,10 @@ slow links.
 **Test.** `test_engine_restart_does_not_wait_for_the_whole_file_system`. The longest gap of
 the run above fell from 20 s to 10 s, in one run each on a shared machine.
 
-**What remains.** The first start of a process's engine, and a start after a failure, still call `syncfs`.
-Each view still creates, syncs and deletes a file. Both are inside commonware.
+**The first start** of a runtime still called `syncfs`. It now starts on an empty directory in `/dev/shm`, through a
+descriptor's path that is then redirected to the journal, of which only the files are synced. Tests:
+`test_first_engine_start_does_not_wait_for_the_whole_file_system` and `runtime_locks_and_writes_the_real_directory`.
+
+**Cost.** That relies on the pinned commonware resolving the path for each operation, which the second test checks.
+
+**What remains.** Without `/dev/shm`, the first start syncs everything. Each view still creates, syncs and deletes a file.

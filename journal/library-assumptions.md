@@ -24,7 +24,7 @@ Each row was read against the source of the pinned version. "Holds" means that n
 | An oversized message is an error | Sending one panics, and receiving one disconnects | Holds: the limit covers a full block |
 | `verify` may refuse a timestamp | The documentation asks to keep such a request pending | Kept. Refusing only nullifies sooner, which is always safe, and saves a timeout for each post-dated proposal |
 | `certify` may wait | It must be deterministic, and is abandoned only after a finalization | Holds: it waits for the block and never returns false |
-| Starting an engine is cheap | Starting its runtime calls `syncfs` on the whole file system | The first start waits for all dirty pages of that file system. Restarts share the runtime |
+| Starting an engine is cheap | Starting its runtime calls `syncfs` on the whole file system | Was false: see [bug-engine-restart-syncs-file-system.md](bug-engine-restart-syncs-file-system.md) |
 | A view costs one or two fsyncs | The journal has one file per view, so a view also creates a file, syncs the directory and deletes a file | Not fixed: see [fault-testing.md](fault-testing.md#six-faulty-clusters-of-60) |
 | The journal's directory survives a power loss | The runtime syncs its root and partitions | Holds |
 

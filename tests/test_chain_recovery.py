@@ -6,16 +6,20 @@ import subprocess
 import time
 from pathlib import Path
 
-import pytest
-
 from network import wait_until
 from validators import create_validators
 
-# A file system whose other writers keep `syncfs` from finishing, after FREE_COUNT calls.
+# Other writers keep `syncfs` from finishing: always on DEVICE, and elsewhere after the first call.
 BLOCKING_SYNCFS_SOURCE = """
+#include <sys/stat.h>
 #include <unistd.h>
 static int count;
-int syncfs(int descriptor) { while (count >= FREE_COUNT) pause(); count++; return 0; }
+int syncfs(int descriptor) {
+    struct stat status;
+    while (fstat(descriptor, &status) || status.st_dev == DEVICE || count >= 1) pause();
+    count++;
+    return 0;
+}
 """
 
 
@@ -107,25 +111,25 @@ def test_chain_can_depend_on_a_validator_after_its_clock_is_corrected(tmp_path: 
         assert "the consensus engine stopped" not in network.read_log(0)
 
 
-def build_syncfs_library(directory: Path, free_count: int) -> str:
+def build_syncfs_library(directory: Path) -> str:
     path = str(directory / "blocking_syncfs.so")
-    command = ["cc", "-shared", "-fPIC", f"-DFREE_COUNT={free_count}", "-x", "c", "-", "-o", path]
+    macro = f"-DDEVICE={directory.stat().st_dev}"
+    command = ["cc", "-shared", "-fPIC", macro, "-x", "c", "-", "-o", path]
     subprocess.run(command, input=BLOCKING_SYNCFS_SOURCE, text=True, check=True)
     return path
 
 
-@pytest.mark.xfail(reason="commonware's runtime calls syncfs when it starts", strict=True)
 def test_first_engine_start_does_not_wait_for_the_whole_file_system(tmp_path: Path) -> None:
     with create_validators(tmp_path) as network:
-        network.environments[0] = {"LD_PRELOAD": build_syncfs_library(tmp_path, free_count=0)}
+        network.environments[0] = {"LD_PRELOAD": build_syncfs_library(tmp_path)}
         network.start_nodes(network.clusters)
-        wait_until(lambda: network.read_metric(0, "node_ready") == 1)
-        network.wait_for_blocks(0, 15)
-        assert network.read_metric(0, "validator_voting") == 1
+        network.wait_until_voting()
+        network.kill_nodes([3])
+        network.wait_for_blocks(0, 5)
 
 
 def test_engine_restart_does_not_wait_for_the_whole_file_system(tmp_path: Path) -> None:
-    library = build_syncfs_library(tmp_path, free_count=1)
+    library = build_syncfs_library(tmp_path)
     with create_validators(tmp_path) as network:
         network.set_clock_offset(0, 0)
         network.environments[0]["LD_PRELOAD"] += f" {library}"

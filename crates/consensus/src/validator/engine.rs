@@ -35,6 +35,7 @@ use super::{
     elector::ShuffledRotations,
     journal,
     mesh::{Connections, PING_INTERVAL, SharedReceiver, connect_validators},
+    storage_root::StorageRoot,
     timeouts::{TimeoutScale, ViewMonitor},
     view_exit::fetch_exit_artifacts,
 };
@@ -55,12 +56,16 @@ pub(super) fn run_engine(
     reported_votes: BTreeSet<Bytes>,
     stop: oneshot::Receiver<()>,
 ) {
+    let mut storage_root = StorageRoot::new(validator.get_journal_directory());
     let config = runtime::Config::new()
         .with_worker_threads(2)
         .with_connect_timeout(MAX_ROUND_TRIP)
         .with_read_write_timeout(CONNECTION_TIMEOUT)
-        .with_storage_directory(validator.get_journal_directory());
+        .with_storage_directory(storage_root.get_path());
     runtime::Runner::new(config).start(async |context| {
+        if let Err(error) = storage_root.attach_directory() {
+            return tracing::error!(%error, "cannot sync the vote journal");
+        }
         let result = tokio::select! {
             result = run_with_restarts(context, validator, is_chain_running, reported_votes) => result,
             _ = stop => Ok(()),

@@ -13,6 +13,7 @@ mod mempool;
 mod mesh;
 mod peer_votes;
 mod recovery;
+mod storage_root;
 #[cfg(test)]
 mod tests;
 mod timeouts;
