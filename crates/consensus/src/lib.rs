@@ -1,6 +1,7 @@
 //! Validators and chain followers. `docs/consensus.md` describes the protocol.
 
 mod clock;
+mod error_tracking;
 mod follower;
 mod participation;
 mod peers;

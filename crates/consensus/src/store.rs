@@ -25,6 +25,7 @@ use tallyhouse_rpc::{Clock, Finalized, RecordSink, RpcError, sync_parent_directo
 use tokio::sync::watch;
 
 use crate::{
+    error_tracking::ErrorTrackingReader,
     replica::{Replica, copy_block, load_snapshot, read_snapshot_certificate, write_snapshot_to},
     run_blocking,
 };
@@ -115,17 +116,21 @@ impl Store {
     fn load_files(&self, replica: &Replica) -> io::Result<Vec<Block>> {
         let (directory, mut unreadable_paths) = (&self.directory, Vec::new());
         let snapshot_path = directory.join(SNAPSHOT_FILE);
+        let mut has_io_error = true;
         if let Some(file) = open_stored_file(&snapshot_path)?
-            && let Err(error) = file
-                .map_err(Into::into)
-                .and_then(|file| replica.import_snapshot_from(file))
+            && let Err(error) = file.map_err(Into::into).and_then(|file| {
+                let mut reader = ErrorTrackingReader::new(file);
+                let result = replica.import_snapshot_from(&mut reader);
+                has_io_error = reader.has_failed();
+                result
+            })
         {
             if let Some(CertificateError::UnsupportedVersion(_)) = error.downcast_ref() {
                 return Err(io::Error::other(error));
             }
             tracing::warn!(path = %snapshot_path.display(), "ignoring the snapshot: {error:#}");
             self.has_unreadable_snapshot.store(true, Ordering::Relaxed);
-            if has_read_error(&snapshot_path) {
+            if has_io_error {
                 unreadable_paths.push(snapshot_path);
             }
         }

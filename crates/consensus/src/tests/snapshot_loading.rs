@@ -139,3 +139,20 @@ async fn newer_format_in_a_snapshot_or_at_a_peer_is_fatal() {
         Some(expected)
     );
 }
+
+#[test]
+fn snapshot_whose_io_error_does_not_repeat_is_retried() {
+    let (mut chain, directory) = (TestChain::new(4, 1), tempfile::tempdir().unwrap());
+    let (replica, path) = (create_replica(&chain), directory.path().join("snapshot.v1"));
+    // A pipe fails the import's seek, and no later read.
+    rustix::fs::mkfifoat(rustix::fs::CWD, &path, rustix::fs::Mode::RWXU).unwrap();
+    let pipe_path = directory.path().join("pipe");
+    fs::hard_link(&path, &pipe_path).unwrap();
+    std::thread::spawn(move || while fs::File::options().write(true).open(&pipe_path).is_ok() {});
+    let (store, _) = Store::open(directory.path(), &replica).unwrap();
+    chain.commit_records(&[]);
+    fs::remove_file(&path).unwrap();
+    fs::write(&path, encode_snapshot(&take_head(&mut chain))).unwrap();
+    store.retry_unreadable_files(&replica).unwrap();
+    assert_eq!(replica.get_header().height, 1);
+}

@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeSet,
     net::TcpListener,
-    sync::Arc,
+    sync::{Arc, atomic::Ordering},
     time::{Duration, Instant},
 };
 
@@ -210,7 +210,19 @@ async fn repair_journal(
 ) -> anyhow::Result<()> {
     let (replica, scheme) = (&validator.node.replica, &validator.committee.scheme);
     let (genesis, directory) = (&replica.genesis, validator.get_journal_directory());
-    journal::remove_damaged_views(context.child("check"), &directory, genesis, scheme).await?;
+    // If the recovery saw no read error, peers have counted on this journal.
+    let had_read_errors = validator.has_unreadable_files.load(Ordering::Relaxed);
+    journal::remove_damaged_views(
+        context.child("check"),
+        &directory,
+        genesis,
+        scheme,
+        had_read_errors,
+    )
+    .await?;
+    validator
+        .has_unreadable_files
+        .store(false, Ordering::Relaxed);
     let tip_view = replica.get_header().view;
     let vote_count =
         journal::restore_votes(context.child("votes"), genesis, scheme, votes, tip_view).await?;

@@ -181,11 +181,13 @@ pub(super) fn list_unreadable_files(directory: &Path, genesis: &Genesis) -> Vec<
 
 /// Deletes the files that keep the journal in `directory` from opening. Each holds one view, whose
 /// votes are then lost as with a disk. commonware's errors name no file, so each is tried alone.
+/// A read error is returned instead, unless `removes_unreadable_files` is set.
 pub(super) async fn remove_damaged_views(
     context: Context,
     directory: &Path,
     genesis: &Genesis,
     scheme: &Scheme,
+    removes_unreadable_files: bool,
 ) -> anyhow::Result<()> {
     let partition = get_partition_name(genesis, false);
     if open_journal(context.child("journal"), partition.clone(), scheme)
@@ -197,6 +199,9 @@ pub(super) async fn remove_damaged_views(
     for entry in fs::read_dir(directory.join(partition))? {
         let path = entry?.path();
         if let Some(error) = find_damage(context.child("probe"), directory, &path, scheme).await? {
+            if error.is::<std::io::Error>() && !removes_unreadable_files {
+                return Err(error.context(format!("cannot read {}", path.display())));
+            }
             tracing::warn!(path = %path.display(), %error, "deleting a damaged file of the vote journal");
             fs::remove_file(path)?;
         }

@@ -241,7 +241,6 @@ impl Validator {
         };
         tokio::try_join!(recovery, retries)?;
         node.store.discard_unreadable_files();
-        self.has_unreadable_files.store(false, Ordering::Relaxed);
         Ok(outcome.into_inner().expect("the recovery has ended"))
     }
 
