@@ -12,7 +12,12 @@ run of notarized views that were finalized together. Such views did not double t
 [D3](bug-mixed-timeouts.md), and doubling waited for the [whole file system](bug-engine-restart-syncs-file-system.md).
 The earlier runs were not repeated, and none was made on tmpfs.
 
-**What remains.** When views become slower than their timeout, nothing is finalized for 6 s plus the
-engines' restart. commonware fixes its timeouts when an engine starts.
+**Partly fixed** with [N26](bug-high-latency-halts-chain.md). A change of timeouts no longer closes the mesh, and
+starts as soon as `f + 1` leaders have been late. In one further run of 180 s, at a load average of 180 to 200 but
+an I/O pressure of only 3 to 6%, the longest gap at any of the 60 validators was 2.8 s.
 
-**Expected failure.** No test repeats the run of 60. That of [a related bug](bug-high-latency-halts-chain.md) shows a gap of over 5 s when views become slow.
+**What remains.** When views suddenly become slower than their timeouts, each doubling takes `f + 1` failed views,
+since fewer could all have faulty leaders. That took 5 to 21 s in the runs of N26. Longer initial timeouts would
+instead let six faulty leaders exceed 5 s.
+
+**Expected failure.** `test_headers_continue_when_views_become_slower_than_their_timeout`. No test repeats the run of 60.

@@ -17,3 +17,6 @@ with an empty disk did not vote within 120 s. A block's execution survives the e
 on such journals. `blocks_with_too_many_descendants_are_not_published` checks the certificates.
 
 **Cost.** None in formats or messages. After such a finalization, followers need a snapshot.
+
+**Withheld finalize votes.** A patched build dropped those of one validator of four. The longest gap in 30 s was
+0.6 s. With a second validator down for 400 s nothing was finalized, and the chain resumed 5 s after its restart.
