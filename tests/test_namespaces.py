@@ -20,6 +20,10 @@ def test_qualified_columns_refer_to_the_table_of_their_namespace(network: Networ
     for column in "id", "*":
         result = owner.run_sql(f"SELECT {other}.{column} FROM orders", expected_code=2)
         assert "matches no table" in result.stderr
+        result = owner.run_sql(f"SELECT orders.{column} FROM orders, {other}", expected_code=2)
+        assert "orders is ambiguous" in result.stderr
+    assert owner.query_rows(f"SELECT id FROM orders JOIN {other} USING (id)") == [[1]]
+    assert "more than once" in owner.run_sql(f"SELECT 1 FROM orders, {own}", expected_code=2).stderr
     owner.run_sql(f"CREATE MATERIALIZED VIEW order_sums AS SELECT sum({own}.id) FROM orders")
     assert owner.query_rows("SELECT public.order_sums.sum FROM order_sums") == [[6]]
 

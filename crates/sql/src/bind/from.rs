@@ -1,10 +1,10 @@
 //! `FROM` clauses.
 
-use std::collections::BTreeSet;
-
 use sqlparser::ast::{self, JoinConstraint, JoinOperator, TableFactor};
 
-use super::{Binder, MAX_TABLE_REFERENCES, Qualifier, ScopeColumn, Table};
+use super::{
+    Binder, MAX_TABLE_REFERENCES, Qualifier, ScopeColumn, Table, qualifier::check_distinct_names,
+};
 use crate::{
     Access, TableName,
     error::{Result, bail},
@@ -251,21 +251,6 @@ impl<'a> Binder<'a> {
             table.relation = table.relation.apply(Node::Shared(index));
         }
         Ok(table)
-    }
-}
-
-fn check_distinct_names(left: &Table, right: &Table) -> Result<()> {
-    let [left, right] = [left, right].map(|table| {
-        BTreeSet::from_iter(
-            table
-                .columns
-                .iter()
-                .filter_map(|column| Some(&column.table.as_ref()?.name)),
-        )
-    });
-    match left.intersection(&right).next() {
-        Some(name) => bail!(Syntax, "table name {name:?} is specified more than once"),
-        None => Ok(()),
     }
 }
 

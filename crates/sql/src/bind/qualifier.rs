@@ -1,16 +1,18 @@
 //! The names that qualify columns: `table.column` and `namespace.table.column`.
 
+use std::collections::BTreeSet;
+
 use sqlparser::ast;
 use tallyhouse_primitives::Identity;
 
-use super::{Binder, ScopeColumn};
+use super::{Binder, ScopeColumn, Table};
 use crate::{
     TableName,
-    error::Result,
+    error::{Result, bail},
     statement::{normalize_identifier, parse_table_name},
 };
 
-#[derive(Clone)]
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Qualifier {
     pub name: String,
     /// The outer `None` is for an alias, which has no namespace, and for a reference without one.
@@ -34,6 +36,27 @@ impl Qualifier {
     }
 }
 
+fn list_tables<'a>(columns: impl IntoIterator<Item = &'a ScopeColumn>) -> BTreeSet<&'a Qualifier> {
+    columns
+        .into_iter()
+        .flat_map(|column| &column.table)
+        .collect()
+}
+
+/// Two items of a `FROM` clause may have one name only if they are relations of different namespaces.
+pub(super) fn check_distinct_names(left: &Table, right: &Table) -> Result<()> {
+    let others = list_tables(&right.columns);
+    for Qualifier { name, namespace } in list_tables(&left.columns) {
+        let is_conflict = |other: &&Qualifier| {
+            other.name == *name && namespace.zip(other.namespace).is_none_or(|(x, y)| x == y)
+        };
+        if others.iter().any(is_conflict) {
+            bail!(Syntax, "table name {name:?} is specified more than once");
+        }
+    }
+    Ok(())
+}
+
 impl Binder<'_> {
     pub(super) fn qualify_table(&self, table: &TableName) -> Qualifier {
         let view_namespace = self.current_view.and_then(|view| view.namespace);
@@ -49,9 +72,23 @@ impl Binder<'_> {
     }
 
     pub(super) fn bind_qualifier(&self, syntax: &ast::ObjectName) -> Result<Qualifier> {
-        Ok(match syntax.0.as_slice() {
+        let qualifier = match syntax.0.as_slice() {
             [ast::ObjectNamePart::Identifier(alias)] => Qualifier::from_alias(alias),
             _ => self.qualify_table(&parse_table_name(syntax)?),
-        })
+        };
+        let count_tables = |scope: &super::Scope| {
+            list_tables(scope.columns.iter().filter(|x| qualifier.matches_column(x))).len()
+        };
+        if self
+            .scopes
+            .iter()
+            .rev()
+            .map(count_tables)
+            .find(|count| *count > 0)
+            > Some(1)
+        {
+            bail!(AmbiguousAlias, "table reference {syntax} is ambiguous");
+        }
+        Ok(qualifier)
     }
 }
