@@ -224,6 +224,13 @@ def test_excluded_divisor_raises_no_error_for_a_buyer(network: Network) -> None:
         assert rows == [(400,)]
 
 
+def test_repeated_query_uses_the_budget_of_every_coordinator(network: Network) -> None:
+    buyer = create_buyer(network, "price = 1, query_budget = 2")
+    for _ in range(4 * 2):
+        assert buyer.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
+    assert "query_budget" in buyer.run_sql(COUNT_ROWS, expected_code=3).stderr
+
+
 def test_last_credits_fund_a_live_coordinator(network: Network) -> None:
     buyers = [create_buyer(network, "price = 100", balance=150) for _ in range(4)]
     # The plan has the same first coordinator for every buyer, so one round kills that.

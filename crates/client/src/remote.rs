@@ -227,6 +227,7 @@ impl<'a> RemoteSource<'a> {
         let (mut errors, funded_coordinators) = (Vec::new(), coordinators.clone());
         while !coordinators.is_empty() {
             let (start, pending_count) = (Instant::now(), &AtomicUsize::new(0));
+            let refusers = &parking_lot::Mutex::new(Vec::new());
             let current_claim = &*claim;
             let attempt = |coordinator| async move {
                 let is_hedge = pending_count.fetch_add(1, Ordering::Relaxed) > 0;
@@ -243,7 +244,12 @@ impl<'a> RemoteSource<'a> {
                 current_claim
                     .filter_reply(reply.await)
                     .map(|reply| (coordinator, reply))
-                    .inspect_err(|_| _ = pending_count.fetch_sub(1, Ordering::Relaxed))
+                    .inspect_err(|error| {
+                        pending_count.fetch_sub(1, Ordering::Relaxed);
+                        if error.get_class() == ErrorClass::Refusal {
+                            refusers.lock().push(coordinator);
+                        }
+                    })
             };
             // The timeout grows with each repetition, since the pending coordinator may be honest.
             let stall_timeout = MAX_FIRST_STALL_TIMEOUT
@@ -266,6 +272,14 @@ impl<'a> RemoteSource<'a> {
                 }
                 Err(failures) => {
                     errors.extend(failures);
+                    // The call ends after `f + 1` refusals, but each cluster has its own budget.
+                    let refusers = refusers.lock();
+                    if refusers.len() > self.session.genesis().max_faulty_clusters()
+                        && (table.get_aggregate_terms()).is_some_and(|x| x.query_budget.is_some())
+                    {
+                        coordinators.retain(|coordinator| !refusers.contains(coordinator));
+                        continue;
+                    }
                     break;
                 }
             };
