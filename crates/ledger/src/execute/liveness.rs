@@ -107,18 +107,19 @@ impl Executor {
 
     /// Holders of the open segment are left to loss reports, which also start its repair.
     pub(super) fn replace_inactive_candidates(&mut self, table: TableId, id: LaneId) {
-        if (self.state.get_liveness()).is_none_or(|liveness| liveness.inactive_nodes.is_empty()) {
+        let inactive_nodes = self.state.get_liveness().map(|x| &x.inactive_nodes);
+        let Some(inactive_nodes) = inactive_nodes.filter(|nodes| !nodes.is_empty()) else {
             return;
-        }
+        };
         let Ok(mut lane) = self.state.get_lane(table, id) else {
             return;
         };
         let holders =
             (self.state).get_reported_holders(lane.get_open_segment(self.genesis.geometry()));
-        for node in lane.candidates.clone() {
-            if self.state.is_node_inactive(node) && !holders.nodes.contains(&node) {
-                self.replace_candidate(&mut lane, node, &holders.lost);
-            }
+        let mut replaced = lane.candidates.clone();
+        replaced.retain(|node| inactive_nodes.contains(node) && !holders.nodes.contains(node));
+        if !replaced.is_empty() {
+            self.replace_candidates(&mut lane, &replaced, &holders.lost);
         }
     }
 }

@@ -154,7 +154,7 @@ impl Executor {
             holders.lost.push(node);
             let mut lane = self.state.get_lane(segment.table, segment.lane)?;
             if lane.get_open_segment(self.genesis.geometry()) == segment {
-                self.replace_candidate(&mut lane, node, &holders.lost);
+                self.replace_candidates(&mut lane, &[node], &holders.lost);
             } else if self.version >= 3 {
                 self.release_holders(&mut holders, &lane, segment);
             }
@@ -164,39 +164,58 @@ impl Executor {
         Ok(())
     }
 
-    /// Replaces the candidate `lost` by the next active node of the lane's order whose cluster has
-    /// no other candidate, and if possible not among `all_lost`.
-    pub(super) fn replace_candidate(&mut self, lane: &mut Lane, lost: NodeId, all_lost: &[NodeId]) {
-        let mut order = self.genesis.list_lane_order(lane.table, lane.id);
-        let cluster_count = order.len();
-        order.rotate_left(usize::from(lane.replacement_index) % cluster_count);
-        let is_eligible = |node: &NodeId| {
-            *node != lost
-                && !self.state.is_node_inactive(*node)
-                && (lane.candidates.iter()).all(|x| *x == lost || x.cluster != node.cluster)
+    /// Replaces each candidate in `replaced` by the next active node of the lane's order whose
+    /// cluster has no other candidate, and if possible not among `all_lost`.
+    ///
+    /// A block can call this for thousands of lanes, so it visits each inactive node only once.
+    pub(super) fn replace_candidates(
+        &mut self,
+        lane: &mut Lane,
+        replaced: &[NodeId],
+        all_lost: &[NodeId],
+    ) {
+        let order = self.genesis.list_lane_order(lane.table, lane.id);
+        let (cluster_count, first_cluster) = (order.len(), usize::from(order[0].cluster.0));
+        let get_index = |node: &NodeId| {
+            (usize::from(node.cluster.0) + cluster_count - first_cluster) % cluster_count
         };
-        let replacement = (self
-            .genesis
-            .extend_order(order, self.version)
-            .into_iter()
-            .enumerate())
-        .filter(|(_, node)| is_eligible(node))
-        .min_by_key(|(_, node)| all_lost.contains(node));
-        // A working sequencer stays, since the next one may be faulty.
-        let is_sequencer_lost = lane.get_sequencer() == lost;
-        let candidate = lane
-            .candidates
-            .iter_mut()
-            .find(|candidate| **candidate == lost);
-        if let (Some((offset, node)), Some(candidate)) = (replacement, candidate) {
-            *candidate = node;
-            if offset < cluster_count {
-                let index = (usize::from(lane.replacement_index) + offset) % cluster_count;
-                lane.replacement_index = index as u16 + 1;
+        let is_in_order = |node: &NodeId| order[get_index(node)] == *node;
+        let mut active = self.genesis.extend_order(order.clone(), self.version);
+        if let Some(liveness) = self.state.get_liveness() {
+            active.retain(|node| !liveness.inactive_nodes.contains(node));
+        }
+        let (preferred, others) = active.split_at(active.partition_point(is_in_order));
+        let initial_epoch = lane.epoch;
+        for &lost in replaced {
+            let start_index = usize::from(lane.replacement_index) % cluster_count;
+            let rotated = [preferred, others].into_iter().flat_map(|nodes| {
+                let (before, after) =
+                    nodes.split_at(nodes.partition_point(|node| get_index(node) < start_index));
+                after.iter().chain(before).copied()
+            });
+            let mut eligible = rotated.filter(|node| {
+                *node != lost
+                    && (lane.candidates.iter()).all(|x| *x == lost || x.cluster != node.cluster)
+            });
+            let replacement = (eligible.clone().find(|node| !all_lost.contains(node)))
+                .or_else(|| eligible.next());
+            // A working sequencer stays, since the next one may be faulty.
+            let is_sequencer_lost = lane.get_sequencer() == lost;
+            let candidate = lane
+                .candidates
+                .iter_mut()
+                .find(|candidate| **candidate == lost);
+            if let (Some(node), Some(candidate)) = (replacement, candidate) {
+                *candidate = node;
+                if is_in_order(&node) {
+                    lane.replacement_index = get_index(&node) as u16 + 1;
+                }
+                lane.rotation_count += u64::from(is_sequencer_lost);
+                lane.epoch += 1;
+                lane.complaints.clear();
             }
-            lane.rotation_count += u64::from(is_sequencer_lost);
-            lane.epoch += 1;
-            lane.complaints.clear();
+        }
+        if lane.epoch != initial_epoch {
             self.state.put::<Lanes>(lane.table, lane.id, lane.clone());
         }
     }
