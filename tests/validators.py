@@ -34,6 +34,10 @@ class ValidatorNetwork:
         self.environments: dict[int, dict[str, str]] = {}
         self.proxied_settings: list[str] = []
         self.latency_seconds = 0.0
+        # The rate of each proxied connection in each direction.
+        self.bytes_per_second = float("inf")
+        # The most bytes that one proxied connection has had in transit, by port.
+        self.peak_queued_bytes: dict[int, int] = {}
         hosts_path = directory / "hosts.txt"
         hosts_path.write_text(f"{self.host}\n")
         run_command(
@@ -152,14 +156,16 @@ class ValidatorNetwork:
         with suppress(OSError):
             target = await asyncio.open_connection(self.host, port + PROXIED_PORT_OFFSET)
             await asyncio.gather(
-                self._forward_bytes(reader, target[1]), self._forward_bytes(target[0], writer)
+                self._forward_bytes(port, reader, target[1]),
+                self._forward_bytes(port, target[0], writer),
             )
         writer.close()
 
     async def _forward_bytes(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+        self, port: int, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
     ) -> None:
         chunks: deque[bytes] = deque()
+        loop, idle_time = asyncio.get_running_loop(), 0.0
 
         def write_oldest_chunk() -> None:
             if not writer.is_closing():
@@ -168,7 +174,10 @@ class ValidatorNetwork:
         with suppress(OSError):
             while chunk := await reader.read(1 << 16):
                 chunks.append(chunk)
-                asyncio.get_running_loop().call_later(self.latency_seconds, write_oldest_chunk)
+                peak_bytes = self.peak_queued_bytes.get(port, 0)
+                self.peak_queued_bytes[port] = max(peak_bytes, sum(map(len, chunks)))
+                idle_time = max(idle_time, loop.time()) + len(chunk) / self.bytes_per_second
+                loop.call_at(idle_time + self.latency_seconds, write_oldest_chunk)
         writer.close()
 
 

@@ -15,9 +15,9 @@ use tallyhouse_ledger::{
     CertifiedHeader, Genesis, Header, Lane, LaneId, ProvenState, StateQuery, StateReader,
     TableHead, TableId,
 };
-use tallyhouse_primitives::{Digest, Identity, NodeId, Signable, Signed, SigningKey};
+use tallyhouse_primitives::{Digest, Identity, NodeId, Signable, Signed, SigningKey, codec};
 use tallyhouse_rpc::{
-    Clock, Failover, Pool,
+    Clock, Failover, Pool, compute_link_time, compute_max_transfer_time,
     messages::{
         chain::SubmitRecord,
         state::{HeaderChoice, ReadState, StateEvidence},
@@ -402,8 +402,11 @@ impl Session {
 
     /// Sends a record to one node. A node may acknowledge it and drop it, so each call tries others.
     pub(crate) async fn submit_record(&self, request: &SubmitRecord) -> Result<(), ClientError> {
-        let submit = async |node| Ok(self.pool.call(node, request, CALL_TIMEOUT).await?);
-        self.call_any(choose_read_nodes(&self.genesis), READ_HEDGE_DELAY, submit)
+        let byte_count = codec::encode(request).len();
+        let timeout = CALL_TIMEOUT + compute_max_transfer_time(byte_count);
+        let hedge_delay = READ_HEDGE_DELAY + compute_link_time(byte_count);
+        let submit = async |node| Ok(self.pool.call(node, request, timeout).await?);
+        self.call_any(choose_read_nodes(&self.genesis), hedge_delay, submit)
             .await
     }
 }

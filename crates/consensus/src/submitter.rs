@@ -5,8 +5,10 @@ use std::{sync::Arc, time::Duration};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::RwLock;
 use tallyhouse_ledger::{Genesis, Record};
-use tallyhouse_primitives::NodeId;
-use tallyhouse_rpc::{Pool, RecordSink, RpcError, messages::sync::ForwardRecord};
+use tallyhouse_primitives::{NodeId, codec};
+use tallyhouse_rpc::{
+    Pool, RecordSink, RpcError, compute_max_transfer_time, messages::sync::ForwardRecord,
+};
 
 use tokio::time::Instant;
 
@@ -55,13 +57,18 @@ impl Submitter {
     /// Another cluster's validator may accept a record and drop it, so it is chosen anew each time.
     async fn forward_record(&self, record: Record) -> Result<(), RpcError> {
         let request = ForwardRecord(record);
+        let transfer_time = compute_max_transfer_time(codec::encode(&request).len());
         let own_cluster = self.node.cluster;
         let mut validator = match Instant::now() < *self.bypass_deadline.read() {
             true => choose_validator(&self.genesis, own_cluster),
             false => get_validator(own_cluster),
         };
         for _ in 1..MAX_FORWARD_ATTEMPTS {
-            match self.pool.call(validator, &request, FORWARD_TIMEOUT).await {
+            match self
+                .pool
+                .call(validator, &request, FORWARD_TIMEOUT + transfer_time)
+                .await
+            {
                 Err(error) if error.is_retryable() => {
                     if validator.cluster == own_cluster {
                         *self.bypass_deadline.write() = Instant::now() + BYPASS_PERIOD;
@@ -72,7 +79,7 @@ impl Submitter {
             }
         }
         self.pool
-            .call(validator, &request, FIRST_CALL_TIMEOUT)
+            .call(validator, &request, FIRST_CALL_TIMEOUT + transfer_time)
             .await
     }
 }

@@ -33,7 +33,9 @@ pub use failover::{AttemptError, ErrorClass, Failover};
 pub use local_chain::LocalChain;
 pub use misbehavior::{Misbehavior, MisbehaviorSwitch};
 pub use pool::{Pool, Transport};
-pub use progress::{BodyObserver, compute_link_time, run_with_transfer_timeout};
+pub use progress::{
+    BodyObserver, compute_link_time, compute_max_transfer_time, run_with_transfer_timeout,
+};
 pub use resolver::AddressResolver;
 pub use router::{Router, Rpc};
 pub use transport::{MAX_ROUND_TRIP, serve_router};

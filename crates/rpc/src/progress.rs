@@ -22,7 +22,7 @@ pub fn compute_link_time(byte_count: usize) -> Duration {
 }
 
 /// Returns the most transfer time that `byte_count` bytes account for.
-pub(crate) fn compute_max_transfer_time(byte_count: usize) -> Duration {
+pub fn compute_max_transfer_time(byte_count: usize) -> Duration {
     MAX_LINK_SHARE_COUNT * compute_link_time(byte_count)
 }
 

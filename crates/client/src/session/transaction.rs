@@ -7,7 +7,8 @@ use tallyhouse_ledger::{
     Header, OUTCOME_RETENTION_MS, Operation, Outcome, Record, Rejection, StateQuery, StateReader,
     Transaction, TransactionId,
 };
-use tallyhouse_rpc::messages::chain::SubmitRecord;
+use tallyhouse_primitives::codec;
+use tallyhouse_rpc::{compute_link_time, messages::chain::SubmitRecord};
 use tokio::time::Instant;
 
 use crate::{
@@ -100,11 +101,12 @@ impl Session {
             let request = SubmitRecord(Record::Transaction(signed));
             request.0.check(self.genesis())?;
 
+            let interval = RESUBMIT_INTERVAL + compute_link_time(codec::encode(&request).len());
             let submit_repeatedly = async {
                 loop {
                     let error = self.submit_record(&request).await.err();
                     *refusal.lock() = error.filter(|error| !error.is_retryable());
-                    tokio::time::sleep(RESUBMIT_INTERVAL).await;
+                    tokio::time::sleep(interval).await;
                 }
             };
             let decision = tokio::select! {

@@ -129,7 +129,7 @@ impl Application {
         let mut timestamp_ms = clock.now_ms().max(parent_ms + 1);
         let mut offered = mempool
             .lock()
-            .select_records(node.get_uptime_ms(), node.config.genesis.cluster_count());
+            .select_records(node.get_uptime_ms(), &node.config.genesis);
         match mode {
             Some(Misbehavior::PostDatedHeader) => timestamp_ms += 60_000,
             Some(Misbehavior::Censor) => offered.clear(),

@@ -27,7 +27,10 @@ impl CompactBlock {
         let compress_record = |record: &Record| {
             let digest = record.compute_digest();
             match mempool.find_record(&digest) {
-                Some(pending) if pending.received_at_ms + PROPAGATION_TIME_MS <= now_ms => {
+                Some(pending)
+                    if pending.entry.is_announced
+                        || pending.received_at_ms + PROPAGATION_TIME_MS <= now_ms =>
+                {
                     CompactRecord::InMempool(digest)
                 }
                 _ => CompactRecord::Inline(Box::new(record.clone())),
@@ -37,6 +40,15 @@ impl CompactBlock {
             header: block.header,
             records: block.records.iter().map(compress_record).collect(),
         }
+    }
+
+    /// Returns the digests of the records that are not inline.
+    pub fn list_digests(&self) -> Vec<Digest> {
+        let digests = self.records.iter().filter_map(|record| match record {
+            CompactRecord::Inline(_) => None,
+            CompactRecord::InMempool(digest) => Some(*digest),
+        });
+        digests.take(MAX_BLOCK_RECORDS).collect()
     }
 
     /// Returns `None` if a record is missing, in which case the block must be fetched, or if the

@@ -35,6 +35,7 @@ use super::{
     elector::ShuffledRotations,
     journal,
     mesh::{Connections, PING_INTERVAL, SharedReceiver, connect_validators},
+    replication::replicate_records,
     storage_root::StorageRoot,
     timeouts::{TimeoutScale, ViewMonitor},
     view_exit::fetch_exit_artifacts,
@@ -148,6 +149,11 @@ async fn run_until_restart(
     let mut tasks = JoinSet::new();
     tasks.spawn(application.clone().publish_finalized_blocks());
     tasks.spawn(application.clone().prune_after_finalization());
+    tasks.spawn(replicate_records(
+        validator.clone(),
+        connections.mesh.clone(),
+        application.pool.clone(),
+    ));
     tasks.spawn(track_peers(validator.clone(), connections.blocker.clone()));
     tokio::select! {
         step_ms = clock_step => {

@@ -1,19 +1,27 @@
 //! The records that wait for a block. Every validator holds all of them.
 
 use std::{
-    collections::{HashMap, HashSet},
+    collections::{HashMap, HashSet, VecDeque},
     sync::Arc,
 };
 
-use tallyhouse_ledger::{MAX_BLOCK_RECORDS, Record, RecordSource};
-use tallyhouse_primitives::{Digest, codec};
+use rand::seq::IteratorRandom;
+use tallyhouse_ledger::{Genesis, MAX_BLOCK_RECORDS, Record, RecordSource};
+use tallyhouse_primitives::{ClusterId, Digest, codec};
 use tallyhouse_rpc::RpcError;
+
+use super::announcements::Announcements;
 
 /// Users' keys are free, so their records have a budget apart from those that nodes sign.
 const CLASS_BUDGET_BYTES: usize = 32 << 20;
 const SOURCE_BUDGET_BYTES: usize = 8 << 20;
+/// The limit on the announced records that remain available after their finalization.
+const FINALIZED_BUDGET_BYTES: usize = 8 << 20;
 /// The least that a record is charged, which also bounds the number of records.
 const MIN_COST_BYTES: usize = 4 << 10;
+/// From format 3 on, a larger record is announced and fetched. Indexed by [`is_user_source`]: writers
+/// wait for nodes' records, and a fetch adds round trips.
+const MAX_BROADCAST_BYTES: [usize; 2] = [32 << 10, 4 << 10];
 /// A conservative estimate of a validator's outbound bandwidth: 400 Mbit/s.
 const BROADCAST_BYTES_PER_MS: usize = 50_000;
 const LIFETIME_MS: u64 = 20_000;
@@ -27,6 +35,8 @@ pub(super) struct CheckedRecord {
     pub record: Record,
     pub digest: Digest,
     pub byte_count: usize,
+    /// Whether peers receive the digest, and fetch the record.
+    pub is_announced: bool,
     cost_bytes: usize,
 }
 
@@ -38,12 +48,14 @@ pub(super) struct Pending {
 }
 
 impl CheckedRecord {
-    pub fn new(record: Record, digest: Digest) -> Arc<Self> {
+    pub fn new(record: Record, digest: Digest, format_version: u16) -> Arc<Self> {
         let byte_count = codec::encode(&record).len();
+        let max_bytes = MAX_BROADCAST_BYTES[usize::from(is_user_source(&record.get_source()))];
         Arc::new(Self {
             record,
             digest,
             byte_count,
+            is_announced: format_version >= 3 && byte_count > max_bytes,
             cost_bytes: byte_count.max(MIN_COST_BYTES),
         })
     }
@@ -61,6 +73,11 @@ pub(super) struct Mempool {
     pending: HashMap<Digest, Pending>,
     /// Indexed by [`is_user_source`].
     class_cost_bytes: [usize; 2],
+    pub announcements: Announcements,
+    /// The digests that this validator has yet to announce.
+    unannounced: Vec<Digest>,
+    /// Announced records that a slow peer may still fetch, with their times of finalization.
+    finalized: VecDeque<(Arc<CheckedRecord>, u64)>,
 }
 
 pub(super) fn is_user_source(source: &RecordSource) -> bool {
@@ -74,6 +91,14 @@ impl Mempool {
 
     pub fn find_record(&self, digest: &Digest) -> Option<&Pending> {
         self.pending.get(digest)
+    }
+
+    /// Returns a pending or recently finalized record, for a peer.
+    pub fn find_served_record(&self, digest: &Digest) -> Option<Arc<CheckedRecord>> {
+        let mut finalized = self.finalized.iter().map(|(entry, _)| entry);
+        (self.find_record(digest).map(|pending| &pending.entry))
+            .or_else(|| finalized.find(|entry| entry.digest == *digest))
+            .cloned()
     }
 
     /// Adds `entry`, at the expense of the largest source if its class is full. Returns whether it
@@ -90,6 +115,35 @@ impl Mempool {
             }
             return Ok(is_due);
         }
+        while let Err(error) = self.enqueue_record(entry.clone(), now_ms) {
+            let evicted = self.find_less_replicated(&entry).ok_or(error)?;
+            self.remove_records(now_ms, |digest, _| *digest == evicted);
+        }
+        if entry.is_announced {
+            self.unannounced.push(entry.digest);
+        }
+        Ok(true)
+    }
+
+    /// Returns a record with fewer holders than `entry` that occupies its budget. Without such
+    /// evictions, full mempools could have no record in common.
+    fn find_less_replicated(&self, entry: &CheckedRecord) -> Option<Digest> {
+        let count_holders = |digest: &Digest| self.announcements.count_holders(digest);
+        let max_count = count_holders(&entry.digest).checked_sub(1)?;
+        let source = entry.record.get_source();
+        let is_source_full = (self.queues.get(&source))
+            .is_some_and(|queue| queue.cost_bytes + entry.cost_bytes > SOURCE_BUDGET_BYTES);
+        let queues = self.queues.iter().filter(|(key, _)| match is_source_full {
+            true => **key == source,
+            false => is_user_source(key) == is_user_source(&source),
+        });
+        (queues.flat_map(|(_, queue)| &queue.records))
+            .filter(|other| other.is_announced && count_holders(&other.digest) <= max_count)
+            .map(|other| other.digest)
+            .min_by_key(count_holders)
+    }
+
+    fn enqueue_record(&mut self, entry: Arc<CheckedRecord>, now_ms: u64) -> Result<(), RpcError> {
         let source = entry.record.get_source();
         let is_user = is_user_source(&source);
         let queued_bytes = self.queues.get(&source).map_or(0, |queue| queue.cost_bytes);
@@ -125,15 +179,44 @@ impl Mempool {
         let queue = self.queues.entry(source).or_default();
         queue.cost_bytes = source_bytes;
         queue.records.push(entry);
-        Ok(true)
+        Ok(())
+    }
+
+    pub fn take_unannounced(&mut self) -> Vec<Digest> {
+        std::mem::take(&mut self.unannounced)
+    }
+
+    pub fn sample_announced(&self, max_count: usize) -> Vec<Digest> {
+        (self.pending.iter())
+            .filter_map(|(digest, pending)| pending.entry.is_announced.then_some(*digest))
+            .sample(&mut rand::rng(), max_count)
+    }
+
+    /// See [`Announcements::schedule_fetches`].
+    pub fn schedule_fetches(
+        &mut self,
+        busy_peers: &mut HashSet<ClusterId>,
+        now_ms: u64,
+    ) -> Vec<(ClusterId, Digest)> {
+        let is_missing = |digest: &Digest| !self.pending.contains_key(digest);
+        (self.announcements).schedule_fetches(is_missing, busy_peers, now_ms)
     }
 
     /// Returns the records to offer to a block, round robin over the sources: every source's first
     /// record precedes any second one. Users and nodes get equal numbers when both have enough.
-    /// A record is left out until its broadcast to `validator_count` peers can have finished.
-    pub fn select_records(&self, now_ms: u64, validator_count: usize) -> Vec<Arc<CheckedRecord>> {
+    /// A record is left out until its broadcast can have finished, or until peers have fetched it.
+    pub fn select_records(&self, now_ms: u64, genesis: &Genesis) -> Vec<Arc<CheckedRecord>> {
+        let (validator_count, quorum) = (genesis.cluster_count(), genesis.validator_quorum());
         let get_received_at_ms = |entry: &CheckedRecord| self.pending[&entry.digest].received_at_ms;
         let is_broadcast = |entry: &CheckedRecord| {
+            if entry.is_announced {
+                return self.announcements.is_replicated(
+                    &entry.digest,
+                    quorum - 1,
+                    validator_count - 1,
+                    now_ms,
+                );
+            }
             let duration_ms = entry.byte_count * validator_count / BROADCAST_BYTES_PER_MS;
             now_ms.saturating_sub(get_received_at_ms(entry)) >= duration_ms as u64
         };
@@ -156,6 +239,20 @@ impl Mempool {
 
     /// Removes the `finalized` records, and expired ones.
     pub fn remove_finalized(&mut self, finalized: &HashSet<Digest>, now_ms: u64) {
+        self.announcements.remove_finalized(finalized, now_ms);
+        for Pending { entry, .. } in finalized
+            .iter()
+            .filter_map(|digest| self.pending.get(digest))
+        {
+            if entry.is_announced {
+                self.finalized.push_front((entry.clone(), now_ms));
+            }
+        }
+        let mut byte_count = 0;
+        self.finalized.retain(|(entry, finalized_at_ms)| {
+            byte_count += entry.byte_count;
+            byte_count <= FINALIZED_BUDGET_BYTES && now_ms <= finalized_at_ms + LIFETIME_MS
+        });
         self.remove_records(now_ms, |digest, age_ms| {
             finalized.contains(digest) || age_ms > LIFETIME_MS
         });
@@ -185,7 +282,7 @@ impl Mempool {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use tallyhouse_ledger::Transaction;
+    use tallyhouse_ledger::{Transaction, testing::TestChain};
     use tallyhouse_primitives::{Identity, Signature, Signed};
 
     use super::*;
@@ -203,7 +300,41 @@ pub(super) mod tests {
             signature: Signature([0; 64]),
         });
         let digest = record.compute_digest();
-        CheckedRecord::new(record, digest)
+        CheckedRecord::new(record, digest, 3)
+    }
+
+    fn select_records(mempool: &Mempool) -> Vec<Arc<CheckedRecord>> {
+        mempool.select_records(1, TestChain::new(4, 1).state.genesis())
+    }
+
+    #[test]
+    fn full_mempool_admits_and_selects_a_record_that_peers_hold() {
+        for (user_count, record_count) in [(1, 8), (33, 32)] {
+            let build_large_record = |nonce: usize| {
+                let small = build_record((nonce % user_count) as u8, nonce);
+                Arc::new(CheckedRecord {
+                    is_announced: true,
+                    cost_bytes: 1 << 20,
+                    ..Arc::into_inner(small).unwrap()
+                })
+            };
+            let mut mempool = Mempool::default();
+            for nonce in 0..record_count {
+                mempool.insert_record(build_large_record(nonce), 0).unwrap();
+            }
+            let fetched = build_large_record(record_count);
+            assert!(mempool.insert_record(fetched.clone(), 0).is_err());
+            (mempool.announcements).add_holder(fetched.digest, ClusterId(1), 0);
+            assert_eq!(mempool.insert_record(fetched.clone(), 0), Ok(true));
+            assert_eq!(mempool.pending.len(), record_count);
+            assert!(select_records(&mempool).is_empty());
+            (mempool.announcements).add_holder(fetched.digest, ClusterId(2), 0);
+            assert_eq!(select_records(&mempool)[0].digest, fetched.digest);
+            mempool.remove_finalized(&HashSet::from([fetched.digest]), 0);
+            assert!(mempool.find_served_record(&fetched.digest).is_some());
+            mempool.remove_finalized(&HashSet::new(), LIFETIME_MS + 1);
+            assert!(mempool.find_served_record(&fetched.digest).is_none());
+        }
     }
 
     #[test]
@@ -226,10 +357,7 @@ pub(super) mod tests {
         let newcomer = build_record(99, 0);
         assert_eq!(mempool.insert_record(newcomer.clone(), 1), Ok(true));
         assert_eq!(mempool.class_cost_bytes, [0, CLASS_BUDGET_BYTES]);
-        assert_eq!(
-            mempool.select_records(1, 4)[user_count].digest,
-            newcomer.digest
-        );
+        assert_eq!(select_records(&mempool)[user_count].digest, newcomer.digest);
     }
 
     #[test]
@@ -243,9 +371,9 @@ pub(super) mod tests {
         let rejected = HashSet::from([records[1].digest]);
         mempool.remove_finalized(&HashSet::from([records[0].digest]), 1);
         mempool.remove_rejected(&rejected, REJECTION_GRACE_MS);
-        assert_eq!(mempool.select_records(1, 4).len(), 2);
+        assert_eq!(select_records(&mempool).len(), 2);
         mempool.remove_rejected(&rejected, REJECTION_GRACE_MS + 1);
-        assert_eq!(mempool.select_records(1, 4).len(), 1);
+        assert_eq!(select_records(&mempool).len(), 1);
         mempool.remove_finalized(&HashSet::new(), LIFETIME_MS + 1);
         assert!(mempool.queues.is_empty() && mempool.class_cost_bytes == [0, 0]);
     }

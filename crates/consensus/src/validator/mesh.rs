@@ -1,6 +1,11 @@
 //! The connections among validators, and the broadcast of blocks and records over them.
 
-use std::{num::NonZeroUsize, sync::Arc, time::Duration};
+use std::{
+    collections::{HashMap, VecDeque},
+    num::NonZeroUsize,
+    sync::Arc,
+    time::Duration,
+};
 
 use commonware_codec::DecodeExt;
 use commonware_cryptography::{
@@ -21,8 +26,9 @@ use commonware_utils::{NZU32, NZUsize};
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use tallyhouse_ledger::{Block, MAX_BLOCK_BYTES, MAX_BLOCK_RECORDS, Record, Rejection};
-use tallyhouse_primitives::codec;
+use tallyhouse_primitives::{ClusterId, Digest, codec};
 use tallyhouse_rpc::{MAX_ROUND_TRIP, RecordSink, RpcError};
+use tokio::{task::JoinSet, time::timeout};
 
 use super::{
     Validator,
@@ -35,6 +41,10 @@ use crate::run_blocking;
 const MAX_MESSAGE_BYTES: usize = MAX_BLOCK_BYTES + 64 * MAX_BLOCK_RECORDS;
 /// The messages that a channel buffers, over all peers.
 const CHANNEL_CAPACITY: u32 = 4_096;
+const MAX_ANNOUNCEMENT_DIGESTS: usize = 256;
+/// The time for which a leader's block waits for records that are in transit.
+const BLOCK_EXPANSION_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_EXPANSIONS_PER_PEER: usize = 4;
 pub(super) const PING_INTERVAL: Duration = Duration::from_secs(1);
 const HANDSHAKE_TIMEOUT_SECONDS: u32 = 5;
 
@@ -75,6 +85,8 @@ pub(super) struct Mesh {
     block_sender: Mutex<Sender>,
     /// Indexed by [`is_user_source`], so that users cannot exhaust the quota of nodes' records.
     record_senders: [Mutex<Sender>; 2],
+    /// Unused before format 3, since older validators lack its channel.
+    announcement_sender: Mutex<Sender>,
 }
 
 pub(super) struct Connections {
@@ -146,6 +158,8 @@ pub(super) fn connect_validators(
     let (block_sender, blocks) =
         network.register(3, Quota::per_second(NZU32!(16)).allow_burst(NZU32!(4)));
     let record_channels = [4, 5].map(|id| network.register(id, quota));
+    let (announcement_sender, announcements) = network.register(6, quota);
+    tokio::spawn(receive_announcements(validator.clone(), announcements));
     tokio::spawn(receive_blocks(validator.clone(), blocks));
     let record_senders = record_channels.map(|(sender, records)| {
         tokio::spawn(receive_records(validator.clone(), records, oracle.clone()));
@@ -155,6 +169,7 @@ pub(super) fn connect_validators(
         validator: validator.clone(),
         block_sender: Mutex::new(block_sender),
         record_senders,
+        announcement_sender: Mutex::new(announcement_sender),
     });
     let connections = Connections {
         mesh,
@@ -165,13 +180,49 @@ pub(super) fn connect_validators(
 }
 
 async fn receive_blocks(validator: Arc<Validator>, mut blocks: Receiver) {
-    let expand_block = |compact: CompactBlock| compact.expand_records(&validator.mempool.lock());
+    let (mut tasks, mut peer_tasks) = (JoinSet::new(), HashMap::<_, VecDeque<_>>::new());
     while let Ok((peer, message)) = blocks.recv().await {
         if let Some(cluster) = validator.identify_peer(&peer)
             && let Ok(compact) = codec::decode::<CompactBlock>(message.as_ref())
-            && let Some(block) = expand_block(compact)
         {
-            validator.candidates.offer_block(cluster, block);
+            let mut task = expand_block(validator.clone(), cluster, compact).boxed();
+            if task.as_mut().now_or_never().is_some() {
+                continue;
+            }
+            let queue = peer_tasks.entry(cluster).or_default();
+            queue.push_back(tasks.spawn(timeout(BLOCK_EXPANSION_TIMEOUT, task)));
+            if queue.len() > MAX_EXPANSIONS_PER_PEER
+                && let Some(oldest) = queue.pop_front()
+            {
+                oldest.abort();
+            }
+            while tasks.try_join_next().is_some() {}
+        }
+    }
+}
+
+/// Offers the block of `sender` once the mempool has all its records.
+async fn expand_block(validator: Arc<Validator>, sender: ClusterId, compact: CompactBlock) {
+    for digest in compact.list_digests() {
+        validator.wait_for_record(&digest).await;
+    }
+    let block = compact.expand_records(&validator.mempool.lock());
+    if let Some(block) = block {
+        validator.candidates.offer_block(sender, block);
+    }
+}
+
+async fn receive_announcements(validator: Arc<Validator>, mut announcements: Receiver) {
+    while let Ok((peer, message)) = announcements.recv().await {
+        if let Some(cluster) = validator.identify_peer(&peer)
+            && let Ok(digests) = codec::decode::<Vec<Digest>>(message.as_ref())
+            && digests.len() <= MAX_ANNOUNCEMENT_DIGESTS
+        {
+            let (mut mempool, now_ms) = (validator.mempool.lock(), validator.node.get_uptime_ms());
+            for digest in digests {
+                mempool.announcements.add_holder(digest, cluster, now_ms);
+            }
+            validator.replication_change.notify_one();
         }
     }
 }
@@ -198,17 +249,21 @@ async fn receive_records(
     }
 }
 
-fn check_record(validator: &Validator, record: Record) -> Result<Arc<CheckedRecord>, Rejection> {
+pub(super) fn check_record(
+    validator: &Validator,
+    record: Record,
+) -> Result<Arc<CheckedRecord>, Rejection> {
     let digest = record.compute_digest();
     let is_checked = validator.mempool.lock().contains(&digest);
     if !is_checked {
         record.check(&validator.node.config.genesis)?;
     }
-    Ok(CheckedRecord::new(record, digest))
+    let format_version = validator.node.replica.get_header().version;
+    Ok(CheckedRecord::new(record, digest, format_version))
 }
 
 /// Adds `entry` to the mempool, and returns it if it is due for a broadcast.
-fn admit_record(
+pub(super) fn admit_record(
     validator: &Validator,
     entry: Arc<CheckedRecord>,
 ) -> Result<Option<Arc<CheckedRecord>>, RpcError> {
@@ -225,10 +280,21 @@ fn admit_record(
         .mempool
         .lock()
         .insert_record(entry.clone(), now_ms)?;
+    validator.record_arrival.notify_waiters();
+    if entry.is_announced {
+        validator.replication_change.notify_one();
+        return Ok(None);
+    }
     Ok(is_due.then_some(entry))
 }
 
 impl Mesh {
+    pub fn announce_records(&self, digests: &[Digest]) {
+        for chunk in digests.chunks(MAX_ANNOUNCEMENT_DIGESTS) {
+            (self.announcement_sender.lock()).send(Recipients::All, codec::encode(&chunk), false);
+        }
+    }
+
     pub fn send_block(&self, recipients: Recipients<PublicKey>, block: &Block) {
         let now_ms = self.validator.node.get_uptime_ms();
         let compact = CompactBlock::new(block, &self.validator.mempool.lock(), now_ms);

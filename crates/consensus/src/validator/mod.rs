@@ -1,6 +1,7 @@
 //! A cluster's validator: recovery, then Simplex on a runtime of its own.
 
 mod addresses;
+mod announcements;
 mod application;
 mod candidates;
 mod committee;
@@ -13,6 +14,7 @@ mod mempool;
 mod mesh;
 mod peer_votes;
 mod recovery;
+mod replication;
 mod storage_root;
 #[cfg(test)]
 mod tests;
@@ -37,14 +39,15 @@ use bytes::Bytes;
 use commonware_cryptography::ed25519::PublicKey;
 use parking_lot::Mutex;
 use tallyhouse_ledger::Block;
-use tallyhouse_primitives::ClusterId;
+use tallyhouse_primitives::{ClusterId, Digest};
 use tallyhouse_rpc::{
     Pool, Router,
     messages::sync::{
-        ForwardRecord, GetCandidate, GetRecoveryReport, GetViewEvidence, RecoveryReport,
+        ForwardRecord, GetCandidate, GetPendingRecord, GetRecoveryReport, GetViewEvidence,
+        RecoveryReport,
     },
 };
-use tokio::sync::{SetOnce, oneshot};
+use tokio::sync::{Notify, SetOnce, oneshot};
 
 use self::{
     candidates::{BlockId, Candidates},
@@ -66,6 +69,10 @@ pub(crate) struct Validator {
     committee: Committee,
     candidates: Candidates,
     mempool: Mutex<Mempool>,
+    /// Wakes all waiters when a record enters the mempool.
+    record_arrival: Notify,
+    /// Wakes the replication task when it may have a record to announce or to fetch.
+    replication_change: Notify,
     peer_votes: PeerVotes,
     /// While it is set, other validators do not count this one toward resuming a stopped chain. A
     /// quorum with I/O errors would otherwise finalize a second branch over its intact files.
@@ -86,11 +93,20 @@ impl Validator {
             committee: Committee::new(&node.config.genesis, node.config.node.cluster, &config.key)?,
             candidates: Candidates::new(node.replica.clone(), stored),
             mempool: Mutex::default(),
+            record_arrival: Notify::new(),
+            replication_change: Notify::new(),
             peer_votes: PeerVotes::load(node.config.directory.join("peer-votes.v1")),
             has_unreadable_files: AtomicBool::new(false),
             node,
         });
         validator.check_stored_files()?;
+        router.register_method(
+            &validator,
+            async |this: Arc<Self>, _, GetPendingRecord { digest }| {
+                let entry = this.mempool.lock().find_served_record(&digest);
+                Ok(entry.map(|entry| entry.record.clone()))
+            },
+        );
         router.register_method(
             &validator,
             async |this: Arc<Self>, _, request: GetCandidate| {
@@ -136,6 +152,17 @@ impl Validator {
     fn identify_peer(&self, peer: &PublicKey) -> Option<ClusterId> {
         let cluster = self.committee.find_cluster(peer);
         cluster.filter(|cluster| !self.node.config.misbehavior.is_unreachable(*cluster))
+    }
+
+    /// Waits, without a timeout, until the mempool has the record with `digest`.
+    async fn wait_for_record(&self, digest: &Digest) {
+        loop {
+            let arrival = self.record_arrival.notified();
+            if self.mempool.lock().contains(digest) {
+                return;
+            }
+            arrival.await;
+        }
     }
 
     /// A notarized block is valid, so certification only has to make it durable. A quorum certifies

@@ -106,6 +106,23 @@ impl Rpc for GetCandidate {
     type Response = Option<Block>;
 }
 
+/// Returns a record that a validator has announced, if it is still in its mempool.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct GetPendingRecord {
+    pub digest: Digest,
+}
+
+impl Rpc for GetPendingRecord {
+    const METHOD: &'static str = "/tallyhouse.v1.Sync/GetPendingRecord";
+    const MAX_RESPONSE_BYTES: usize = MAX_BLOCK_BYTES;
+    const REQUIRES_NODE_KEY: bool = true;
+    type Response = Option<Record>;
+
+    fn get_download_bytes(&self) -> usize {
+        Self::MAX_RESPONSE_BYTES
+    }
+}
+
 /// A starting validator's request to the other validators, which answer while they recover too.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct GetRecoveryReport;
