@@ -8,6 +8,6 @@
 
 **Fix.** The inactive nodes are read and filtered out once for each lane, the search stops at the first eligible node, and the lane is stored once.
 
-**Test.** `crates/ledger/tests/liveness_work.rs` counts a scan's allocations: 2,650,806 for 340 lanes before, and 15,807 after. Its three cases gave the same header digests with the old and the new code.
+**Test.** `crates/ledger/tests/liveness_work.rs` counts a scan's allocations: 2,650,806 for 340 lanes before, and 15,807 after. Its three cases gave the same header digests with the old and the new code. The network above then scanned its tables in ten blocks, with gaps under 3 s.
 
 **Cost.** None. A block still scans all lanes of a table at once, of which there are at most 4,113 by default.
