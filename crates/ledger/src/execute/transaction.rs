@@ -49,7 +49,7 @@ impl Executor {
                 height: self.height,
                 expires_at_ms,
                 has_unsigned_text: self.version >= 2 && result.is_err(),
-                result,
+                result: result.map_err(|error| self.restore_signed_text(error)),
             },
         );
         Ok(())

@@ -38,6 +38,17 @@ impl State {
 }
 
 impl Executor {
+    /// Returns `rejection` as release 0.1.0 worded it, if this block has format 1. Its state root
+    /// covers the text.
+    pub(super) fn restore_signed_text(&self, rejection: Rejection) -> Rejection {
+        match rejection {
+            Rejection::PolicyViolation(text) if self.version == 1 => Rejection::PolicyViolation(
+                text.replacen(" or on the NULLs of several columns", "", 1),
+            ),
+            other => other,
+        }
+    }
+
     pub(super) fn apply_version_report(
         &mut self,
         node: NodeId,

@@ -4,6 +4,7 @@ mod allowances;
 mod chain;
 mod column_bounds;
 mod fixture;
+mod format_1_texts;
 mod lanes;
 mod manifest_forgeries;
 mod payments;

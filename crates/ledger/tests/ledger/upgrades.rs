@@ -11,7 +11,7 @@ use crate::fixture::*;
 const NEXT_VERSION: u16 = FORMAT_VERSION + 1;
 
 /// Restarts the chain from its blocks, in a release that supports `version`.
-fn install_release(chain: &mut TestChain, version: u16) -> Result<(), BlockError> {
+pub fn install_release(chain: &mut TestChain, version: u16) -> Result<(), BlockError> {
     let genesis = Genesis::from_trusted(chain.genesis.config().clone()).unwrap();
     chain.genesis = Arc::new(genesis.with_supported_version(version));
     let initial = State::from_genesis(chain.genesis.clone());
