@@ -96,6 +96,15 @@ def test_control_script_starts_and_stops_the_child_of_a_wrapper(deployment: Path
     wait_until(lambda: list_node_pids(deployment) == [])
 
 
+def test_control_script_finds_nodes_without_their_pid_files(deployment: Path) -> None:
+    assert run_control_script(deployment, "start") == 0
+    for action, expected_pids in [("start", list_node_pids(deployment)), ("stop", [])]:
+        (deployment / "nodes/0.0/node.pid").unlink()
+        (deployment / "nodes/1.0/node.pid").write_text("")
+        assert run_control_script(deployment, action) == 0
+        assert list_node_pids(deployment) == expected_pids
+
+
 def test_control_script_fails_if_a_node_does_not_start(deployment: Path) -> None:
     assert run_control_script(deployment, "start", deployment / "missing") == 1
     (deployment / "nodes/2.0/node.key").unlink()

@@ -17,6 +17,20 @@ select_node() {
     pid=$(cat "$directory/node.pid" 2>/dev/null || echo none)
 }
 
+# Recovers the process id of a running node whose node.pid is missing or wrong.
+find_node_process() {
+    is_running && return
+    for path in $(grep -lsxzF -e --config /proc/[0-9]*/cmdline); do
+        process=${path%/cmdline}
+        config=$(tr '\0' '\n' 2>/dev/null <"$path" | sed -n '2{/^node$/!q};3{/^--config$/!q};4{p;q}')
+        [ "$process/root$config" -ef "$directory/node.toml" ] || continue
+        pid=${process#/proc/}
+        echo "$pid" >"$directory/node.pid" || exit 1
+        return
+    done
+    return 1
+}
+
 # Compares files and not paths, because the node may have been started through another path.
 is_running() {
     config=$(tr '\0' '\n' 2>/dev/null <"/proc/$pid/cmdline" | sed -n '/^--config$/{n;p;q}')
@@ -72,7 +86,7 @@ case $action in
 start)
     for node in $nodes; do
         select_node "$node"
-        is_running && continue
+        find_node_process && continue
         nohup "${TALLYHOUSE:-tallyhouse}" node --config "$directory/node.toml" \
             --data-dir "${DATA_ROOT:-$root/nodes}/$node/data" "$@" \
             >>"$directory/node.log" 2>&1 </dev/null 9<&- &
@@ -93,7 +107,7 @@ stop)
     running_nodes=
     for node in $nodes; do
         select_node "$node"
-        is_running || continue
+        find_node_process || continue
         running_nodes="$running_nodes $node"
         { kill "$pid" && kill -CONT "$pid"; } || has_exited
     done
