@@ -28,7 +28,14 @@ fn scan_does_not_read_the_state_for_each_node() {
                 .iter()
                 .filter(|node| chain.state.is_heartbeat_due(**node, height));
             let heartbeats = Vec::from_iter(due_nodes.map(|node| {
-                Record::VersionReport(chain.sign_as_node(*node, VersionReport { version, height }))
+                Record::VersionReport(chain.sign_as_node(
+                    *node,
+                    VersionReport {
+                        version,
+                        height,
+                        memory_budget_mib: Default::default(),
+                    },
+                ))
             }));
             chain.commit_records(&heartbeats);
         }
