@@ -10,6 +10,8 @@ Found by an independent tester of the fixes for slow links (a model). The fixes 
 
 Granting the allowance only after a rotation was rejected: every wide block would then change the sequencer, and so hand the lane back to a censor that had lost it.
 
-**Tests.** `a_sequencer_with_the_only_slow_link_is_replaced`, `a_lane_keeps_a_slow_sequencer_once_rotation_has_not_helped` and `tests/test_sequencer_faults.py`. Those of H6 and H15 are unchanged.
+A first version counted the bytes of one lane only. Sixteen concurrent streams over links of 20 Mbit/s then replaced their sequencers, and took 60 s instead of 29 s.
+
+**Tests.** `lanes_that_share_the_uplink_of_their_sequencer_keep_it`, `a_sequencer_with_the_only_slow_link_is_replaced`, `a_lane_keeps_a_slow_sequencer_once_rotation_has_not_helped` and `tests/test_sequencer_faults.py`. Those of H6 and H15 are unchanged.
 
 **Cost.** Two new calls between nodes, `ProbeLink` and `CheckPendingChunk`. Release 0.2.0 answers neither, so its sequencers get no time for a wide block. A Byzantine sequencer that reports work falsely still gets three times a candidate's own estimate, within the greater of 240 s and 1.5 times that estimate. It could as well build the block and then withhold it.

@@ -56,9 +56,11 @@ impl Allowance {
 
 pub(super) struct LaneClock {
     progress_ms: u64,
-    /// The epoch and the row count to which the next three fields apply.
+    /// The epoch and the row count to which the next four fields apply.
     position: (u64, u64),
     initial_receive_time: Duration,
+    /// The most unsaved bytes that all lanes of the sequencer have had together.
+    sequencer_byte_count: usize,
     /// The used parts of the allowance for the slowest supported hardware, and of that for this node's.
     used_maximum: Allowance,
     used_measured: Allowance,
@@ -67,6 +69,11 @@ pub(super) struct LaneClock {
     slow_sequencer_count: usize,
     block_cost: usize,
     block_time: Duration,
+}
+
+fn count_unsaved_bytes(shared: &LaneState) -> usize {
+    let signed_bytes = shared.chunks.values().map(|chunk| chunk.byte_count).sum();
+    MAX_BATCH_BYTES.min(shared.queue.count_bytes().max(signed_bytes))
 }
 
 fn count_replicated_bytes(lane: &Lane, byte_count: usize) -> usize {
@@ -112,6 +119,7 @@ impl LaneClock {
             initial_receive_time: node.context.router.get_receive_time(lane.get_sequencer()),
             used_maximum: Allowance::default(),
             used_measured: Allowance::default(),
+            sequencer_byte_count: 0,
             slow_sequencer_count: 0,
             block_cost: estimate_block_cost(&state, lane),
             block_time: compute_block_allowance(&state, lane),
@@ -126,6 +134,20 @@ impl LaneClock {
     /// Returns whether the table is so wide that the clock stops while a block is built.
     pub fn has_block_allowance(&self) -> bool {
         !self.block_time.is_zero()
+    }
+
+    /// Counts the rows that share the sequencer's uplink. The caller must hold no lane's lock.
+    pub fn record_sequencer_load(&mut self, node: &Node, state: &State, lane: &Lane) {
+        if self.used_maximum.transfer_time < MIN_MEASURED_TRANSFER_TIME {
+            return;
+        }
+        let mut lanes = Vec::from_iter(node.lanes.lock().values().cloned());
+        lanes.retain(|active| {
+            (state.get_lane(active.table, active.id))
+                .is_ok_and(|other| other.get_sequencer() == lane.get_sequencer())
+        });
+        let byte_counts = lanes.iter().map(|x| count_unsaved_bytes(&x.shared.lock()));
+        self.sequencer_byte_count = self.sequencer_byte_count.max(byte_counts.sum());
     }
 
     /// Adds the node's progress time since the last call to `shared.clock_ms`.
@@ -158,6 +180,7 @@ impl LaneClock {
         if previous == self.position {
             return;
         }
+        self.sequencer_byte_count = 0;
         self.initial_receive_time = node.context.router.get_receive_time(lane.get_sequencer());
         let [maximum, measured] = [&mut self.used_maximum, &mut self.used_measured]
             .map(|x| std::mem::take(x).get_total());
@@ -180,8 +203,7 @@ impl LaneClock {
         shared: &LaneState,
     ) -> [Allowance; 2] {
         // The size of the unsaved rows bounds what a Byzantine sequencer gains by sending slowly.
-        let signed_bytes = shared.chunks.values().map(|chunk| chunk.byte_count).sum();
-        let byte_count = MAX_BATCH_BYTES.min(shared.queue.count_bytes().max(signed_bytes));
+        let byte_count = count_unsaved_bytes(shared);
         let signed_ends = shared.chunks.values().map(|chunk| chunk.end.row_count);
         let signed_end = signed_ends.fold(lane.row_count, u64::max);
         let queued_end = signed_end.max(lane.row_count + shared.queue.count_rows());
@@ -211,7 +233,7 @@ impl LaneClock {
             measured.transfer_time = limit_by_sample(
                 maximum.transfer_time,
                 request_uplink_sample(node, lane),
-                count_replicated_bytes(lane, byte_count),
+                count_replicated_bytes(lane, byte_count.max(self.sequencer_byte_count)),
             );
         }
         if queued_blocks > signed_blocks && !maximum.build_time.is_zero() {

@@ -374,6 +374,7 @@ async fn run_lane(
         let mut wake_time = Instant::now() + IDLE_INTERVAL;
         match get_assigned_lane(&node, &state, active.table, active.id) {
             Ok(lane) => {
+                clock.record_sequencer_load(&node, &state, &lane);
                 let (complaint, stall_ms) = {
                     let mut shared = active.shared.lock();
                     clock.advance_time(&node, &lane, &mut shared, active.is_building());

@@ -234,3 +234,27 @@ fn a_lane_keeps_a_slow_sequencer_once_rotation_has_not_helped() {
         assert_eq!(fixture.get_lane(writer.lane).epoch, 2);
     });
 }
+
+#[test]
+fn lanes_that_share_the_uplink_of_their_sequencer_keep_it() {
+    run_simulated(async {
+        let mut fixture = Fixture::start_with_text_table().await;
+        fixture.network.lock_faults().node_packet_time = SLOW_PACKET_TIME / 8;
+        let sequencer = fixture.get_lane(LaneId::Bulk(0)).get_sequencer();
+        let lanes = (0..).map(|index| fixture.get_lane(LaneId::Bulk(index)));
+        let lanes = Vec::from_iter(lanes.filter(|x| x.get_sequencer() == sequencer).take(12));
+        for lane in &lanes {
+            let batch = [fixture.sign_texts(&Writer::new(0, lane.id, 0), 150)];
+            for candidate in &lane.candidates {
+                tokio::spawn(fixture.submit_batches(*candidate, lane.id, &batch));
+            }
+        }
+        let is_saved = |x: &Fixture| lanes.iter().all(|lane| x.get_lane(lane.id).row_count > 0);
+        fixture.wait_until(TIMEOUT, is_saved).await;
+        assert!(
+            lanes
+                .iter()
+                .all(|lane| fixture.get_lane(lane.id).epoch == 0)
+        );
+    });
+}
