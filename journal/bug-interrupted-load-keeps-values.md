@@ -23,3 +23,8 @@
 **Tests.** `of_concurrent_loads_above_a_dictionary_limit_the_refused_one_adds_no_value`, `a_load_keeps_its_dictionary_capacity_until_it_is_aborted_or_expires` and `tests/test_dictionary_limits.py`.
 
 **Cost.** A new operation and state entry. Near a limit, a killed load delays other writes by up to 120 s. A load that is paused for longer loses its reservation, and the files of one command reserve one at a time.
+
+An independent tester of the write path (a model) found two faults of this fix:
+
+- **N69, fixed.** Each transaction counted all remaining values of the file again, so a load with 800,000 new ones took 2.5 times as long. The count is now kept, and repeated only every 10 s or when the write is blocked. It has no test, since only the time differs.
+- **N70, open.** A reservation holds only counts. A write of the same values as a paused load therefore times out if both counts together exceed the limit, until the reservation expires after 120 s. Telling them apart needs the values in the ledger, and was not tried. The fix stays, because this error is retryable and the old one used up capacity for good. `a_paused_load_does_not_block_a_write_of_the_same_values` is an expected failure.

@@ -6,8 +6,8 @@ Found by an independent tester of the core (a model).
 
 **Cause.** A writer registered the values of one call at a time, so each took a block.
 
-**Fix.** The waiting writes of up to 1,024 new values share a transaction, if together they fit one. If it is rejected, each tries alone, so only those above a limit fail.
+**Fix.** The waiting writes of up to 1,024 new values share a transaction, as many as fit one. A first version combined all or none, which an independent tester of the write path (a model) showed as N68. If it is rejected, each tries alone, so only those above a limit fail.
 
-**Test.** `concurrent_writes_register_their_values_together`.
+**Test.** `concurrent_writes_register_their_values_together` and `concurrent_writes_above_one_transaction_still_share_transactions`.
 
 **Cost.** One more block after such a rejection.

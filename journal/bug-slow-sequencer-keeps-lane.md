@@ -10,7 +10,7 @@ Found by an independent tester of the fixes for slow links (a model). The fixes 
 
 Granting the allowance only after a rotation was rejected: every wide block would then change the sequencer, and so hand the lane back to a censor that had lost it.
 
-A first version counted the bytes of one lane only. Sixteen concurrent streams over links of 20 Mbit/s then replaced their sequencers, and took 60 s instead of 29 s.
+A first version counted the bytes of one lane only. Sixteen concurrent streams over links of 20 Mbit/s then replaced their sequencers, and took 60 s instead of 29 s. They now take 30 to 37 s, and still cause some complaints.
 
 **Tests.** `lanes_that_share_the_uplink_of_their_sequencer_keep_it`, `a_sequencer_with_the_only_slow_link_is_replaced`, `a_lane_keeps_a_slow_sequencer_once_rotation_has_not_helped` and `tests/test_sequencer_faults.py`. Those of H6 and H15 are unchanged.
 

@@ -13,3 +13,5 @@ Suspected from reading the manual, and tried by a developer (a model).
 **Cost.** A ledger rule. A segment that was reported during an outage is now copied even if its holder returns first.
 
 **What remains.** Audits sample, and a Byzantine holder can pass them by fetching from another holder. The fault model counts it among the `f`, which leaves two honest copies.
+
+**A fault of this fix (N67).** An independent tester of the write path (a model) found that `status` showed segments as incomplete for good if their holder had returned and its only replacement had a full disk. A returned replica now counts for `status` again, while the repair goes on (`a_returning_holder_completes_segments_whose_replacement_has_a_full_disk`).

@@ -696,3 +696,30 @@ async fn concurrent_writes_register_their_values_together() {
     assert!(results.iter().all(Result::is_ok));
     assert!(fixture.network.ledger.state.header().height < start_height + 20);
 }
+
+#[tokio::test(start_paused = true)]
+async fn concurrent_writes_above_one_transaction_still_share_transactions() {
+    let mut fixture = Fixture::start().await;
+    let writer = fixture.open_writer(0).await.unwrap();
+    let writes = (0..100).map(|x| writer.submit_rows(build_distinct_rows(250 * x..250 * (x + 1))));
+    let results = fixture.network.run_until(join_all(writes)).await;
+    assert!(results.iter().all(Result::is_ok));
+    let totals = tallyhouse_ledger::StateReader::get_totals(&fixture.network.ledger.state);
+    assert!(totals.outcome_count < 10, "{totals:?}");
+}
+
+/// A known issue: a reservation holds only counts, so values that two writes share count twice.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "have reserved the dictionary capacity")]
+async fn a_paused_load_does_not_block_a_write_of_the_same_values() {
+    let (mut fixture, session) = start_with_limited_writer().await;
+    let writer = fixture.open_writer(1).await.unwrap();
+    let write_rows = async {
+        let rows = build_distinct_rows(0..5_000);
+        let mut load = start_checked_load(&session, &fixture.name, 0, &rows).await;
+        load.write_rows(build_distinct_rows(0..1_024)).await?;
+        load.flush_batches().await?;
+        writer.write_rows(build_distinct_rows(4_000..5_000)).await
+    };
+    fixture.network.run_until(write_rows).await.unwrap();
+}

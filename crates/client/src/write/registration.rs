@@ -11,7 +11,7 @@ use tallyhouse_ledger::{
     Rejection, VALUE_RESERVATION_LIFETIME_MS,
 };
 use tallyhouse_primitives::codec;
-use tallyhouse_schema::MAX_COLUMNS;
+use tallyhouse_schema::{ColumnIndex, Dictionaries, MAX_COLUMNS, Value};
 use tokio::time::Instant;
 
 use super::{DimensionValues, encoder::TableEncoder};
@@ -20,6 +20,8 @@ use crate::ClientError;
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(VALUE_RESERVATION_LIFETIME_MS / 4);
 /// Concurrent writes with up to this many new values each share a transaction.
 const MAX_COMBINED_WRITE_VALUES: usize = 1_024;
+/// The interval between passes over many planned values, which find those that others registered.
+const RECOUNT_INTERVAL: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A reservation that is not released in this time expires instead.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,8 +30,10 @@ const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
 pub(super) struct Registration {
     /// When the latest registration was saved.
     progress_time: Instant,
-    /// The unregistered values of a whole load.
+    /// The values of a load's later batches that were not registered at `counted_at`, and their size.
     planned_values: DimensionValues,
+    planned_usage: DictionaryUsage,
+    counted_at: Instant,
     nonce: [u8; 16],
     /// Set while the ledger may hold the reservation `nonce`.
     reserved_at: Option<Instant>,
@@ -42,7 +46,37 @@ impl Registration {
             planned_values: DimensionValues::default(),
             nonce: rand::random(),
             reserved_at: None,
+            planned_usage: DictionaryUsage::default(),
+            counted_at: Instant::now(),
         }
+    }
+
+    fn count_planned_values(&mut self, dictionaries: &Dictionaries) {
+        self.planned_values.remove_registered(dictionaries);
+        self.planned_usage = DictionaryUsage::default();
+        add_usage(&mut self.planned_usage, self.planned_values.iter_values());
+        self.counted_at = Instant::now();
+    }
+
+    fn remove_planned_values(&mut self, values: &DimensionValues) {
+        let usage = &mut self.planned_usage;
+        for (column, value) in values.iter_values() {
+            if (self.planned_values.0.get_mut(&column)).is_some_and(|x| x.remove(value)) {
+                usage.byte_count -= codec::encode(value).len() as u64;
+                usage.value_counts.entry(column).and_modify(|x| *x -= 1);
+            }
+        }
+        usage.value_counts.retain(|_, count| *count > 0);
+    }
+}
+
+fn add_usage<'a>(
+    usage: &mut DictionaryUsage,
+    values: impl Iterator<Item = (ColumnIndex, &'a Value)>,
+) {
+    for (column, value) in values {
+        usage.byte_count += codec::encode(value).len() as u64;
+        *usage.value_counts.entry(column).or_default() += 1;
     }
 }
 
@@ -51,6 +85,7 @@ impl TableEncoder {
     pub async fn plan_values(&self, values: DimensionValues, nonce: [u8; 16]) {
         let registration = &mut *self.registration.lock().await;
         (registration.planned_values, registration.nonce) = (values, nonce);
+        registration.count_planned_values(&self.get_snapshot().dictionaries);
     }
 
     /// Frees the capacity that is still reserved when a load ends.
@@ -106,14 +141,22 @@ impl TableEncoder {
         if writes.len() < 2 {
             return Ok(());
         }
-        let mut values = DimensionValues::default();
-        writes
-            .into_iter()
-            .for_each(|write| values.merge_values((*write).clone()));
+        let (mut values, mut write_count) = (DimensionValues::default(), 0);
+        let mut usage = DictionaryUsage::default();
+        for write in writes {
+            add_usage(&mut usage, write.iter_values());
+            if usage.byte_count as usize > MAX_TRANSACTION_BYTES / 2
+                || usage.value_counts.values().sum::<u32>() as usize > MAX_TRANSACTION_VALUES
+            {
+                break;
+            }
+            values.merge_values((*write).clone());
+            write_count += 1;
+        }
+        self.waiting_values.lock().drain(..write_count);
         values.remove_registered(&self.get_snapshot().dictionaries);
-        let (operations, remainder) = self.build_registration(&values, &DimensionValues::default());
-        if !operations.is_empty() && remainder.value_counts.is_empty() {
-            self.waiting_values.lock().clear();
+        let (operations, _) = self.build_registration(&values, DictionaryUsage::default());
+        if !operations.is_empty() {
             let (header, _) = self.client.commit_transaction(operations, deadline).await?;
             let header = self.client.choose_recent_header(false, header.height);
             self.refresh_snapshot(header, deadline).await?;
@@ -127,6 +170,7 @@ impl TableEncoder {
         mut values: DimensionValues,
         mut deadline: Instant,
     ) -> Result<(), ClientError> {
+        registration.remove_planned_values(&values);
         let (mut is_renewal, mut can_reserve) = (values.0.is_empty(), true);
         let (mut snapshot, mut is_blocked, mut missing_count) = (self.get_snapshot(), false, None);
         loop {
@@ -134,11 +178,15 @@ impl TableEncoder {
             if values.0.is_empty() && !is_renewal {
                 return Ok(());
             }
-            registration
-                .planned_values
-                .remove_registered(&snapshot.dictionaries);
+            if is_blocked
+                || registration.counted_at.elapsed() >= RECOUNT_INTERVAL
+                || registration.planned_values.count_values() <= MAX_TRANSACTION_VALUES
+            {
+                registration.count_planned_values(&snapshot.dictionaries);
+            }
             let planned_values = &registration.planned_values;
-            let (mut operations, usage) = self.build_registration(&values, planned_values);
+            let (mut operations, usage) =
+                self.build_registration(&values, registration.planned_usage.clone());
             let value_count: usize = operations.iter().map(Operation::count_values).sum();
             let later_count = usage.value_counts.values().sum::<u32>() as usize;
             let previous_count = missing_count.replace(value_count + later_count);
@@ -203,29 +251,23 @@ impl TableEncoder {
     }
 
     /// Returns the operations for as many of `values` as fit one transaction, and the capacity that
-    /// the other `values` and `planned_values` need.
+    /// the others add to `usage`.
     fn build_registration(
         &self,
         values: &DimensionValues,
-        planned_values: &DimensionValues,
+        mut usage: DictionaryUsage,
     ) -> (Vec<Operation>, DictionaryUsage) {
         const _: () = assert!(MAX_COLUMNS <= MAX_OPERATIONS);
-        let (mut columns, mut usage) = (BTreeMap::<_, Vec<_>>::new(), DictionaryUsage::default());
-        let mut byte_count = 0;
-        let is_later =
-            |(column, value): &(_, &_)| values.0.get(column).is_none_or(|x| !x.contains(*value));
-        let later_values = planned_values.iter_values().filter(is_later);
-        let max_count = values.count_values().min(MAX_TRANSACTION_VALUES);
-        for (index, (column, value)) in values.iter_values().chain(later_values).enumerate() {
-            let value_bytes = codec::encode(value).len();
-            if index < max_count && byte_count < MAX_TRANSACTION_BYTES / 2 {
-                byte_count += value_bytes;
-                columns.entry(column).or_default().push(value.clone());
-            } else {
-                usage.byte_count += value_bytes as u64;
-                *usage.value_counts.entry(column).or_default() += 1;
+        let (mut columns, mut byte_count) = (BTreeMap::<_, Vec<_>>::new(), 0);
+        let mut values = values.iter_values();
+        for (column, value) in values.by_ref().take(MAX_TRANSACTION_VALUES) {
+            columns.entry(column).or_default().push(value.clone());
+            byte_count += codec::encode(value).len();
+            if byte_count >= MAX_TRANSACTION_BYTES / 2 {
+                break;
             }
         }
+        add_usage(&mut usage, values);
         let build_operation = |(column, values)| Operation::RegisterValues {
             table: self.table.id,
             column,

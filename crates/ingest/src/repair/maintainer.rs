@@ -250,7 +250,12 @@ impl Maintainer {
         let reachable_holders = (holders.nodes.iter()).filter(|x| !self.silent_peers.contains(x));
         let lacks_copies =
             !units.is_empty() && reachable_holders.count() < state.genesis().append_quorum();
-        work.is_incomplete = *deficit > 0 || lacks_copies || is_holder && !has_copy;
+        // A reported holder that has returned completes the segment, although its repair goes on.
+        let assigned_holders = holders.nodes.iter().filter(|x| replica_set.contains(x));
+        let lacks_holders =
+            *deficit > 0 && assigned_holders.count() < state.genesis().append_quorum();
+        work.is_incomplete = lacks_holders || lacks_copies || is_holder && !has_copy;
+        let needs_repair = work.is_incomplete || *deficit > 0;
         work.deficit_since_ms = (*deficit > 0).then(|| work.deficit_since_ms.unwrap_or(now_ms));
         let is_attestation_needed = has_copy
             && !is_holder
@@ -260,13 +265,13 @@ impl Maintainer {
             && !state.can_delete_segment(*segment, id);
         if is_attestation_needed {
             self.attest_segment(state, assignment, work, now_ms);
-        } else if work.is_incomplete && !has_copy {
+        } else if needs_repair && !has_copy {
             self.queue_download(assignment, work, now_ms);
         }
         if !holders.reports.is_empty() {
             work.schedule_visit(now_ms + REPORT_POLL_INTERVAL_MS);
         }
-        work.is_incomplete || is_attestation_needed || !holders.reports.is_empty()
+        needs_repair || is_attestation_needed || !holders.reports.is_empty()
     }
 
     fn queue_download(&self, assignment: &Assignment, work: &mut Work, now_ms: u64) {

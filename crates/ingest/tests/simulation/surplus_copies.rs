@@ -64,3 +64,22 @@ fn a_holder_that_withholds_its_copies_cannot_cancel_their_repair() {
         });
     }
 }
+
+#[test]
+fn a_returning_holder_completes_segments_whose_replacement_has_a_full_disk() {
+    run_simulated(async {
+        let mut fixture = Fixture::start(4, 1, 1, 0).await;
+        fixture.load_segments(16).await;
+        fixture.wait_for_seconds(90).await;
+        let nodes = Vec::from_iter(fixture.network.nodes.keys().copied());
+        fixture.network.nodes[&nodes[0]].disk.set_full(true);
+        fixture.network.crash_node(nodes[1]);
+        fixture.wait_for_seconds(45).await;
+        fixture.network.start_node(nodes[1]);
+        fixture.wait_for_seconds(30).await;
+        assert_eq!(
+            fixture.get_health(nodes[2]).await.incomplete_segment_count,
+            0
+        );
+    });
+}
