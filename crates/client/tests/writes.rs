@@ -723,3 +723,29 @@ async fn a_paused_load_does_not_block_a_write_of_the_same_values() {
     };
     fixture.network.run_until(write_rows).await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_repeated_write_takes_over_the_reservation_of_an_interrupted_one() {
+    let mut config = build_genesis_config(4, 1);
+    // Room for the values, but not for those of the second transaction twice.
+    config.parameters.metadata_bytes_per_deposit_credit = 250_000 / config.parameters.table_deposit;
+    let (mut fixture, rows) = (
+        Fixture::start_network(config).await,
+        build_distinct_rows(0..32_000),
+    );
+    let (writer, first_rows) = (fixture.open_writer(0).await.unwrap(), rows.clone());
+    let task = tokio::spawn(async move { writer.write_rows(first_rows).await });
+    while list_registered_ids(&fixture).is_empty() {
+        assert!(!task.is_finished(), "{:?}", task.await);
+        fixture.network.advance_block().await;
+    }
+    task.abort();
+    let writer = fixture.open_writer(0).await.unwrap();
+    drop(
+        fixture
+            .network
+            .run_until(writer.submit_rows(rows))
+            .await
+            .unwrap(),
+    );
+}

@@ -10,7 +10,7 @@ use tallyhouse_ledger::{
     DictionaryUsage, MAX_OPERATIONS, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_VALUES, Operation,
     Rejection, VALUE_RESERVATION_LIFETIME_MS,
 };
-use tallyhouse_primitives::codec;
+use tallyhouse_primitives::{Digest, codec};
 use tallyhouse_schema::{ColumnIndex, Dictionaries, MAX_COLUMNS, Value};
 use tokio::time::Instant;
 
@@ -35,6 +35,7 @@ pub(super) struct Registration {
     planned_usage: DictionaryUsage,
     counted_at: Instant,
     nonce: [u8; 16],
+    is_load: bool,
     /// Set while the ledger may hold the reservation `nonce`.
     reserved_at: Option<Instant>,
 }
@@ -44,7 +45,8 @@ impl Registration {
         Self {
             progress_time: Instant::now(),
             planned_values: DimensionValues::default(),
-            nonce: rand::random(),
+            nonce: [0; 16],
+            is_load: false,
             reserved_at: None,
             planned_usage: DictionaryUsage::default(),
             counted_at: Instant::now(),
@@ -85,6 +87,7 @@ impl TableEncoder {
     pub async fn plan_values(&self, values: DimensionValues, nonce: [u8; 16]) {
         let registration = &mut *self.registration.lock().await;
         (registration.planned_values, registration.nonce) = (values, nonce);
+        registration.is_load = true;
         registration.count_planned_values(&self.get_snapshot().dictionaries);
     }
 
@@ -171,6 +174,12 @@ impl TableEncoder {
         mut deadline: Instant,
     ) -> Result<(), ClientError> {
         registration.remove_planned_values(&values);
+        // A repeated write has the same last value, so it takes over an interrupted one's reservation.
+        if !registration.is_load && registration.reserved_at.is_none() {
+            let input = (self.client.key().to_seed(), values.iter_values().last());
+            let digest = Digest::hash_value("tallyhouse/value-reservation/v1", &input);
+            registration.nonce = std::array::from_fn(|index| digest.0[index]);
+        }
         let (mut is_renewal, mut can_reserve) = (values.0.is_empty(), true);
         let (mut snapshot, mut is_blocked, mut missing_count) = (self.get_snapshot(), false, None);
         loop {
