@@ -193,7 +193,6 @@ impl TableEncoder {
             {
                 registration.count_planned_values(&snapshot.dictionaries);
             }
-            let planned_values = &registration.planned_values;
             let (mut operations, usage) =
                 self.build_registration(&values, registration.planned_usage.clone());
             let value_count: usize = operations.iter().map(Operation::count_values).sum();
@@ -203,22 +202,19 @@ impl TableEncoder {
             if missing_count < previous_count {
                 deadline = Instant::now() + self.timeout;
             }
-            let list_all_values = || {
-                let mut all_values = planned_values.clone();
-                all_values.merge_values(values.clone());
-                all_values
-            };
             // One transaction is atomic by itself.
             if previous_count.is_none() && value_count < values.count_values() {
                 let header = self.client.choose_current_header(false, deadline).await;
                 snapshot = self.refresh_snapshot(header, deadline).await?;
-                list_all_values()
+                values
                     .check_snapshot(&self.client, &snapshot, deadline)
                     .await?;
                 continue;
             }
             if is_blocked {
-                list_all_values()
+                let mut all_values = registration.planned_values.clone();
+                all_values.merge_values(values.clone());
+                all_values
                     .check_snapshot(&self.client, &snapshot, deadline)
                     .await?;
                 if Instant::now() + 3 * RETRY_DELAY >= deadline {
