@@ -69,9 +69,11 @@ fn a_holder_that_withholds_its_copies_cannot_cancel_their_repair() {
 fn a_returning_holder_completes_segments_whose_replacement_has_a_full_disk() {
     run_simulated(async {
         let mut fixture = Fixture::start(4, 1, 1, 0).await;
-        fixture.load_segments(16).await;
+        fixture.load_segments(100).await;
         fixture.wait_for_seconds(90).await;
-        let nodes = Vec::from_iter(fixture.network.nodes.keys().copied());
+        let (segment, unit) = fixture.list_units().remove(0);
+        let mut nodes = Vec::from_iter(fixture.network.nodes.keys().copied());
+        nodes.sort_by_key(|node| fixture.list_copies(segment, &unit).contains(node));
         fixture.network.nodes[&nodes[0]].disk.set_full(true);
         fixture.network.crash_node(nodes[1]);
         fixture.wait_for_seconds(45).await;
