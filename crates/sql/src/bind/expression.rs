@@ -12,7 +12,7 @@ use super::{
 use crate::{
     Datum, SqlType,
     error::{Result, bail},
-    logical::{Comparison, Function, Node, Operator, Relation, Scalar, SubqueryKind},
+    logical::{ColumnSet, Comparison, Function, Node, Operator, Relation, Scalar, SubqueryKind},
     statement::normalize_identifier,
 };
 
@@ -443,9 +443,24 @@ impl<'a> Binder<'a> {
         }
         let operand = values.remove(0);
         operand.check_copies(values.len())?;
-        // PostgreSQL compares with several constants as with one array, and with each other value by
-        // itself.
-        let is_constant = |value: &Scalar| value.list_columns().is_empty();
+        // PostgreSQL compares with the values that read no column of this query as with one array, and
+        // with each other value by itself.
+        let (scope, outer_scopes) = self.scopes.split_last().expect("a scope exists");
+        let outer_columns = outer_scopes.iter().flat_map(|scope| &scope.columns);
+        let mut constants =
+            ColumnSet::from_iter(outer_columns.flat_map(|x| x.value.list_columns()));
+        for (column, call) in &scope.aggregates {
+            if [&call.argument, &call.filter]
+                .iter()
+                .all(|x| x.list_columns().is_subset(&constants))
+            {
+                constants.insert(*column);
+            }
+        }
+        if !self.has_format_3_plans() {
+            constants.clear();
+        }
+        let is_constant = |value: &Scalar| value.list_columns().is_subset(&constants);
         let has_array = values.iter().filter(|value| is_constant(value)).count() > 1;
         let mut array = vec![operand.clone()];
         if has_array {

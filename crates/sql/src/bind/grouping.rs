@@ -254,21 +254,14 @@ impl<'a> Binder<'a> {
             .iter()
             .map(define_call)
             .collect::<Result<_>>()?;
-        // PostgreSQL takes a column of an outer query for a key only if some key is no column.
-        let has_expression =
-            !constants.is_empty() || keys.iter().any(|(_, key)| key.as_column().is_none());
-        let mut replaced_keys = keys.clone();
-        replaced_keys.retain(|(column, key)| {
-            sets.len() == 1 || has_expression || key.as_column() == Some(*column)
-        });
         for scalar in later_nodes.iter_mut().flat_map(Node::list_scalars_mut) {
             // A grouping set makes a key NULL, but not an equivalent expression over other keys.
             let mut replaced = scalar.clone();
-            replace_keys(&mut replaced, &replaced_keys, has_same_syntax);
+            replace_keys(&mut replaced, &keys, has_same_syntax);
             if sets.len() > 1 && replaced.list_columns().is_disjoint(&ungrouped) {
                 *scalar = replaced;
             } else {
-                replace_keys(scalar, &replaced_keys, Scalar::eq);
+                replace_keys(scalar, &keys, Scalar::eq);
             }
             scalar.substitute(&grouping_calls)?;
             if let Some(id) = scalar.list_columns().intersection(&ungrouped).next() {
