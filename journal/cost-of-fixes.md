@@ -27,4 +27,17 @@ The p99 of writes is about 140 ms worse in every run. Reading the changes to the
 
 In lighter runs of both versions (`--rows 20000 --page-bits 10 --query-rate 30 --buyers 2`), most of the 20 writes beyond the p99 were within 4 s of the rollback. Each of twelve runs had a gap of at least 0.66 s between blocks there. So this figure measures one fault, and may depend on where it falls in the leaders' rotation. Four simultaneous pairs, on a busy machine, gave 1,985 and 1,752 ms, 674 and 665, 3,091 and 2,994, and 3,930 and 5,043 for 0940dcd and 261b13c. They are too noisy to rule out 140 ms. A restart takes about 50 ms longer, because the node also hashes its [copy of the prover key](bug-prover-key-copy-ends-nodes.md), but it votes no later.
 
+A third comparison, with the second's flags, includes the check of each scanned vector and the verification of each piece by its own worker. No query was missed, and no run had a violation.
+
+| Three runs each | 0940dcd | 9bce92e |
+|---|---|---|
+| CPU seconds, with the load | 1,010; 950; 961 | 985; 1,007; 977 |
+| Load, seconds | 9.5; 8.2; 8.4 | 8.9; 8.7; 8.4 |
+| Published queries, p50 ms | 241; 218; 224 | **262; 259; 244** |
+| All queries, p99 ms | 1,243; 1,104; 1,134 | 1,154; 1,304; 1,261 |
+| Writes, p50 ms | 217; 212; 210 | 210; 225; 220 |
+| Writes, p99 ms | 1,103; 908; 805 | 659; 680; 711 |
+
+The median of published queries is 20 to 40 ms worse in every pair, and misses its target of 250 ms twice. This time 0940dcd has the worse p99 of writes, so the earlier difference is within the variation.
+
 The fixes were measured together, not one by one. Each bug's own file has the costs that this workload does not show.

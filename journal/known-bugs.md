@@ -16,53 +16,53 @@ Reading the journal and the manual of 0940dcd gave 62 suspected bugs, J1 to J62,
 
 | Id | Suspicion | Outcome | Why |
 |---|---|---|---|
-| J1, J2, J3 | Differences of answers give rows | [Open](bug-differencing.md) | Shown on real nodes. Whole rows of a new table (J2) were shown only against the reference evaluator |
-| J4 | A coordinator with a grant gets unsuppressed, unpaid pieces | [Open](bug-coordinator-reads-partial-results.md) | Shown |
+| J1, J2, J3 | Differences of answers give rows | [Open](bug-differencing.md) | No fix keeps answers exact and fresh, and an attempt by withholding failed. [Whole rows of a small table](bug-whole-rows-of-slow-tables.md) no longer come out of breakdowns |
+| J4 | A coordinator with a grant gets unsuppressed, unpaid pieces | [Partly fixed](bug-coordinator-reads-partial-results.md) | Open for an operator's second key |
 | J5 | Any `GRANT` resets the claims | Fixed as X6 | Buyers can still pool their dimensions, which is part of J1 and was not tried |
 | J6 | Known or cancelling rows fill a group | [Open](bug-padded-groups.md) | Shown for thresholds and corrections |
-| J7 | Sequencer changes and a write p99 of 44 s after a stall at 50,000 rows/s | Not tried | [Partly fixed earlier](write-recovery.md), and rerun only on an idle machine |
-| J8 | Long gaps between headers on 60 clusters | [Open](bug-long-gaps-under-pressure.md) | One gap of 9.9 s at a load average above 200. The only test is that of [a related halt](bug-high-latency-halts-chain.md) |
-| J9 | A busy disk stalls the chain through `syncfs` | [Partly fixed](bug-engine-restart-syncs-file-system.md) | Open for a process's first start, inside commonware |
-| J10 | Nodes exceed their memory budget | [Partly fixed](bug-resident-size-exceeds-budget.md) | [Open for the chain's state](bug-chain-state-exceeds-budget.md). Unfetched answers were not tried |
+| J7 | Sequencer changes and a write p99 of 44 s after a stall at 50,000 rows/s | Not reproduced | Four nodes were paused for 12 s at 50,000 rows/s. No sequencer changed, the slowest write took 16.7 s, and none failed |
+| J8 | Long gaps between headers on 60 clusters | [Partly fixed](bug-long-gaps-under-pressure.md) | One run with six faulty validators of 60 had no gap above 2.8 s. Open after a sudden slowdown, and [beside a distant validator](bug-distant-validator-recurring-gaps.md), which has no test |
+| J9 | A busy disk stalls the chain through `syncfs` | [Fixed](bug-engine-restart-syncs-file-system.md) | |
+| J10 | Nodes exceed their memory budget | [Fixed](bug-resident-size-exceeds-budget.md) | Also for [the chain's state](bug-chain-state-exceeds-budget.md) and [unfetched answers](bug-unfetched-answers-outside-pool.md) |
 | J11 | New keys renew the limits of a `PUBLIC` grant | [Open](bug-new-keys-renew-public-limits.md) | Shown for the budget |
-| J12 | 2^20 keys fill a coordinator's table of buyers | Limit; not tried | The fault model says that floods are not priced |
-| J13 | One user exhausts a node's limits | Limit; not tried | The same |
-| J14 | Free accounts grow the state without bound | Limit; not tried | The same. The limit on a snapshot's size is [fixed](bug-snapshot-over-message-budget.md) |
+| J12 | 2^20 keys fill a coordinator's table of buyers | [Fixed](bug-idle-buyers-accumulate.md) | |
+| J13 | One user exhausts a node's limits | [Partly fixed](bug-stalled-upload-holds-memory.md) | The rest is a limit: the fault model says that floods are not priced |
+| J14 | Free accounts grow the state without bound | [Fixed](bug-chain-state-exceeds-budget.md) | One user can still fill the shared limit |
 | J15 | There is no disk quota | Limit | None is promised. A full node must lose nothing and resume, which `tests/test_full_disk.py` checks |
-| J16 | Format 2 had too little review | Limit | No failure is known. [Tests were added](bug-untested-verifier-checks.md). Mutation testing covered only a sample of the checks, and no cryptographer has read the code |
-| J17 | Views rest on signatures, and audits omit some | Limit; not tried | An audit promises only to list them in `not_proved`. That is less than the brief's proof against the committed rows, but no derivation bug is known that a test could show |
-| J18 | A validator that lost its journal contradicts a vote | Limit; not tried | The manual allows it for a vote that no peer kept, and it counts against `f` |
-| J19 | Failures add up until repair ends; audits sample | Limit; not tried | The fault model counts such clusters together against `f` |
-| J20 | Power loss was tested only on an early build | Not tried | It needs real machines. The simulation drops unsynced writes |
-| J21 | A node without `owner.v1` refuses its own directory | [Partly fixed](bug-node-refuses-own-directory.md) | Open if the node has also lost every segment that distinguishes it from another holder |
-| J22 | A section is hashed only on its first read | Limit; not tried | Repair is promised once a read or the scrub finds the damage. The panic was fixed before 0940dcd |
+| J16 | Format 2 had too little review | [Tested](bug-untested-verifier-checks.md) | A test fails for 180 of 182 disabled checks, and the other two have no effect by reading. No cryptographer has read the code |
+| J17 | Views rest on signatures, and audits omit some | Not reproduced; limit | 300 random queries during a stream equalled PostgreSQL, and seven audits passed. An audit promises only to list the rest in `not_proved` |
+| J18 | A validator that lost its journal contradicts a vote | Not reproduced; limit | 50 rounds of killing and wiping gave no conflicting vote. The manual allows one if no peer kept the first, and it counts against `f` |
+| J19 | Failures add up until repair ends; audits sample | [Partly fixed](bug-withholder-cancels-repair.md); limit | A node that dropped 1,500 segments was replaced within 60 s. Sampling and false attestations count against `f` |
+| J20 | Power loss was tested only on an early build | Not reproduced | Real processes lost no confirmed row in 12 restarts from only their synced data, or in 215 from images of ext4. Real disks were not tried |
+| J21 | A node without `owner.v1` refuses its own directory | [Fixed](bug-node-refuses-own-directory.md) | The file has a second copy. Without both, and without the segments, the owner cannot be known |
+| J22 | A section is hashed only on its first read | [Fixed](bug-damage-after-first-read.md) | |
 | J23 | The checker passed runs with panics | [Fixed](bug-bench-ignores-panics.md) | |
 | J24 | The upgrade from 0.1.0 needs a full stop | Limit | It is promised as one coordinated, irreversible restart |
 | J25 | Two machines with one key underpay | [Open](bug-shared-key-underpays.md) | Shown |
-| J26 | A power loss forgets vouchers and unpaid counts | Limit; not tried | They are promised only barring power or disk loss. With a second machine it causes J25 |
-| J27 | Discarded answers are paid after 16 a day | [Open](bug-discarded-answers-are-paid.md) | Shown. The manual states it, and contradicts its own guarantee |
-| J28 | A budget applies at each of `2f + 2` clusters | Limit | Seen, and promised so. [More than that](bug-replaced-coordinator-adds-budget.md) is N18 |
+| J26 | A power loss forgets vouchers and unpaid counts | Limit | A deleted account file and a killed coordinator were tried. The next answer or `credits close` pays. They are promised only barring power or disk loss, and with a second machine it causes J25 |
+| J27 | Discarded answers are paid after 16 a day | [Open](bug-discarded-answers-are-paid.md) | Shown. No fix keeps an operator's loss bounded |
+| J28 | A budget applies at each of `2f + 2` clusters | Limit | Seen, and promised so. [More](bug-replaced-coordinator-adds-budget.md) and [less](bug-budget-is-denied-early.md) than that are fixed |
 | J29 | Undelivered work is free | Limit; not tried | That is promised to buyers |
-| J30 | A failed query uses up a claim | [Open](bug-failed-query-uses-claim.md) | Shown, as X21 |
-| J31 | A write that timed out may be saved, and a retry duplicates it | Limit | The error must list those rows, and only files are promised to be deduplicated. The wrong lists and advice were D9 and D16 to D19 |
+| J30 | A failed query uses up a claim | [Partly fixed](bug-failed-query-uses-claim.md) | Open after the proof, and for segments that coordinators do not copy |
+| J31 | A write that timed out may be saved, and a retry duplicates it | [Limit](bug-unconfirmed-rows-saved-after-query.md) | Shown. The error lists those rows, and files and `allow_duplicates=False` are deduplicated |
 | J32 | The proxy ignores transactions and the time zone | Fixed | [Transactions](bug-proxy-ignores-transaction-state.md), [time zone](bug-connection-time-zone-is-ignored.md). `ROLLBACK` cannot undo a write, and now fails |
 | J33 | Fields of a sum of intervals differ from PostgreSQL's | [Fixed](bug-interval-sum-fields.md) | Digits past the 16th and integer overflow remain listed differences |
-| J34 | `load` misreads headers, empty texts and serial dates | Partly fixed | [Headers](bug-all-text-header.md) and [empty texts](bug-files-are-misread.md) are. Open: `--create` makes serial dates an integer column |
-| J35 | Withheld data looks like NULL, and ranks ignore it | [Partly fixed](bug-withheld-cells-in-json.md) | Open for CSV. Ranks are a limit: they are flagged as partial |
+| J34 | `load` misreads headers, empty texts and serial dates | Partly fixed | [Headers](bug-all-text-header.md), [empty texts](bug-files-are-misread.md) and [most serial dates](bug-serial-dates-become-measure.md) are. [Open](bug-ambiguous-files.md), without a test, under a name that suggests no date |
+| J35 | Withheld data looks like NULL, and ranks ignore it | [Fixed](bug-withheld-cells-in-json.md) | The proxy and Python give NULL and a warning. Ranks are a limit: they are flagged as partial |
 | J36 | A tzdata update breaks saved answers | [Fixed](bug-time-zone-rules.md) | |
-| J37 | Failed writes leave dictionary values | [Partly fixed](bug-interrupted-load-keeps-values.md) | Open for concurrent loads: a refused one had added 65,536 rows and values. A killed load was not tried |
-| J38 | Loads use up sessions, and leave a segment open | Limit; not tried | The number of sessions is a documented limit, and no row is lost |
-| J39 | Admitted queries time out, and refusals are late | [Open](bug-admitted-query-starves.md) | Both shown |
+| J37 | Failed writes leave dictionary values | [Fixed](bug-interrupted-load-keeps-values.md) | A killed load leaves some until it is resumed, which was not tried. The fix causes N70, which is open |
+| J38 | Loads use up sessions, and leave a segment open | Limit | After a killed load, queries and other loads worked, and resuming gave every row once. The number of sessions is documented |
+| J39 | Admitted queries time out, and refusals are late | [Partly fixed](bug-admitted-query-starves.md) | A few queries still time out |
 | J40 | With six faulty clusters of 60, 19 of 20,025 queries missed | Not tried | It needs 60 machines. The [replay below](#tests-that-were-eased), with two of 20, missed none of 454 |
 | J41 | Two fault runs had p99s of 10 to 11 s | Not tried | Those runs were not repeated. The replay had 3.3 s for queries and 2.0 s for writes, at a load average above 100 |
-| J42 | A repeated query holds its key's other results for 10 s | Limit | That wait is promised, so that a slow query is not starved |
-| J43 | A faulty sequencer delays a bulk batch by 60 s | Limit; not tried | Faulty clusters may cause delays. The 2 s bound is for streams |
-| J44 | A lying coordinator costs a client 2 GiB | Limit; not tried | It is the documented bound |
+| J42 | A repeated query holds its key's other results for 10 s | Limit | Beside two queries of 3 s, `INSERT`s took at most 1.6 s. Up to 10 s is promised, so that a slow query is not starved |
+| J43 | A faulty sequencer delays a bulk batch by 60 s | Limit | Loads beside a censor took 16 s. The 2 s bound is for streams |
+| J44 | A lying coordinator costs a client 2 GiB | Partly fixed; limit | A decoded result is bounded by the ranges of its keys. A query that may have millions of groups keeps the documented bound |
 | J45 | Operators read rows | Limit | The threat model says so, and the brief hides rows only from buyers |
 | J46 | Dictionaries, row counts and days are public | Limit | They are listed as public, and [a rounding of the days](refused-work.md#not-ported) was not ported. What they add to a derived row is J2 |
-| J47 | Proof classes depend on withheld rows | Limit; not tried | They are listed as public. Release 0.1.0 promised fixed classes for all plans of the default grant; that still holds only with `all_time_columns = false` |
-| J48 | The default grant shows times in a day's last second | [Open](bug-differencing.md) | Shown. The manual allows it since 0.2.0, but it is an exact value of one row |
-| J49 | Separators ignore `min_contributors` and minimums above 256 | Limit; not tried | Only 256 rows for each separator are promised |
+| J47 | Proof classes depend on withheld rows | [Fixed](bug-classes-show-withheld-rows.md) | Options such as `arithmetic` still show classes, as documented |
+| J48 | The default grant shows times in a day's last second | [Partly fixed](bug-exact-times-in-last-second.md) | Open: two bounds show that a row is in that second |
+| J49 | Separators ignore `min_contributors` and minimums above 256 | [Fixed](bug-separators-ignore-suppression.md) | |
 | J50 | The suppression flag and timing leak | Limit | The flag was seen to tell one row's port and day. It is promised whenever a group is withheld. Timing is outside the threat model, and was not tried |
 | J51 | No TLS in the proxy; open metrics; `deploy` and `localnet` see secrets | Limit; not tried | The threat model says so. Both listeners default to loopback |
 | J52 | A false commitment passes with probability 2^-63 | Limit | The soundness bound states it. It cannot be tested |
@@ -93,9 +93,9 @@ A model that had written none of these tests compared each with its earlier form
 | Part | Lead | Outcome |
 |---|---|---|
 | Chain | Deleting `chain/votes` after D1 restarts the chain | Fixed with [D1](bug-undecodable-snapshot.md) |
-| | Withheld finalize votes cause D2 with `f` = 1 | The halt is [fixed](bug-unfinalized-blocks.md). That trigger was not tried |
+| | Withheld finalize votes cause D2 with `f` = 1 | The halt is [fixed](bug-unfinalized-blocks.md). A patched validator that did so caused no gap |
 | | A snapshot transfer of over 60 s repeats; every follower needs one at once | Fixed with [D5](bug-snapshot-over-message-budget.md) |
-| | Clock offsets plus latency cause gaps on 60 clusters | Not tried. See J8 |
+| | Clock offsets plus latency cause gaps on 60 clusters | [Latency](bug-high-latency-halts-chain.md) is fixed, also with offset clocks. See J8 |
 | Writes | A Byzantine candidate causes D9 | Fixed with [D9](bug-refused-rows-saved-later.md): every sent batch is unconfirmed. That trigger was not tried |
 | | D11 affects bulk lanes and new tables | Fixed with [D11](bug-lanes-keep-dead-candidates.md) |
 | | Repair and dictionary pages have fixed timeouts | Fixed with [N16](bug-tail-copy-saturates-link.md) and [N3](bug-hedges-saturate-downlink.md) |
@@ -104,7 +104,7 @@ A model that had written none of these tests compared each with its earlier form
 | | The advice to load again is unsafe for pipes and growing files | Fixed with [D16](bug-create-from-pipe-duplicates-rows.md) |
 | Queries | `HAVING count(*) >= k` with another condition or `ROLLUP` is partial | Fixed with [A4](bug-unreached-limit-not-partial.md) |
 | | Variances of doubles round each value | Fixed with [A9](bug-variance-of-quotient.md) |
-| | `AUDIT VIEW` of a full segment is refused for memory | [Open](bug-audit-refused-for-memory.md) |
+| | `AUDIT VIEW` of a full segment is refused for memory | [Partly fixed](bug-audit-refused-for-memory.md) |
 | | A view over a view cannot be read | Fixed with [A6](bug-view-text-changed.md): `CREATE` refuses it |
 | | An answer may name another source plan, or circuit version 1 | [Fixed](bug-unchecked-answer-fields.md) |
 | | Failover hides rejected answers | Fixed with [A7](bug-piece-cache-collision.md) |
@@ -114,12 +114,26 @@ A model that had written none of these tests compared each with its earlier form
 | | `all_options = false` widens grants of 0.1.0 | Its cause is fixed, as X5. Not tried on such a grant |
 | | `query_budget` counts answers from before a `REVOKE` | Limit. It was seen once, and no reset is promised |
 | | X10 needs only a suspended client | Its cause is [fixed](bug-executed-transaction-reported-as-refused.md). That trigger was not tried |
-| | `credits close` and `withdraw` leave local debts; the payment flush is shorter than the lock call; a denial's `GRANT` allows only the first plan | Not tried |
+| | `credits close` and `withdraw` leave local debts; the payment flush is shorter than the lock call; a denial's `GRANT` allows only the first plan | [Fixed](bug-closing-escrows-leaves-debts.md); [fixed](bug-command-exits-before-paying.md); [partly fixed](bug-remedy-covers-first-plan.md) |
 | Clients | psycopg is unusable after a failed `executemany` | Fixed with [D7](bug-pipeline-completes-unsaved-inserts.md) |
 | | Read-only transactions accept writes | Fixed with J32 |
 | | `2024-01-001` is read as a date | Fixed with [D20](bug-files-are-misread.md) |
 | | `sql` dies by SIGINT | Fixed: `test_interrupted_commands_exit_with_4` |
 | | With a damaged `catalog.mark`, failed definitions take effect | Not tried since [H7](bug-paused-client-blocks-key.md) replaced that file |
-| | An empty line of a one-column CSV file is skipped | [Open](bug-empty-line-is-skipped.md) |
-| | Clients and nodes grow over an hour; results have no byte limit; each statement downloads all dictionaries | Not tried |
-| Operations | A wiped older node does not exit after a format change; a 0.1.0 client times out | Not tried |
+| | An empty line of a one-column CSV file is skipped | [Fixed](bug-empty-line-is-skipped.md) |
+| | Clients and nodes grow over an hour; results have no byte limit; each statement downloads all dictionaries | Nodes grow by 4.5 KiB for each created and dropped table, for a cause that was not confirmed. The limit is [added](bug-result-has-no-byte-limit.md). The rest was not tried |
+| Operations | A wiped older node does not exit after a format change; a 0.1.0 client times out | Both still show with the released programs. [This release exits](bug-newer-format-taken-for-damage.md) |
+
+## Leads from the tests of 0.3.0
+
+Independent testers (models) saw each of these once, or found it by reading. None has a fix or a test.
+
+- After two successive outages on five clusters of two nodes, 24 of 91 objects kept a fourth copy.
+- After a 20 s spike of latency, one leader that withheld blocks caused gaps of 8 to 16 s for at least 150 s.
+- With every disk full, sequencers keep rotating, which uses the chain's reserve at 9 kB/s.
+- A breakdown whose uncached proof takes over 8.5 s may never be claimed.
+- Under a `query_budget`, an escrow with many lost answers may never be refilled.
+- A buyer gets "division by zero" for a group that `HAVING` with a subquery excludes.
+- `IN ((SELECT ...), 2)` is a syntax error, and `to_regclass` does not find a table of another namespace.
+- Unnamed indexes on the hour and the day of a column get the same name. `CREATE INDEX` on one's own table is denied if the profile has another namespace.
+- Superset's 15-minute grain is denied under `all_options`.
