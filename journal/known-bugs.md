@@ -47,7 +47,7 @@ Reading the journal and the manual of 0940dcd gave 62 suspected bugs, J1 to J62,
 | J31 | A write that timed out may be saved, and a retry duplicates it | [Limit](bug-unconfirmed-rows-saved-after-query.md) | Shown. The error lists those rows, and files and `allow_duplicates=False` are deduplicated |
 | J32 | The proxy ignores transactions and the time zone | Fixed | [Transactions](bug-proxy-ignores-transaction-state.md), [time zone](bug-connection-time-zone-is-ignored.md). `ROLLBACK` cannot undo a write, and now fails |
 | J33 | Fields of a sum of intervals differ from PostgreSQL's | [Fixed](bug-interval-sum-fields.md) | Digits past the 16th and integer overflow remain listed differences |
-| J34 | `load` misreads headers, empty texts and serial dates | Partly fixed | [Headers](bug-all-text-header.md), [empty texts](bug-files-are-misread.md) and [most serial dates](bug-serial-dates-become-measure.md) are. [Open](bug-ambiguous-files.md), without a test, under a name that suggests no date |
+| J34 | `load` misreads headers, empty texts and serial dates | Partly fixed | [Headers](bug-all-text-header.md), [empty texts](bug-files-are-misread.md) and [most serial dates](bug-serial-dates-become-measure.md) are. [Open](bug-ambiguous-files.md) under a name that suggests no date |
 | J35 | Withheld data looks like NULL, and ranks ignore it | [Fixed](bug-withheld-cells-in-json.md) | The proxy and Python give NULL and a warning. Ranks are a limit: they are flagged as partial |
 | J36 | A tzdata update breaks saved answers | [Fixed](bug-time-zone-rules.md) | |
 | J37 | Failed writes leave dictionary values | [Fixed](bug-interrupted-load-keeps-values.md) | A killed load leaves some until it is resumed, which was not tried. The fix causes N70, which is open |
@@ -133,7 +133,6 @@ Independent testers (models) saw each of these once, or found it by reading. Non
 - With every disk full, sequencers keep rotating, which uses the chain's reserve at 9 kB/s.
 - A breakdown whose uncached proof takes over 8.5 s may never be claimed.
 - Under a `query_budget`, an escrow with many lost answers may never be refilled.
-- A buyer gets "division by zero" for a group that `HAVING` with a subquery excludes.
-- `IN ((SELECT ...), 2)` is a syntax error, and `to_regclass` does not find a table of another namespace.
+- `to_regclass` does not find a table of another namespace.
 - Unnamed indexes on the hour and the day of a column get the same name. `CREATE INDEX` on one's own table is denied if the profile has another namespace.
 - Superset's 15-minute grain is denied under `all_options`.

@@ -16,3 +16,11 @@ def test_text_row_is_not_skipped_or_shifted(owner: User, content: str) -> None:
         _, report = load.communicate(content)
     assert load.returncode in (0, 2), report
     check_promise(load.returncode == 2, report)
+
+
+@mark_open_bug("ambiguous-files")
+def test_serial_dates_under_any_name_do_not_become_a_measure(owner: User) -> None:
+    with owner.start_command("load", "--create", "--dry-run", "sailings", "-") as load:
+        _, report = load.communicate("port,cutoff\nA,45292\nB,45293\n")
+    assert load.returncode in (0, 2), report
+    check_promise(load.returncode == 2, report)
