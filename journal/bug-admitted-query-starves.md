@@ -10,6 +10,8 @@
 | Cheaper queries that arrived later ran first without a bound | A query that has waited longer than admission allows precedes all but the cheapest half of the load |
 | A final step far above its estimate was admitted a second time, after its pieces were proved | It is only ranked again |
 
+**What remains.** In one run of the same load with the fix, at a similar load average, 2 queries ended with a timeout, and the 90th percentile of the answers fell from 22 s to 5.6 s. A tenth of the refusals with a predicted wait still took over 6 s, and some the whole timeout. By reading, an answer that has waited until its header is stale is requested again, and that request can be refused. `test_query_in_an_overload_is_answered_or_refused` can therefore still fail on a loaded machine.
+
 **Tests.** `admission_corrects_a_low_estimate_of_the_final_step` and `a_scan_that_is_admitted_just_before_an_overload_finishes_during_it`, in simulated time.
 
 **Cost.** An overload now refuses the queries that timed out. Overdue scans can take half of a node from cheaper queries.

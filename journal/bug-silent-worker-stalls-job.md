@@ -8,6 +8,6 @@
 
 **The same mistake elsewhere.** The calls for the signatures and commitments of views had timeouts of 0.5 to 3 s whatever the round trip. They now add three round trips. A transfer of commitments that is slower than that still ends, and the node computes them itself.
 
-**Test.** `a_job_whose_hedges_have_expired_fails_and_then_avoids_its_stalled_worker`, in simulated time.
+**Test.** `a_job_whose_hedges_have_expired_fails_and_then_avoids_its_stalled_worker`, in simulated time, and `test_audit_finishes_beside_a_silent_holder`. The timeouts of views have no test.
 
 **Cost.** An honest job that takes over 15 s and eight times its estimate is started again, if its hedges are refused.

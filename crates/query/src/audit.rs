@@ -44,6 +44,7 @@ impl QueryService {
         AuditView(request): AuditView,
     ) -> Result<Bytes, RpcError> {
         let task = Arc::new(self.admit_audit(&request).await?);
+        self.delay_if_slow().await;
         let ViewAuditRequest {
             table, view, nonce, ..
         } = request.message;

@@ -343,3 +343,27 @@ async fn a_limit_reads_a_sample_of_a_table_without_a_time_column() {
     let second_half = query_lines(owner, "SELECT * FROM pairs LIMIT 5 OFFSET 5").await;
     assert_eq!(second_half, lines[5..]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_retained_answer_counts_against_the_memory_budget() {
+    let fixture = Fixture::start_with_rows().await;
+    fixture.grant_aggregate("query_budget = 10").await;
+    query_lines(&fixture.buyer, "SELECT count(*) FROM calls").await;
+    // Its reply may have been lost, so the coordinator keeps it until the ticket expires.
+    let has_reservation = |node| {
+        let metrics = fixture.read_metrics(node);
+        let prefix = "tallyhouse_memory_bytes{consumer=\"PartialResults\"} ";
+        metrics
+            .lines()
+            .find_map(|x| x.strip_prefix(prefix))
+            .unwrap()
+            != "0"
+    };
+    assert!(
+        fixture
+            .network
+            .list_nodes()
+            .into_iter()
+            .any(has_reservation)
+    );
+}

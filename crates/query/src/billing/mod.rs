@@ -38,6 +38,7 @@ use tallyhouse_rpc::{
     },
     state_file::{StateFile, StateFileError},
 };
+use tallyhouse_runtime::{Consumer, MemoryPool, Reservation};
 use tallyhouse_verifier::check_freshness;
 
 use self::{account_locks::AccountLocks, budget::count_inherited_answers, discards::DiscardLog};
@@ -50,6 +51,8 @@ const MAX_TRACKED_BUYERS: usize = 1 << 20;
 const MAX_IDLE_BUYERS: usize = 1 << 12;
 /// A client fetches its answer within a round trip, so the oldest ones are abandoned.
 const MAX_PENDING_BYTES: u64 = MAX_REPLY_BYTES as u64 / 4 * 5;
+/// The same as a share of the memory budget.
+const MAX_PENDING_PERCENT: u64 = 8;
 
 pub(crate) struct Billing {
     chain: Chain,
@@ -59,6 +62,7 @@ pub(crate) struct Billing {
     locks: AccountLocks,
     discards: DiscardLog,
     tickets: moka::sync::Cache<AnswerTicket, Arc<PendingAnswer>>,
+    memory: MemoryPool,
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -86,6 +90,7 @@ struct PendingAnswer {
     sale: Sale,
     encoded: Bytes,
     is_delivered: Mutex<bool>,
+    _reservation: Reservation,
 }
 
 fn get_file_name(id: EscrowId) -> String {
@@ -111,7 +116,12 @@ impl Billing {
             }
         }
         let ticket_lifetime_ms = context.genesis.parameters().max_header_age_ms;
+        let capacity_bytes =
+            MAX_PENDING_BYTES.min(context.memory.budget_bytes() / 100 * MAX_PENDING_PERCENT);
+        // A cache rejects an entry that outweighs its capacity.
+        let max_weight = (capacity_bytes / 5 * 4) as usize;
         let billing = Arc::new(Self {
+            memory: context.memory.clone(),
             chain: context.chain.clone(),
             cluster: context.node.cluster,
             directory,
@@ -119,8 +129,10 @@ impl Billing {
             locks: AccountLocks::default(),
             discards: DiscardLog::open(context.data_dir.join("discards-v1"))?,
             tickets: moka::sync::Cache::builder()
-                .max_capacity(MAX_PENDING_BYTES)
-                .weigher(|_, answer: &Arc<PendingAnswer>| answer.encoded.len() as u32)
+                .max_capacity(capacity_bytes)
+                .weigher(move |_, answer: &Arc<PendingAnswer>| {
+                    answer.encoded.len().min(max_weight) as u32
+                })
                 .eviction_policy(moka::policy::EvictionPolicy::lru())
                 .time_to_live(TICKET_LIFETIME.max(Duration::from_millis(ticket_lifetime_ms)))
                 .build(),
@@ -366,30 +378,34 @@ impl Billing {
     }
 
     /// Returns the reply with the encoded `answer`, or with a ticket for it if its delivery counts.
-    pub fn build_reply(&self, sale: Option<Sale>, answer: Vec<u8>) -> QueryReply {
+    pub fn build_reply(&self, sale: Option<Sale>, answer: Vec<u8>) -> Result<QueryReply, RpcError> {
         let voucher =
             (sale.as_ref()).and_then(|sale| self.buyers.lock().get(&sale.escrow)?.voucher.clone());
         let Some(sale) =
             sale.filter(|sale| sale.terms.price > 0 || sale.terms.query_budget.is_some())
         else {
-            return QueryReply {
+            return Ok(QueryReply {
                 answer: answer.into(),
                 ticket: None,
                 voucher,
-            };
+            });
         };
         let ticket = rand::random();
+        // Releases the reservations of the answers that were evicted or have expired.
+        self.tickets.run_pending_tasks();
         let pending = PendingAnswer {
+            _reservation: (self.memory)
+                .try_reserve(Consumer::PartialResults, answer.len() as u64)?,
             sale,
             encoded: answer.into_boxed_slice().into(),
             is_delivered: Mutex::new(false),
         };
         self.tickets.insert(ticket, Arc::new(pending));
-        QueryReply {
+        Ok(QueryReply {
             answer: Bytes::new(),
             ticket: Some(ticket),
             voucher,
-        }
+        })
     }
 
     /// No refusal has the kind `Unavailable` or `Internal`, which to the buyer mean that the answer
@@ -446,6 +462,7 @@ impl Billing {
         loop {
             tokio::time::sleep(SETTLEMENT_INTERVAL).await;
             self.locks.remove_expired();
+            self.tickets.run_pending_tasks();
             for record in self.list_settlements() {
                 if let Err(error) = self.chain.submit_record(record).await {
                     tracing::debug!(%error, "a settlement was not submitted, and will be again");

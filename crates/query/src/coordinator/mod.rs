@@ -90,7 +90,7 @@ impl QueryService {
         if !answer.as_ref().is_err_and(RpcError::is_retryable) {
             query.check_delivery(&self.chain)?;
         }
-        let reply = self.billing.build_reply(sale, answer?);
+        let reply = self.billing.build_reply(sale, answer?)?;
         ticket.end_stage("reply");
         Ok(reply)
     }
