@@ -37,4 +37,5 @@ pub use error::AnswerError;
 pub use freshness::{FreshnessError, check_freshness};
 pub use query::CompiledQuery;
 pub use sources::{BoundView, Source};
+pub use tallyhouse_circuit::VerifiedPiece;
 pub use verify::{NoCache, PieceCache, VerifiedAnswer, verify_answer, verify_decoded_answer};

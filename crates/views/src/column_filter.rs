@@ -237,6 +237,15 @@ mod tests {
     }
 
     #[test]
+    fn a_filter_above_the_limits_on_work_decides_nothing() {
+        let column = Column::new("day", DataType::Date, Role::Plain);
+        let conjuncts = vec![test_minimum(Expr::Value(0), 1); MAX_COLUMN_NODES];
+        assert!(!ColumnFilter::new(0, &column, &conjuncts, None).is_exact);
+        let values = Vec::from_iter((0..=MAX_DICTIONARY_MATCHES as i128).map(Value::Integer));
+        assert!(decode_ranges(&[(0, i128::MAX)], &values.into()).is_none());
+    }
+
+    #[test]
     fn a_date_dimension_is_filtered_by_value_and_only_with_its_dictionary() {
         let column = Column::new("day", DataType::Date, Role::Dimension);
         let dictionary = Dictionary::from([7, -2, 9, 8, 30].map(Value::Integer).to_vec());

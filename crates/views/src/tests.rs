@@ -453,3 +453,28 @@ fn a_cover_has_only_the_nodes_of_its_format_and_a_bounded_number_of_parts() {
         );
     }
 }
+
+#[test]
+fn day_bounds_include_the_end_of_the_last_day_and_never_exclude_a_passing_null() {
+    let columns = vec![Column::new("left_at", DataType::Timestamp, Role::Plain)];
+    let mut chain = TestChain::new(4, 1);
+    let id = chain.create_table(
+        &derive_user_key(0),
+        "calls",
+        TableSchema::new(columns).unwrap(),
+    );
+    let table = chain.state.get_table(id).unwrap();
+    let compile_filter = |filter| RowFilter::new(&table, &Dictionaries::new(), &filter);
+    let last_tick = tallyhouse_schema::MICROSECONDS_PER_DAY - 1;
+    let is_late = Expr::Value(0).apply_step(StepFunction::at_least(last_tick.into()));
+    let days = ColumnDays::from([(0, DayRange { first: 0, last: 0 })]);
+    assert!(compile_filter(is_late.clone()).selects_unit(&days));
+    let count_bounds = |filter| {
+        compile_filter(filter)
+            .compute_necessary_days()
+            .iter()
+            .count()
+    };
+    assert_eq!(count_bounds(is_late.clone()), 1);
+    assert_eq!(count_bounds(Expr::any([is_late, !Expr::IsValid(0)])), 0);
+}

@@ -173,3 +173,14 @@ impl Circuit {
         self.input_parts.iter().map(gather).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::{FormatVersion::*, *};
+
+    #[test]
+    fn each_version_has_its_own_transcript_context() {
+        let contexts = HashSet::from([V1, V2, V3].map(|version| version.bind_context(b"query")));
+        assert_eq!(contexts.len(), 3);
+    }
+}

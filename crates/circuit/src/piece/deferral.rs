@@ -177,3 +177,25 @@ fn insert_distinct(terms: &mut Vec<Term>, term: Term) -> usize {
         terms.len() - 1
     })
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_deferral_needs_a_boolean_filter_and_few_columns() {
+        let is_valid = |key_count: usize, max_filter: i32| {
+            let read_vector = |vector, max| Term::from_vector(vector, Interval::new(0, max));
+            let terms = RowTerms {
+                filter: read_vector(0, max_filter),
+                keys: (1..=key_count as VectorIndex)
+                    .map(|x| read_vector(x, 9))
+                    .collect(),
+                sums: vec![Term::from_constant(1)],
+            };
+            Deferral::new(&terms, 0, 100).is_some()
+        };
+        assert!(is_valid(MAX_COLUMN_COUNT - 1, 1));
+        assert!(!is_valid(MAX_COLUMN_COUNT, 1) && !is_valid(1, 2));
+    }
+}

@@ -235,3 +235,26 @@ fn the_keys_around_a_cut_that_divides_a_group_cannot_be_forged() {
         assert!(outcome.is_err(), "row {row} of {target}");
     }
 }
+
+#[test]
+fn no_count_of_an_interpolated_percentile_can_be_declared_zero() {
+    let table = build_table(&[Vec::from_iter((0..700).map(|row| (row / 2, Some(row))))]);
+    let plan = build_plan(PORT_ID, &[PercentileContinuous(MEDIAN)]);
+    // The first range tests the rows of each group, its values, and the rows of its histogram.
+    for target in 0..3 {
+        let tamper = count_occurrences(|label, occurrence, values| {
+            if (label, occurrence) == ("is_positive", target) {
+                values.clear();
+            }
+        });
+        let cheat = Cheat {
+            final_step: Some(&tamper),
+            ..Cheat::default()
+        };
+        let error = check_cheating_ranges(&table, &plan, 2, |_| {}, cheat).unwrap_err();
+        assert!(
+            error.contains("is_positive"),
+            "occurrence {target}: {error}"
+        );
+    }
+}

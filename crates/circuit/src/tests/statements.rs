@@ -152,6 +152,7 @@ fn only_a_finer_plan_over_the_same_rows_can_supply_the_pieces() {
     let (_, pieces, cuts) = build_pieces();
     let ranges = MergeStatement::list_ranges(&pieces, &cuts[1..]).unwrap();
     assert!(ranges[0].check_shape(&query).is_err());
+    assert!(query.coarsen_result(&plan).is_err());
 }
 
 /// Without rows, all versions have the same empty program, and no transcript tells them apart.

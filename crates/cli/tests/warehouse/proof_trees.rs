@@ -1,17 +1,19 @@
 //! The tree of proofs of an answer: what a repeated query proves again, and how large ones are bounded.
 
+use std::{collections::BTreeMap, sync::Mutex};
+
 use tallyhouse_client::{ErrorKind, Load, LoadOptions, TableWriter};
 use tallyhouse_deploy::NetworkOptions;
 use tallyhouse_ledger::Header;
 use tallyhouse_plan::{
     Aggregate, AggregateFunction, Cell, Expr, QueryPlan, ResultRow, StepFunction,
 };
-use tallyhouse_primitives::{I256, codec};
+use tallyhouse_primitives::{Digest, I256, codec};
 use tallyhouse_rpc::credentials::decode_verifier_key;
 use tallyhouse_schema::Value;
 use tallyhouse_verifier::{
-    Answer, AnswerError, CompiledQuery, FinalStep, KnownPieces, NoCache, RangeStep, encode_answer,
-    verify_answer,
+    Answer, AnswerError, CompiledQuery, FinalStep, KnownPieces, PieceCache, RangeStep,
+    VerifiedPiece, encode_answer, verify_answer,
 };
 
 use crate::fixture::*;
@@ -25,6 +27,21 @@ struct ReceivedAnswer<'a> {
     header: Header,
     query: CompiledQuery,
     answer: Answer,
+    /// Has the pieces and merges of `answer`.
+    cache: VerdictCache,
+}
+
+#[derive(Default)]
+struct VerdictCache(Mutex<BTreeMap<Digest, VerifiedPiece>>);
+
+impl PieceCache for VerdictCache {
+    fn get_piece(&self, key: &Digest) -> Option<VerifiedPiece> {
+        self.0.lock().unwrap().get(key).cloned()
+    }
+
+    fn insert_piece(&self, key: Digest, piece: VerifiedPiece) {
+        self.0.lock().unwrap().insert(key, piece);
+    }
 }
 
 impl<'a> ReceivedAnswer<'a> {
@@ -36,6 +53,7 @@ impl<'a> ReceivedAnswer<'a> {
             header: *table.header(),
             answer: Answer::decode(&query, &reply.answer).unwrap(),
             query,
+            cache: VerdictCache::default(),
         };
         received.verify_changed(|_| {}).unwrap();
         received
@@ -50,7 +68,7 @@ impl<'a> ReceivedAnswer<'a> {
             &self.header,
             &self.query,
             &codec::encode(&answer),
-            &NoCache,
+            &self.cache,
         )
         .map(drop)
     }

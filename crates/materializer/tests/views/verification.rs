@@ -8,8 +8,9 @@ use std::{
 use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_commit::CompressedPoint;
 use tallyhouse_ledger::{Table, TableId, ViewId, testing::TestChain};
-use tallyhouse_plan::{Aggregate, Cell, Expr, QueryPlan};
-use tallyhouse_primitives::{Digest, codec};
+use tallyhouse_plan::{Aggregate, Cell, Expr, QueryPlan, Suppression};
+use tallyhouse_primitives::{Digest, Level, codec};
+use tallyhouse_schema::{DayRange, UnitInfo};
 use tallyhouse_verifier::{Answer, AnswerError, CompiledQuery, PieceCache, verify_answer};
 use tallyhouse_views::{LayoutError, ViewLayout};
 
@@ -144,4 +145,31 @@ fn a_worker_may_read_only_a_usable_view_with_its_visible_keys() {
     );
     views[0].key_count -= 1;
     assert!(!views[0].allows_cover(&fixture.units[0], cover));
+}
+
+#[test]
+fn a_sample_covers_enough_rows_and_under_suppression_all() {
+    let fixture = Fixture::new(false);
+    let count_units = |suppression| {
+        let plan = QueryPlan {
+            filter: Expr::RowSample(10),
+            suppression,
+            ..count_port(1)
+        };
+        let info = UnitInfo {
+            level: Level::Page,
+            row_count: 4_096,
+            days: DayRange::EMPTY,
+        };
+        let mut units = vec![info; 3];
+        fixture
+            .compile_query(&plan)
+            .retain_covered_units(&mut units, |info| *info);
+        units.len()
+    };
+    let suppression = Suppression {
+        min_group_size: 2,
+        contributors: None,
+    };
+    assert_eq!([None, Some(suppression)].map(count_units), [1, 3]);
 }
