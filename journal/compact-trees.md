@@ -10,4 +10,6 @@
 
 The tree stores its levels from 6 up, in place of 2. A lower level is recomputed from the columns in each round, until it is bound to the size of the stored ones. That leaves 3.5 bytes a leaf.
 
+Its estimate also counts temporary values only for tables of groups, since those of other witnesses do not coexist.
+
 A node uses it only for a proof that does not fit otherwise. Under fixed classes a final step is never repeated with it, because the second attempt would show that the hidden groups exceeded the first limit. The kernel's test compares each depth with the reference prover.

@@ -22,12 +22,14 @@ def owner(tmp_path_factory: pytest.TempPathFactory) -> Iterator[User]:
     flags = "--nodes-per-cluster=1", "--threads-per-node=1"
     with run_network(directory / "network", *flags) as network:
         network.owner.run_sql("""
-            CREATE TABLE boxes (code VARCHAR, port VARCHAR, day DATE)
-            WITH (identifiers = 'code', dimensions = 'port')""")
+            CREATE TABLE boxes (code VARCHAR, port VARCHAR, day DATE, weight INTEGER)
+            WITH (identifiers = 'code', dimensions = 'port', measures = 'weight');
+            CREATE MATERIALIZED VIEW weights AS
+            SELECT port, sum(weight), min(weight), max(weight) FROM boxes GROUP BY 1""")
         lines = (
-            f"{format_code(i)},P{i % 100},2026-01-{1 + i % 28:02}" for i in range(SEGMENT_ROWS)
+            f"{format_code(i)},P{i % 100},2026-01-{1 + i % 28:02},{i}" for i in range(SEGMENT_ROWS)
         )
-        load_lines(network.owner, directory / "boxes.csv", "code,port,day", lines)
+        load_lines(network.owner, directory / "boxes.csv", "code,port,day,weight", lines)
         yield network.owner
 
 
@@ -40,6 +42,7 @@ def test_many_long_texts_are_counted(owner: User) -> None:
     assert owner.query_rows("SELECT count(DISTINCT code) FROM boxes") == [[DISTINCT_COUNT]]
 
 
-def test_default_index_of_a_full_segment_can_be_audited(owner: User) -> None:
-    sql = "AUDIT VIEW boxes_port_default_idx"
+@pytest.mark.parametrize("view", ["boxes_port_default_idx", "weights"])
+def test_view_of_a_full_segment_can_be_audited(owner: User, view: str) -> None:
+    sql = f"AUDIT VIEW {view}"
     wait_until(lambda: owner.query_rows(sql)[0][2:4] == [1, SEGMENT_ROWS])

@@ -76,5 +76,7 @@ def test_a_limit_returns_only_its_own_long_texts(small_nodes: Network, tmp_path:
     load_lines(owner, tmp_path / "documents.csv", "id,body", lines)
     rows = owner.query_rows("SELECT * FROM documents LIMIT 3")
     assert [body == f"{index:x<60000}" for index, body in rows] == [True] * 3
+    owner.run_sql("SELECT * FROM documents LIMIT 3", "--save-answer", tmp_path / "answer")
+    owner.run_command("verify", tmp_path / "answer")
     assert owner.query_rows("SELECT * FROM documents LIMIT 1 OFFSET 1") == rows[1:2]
     assert "128 MiB" in owner.run_sql("SELECT * FROM documents", expected_code=2).stderr

@@ -28,6 +28,8 @@ pub(crate) struct Circuit {
     pub witnesses: Vec<Arc<ValueVector>>,
     /// The honest bounds of each witness, for cost estimates.
     pub witness_bounds: Vec<Interval>,
+    /// The keys and sums of all tables of groups, for cost estimates.
+    pub group_cell_count: u64,
     pub capacity_classes: Vec<u8>,
     /// That of the table. Audits have the default in every format.
     pub version: FormatVersion,

@@ -162,6 +162,12 @@ impl<'a> Builder<'a> {
         circuit.program.add_input(shapes)
     }
 
+    /// Adds to [`Circuit::group_cell_count`].
+    pub fn record_group_cells(&self, row_count: usize, column_count: usize) {
+        let total = &mut self.state.borrow_mut().circuit.group_cell_count;
+        *total = total.saturating_add(row_count.saturating_mul(column_count) as u64);
+    }
+
     pub fn add_bus(&self) -> u32 {
         let mut state = self.state.borrow_mut();
         state.bus_count += 1;

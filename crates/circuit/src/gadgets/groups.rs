@@ -299,6 +299,7 @@ impl<'a, 's> Grouping<'a, 's> {
         is_dense: bool,
     ) -> GroupTable<'a> {
         let table = is_active.table;
+        (self.builder).record_group_cells(row_count, keys.len() + self.shape.sum_bounds.len());
         let rows = Rows {
             table,
             row_count,

@@ -14,14 +14,14 @@ use tallyhouse_commit::{BatchVerifier, Commitment, ProverKey};
 use tallyhouse_plan::{ColumnDays, Expr, Interval, TableBounds};
 use tallyhouse_primitives::{Geometry, I256, IntVector, Level};
 use tallyhouse_proof::{Column, InputUnit, ProgramError, UnitShape, check_length};
-use tallyhouse_schema::{Dictionaries, Digit, Layout, TableSchema, VectorIndex};
+use tallyhouse_schema::{Dictionaries, Digit, Encoding, Layout, TableSchema, VectorIndex};
 
 use self::groups::GroupTerms;
 use super::{InputData, Rollup};
 use crate::{
     CircuitError, Cost,
     builder::{Builder, CircuitProof, Role, TableRef, Wire},
-    cost::estimate_cost,
+    cost::{TEMPORARY_ROW_BYTES, estimate_cost},
     interval::count_bits,
 };
 
@@ -29,8 +29,9 @@ use crate::{
 const CONTEXT: &[u8] = b"tallyhouse/view-audit/v2";
 /// The difference of two packed keys of this many bits cannot wrap in the field.
 const MAX_PACKED_KEY_BITS: usize = 240;
-/// The prover's hashes and hash tables for each row of the unit of a materialized view.
-const MATCHING_BYTES_PER_ROW: u64 = 192;
+/// The prover's hashes and hash tables for each row of the unit of a materialized view: 192 bytes,
+/// less the temporary values that every estimate includes.
+const MATCHING_BYTES_PER_ROW: u64 = 192 - TEMPORARY_ROW_BYTES;
 
 /// A sort key, as an order-preserving map from a row to a rank in `0..count_ranks()`.
 #[derive(Debug, Clone)]
@@ -67,6 +68,8 @@ pub struct AuditedRows {
     unit_vectors: Vec<VectorIndex>,
     view_vectors: Vec<VectorIndex>,
     groups: Option<GroupTerms>,
+    /// The memory of one row of `unit_vectors`, and of `view_vectors`.
+    row_bytes: [usize; 2],
 }
 
 /// A zero-knowledge proof of an [`AuditStatement`]. Its shape depends on the statement alone.
@@ -148,6 +151,7 @@ impl AuditedRows {
     ) -> Self {
         let Some(rollup) = rollup else {
             return Self {
+                row_bytes: [count_row_bytes(&Layout::new(schema), &view_vectors); 2],
                 unit_vectors: view_vectors.clone(),
                 view_vectors,
                 groups: None,
@@ -175,8 +179,13 @@ impl AuditedRows {
         let variables = groups.summands.iter().flat_map(|term| term.variables());
         let mut unit_vectors = BTreeSet::from_iter(variables.map(|x| x.vector));
         unit_vectors.extend(&groups.copied_vectors);
+        let unit_vectors = Vec::from_iter(unit_vectors);
         Self {
-            unit_vectors: unit_vectors.into_iter().collect(),
+            row_bytes: [
+                count_row_bytes(&layout, &unit_vectors),
+                view_vectors.len() * size_of::<i64>(),
+            ],
+            unit_vectors,
             view_vectors,
             groups: Some(groups),
         }
@@ -195,8 +204,12 @@ impl AuditStatement {
     /// Unlike other estimates, it includes the memory of the inputs.
     pub fn estimate_cost(&self) -> Result<Cost, CircuitError> {
         let mut cost = estimate_cost(self.geometry, |builder| self.build_program(builder))?;
-        let cell_count: usize = self.list_input_lengths().iter().sum();
-        cost.memory_bytes += (cell_count * size_of::<i64>()) as u64;
+        let ([unit_bytes, view_bytes], geometry) = (self.rows.row_bytes, self.geometry);
+        let view_row_count = self.page_bounds.len() * geometry.row_capacity(Level::Page)
+            + self.blocks.len() * geometry.row_capacity(Level::Block);
+        // The runs of a unit are read, and then joined.
+        cost.memory_bytes += (2 * unit_bytes * geometry.row_capacity(self.unit_level)
+            + view_bytes * view_row_count) as u64;
         if self.rows.groups.is_some() {
             cost.memory_bytes +=
                 MATCHING_BYTES_PER_ROW * self.geometry.row_capacity(self.unit_level) as u64;
@@ -294,6 +307,7 @@ impl AuditStatement {
             unit_vectors,
             view_vectors,
             groups,
+            ..
         } = &self.rows;
         let read_parts = |table, level, parts: Vec<usize>| {
             let starts = parts
@@ -356,6 +370,25 @@ impl AuditStatement {
         (packed - low).assert_small(max);
         (high - packed).assert_small(max);
     }
+}
+
+/// Returns the size of one row of the table's `vectors`, each in the narrowest type of its range.
+fn count_row_bytes(layout: &Layout, vectors: &[VectorIndex]) -> usize {
+    let mut sizes = BTreeMap::new();
+    for column in layout.columns() {
+        sizes.extend(column.validity.map(|vector| (vector, size_of::<u8>())));
+        match &column.encoding {
+            Encoding::Code(vector) => _ = sizes.insert(*vector, size_of::<i32>()),
+            Encoding::Text(vector) => _ = sizes.insert(*vector, size_of::<I256>()),
+            Encoding::Digits(digits) => sizes.extend(digits.iter().map(|digit| {
+                match digit.min < 0 || digit.max > i128::from(u16::MAX) {
+                    true => (digit.vector, size_of::<i32>()),
+                    false => (digit.vector, size_of::<u16>()),
+                }
+            })),
+        }
+    }
+    vectors.iter().filter_map(|vector| sizes.get(vector)).sum()
 }
 
 /// Reads `vectors` of full units of one `level`. The inputs of each unit begin at its entry of `starts`.

@@ -491,3 +491,14 @@ fn no_text_width_changes_a_distinct_count() {
         }
     }
 }
+
+#[test]
+fn a_shown_median_cannot_be_declared_to_have_no_values() {
+    let plan = require_size(build_plan(PORT_ID, &[PercentileContinuous(MEDIAN)]), 1);
+    assert_rejected(
+        &plan,
+        Stage::Final,
+        &[("is_positive", 0, &[])],
+        "is_positive",
+    );
+}

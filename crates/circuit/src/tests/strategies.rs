@@ -409,7 +409,7 @@ fn a_division_by_a_column_is_never_deferred() {
 
 #[test]
 fn cells_that_may_cancel_get_no_codes() {
-    let mut table = build_table(9, 1 << 30);
+    let mut table = build_table(14, 1 << 30);
     table.forced_classes = vec![(DEFERRAL, 1), ("coarsening class", 0)];
     let filter = test_between(Expr::Value(PRICE), 5, 1 << 50);
     assert!(!assert_exact(&table, &build_plan(filter, &[(Max, PRICE)])).contains(&"code"));

@@ -57,7 +57,7 @@ impl TreeStorage {
         work()
     }
 
-    pub(crate) fn get_current() -> Self {
+    pub fn get_current() -> Self {
         TREE_STORAGE.get()
     }
 }
