@@ -31,9 +31,6 @@ use crate::{
 };
 
 const HEDGE_DELAY: Duration = Duration::from_secs(10);
-/// A hedge carries an expired header, so an attempt that is alone for this long is repeated at a new one.
-/// The timeout triples with each repetition, since the node may be honest.
-const FIRST_STALL_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 
 /// A view and its table's units at one header.
@@ -101,7 +98,6 @@ impl Client {
             BTreeSet::new(),
             Delivery::new(self.session(), &self.delivery_gate),
         );
-        let mut stall_timeout = FIRST_STALL_TIMEOUT;
         // An audit can outlast a header. It then continues at a new one, with the units that remain.
         'headers: loop {
             let state = retry_until(deadline, || {
@@ -126,12 +122,7 @@ impl Client {
                 if start.elapsed() > max_age {
                     continue 'headers;
                 }
-                let unit_start = Instant::now();
-                let result = self
-                    .audit_unit(&state, unit, root, unit_start + stall_timeout, deadline)
-                    .await;
-                stall_timeout = stall_timeout.max(3 * unit_start.elapsed());
-                match result {
+                match self.audit_unit(&state, unit, root, deadline).await {
                     Ok(()) => _ = proved_units.insert((unit.id, root)),
                     Err(error)
                         if error.kind == ErrorKind::Unavailable
@@ -223,7 +214,6 @@ impl Client {
         state: &AuditedState<'_>,
         unit: &ManifestUnit,
         attested_root: Digest,
-        stall_deadline: Instant,
         deadline: Instant,
     ) -> Result<(), ClientError> {
         let (session, snapshot) = (self.session(), &state.snapshot);
@@ -264,14 +254,7 @@ impl Client {
         // A client does not know the holders of a unit. The other nodes refuse at once.
         let mut nodes = Vec::from_iter(session.genesis().list_nodes().map(|(node, _)| node));
         nodes.shuffle(&mut rand::rng());
-        let call = (session.failover()).call_with_retries(
-            nodes,
-            HEDGE_DELAY,
-            Some(stall_deadline),
-            attempt,
-        );
-        let max_faulty_clusters = session.genesis().max_faulty_clusters();
-        (call.await).map_err(|errors| ClientError::from_attempts(errors, max_faulty_clusters))
+        session.call_any(nodes, HEDGE_DELAY, attempt).await
     }
 }
 
