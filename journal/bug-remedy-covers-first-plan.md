@@ -1,4 +1,4 @@
-# The `GRANT` that a denial printed allowed only the statement's first plan
+# N64: The `GRANT` that a denial printed allowed only the statement's first plan
 
 **Partly fixed.**
 

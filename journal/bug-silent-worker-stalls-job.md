@@ -1,4 +1,4 @@
-# Lead: one silent holder stalled a long query or an audit until its timeout
+# N76: one silent holder stalled a long query or an audit until its timeout
 
 **Found by** a review of fixed timeouts (a model).
 
