@@ -2,7 +2,7 @@
 
 Release 0.3.0 fixes bugs whose causes are in the ledger's rules, in plans and in messages. Blocks and saved answers of formats 1 and 2 keep their old rules, so each such fix applies from the first block of format 3. A network of format 2 reaches it by the rolling upgrade that [format-2.md](format-2.md) describes.
 
-No fixtures of format 3 are stored yet, because it is not final.
+`tests/fixtures/format-3*.tar.xz` hold its networks and saved answers. Besides the queries of format 2, they have text `IN` lists, and an inclusive range and a second timestamp under the default grant. Their tables are too large to have an `isolated_row_count`.
 
 | Change | Selected by |
 |---|---|
@@ -24,3 +24,6 @@ No fixtures of format 3 are stored yet, because it is not final.
 | Circuit version 3: a public limit on groups under fixed classes, and text `IN` lists. `RowSample(n)` delivers only `n` rows | The head's version |
 | Heartbeats have `memory_budget_mib`, and transactions cannot grow the state beyond a share of it | The block's version |
 | `SessionCleanups`: a block deletes at most 1,024 sessions of dropped tables | The block's version |
+| `ReserveValues`, `ValueReservations` and their rejections: a write reserves dictionary capacity | The block's version |
+| A reported holder of a full segment stays lost when it attests again, and is released when the repair ends | The block's version |
+| The calls `ProbeLink` and `CheckPendingChunk`, and the file `chain/owner.v1` | Nothing |

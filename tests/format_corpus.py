@@ -47,6 +47,7 @@ CREATE TABLE ports (code VARCHAR NOT NULL, country VARCHAR, berths INTEGER)
 """
 HEADER = "id,box,note,port,firm,size,due_on,is_held,arrived_at,left_at,booked_on,dwell,rate,weight"
 RECENT = "arrived_at >= '2024-03-20'"
+BOXES = tuple(f"BOXU{index * 80:07}" for index in range(60))
 MEDIAN = "percentile_cont(0.5) WITHIN GROUP (ORDER BY dwell)"
 
 
@@ -117,6 +118,8 @@ QUERIES = {
         RECENT,
     ),
     "identifier": select("count(*), sum(dwell)", "box = 'BOXU0000042'"),
+    "text_list": select("count(*)", f"{RECENT} AND box IN {BOXES[:5]}"),
+    "long_text_list": select("count(*)", f"{RECENT} AND box IN {BOXES}"),
     "rows": Query("SELECT * FROM moves WHERE id IN (7, 1500) AND arrived_at < '2024-03-09'"),
     "newest_rows": Query(
         f"SELECT id FROM moves WHERE {RECENT} ORDER BY arrived_at DESC, id LIMIT 3"
@@ -133,6 +136,10 @@ QUERIES = {
     ),
     "default_index": select("sum(rate)", "port = 'P03'", "date_trunc('week', arrived_at)", "buyer"),
     "default_breakdown": select("avg(dwell)", "true", "firm", "buyer"),
+    "default_inclusive_range": select(
+        "sum(rate)", "arrived_at BETWEEN '2024-03-27' AND '2024-03-28 23:59:59'", "port", "buyer"
+    ),
+    "default_second_timestamp": select("count(*)", RECENT, "left_at::date", "buyer"),
     "wide_statistics": select(
         f"{MEDIAN}, max(rate), count(DISTINCT port)", RECENT, "size", "treasury"
     ),

@@ -30,7 +30,7 @@ from format_fixture import (
 )
 from network import Network, User, run_network, wait_until
 
-FORMAT_VERSIONS = (1, 2)
+FORMAT_VERSIONS = (1, 2, 3)
 
 
 @pytest.fixture(params=FORMAT_VERSIONS)
