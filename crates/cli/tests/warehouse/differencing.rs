@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use tallyhouse_client::{ErrorKind, retry_until};
+use tallyhouse_client::{ClientError, ErrorKind, retry_until};
 use tallyhouse_plan::{Expr, QueryPlan};
 use tallyhouse_query::messages::ProvePiece;
+use tallyhouse_rpc::messages::query::CLAIM_REQUIRED_MESSAGE;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -131,7 +132,10 @@ async fn differences_of_versions_reveal_one_dimension_of_a_late_row() {
 }
 
 /// Sends `plan` without a claim to a coordinator, and as that coordinator to a worker.
-async fn send_unclaimed_plan(fixture: &Fixture, plan: &QueryPlan) -> [Result<(), ErrorKind>; 2] {
+async fn request_without_claim(
+    fixture: &Fixture,
+    plan: &QueryPlan,
+) -> [Result<(), ClientError>; 2] {
     let answer = fixture.send_plan(&fixture.buyer, plan).await.map(drop);
     let forward_plan = || async {
         let table = fixture.read_table(&fixture.buyer).await;
@@ -142,7 +146,12 @@ async fn send_unclaimed_plan(fixture: &Fixture, plan: &QueryPlan) -> [Result<(),
         Ok(pool.call(nodes[1], &call, TIMEOUT).await.map(drop)?)
     };
     let piece = retry_until(Instant::now() + TIMEOUT, forward_plan).await;
-    [answer, piece].map(|result| result.map_err(|error| error.kind))
+    [answer, piece]
+}
+
+async fn send_unclaimed_plan(fixture: &Fixture, plan: &QueryPlan) -> [Result<(), ErrorKind>; 2] {
+    let outcomes = request_without_claim(fixture, plan).await;
+    outcomes.map(|result| result.map_err(|error| error.kind))
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -201,6 +210,8 @@ async fn nodes_allow_each_breakdown_until_the_table_changes() {
 async fn workers_deny_an_unclaimed_plan_over_rows_that_the_coordinator_may_not_copy() {
     let fixture = recreate_with_three_dimensions(start_with_short_runs().await).await;
     run_sql(&fixture.owner, DISABLE_COPIES).await.unwrap();
+    // Under a price, the coordinator could deny the plan for its missing escrow instead.
+    fixture.grant_aggregate("price = 0").await;
     for _ in 0..3 {
         insert_rows(
             &fixture,
@@ -210,9 +221,17 @@ async fn workers_deny_an_unclaimed_plan_over_rows_that_the_coordinator_may_not_c
     }
     // A segment stays on the candidates until its replicas have it.
     let is_denied = async {
-        while send_unclaimed_plan(&fixture, &build_allowed_plan()).await
-            != [Err(ErrorKind::Denied); 2]
-        {}
+        loop {
+            let outcomes = request_without_claim(&fixture, &build_allowed_plan()).await;
+            assert!(outcomes[0].is_err(), "an unclaimed plan was answered");
+            for error in outcomes.iter().filter_map(|x| x.as_ref().err()) {
+                assert_eq!(error.kind, ErrorKind::Denied, "{error}");
+                assert!(error.message.contains(CLAIM_REQUIRED_MESSAGE), "{error}");
+            }
+            if outcomes[1].is_err() {
+                break;
+            }
+        }
     };
     tokio::time::timeout(TIMEOUT, is_denied).await.unwrap();
     assert_eq!(query_cells(&fixture, "firm", "").await.unwrap().len(), 4);
