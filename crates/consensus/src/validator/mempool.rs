@@ -19,9 +19,9 @@ const SOURCE_BUDGET_BYTES: usize = 8 << 20;
 const FINALIZED_BUDGET_BYTES: usize = 8 << 20;
 /// The least that a record is charged, which also bounds the number of records.
 const MIN_COST_BYTES: usize = 4 << 10;
-/// From format 3 on, a larger record is announced and fetched. Indexed by [`is_user_source`]: writers
-/// wait for nodes' records, and a fetch adds round trips.
-const MAX_BROADCAST_BYTES: [usize; 2] = [32 << 10, 4 << 10];
+/// From format 3 on, a user's larger record is announced and fetched. Nodes' records are not, because
+/// admission cannot tell that they are final, so peers would fetch them from each other without end.
+const MAX_BROADCAST_BYTES: usize = 4 << 10;
 /// A conservative estimate of a validator's outbound bandwidth: 400 Mbit/s.
 const BROADCAST_BYTES_PER_MS: usize = 50_000;
 const LIFETIME_MS: u64 = 20_000;
@@ -50,12 +50,12 @@ pub(super) struct Pending {
 impl CheckedRecord {
     pub fn new(record: Record, digest: Digest, format_version: u16) -> Arc<Self> {
         let byte_count = codec::encode(&record).len();
-        let max_bytes = MAX_BROADCAST_BYTES[usize::from(is_user_source(&record.get_source()))];
+        let is_user = is_user_source(&record.get_source());
         Arc::new(Self {
             record,
             digest,
             byte_count,
-            is_announced: format_version >= 3 && byte_count > max_bytes,
+            is_announced: format_version >= 3 && is_user && byte_count > MAX_BROADCAST_BYTES,
             cost_bytes: byte_count.max(MIN_COST_BYTES),
         })
     }
@@ -282,8 +282,12 @@ impl Mempool {
 
 #[cfg(test)]
 pub(super) mod tests {
-    use tallyhouse_ledger::{Transaction, testing::TestChain};
+    use tallyhouse_ledger::{
+        BatchInfo, LaneId, SessionId, Transaction,
+        testing::{TestChain, derive_user_key},
+    };
     use tallyhouse_primitives::{Identity, Signature, Signed};
+    use tallyhouse_schema::{Column, DataType, DayRange, Role, TableSchema};
 
     use super::*;
 
@@ -335,6 +339,28 @@ pub(super) mod tests {
             mempool.remove_finalized(&HashSet::new(), LIFETIME_MS + 1);
             assert!(mempool.find_served_record(&fetched.digest).is_none());
         }
+    }
+
+    #[test]
+    fn large_record_of_a_node_is_not_announced() {
+        let (mut chain, owner) = (TestChain::new(4, 1), derive_user_key(0));
+        let schema = TableSchema::new(vec![Column::new("x", DataType::Integer, Role::Plain)]);
+        let table = chain.create_table(&owner, "t", schema.unwrap());
+        let batches = (0..500).map(|sequence| BatchInfo {
+            writer: owner.identity(),
+            session: SessionId {
+                expires_at_ms: SessionId::NEVER_EXPIRES,
+                nonce: [0; 16],
+            },
+            sequence,
+            content_digest: Digest::default(),
+            row_count: 1,
+        });
+        let mut lane = chain.state.get_lane(table, LaneId::Stream(0)).unwrap();
+        let chunk = chain.build_synthetic_chunk(&mut lane, batches.collect(), |_| DayRange::EMPTY);
+        let entry = CheckedRecord::new(chain.certify_chunk(chunk), Digest::default(), 3);
+        assert!(entry.byte_count > 32 << 10);
+        assert!(!entry.is_announced);
     }
 
     #[test]
