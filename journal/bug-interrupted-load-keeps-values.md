@@ -27,5 +27,5 @@
 An independent tester of the write path (a model) found three faults of this fix:
 
 - **N69, fixed.** Each batch checked and counted all remaining values of the file again, so a load with 800,000 new ones took 2.5 times as long. The count is now kept, and repeated only every 10 s or when the write is blocked. It has no test, since only the time differs.
-- **N70, open.** A reservation holds only counts. A write of the same values as a paused load therefore times out if both counts together exceed the limit, until the reservation expires after 120 s. Telling them apart needs the values in the ledger, and was not tried. The fix stays, because this error is retryable and the old one used up capacity for good. `a_paused_load_does_not_block_a_write_of_the_same_values` is an expected failure.
+- **[N70](bug-reservation-blocks-same-values.md).** A paused load blocked writes of the same values.
 - **N71, fixed.** After Ctrl-C, the reservation of a large `INSERT` blocked its repetition. Its id now derives from the key and the write's last value (`a_repeated_write_takes_over_the_reservation_of_an_interrupted_one`).

@@ -25,5 +25,6 @@ Release 0.3.0 fixes bugs whose causes are in the ledger's rules, in plans and in
 | Heartbeats have `memory_budget_mib`, and transactions cannot grow the state beyond a share of it | The block's version |
 | `SessionCleanups`: a block deletes at most 1,024 sessions of dropped tables | The block's version |
 | `ReserveValues`, `ValueReservations` and their rejections: a write reserves dictionary capacity | The block's version |
+| `PublishFingerprints`, `ValueFingerprints` and the query `ValueReservations`: [writes of the same values share it](bug-reservation-blocks-same-values.md) | The block's version |
 | A reported holder of a full segment stays lost when it attests again, and is released when the repair ends | The block's version |
 | The calls `ProbeLink` and `CheckPendingChunk`, and the file `chain/owner.v1` | Nothing |

@@ -708,9 +708,7 @@ async fn concurrent_writes_above_one_transaction_still_share_transactions() {
     assert!(totals.outcome_count < 10, "{totals:?}");
 }
 
-/// A known issue: a reservation holds only counts, so values that two writes share count twice.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "have reserved the dictionary capacity")]
 async fn a_paused_load_does_not_block_a_write_of_the_same_values() {
     let (mut fixture, session) = start_with_limited_writer().await;
     let writer = fixture.open_writer(1).await.unwrap();
@@ -722,6 +720,69 @@ async fn a_paused_load_does_not_block_a_write_of_the_same_values() {
         writer.write_rows(build_distinct_rows(4_000..5_000)).await
     };
     fixture.network.run_until(write_rows).await.unwrap();
+}
+
+/// Starts a load of `ids`, and sends the first 1,024 of them.
+async fn start_paused_load(
+    session: &Arc<Session>,
+    name: &TableName,
+    id: u8,
+    ids: Range<i128>,
+) -> Result<Load, WriteError> {
+    let mut load = start_checked_load(session, name, id, &build_distinct_rows(ids.clone())).await;
+    load.write_rows(build_distinct_rows(ids.start..ids.start + 1_024))
+        .await?;
+    load.flush_batches().await?;
+    Ok(load)
+}
+
+#[tokio::test(start_paused = true)]
+async fn paused_loads_share_the_capacity_for_their_common_values() {
+    for is_reversed in [false, true] {
+        let (mut fixture, session) = start_with_limited_writer().await;
+        let run_loads = async {
+            let mut loads = Vec::new();
+            for (id, ids) in [(0, 0..4_800), (1, 1_500..5_242)] {
+                let load = start_paused_load(&session, &fixture.name, id, ids.clone()).await?;
+                loads.push((load, ids.start + 1_024..ids.end));
+            }
+            loads.rotate_left(is_reversed.into());
+            for (mut load, ids) in loads {
+                load.write_rows(build_distinct_rows(ids)).await?;
+                load.finish().await?;
+            }
+            Ok::<_, WriteError>(())
+        };
+        fixture.network.run_until(run_loads).await.unwrap();
+        assert_eq!(list_registered_ids(&fixture), Vec::from_iter(0..5_242));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_that_shares_too_few_values_with_a_paused_load_adds_none() {
+    let (mut fixture, session) = start_with_limited_writer().await;
+    let run_loads = async {
+        let _load = start_paused_load(&session, &fixture.name, 0, 0..4_800).await;
+        start_paused_load(&session, &fixture.name, 1, 1_500..5_243).await
+    };
+    assert!(fixture.network.run_until(run_loads).await.is_err());
+    assert_eq!(list_registered_ids(&fixture).len(), 1_024);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_keeps_shared_capacity_after_the_other_load_is_aborted() {
+    let (mut fixture, session) = start_with_limited_writer().await;
+    let writer = fixture.open_writer(1).await.unwrap();
+    let run_loads = async {
+        let mut first = start_paused_load(&session, &fixture.name, 0, 0..5_000).await?;
+        let mut second = start_paused_load(&session, &fixture.name, 1, 1_024..5_000).await?;
+        first.abort(ClientError::unavailable("interrupted")).await;
+        let result = writer.write_rows(build_distinct_rows(6_000..7_000)).await;
+        assert!(result.unwrap_err().cause.message.contains("have reserved"));
+        second.write_rows(build_distinct_rows(2_048..5_000)).await?;
+        second.finish().await
+    };
+    fixture.network.run_until(run_loads).await.unwrap();
 }
 
 #[tokio::test(start_paused = true)]

@@ -38,7 +38,7 @@ pub use rejection::Rejection;
 pub use state::{
     access::Access,
     accounts::{Account, Contribution, Escrow, Purchases, Revenue, Totals},
-    dictionary_quota::{DictionaryQuota, VALUE_RESERVATION_LIFETIME_MS, ValueReservation},
+    dictionary_quota::DictionaryQuota,
     lanes::{Lane, SESSION_RETENTION_MS, SegmentHolders, Session, Vote},
     liveness::Liveness,
     reader::{Outcome, StateReader},
@@ -46,6 +46,10 @@ pub use state::{
     tables::{
         DictionaryHead, DictionaryUsage, MAX_DICTIONARY_VALUES, Replication, Table,
         TableDefinition, TableHead, TableUsage, View,
+    },
+    value_reservation::{
+        FingerprintPage, MAX_PAGE_FINGERPRINTS, ReservationOverlap, VALUE_RESERVATION_LIFETIME_MS,
+        ValueReservation, ValueReservationId, compute_value_fingerprint,
     },
 };
 pub use tallyhouse_curve::CompressedPoint;

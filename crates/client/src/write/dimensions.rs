@@ -14,6 +14,27 @@ use tokio::time::Instant;
 use super::encoder::{TableEncoder, resolve_writer};
 use crate::{ClientError, HeaderChoice, Session, TableSnapshot, retry_until};
 
+/// Returns the quota of `session` at the height of `snapshot`, which is recent.
+pub(super) async fn read_dictionary_quota(
+    session: &Session,
+    snapshot: &TableSnapshot,
+    deadline: Instant,
+) -> Result<DictionaryQuota, ClientError> {
+    let (table, writer) = (snapshot.table.id, session.identity());
+    let definition = &snapshot.table.definition;
+    let query = match writer == definition.name.namespace {
+        true => StateQuery::TableById(table),
+        false => StateQuery::DictionaryQuota { table, writer },
+    };
+    let header = HeaderChoice::AtHeight(snapshot.header().height);
+    let read_quota = || {
+        session.read_state(header, vec![query.clone()], move |state| {
+            state.get_dictionary_quota(table, writer)
+        })
+    };
+    Ok(retry_until(deadline, read_quota).await?.value?)
+}
+
 /// Distinct values of dimensions, by column.
 #[derive(Debug, Clone, Default)]
 pub struct DimensionValues(pub(super) BTreeMap<ColumnIndex, BTreeSet<Value>>);
@@ -114,24 +135,12 @@ impl DimensionValues {
         if self.0.is_empty() {
             return Ok(());
         }
-        let (table, writer) = (snapshot.table.id, session.identity());
-        let definition = &snapshot.table.definition;
-        let query = match writer == definition.name.namespace {
-            true => StateQuery::TableById(table),
-            false => StateQuery::DictionaryQuota { table, writer },
-        };
-        let header = HeaderChoice::AtHeight(snapshot.header().height);
-        let read_quota = || {
-            session.read_state(header, vec![query.clone()], move |state| {
-                state.get_dictionary_quota(table, writer)
-            })
-        };
-        let quota = retry_until(deadline, read_quota).await?.value?;
+        let quota = read_dictionary_quota(session, snapshot, deadline).await?;
         let parameters = session.genesis().parameters();
         self.check_quota(
             quota,
             parameters,
-            &definition.schema,
+            &snapshot.table.definition.schema,
             &snapshot.dictionaries,
         )
     }

@@ -160,8 +160,7 @@ impl Load {
         let values = values.check_encoder(&self.encoder).await?;
         // No segment has this index. A resumed load takes over the reservation of a killed one.
         let nonce = self.placer.derive_nonce(!self.options.first_segment);
-        self.encoder.plan_values(values, nonce).await;
-        Ok(())
+        self.encoder.plan_values(values, nonce).await
     }
 
     /// Passing exactly this many rows to each [`Load::write_rows`] avoids a copy.

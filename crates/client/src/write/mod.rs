@@ -5,6 +5,7 @@
 mod dimensions;
 mod draft;
 mod encoder;
+mod fingerprints;
 mod lane_choice;
 mod load;
 mod outcome;

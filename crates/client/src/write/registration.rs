@@ -8,13 +8,17 @@ use std::{
 
 use tallyhouse_ledger::{
     DictionaryUsage, MAX_OPERATIONS, MAX_TRANSACTION_BYTES, MAX_TRANSACTION_VALUES, Operation,
-    Rejection, VALUE_RESERVATION_LIFETIME_MS,
+    Rejection, ReservationOverlap, VALUE_RESERVATION_LIFETIME_MS,
 };
 use tallyhouse_primitives::{Digest, codec};
 use tallyhouse_schema::{ColumnIndex, Dictionaries, MAX_COLUMNS, Value};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
-use super::{DimensionValues, encoder::TableEncoder};
+use super::{
+    DimensionValues,
+    encoder::TableEncoder,
+    fingerprints::{PublishedReservation, compute_fingerprints},
+};
 use crate::ClientError;
 
 const RENEWAL_INTERVAL: Duration = Duration::from_millis(VALUE_RESERVATION_LIFETIME_MS / 4);
@@ -22,6 +26,8 @@ const RENEWAL_INTERVAL: Duration = Duration::from_millis(VALUE_RESERVATION_LIFET
 const MAX_COMBINED_WRITE_VALUES: usize = 1_024;
 /// The interval between passes over many planned values, which find those that others registered.
 const RECOUNT_INTERVAL: Duration = Duration::from_secs(10);
+/// The interval between a blocked write's downloads of the other writes' fingerprints.
+const OVERLAP_SEARCH_INTERVAL: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(500);
 /// A reservation that is not released in this time expires instead.
 const RELEASE_TIMEOUT: Duration = Duration::from_secs(2);
@@ -38,6 +44,12 @@ pub(super) struct Registration {
     is_load: bool,
     /// Set while the ledger may hold the reservation `nonce`.
     reserved_at: Option<Instant>,
+    /// Whether the load publishes the fingerprints of its values before it reserves capacity.
+    is_near_limit: bool,
+    /// Whether the reservation `nonce` has those fingerprints.
+    is_published: bool,
+    /// The reservation with which this one shares the capacity for their common values.
+    overlapping_reservation: Option<PublishedReservation>,
 }
 
 impl Registration {
@@ -48,9 +60,18 @@ impl Registration {
             nonce: [0; 16],
             is_load: false,
             reserved_at: None,
+            is_near_limit: false,
+            is_published: false,
+            overlapping_reservation: None,
             planned_usage: DictionaryUsage::default(),
             counted_at: Instant::now(),
         }
+    }
+
+    fn clear_reservation(&mut self) {
+        self.reserved_at = None;
+        self.is_published = false;
+        self.overlapping_reservation = None;
     }
 
     fn count_planned_values(&mut self, dictionaries: &Dictionaries) {
@@ -72,7 +93,7 @@ impl Registration {
     }
 }
 
-fn add_usage<'a>(
+pub(super) fn add_usage<'a>(
     usage: &mut DictionaryUsage,
     values: impl Iterator<Item = (ColumnIndex, &'a Value)>,
 ) {
@@ -84,11 +105,17 @@ fn add_usage<'a>(
 
 impl TableEncoder {
     /// Makes registrations reserve capacity for all of `values`. Loads with one `nonce` share it.
-    pub async fn plan_values(&self, values: DimensionValues, nonce: [u8; 16]) {
-        let registration = &mut *self.registration.lock().await;
+    pub async fn plan_values(
+        &self,
+        values: DimensionValues,
+        nonce: [u8; 16],
+    ) -> Result<(), ClientError> {
+        let (registration, snapshot) = (&mut *self.registration.lock().await, self.get_snapshot());
+        registration.is_near_limit = self.is_near_limit(&values, &snapshot).await?;
         (registration.planned_values, registration.nonce) = (values, nonce);
         registration.is_load = true;
-        registration.count_planned_values(&self.get_snapshot().dictionaries);
+        registration.count_planned_values(&snapshot.dictionaries);
+        Ok(())
     }
 
     /// Frees the capacity that is still reserved when a load ends.
@@ -98,8 +125,10 @@ impl TableEncoder {
     }
 
     async fn release_reservation(&self, registration: &mut Registration) {
-        if registration.reserved_at.take().is_some() {
-            let operation = self.build_reservation(registration.nonce, DictionaryUsage::default());
+        if registration.reserved_at.is_some() {
+            registration.clear_reservation();
+            let operation =
+                self.build_reservation(registration.nonce, DictionaryUsage::default(), None);
             let deadline = Instant::now() + RELEASE_TIMEOUT;
             _ = self
                 .client
@@ -128,7 +157,10 @@ impl TableEncoder {
         let result = self
             .submit_values(registration, Arc::unwrap_or_clone(values), deadline)
             .await;
-        if result.as_ref().is_err_and(|error| !error.is_retryable()) {
+        // A write still has its reservation if another one registered its last values.
+        let has_ended =
+            (result.as_ref()).map_or_else(|x| !x.is_retryable(), |()| !registration.is_load);
+        if has_ended {
             self.release_reservation(registration).await;
         }
         result
@@ -180,6 +212,12 @@ impl TableEncoder {
             let digest = Digest::hash_value("tallyhouse/value-reservation/v1", &input);
             registration.nonce = std::array::from_fn(|index| digest.0[index]);
         }
+        let lifetime = Duration::from_millis(VALUE_RESERVATION_LIFETIME_MS);
+        registration.is_published &= registration.is_load
+            && registration
+                .reserved_at
+                .is_some_and(|x| x.elapsed() < lifetime);
+        let mut next_search_time = Instant::now();
         let (mut is_renewal, mut can_reserve) = (values.0.is_empty(), true);
         let (mut snapshot, mut is_blocked, mut missing_count) = (self.get_snapshot(), false, None);
         loop {
@@ -220,6 +258,18 @@ impl TableEncoder {
                 if Instant::now() + 3 * RETRY_DELAY >= deadline {
                     return Err(ClientError::unavailable(Rejection::ValuesReserved));
                 }
+                if later_count > 0 && Instant::now() >= next_search_time {
+                    let search = self.find_overlapping_reservation(
+                        registration.nonce,
+                        &all_values,
+                        &snapshot,
+                    );
+                    // After a failure, the write waits as for a reservation of other values.
+                    if let Ok(Ok(other)) = timeout_at(deadline - 3 * RETRY_DELAY, search).await {
+                        registration.overlapping_reservation = other;
+                    }
+                    next_search_time = Instant::now() + OVERLAP_SEARCH_INTERVAL;
+                }
                 tokio::time::sleep(RETRY_DELAY).await;
             }
             let is_reserving = can_reserve
@@ -227,14 +277,35 @@ impl TableEncoder {
                 && operations.len() < MAX_OPERATIONS
                 && (later_count > 0 || registration.reserved_at.is_some() || is_blocked);
             if is_reserving {
-                operations.insert(0, self.build_reservation(registration.nonce, usage));
+                let is_shared =
+                    registration.is_near_limit || registration.overlapping_reservation.is_some();
+                if is_shared && later_count > 0 && !registration.is_published {
+                    registration.reserved_at.get_or_insert_with(Instant::now);
+                    let all_values = values
+                        .iter_values()
+                        .chain(registration.planned_values.iter_values());
+                    self.publish_fingerprints(registration.nonce, compute_fingerprints(all_values))
+                        .await?;
+                    registration.is_published = true;
+                    deadline = Instant::now() + self.timeout;
+                }
+                let overlap = registration.overlapping_reservation.as_ref().map(|other| {
+                    let later_values = values.iter_values().skip(value_count);
+                    other.compute_overlap(
+                        later_values.chain(registration.planned_values.iter_values()),
+                    )
+                });
+                self.add_reservation(&mut operations, registration, usage, overlap);
             }
             let (header, result) = self.client.commit_transaction(operations, deadline).await?;
             is_blocked = result == Err(Rejection::ValuesReserved);
             match result {
                 Ok(()) => {
                     registration.progress_time = Instant::now();
-                    registration.reserved_at = (is_reserving && later_count > 0).then(Instant::now);
+                    match is_reserving && later_count > 0 {
+                        true => registration.reserved_at = Some(Instant::now()),
+                        false => registration.clear_reservation(),
+                    }
                     is_renewal = false;
                 }
                 Err(Rejection::ValuesReserved) => {}
@@ -246,12 +317,39 @@ impl TableEncoder {
         }
     }
 
-    fn build_reservation(&self, nonce: [u8; 16], usage: DictionaryUsage) -> Operation {
+    /// Makes the registrations `operations` use the write's reservation, and leave `usage` in it.
+    fn add_reservation(
+        &self,
+        operations: &mut Vec<Operation>,
+        registration: &Registration,
+        mut usage: DictionaryUsage,
+        overlap: Option<ReservationOverlap>,
+    ) {
+        let nonce = registration.nonce;
+        if let Some(&Operation::RegisterValues { column, .. }) = operations.first()
+            && registration.is_published
+            && operations.len() + 1 < MAX_OPERATIONS
+        {
+            // The ledger deducts published values, although `usage` already excludes them.
+            operations.push(self.build_reservation(nonce, usage.clone(), overlap.clone()));
+            // Overlaps with this reservation must apply until its last values are registered.
+            usage.value_counts.entry(column).or_default();
+        }
+        operations.insert(0, self.build_reservation(nonce, usage, overlap));
+    }
+
+    fn build_reservation(
+        &self,
+        nonce: [u8; 16],
+        usage: DictionaryUsage,
+        overlap: Option<ReservationOverlap>,
+    ) -> Operation {
         let table = self.table.id;
         Operation::ReserveValues {
             table,
             nonce,
             usage,
+            overlap,
         }
     }
 

@@ -70,6 +70,8 @@ pub enum StateQuery {
     AggregateTerms { table: TableId, grantee: Grantee },
     /// `list_dropped_tables`. From format 3 on.
     DroppedTables(Identity),
+    /// `list_value_reservations` and `list_value_fingerprints`. From format 3 on.
+    ValueReservations(TableId),
 }
 
 impl StateQuery {
@@ -119,6 +121,12 @@ impl StateQuery {
             Self::Replication(table) => _ = state.get_replication(table),
             Self::AggregateTerms { table, grantee } => {
                 _ = state.get_aggregate_terms(table, grantee)
+            }
+            Self::ValueReservations(table) => {
+                _ = (
+                    state.list_value_reservations(table, 0),
+                    state.list_value_fingerprints(table),
+                );
             }
             Self::DroppedTables(namespace) => _ = state.list_dropped_tables(namespace),
             Self::Escrow(id) => _ = state.get_escrow(id),

@@ -7,7 +7,7 @@ use tallyhouse_plan::{AggregatePolicy, DimensionUse, ViewDefinition};
 use tallyhouse_primitives::{ClusterId, Digest, Identity, Signable, Signed, codec::Extension};
 use tallyhouse_schema::{DayRange, TableSchema, Value};
 
-use crate::{DictionaryUsage, SessionId, TableId};
+use crate::{DictionaryUsage, FingerprintPage, ReservationOverlap, SessionId, TableId};
 
 pub const MAX_TRANSACTION_BYTES: usize = 512 << 10;
 pub const MAX_OPERATIONS: usize = 256;
@@ -137,6 +137,16 @@ pub enum Operation {
         table: TableId,
         nonce: [u8; 16],
         usage: DictionaryUsage,
+        overlap: Option<ReservationOverlap>,
+    },
+    /// Identifies values of the signer's reservation `nonce`, which shrinks when any writer registers
+    /// one of them. Page 0 replaces all earlier pages. Needs INSERT.
+    PublishFingerprints {
+        #[serde(serialize_with = "Extension::<3>::serialize_variant")]
+        table: TableId,
+        nonce: [u8; 16],
+        page_index: u16,
+        page: FingerprintPage,
     },
 }
 

@@ -12,6 +12,7 @@ const OPERATION_WORK: usize = 32;
 const TABLE_WORK: usize = 128;
 const ESCROW_WORK: usize = 8;
 const BATCH_WORK: usize = 4;
+const FINGERPRINTS_PER_WORK_UNIT: usize = 8;
 
 impl Operation {
     pub fn count_values(&self) -> usize {
@@ -31,6 +32,7 @@ impl Operation {
                 genesis.cluster_count() * ESCROW_WORK
             }
             Self::ReserveValues { usage, .. } => usage.value_counts.len(),
+            Self::PublishFingerprints { page, .. } => page.len() / FINGERPRINTS_PER_WORK_UNIT,
             _ => self.count_values(),
         };
         OPERATION_WORK + variable_work

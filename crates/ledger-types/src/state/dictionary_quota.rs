@@ -1,29 +1,16 @@
 //! The limits on new dictionary values. Validators apply them to each registration, and clients to
 //! a whole write before its first registration.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
-use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::{Identity, codec};
+use tallyhouse_primitives::codec;
 use tallyhouse_schema::{Column, ColumnIndex, Dictionary, Value};
 
 use super::tables::DictionaryUsage;
 use crate::{
-    Grantee, MAX_DICTIONARY_VALUES, Parameters, Rejection, TableUsage, rejection::check_limit,
+    Grantee, MAX_DICTIONARY_VALUES, Parameters, Rejection, TableUsage, ValueReservation,
+    rejection::check_limit,
 };
-
-pub const VALUE_RESERVATION_LIFETIME_MS: u64 = 120_000;
-
-/// The capacity for the values that one write has yet to register.
-#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ValueReservation {
-    pub writer: Identity,
-    pub nonce: [u8; 16],
-    /// `None` for the owner.
-    pub grantee: Option<Grantee>,
-    pub usage: DictionaryUsage,
-    pub expires_at_ms: u64,
-}
 
 /// Returns one grantee's share of a table's `quota`.
 fn compute_share(parameters: &Parameters, quota: u64) -> u128 {
@@ -65,23 +52,46 @@ impl DictionaryQuota {
     }
 
     /// Checks that `reservations` still fit the limits on bytes, and those of `columns`, each of which
-    /// comes with the length of its dictionary.
+    /// comes with the length of its dictionary. `grantee_usages` has what their grantees registered.
     pub fn check_reservations(
         &self,
         parameters: &Parameters,
         columns: impl IntoIterator<Item = (ColumnIndex, u32)>,
         reservations: &[Arc<ValueReservation>],
+        grantee_usages: &BTreeMap<Grantee, &DictionaryUsage>,
     ) -> Result<(), Rejection> {
+        let own_grantee = self.grantee_usage.as_ref().map(|(grantee, _)| *grantee);
+        let mut own_reservations = reservations.to_vec();
+        own_reservations.retain(|x| x.grantee == own_grantee);
+        let [all_groups, own_groups] = [reservations, &own_reservations].map(|list| {
+            let mut groups = BTreeMap::<_, Vec<_>>::new();
+            for reservation in list {
+                let usages = (&reservation.usage, reservation.find_shared_usage(list));
+                groups.entry(reservation.grantee).or_default().push(usages);
+            }
+            groups
+        });
         let is_within_limit =
             |used: u64, limit: u64, get_amount: &dyn Fn(&DictionaryUsage) -> u64| {
-                let get_reserved = |x: &Arc<ValueReservation>| u128::from(get_amount(&x.usage));
-                let table_total =
-                    u128::from(used) + reservations.iter().map(get_reserved).sum::<u128>();
-                table_total <= u128::from(limit)
-                    && self.grantee_usage.as_ref().is_none_or(|(grantee, usage)| {
-                        let own = reservations.iter().filter(|x| x.grantee == Some(*grantee));
-                        u128::from(get_amount(usage)) + own.map(get_reserved).sum::<u128>()
-                            <= compute_share(parameters, limit)
+                let sum_group = |group: &Vec<(_, Option<_>)>| -> u128 {
+                    let amounts = group.iter().map(|&(usage, shared_usage)| {
+                        get_amount(usage).saturating_sub(shared_usage.map_or(0, get_amount))
+                    });
+                    amounts.map(u128::from).sum()
+                };
+                let share = compute_share(parameters, limit);
+                // Overlaps are not verified, so a grantee's total can exceed what it may register.
+                let totals = all_groups.iter().map(|(grantee, group)| {
+                    sum_group(group).min(grantee.map_or(u128::MAX, |grantee| {
+                        let registered = grantee_usages.get(&grantee).map_or(0, |x| get_amount(x));
+                        share.saturating_sub(registered.into())
+                    }))
+                });
+                u128::from(used) + totals.sum::<u128>() <= u128::from(limit)
+                    && self.grantee_usage.as_ref().is_none_or(|(_, usage)| {
+                        u128::from(get_amount(usage))
+                            + own_groups.values().map(sum_group).sum::<u128>()
+                            <= share
                     })
             };
         let has_value_capacity = columns.into_iter().all(|(column, length)| {

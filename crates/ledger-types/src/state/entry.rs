@@ -10,7 +10,11 @@ use serde::{Deserialize, Serialize};
 use tallyhouse_plan::DimensionAllowance;
 use tallyhouse_primitives::{ClusterId, Digest, Identity, NodeId};
 
-use super::{dictionary_quota::ValueReservation, runs::RunAllocator, tables::DictionaryUsage};
+use super::{
+    runs::RunAllocator,
+    tables::DictionaryUsage,
+    value_reservation::{FingerprintPage, ValueReservation, ValueReservationId},
+};
 use crate::{
     Account, Contribution, Escrow, Grant, Grantee, Lane, LaneId, Liveness, Outcome, Privilege,
     Purchases, Rejection, Replication, Reservation, Revenue, SegmentHolders, Session, SessionId,
@@ -126,6 +130,8 @@ define_collections! {
     ValueReservations: (), TableId => Vec<Arc<ValueReservation>>;
     /// The dropped tables that may still have sessions without an expiry. From format 3 on.
     SessionCleanups: (), TableId => ();
+    /// Keyed by reservation and page index, and deleted with the reservation. From format 3 on.
+    ValueFingerprints: TableId, (ValueReservationId, u16) => FingerprintPage;
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

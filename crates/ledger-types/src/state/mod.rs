@@ -10,3 +10,4 @@ pub mod manifest;
 pub mod reader;
 pub mod runs;
 pub mod tables;
+pub mod value_reservation;

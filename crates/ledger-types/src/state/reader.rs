@@ -1,6 +1,6 @@
 //! Typed reads that work on a node's full state and on a client's verified proof alike.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_plan::DimensionAllowance;
@@ -8,10 +8,10 @@ use tallyhouse_primitives::{ClusterId, Identity, codec::Extension};
 
 use super::entry::*;
 use crate::{
-    Access, Account, AggregateTerms, Contribution, DictionaryQuota, Escrow, EscrowId, Grant,
-    Grantee, Lane, LaneId, Privilege, Purchases, Rejection, Replication, Reservation, Revenue,
-    Session, SessionId, Table, TableHead, TableId, TableName, TableUsage, Totals, TransactionId,
-    View,
+    Access, Account, AggregateTerms, Contribution, DictionaryQuota, Escrow, EscrowId,
+    FingerprintPage, Grant, Grantee, Lane, LaneId, Privilege, Purchases, Rejection, Replication,
+    Reservation, Revenue, Session, SessionId, Table, TableHead, TableId, TableName, TableUsage,
+    Totals, TransactionId, ValueReservation, ValueReservationId, View,
 };
 
 /// The result of an executed transaction.
@@ -123,6 +123,30 @@ pub trait StateReader: EntrySource {
             table_usage: self.get_table_usage(table).unwrap_or_default(),
             grantee_usage,
         })
+    }
+
+    /// Returns the reservations of dictionary capacity that have not expired at `timestamp_ms`.
+    fn list_value_reservations(
+        &self,
+        table: TableId,
+        timestamp_ms: u64,
+    ) -> Vec<Arc<ValueReservation>> {
+        let stored = self.get::<ValueReservations>(&(), &table);
+        let mut reservations = stored.cloned().unwrap_or_default();
+        reservations.retain(|reservation| reservation.expires_at_ms > timestamp_ms);
+        reservations
+    }
+
+    /// Returns the published pages of each reservation, expired ones included.
+    fn list_value_fingerprints(
+        &self,
+        table: TableId,
+    ) -> BTreeMap<ValueReservationId, Vec<FingerprintPage>> {
+        let mut pages = BTreeMap::<_, Vec<_>>::new();
+        for ((id, _), page) in self.list::<ValueFingerprints>(&table) {
+            pages.entry(id).or_default().push(page);
+        }
+        pages
     }
 
     /// Returns the name and head of every table of a namespace.

@@ -179,6 +179,7 @@ impl Executor {
         state.remove_group::<Allowances>(&table);
         state.remove_group::<DictionaryUsages>(&table);
         state.remove::<ValueReservations>(&(), &table);
+        state.remove_group::<ValueFingerprints>(&table);
         state.remove_group::<Lanes>(&table);
         state.remove_group::<Holders>(&table);
         state.remove::<RunAllocators>(&(), &table);
@@ -393,12 +394,9 @@ impl Executor {
         if dictionary.len() == old_length {
             return Ok(());
         }
-        let reservations = self.list_value_reservations(table);
-        quota.check_reservations(
-            self.genesis.parameters(),
-            [(index, dictionary.len())],
-            &reservations,
-        )?;
+        let new_values = dictionary.iter_values().skip(old_length as usize);
+        let reservations = self.deduct_registered_values(table, index, new_values);
+        self.check_value_reservations(table, &quota, [(index, dictionary.len())], &reservations)?;
         self.state.put::<TableUsages>((), table, quota.table_usage);
         if let Some((grantee, usage)) = quota.grantee_usage {
             self.state.put::<DictionaryUsages>(table, grantee, usage);

@@ -91,10 +91,14 @@ impl State {
         let (vector_count, unit_count) = (usize::from(content.vector_count), content.units.len());
         let dictionary_sizes =
             (content.dictionaries.values()).map(|x| estimate_dictionary_bytes(x.len() as usize));
+        let pages = self.list_value_fingerprints(table).into_values().flatten();
         let byte_count = schema.columns().len() * COLUMN_BYTES
             + unit_count.min(1) * vector_count * VECTOR_LAYOUT_BYTES
             + unit_count * (UNIT_BYTES + vector_count * UNIT_VECTOR_BYTES)
-            + dictionary_sizes.sum::<usize>();
+            + dictionary_sizes.sum::<usize>()
+            + pages
+                .map(|page| size_of_val(page.as_slice()))
+                .sum::<usize>();
         Some(byte_count as u64 + self.get_table_usage(table)?.metadata_bytes)
     }
 
@@ -129,6 +133,7 @@ impl Executor {
             }
             Operation::CreateView { table, .. }
             | Operation::Grant { table, .. }
+            | Operation::PublishFingerprints { table, .. }
             | Operation::RegisterValues { table, .. } => Some(*table),
             Operation::UpdateGrant(update) => Some(update.table),
             Operation::Transfer { .. } | Operation::FundEscrows { .. } => None,

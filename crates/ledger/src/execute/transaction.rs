@@ -164,7 +164,14 @@ impl Executor {
                 table,
                 nonce,
                 ref usage,
-            } => self.reserve_values(signer, table, nonce, usage),
+                ref overlap,
+            } => self.reserve_values(table, (signer, nonce), usage, overlap.as_ref()),
+            Operation::PublishFingerprints {
+                table,
+                nonce,
+                page_index,
+                ref page,
+            } => self.publish_fingerprints(table, (signer, nonce), page_index, page),
             Operation::ReserveRows(request) => self.reserve_rows(signer, request),
             Operation::SetReplication {
                 table,

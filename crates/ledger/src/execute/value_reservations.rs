@@ -1,34 +1,36 @@
 //! Dictionary capacity for writes that register their values in several transactions, so that no
 //! concurrent write makes them fail halfway.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
-use tallyhouse_primitives::Identity;
+use tallyhouse_primitives::codec;
+use tallyhouse_schema::{ColumnIndex, Value};
 
 use super::Executor;
 use crate::{
-    DictionaryUsage, Privilege, Rejection, StateReader, TableId, VALUE_RESERVATION_LIFETIME_MS,
-    ValueReservation, state::entry::ValueReservations,
+    DictionaryQuota, DictionaryUsage, FingerprintPage, MAX_PAGE_FINGERPRINTS, Privilege, Rejection,
+    ReservationOverlap, StateReader, TableId, VALUE_RESERVATION_LIFETIME_MS, ValueReservation,
+    ValueReservationId, compute_value_fingerprint,
+    internal::check_limit,
+    state::entry::{DictionaryUsages, ValueFingerprints, ValueReservations},
 };
 
 const MAX_TABLE_RESERVATIONS: usize = 64;
 const MAX_GRANTEE_RESERVATIONS: usize = 16;
+/// Each registered value is looked up in all of a table's pages of fingerprints.
+const MAX_TABLE_PAGES: usize = 32;
+/// Each registration rewrites the reservations that have fingerprints.
+const MAX_PUBLISHED_RESERVATIONS: usize = 8;
 
 impl Executor {
-    pub(super) fn list_value_reservations(&self, table: TableId) -> Vec<Arc<ValueReservation>> {
-        let stored = self.state.get::<ValueReservations>(&(), &table);
-        let mut reservations = stored.cloned().unwrap_or_default();
-        reservations.retain(|reservation| reservation.expires_at_ms > self.timestamp_ms);
-        reservations
-    }
-
     pub(super) fn reserve_values(
         &mut self,
-        writer: Identity,
         table: TableId,
-        nonce: [u8; 16],
+        id: ValueReservationId,
         usage: &DictionaryUsage,
+        overlap: Option<&ReservationOverlap>,
     ) -> Result<(), Rejection> {
+        let (writer, _) = id;
         (self.state).check_privilege(table, writer, Privilege::Insert)?;
         let schema = &self.load_definition(table)?.schema;
         let lacks_dictionary = |index: &&_| {
@@ -36,39 +38,186 @@ impl Executor {
                 .get_column(**index)
                 .is_none_or(|x| !x.has_dictionary())
         };
-        if let Some(index) = usage.value_counts.keys().find(lacks_dictionary) {
+        let usages = overlap.map(|x| &x.usage).into_iter().chain([usage]);
+        if let Some(index) = usages
+            .flat_map(|x| x.value_counts.keys())
+            .find(lacks_dictionary)
+        {
             return Err(Rejection::InvalidInput(format!(
                 "column index {index} has no dictionary"
             )));
         }
-        let quota = self.state.get_dictionary_quota(table, writer)?;
-        let grantee = quota.grantee_usage.as_ref().map(|(grantee, _)| *grantee);
-        let mut reservations = self.list_value_reservations(table);
-        reservations.retain(|other| (other.writer, other.nonce) != (writer, nonce));
+        let mut reservations = self.state.list_value_reservations(table, self.timestamp_ms);
+        reservations.retain(|other| other.id != id);
         if !usage.value_counts.is_empty() {
-            reservations.push(Arc::new(ValueReservation {
-                writer,
-                nonce,
-                grantee,
-                usage: usage.clone(),
-                expires_at_ms: self.timestamp_ms + VALUE_RESERVATION_LIFETIME_MS,
-            }));
-            let grantee_count = reservations.iter().filter(|x| x.grantee == grantee).count();
-            if reservations.len() > MAX_TABLE_RESERVATIONS
-                || grantee.is_some() && grantee_count > MAX_GRANTEE_RESERVATIONS
-            {
-                return Err(Rejection::TooManyValueReservations);
-            }
+            let index = self.add_empty_reservation(table, id, &mut reservations)?;
+            Arc::make_mut(&mut reservations[index]).usage = usage.clone();
+            // In a cycle of overlaps, no reservation would keep the capacity.
+            let overlap = overlap.filter(|overlap| {
+                (reservations[..index].iter())
+                    .any(|x| x.id == overlap.other && x.find_shared_usage(&reservations).is_none())
+            });
+            Arc::make_mut(&mut reservations[index]).overlap = overlap.cloned();
             let dictionaries = &self.state.get_content(table)?.dictionaries;
             let columns = (usage.value_counts.keys())
                 .map(|x| (*x, dictionaries.get(x).map_or(0, |x| x.len())));
-            quota.check_reservations(self.genesis.parameters(), columns, &reservations)?;
+            let quota = self.state.get_dictionary_quota(table, writer)?;
+            self.check_value_reservations(table, &quota, columns, &reservations)?;
         }
+        self.store_value_reservations(table, reservations);
+        Ok(())
+    }
+
+    pub(super) fn publish_fingerprints(
+        &mut self,
+        table: TableId,
+        id: ValueReservationId,
+        page_index: u16,
+        page: &FingerprintPage,
+    ) -> Result<(), Rejection> {
+        (self.state).check_privilege(table, id.0, Privilege::Insert)?;
+        check_limit(
+            "the page's fingerprint count",
+            page.len(),
+            MAX_PAGE_FINGERPRINTS,
+        )?;
+        if !page.is_sorted() {
+            return Err(Rejection::InvalidInput(format!(
+                "the fingerprints of page {page_index} are not in ascending order"
+            )));
+        }
+        let mut reservations = self.state.list_value_reservations(table, self.timestamp_ms);
+        if reservations.iter().all(|other| other.id != id) {
+            self.add_empty_reservation(table, id, &mut reservations)?;
+        }
+        self.store_value_reservations(table, reservations);
+        if page_index == 0 {
+            self.retain_fingerprints(table, |other| other != id);
+        }
+        (self.state).put::<ValueFingerprints>(table, (id, page_index), page.clone());
+        let pages = self.state.list_value_fingerprints(table);
+        check_limit(
+            "the table's reservations with fingerprints",
+            pages.len(),
+            MAX_PUBLISHED_RESERVATIONS,
+        )?;
+        let page_count: usize = pages.values().map(Vec::len).sum();
+        check_limit(
+            "the table's pages of fingerprints",
+            page_count,
+            MAX_TABLE_PAGES,
+        )
+    }
+
+    /// Deducts `values`, which are new in `column`, from the reservations that have published them.
+    /// Returns all of the table's reservations.
+    pub(super) fn deduct_registered_values<'a>(
+        &mut self,
+        table: TableId,
+        column: ColumnIndex,
+        values: impl Iterator<Item = &'a Value>,
+    ) -> Vec<Arc<ValueReservation>> {
+        let mut reservations = self.state.list_value_reservations(table, self.timestamp_ms);
+        let pages = (!reservations.is_empty()).then(|| self.state.list_value_fingerprints(table));
+        let Some(pages) = pages.filter(|pages| !pages.is_empty()) else {
+            return reservations;
+        };
+        let mut values = Vec::from_iter(values.map(|value| {
+            (
+                compute_value_fingerprint(column, value),
+                codec::encode(value).len() as u64,
+            )
+        }));
+        // Ascending lookups stay in the CPU cache.
+        values.sort_unstable();
+        for reservation in &mut reservations {
+            let Some(pages) = pages.get(&reservation.id) else {
+                continue;
+            };
+            let (mut value_count, mut byte_count) = (0, 0);
+            for (fingerprint, size) in &values {
+                if pages.iter().any(|x| x.binary_search(fingerprint).is_ok()) {
+                    value_count += 1;
+                    byte_count += size;
+                }
+            }
+            let ValueReservation { usage, overlap, .. } = Arc::make_mut(reservation);
+            for usage in overlap.iter_mut().map(|x| &mut x.usage).chain([usage]) {
+                usage.byte_count = usage.byte_count.saturating_sub(byte_count);
+                (usage.value_counts.entry(column))
+                    .and_modify(|x| *x = x.saturating_sub(value_count));
+            }
+        }
+        (self.state).put::<ValueReservations>((), table, reservations.clone());
+        reservations
+    }
+
+    /// See [`DictionaryQuota::check_reservations`].
+    pub(super) fn check_value_reservations(
+        &self,
+        table: TableId,
+        quota: &DictionaryQuota,
+        columns: impl IntoIterator<Item = (ColumnIndex, u32)>,
+        reservations: &[Arc<ValueReservation>],
+    ) -> Result<(), Rejection> {
+        let grantees = BTreeSet::from_iter(reservations.iter().filter_map(|x| x.grantee));
+        let usages = (grantees.into_iter())
+            .filter_map(|x| Some((x, self.state.get::<DictionaryUsages>(&table, &x)?)));
+        quota.check_reservations(
+            self.genesis.parameters(),
+            columns,
+            reservations,
+            &usages.collect(),
+        )
+    }
+
+    /// Appends the reservation `id` to `reservations`, and returns its index.
+    fn add_empty_reservation(
+        &self,
+        table: TableId,
+        id: ValueReservationId,
+        reservations: &mut Vec<Arc<ValueReservation>>,
+    ) -> Result<usize, Rejection> {
+        let quota = self.state.get_dictionary_quota(table, id.0)?;
+        let grantee = quota.grantee_usage.map(|(grantee, _)| grantee);
+        let grantee_count = reservations.iter().filter(|x| x.grantee == grantee).count();
+        if reservations.len() >= MAX_TABLE_RESERVATIONS
+            || grantee.is_some() && grantee_count >= MAX_GRANTEE_RESERVATIONS
+        {
+            return Err(Rejection::TooManyValueReservations);
+        }
+        reservations.push(Arc::new(ValueReservation {
+            id,
+            grantee,
+            usage: DictionaryUsage::default(),
+            overlap: None,
+            expires_at_ms: self.timestamp_ms + VALUE_RESERVATION_LIFETIME_MS,
+        }));
+        Ok(reservations.len() - 1)
+    }
+
+    fn store_value_reservations(
+        &mut self,
+        table: TableId,
+        reservations: Vec<Arc<ValueReservation>>,
+    ) {
+        self.retain_fingerprints(table, |id| reservations.iter().any(|x| x.id == id));
         if reservations.is_empty() {
             self.state.remove::<ValueReservations>(&(), &table);
         } else {
             self.state.put::<ValueReservations>((), table, reservations);
         }
-        Ok(())
+    }
+
+    fn retain_fingerprints(
+        &mut self,
+        table: TableId,
+        is_retained: impl Fn(ValueReservationId) -> bool,
+    ) {
+        for (key, _) in self.state.list::<ValueFingerprints>(&table) {
+            if !is_retained(key.0) {
+                self.state.remove::<ValueFingerprints>(&table, &key);
+            }
+        }
     }
 }

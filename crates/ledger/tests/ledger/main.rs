@@ -15,4 +15,5 @@ mod runs;
 mod state_memory;
 mod transactions;
 mod upgrades;
+mod value_reservations;
 mod work;
