@@ -1,6 +1,9 @@
 //! Collecting replicas' signatures on a chunk, and submitting its certificate.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use tallyhouse_ledger::{Certificate, Lane, LaneId, Record};
 use tallyhouse_primitives::{NodeId, Signature};
@@ -16,10 +19,13 @@ use crate::node::{Node, wait_until};
 const RETRY_DELAY: Duration = Duration::from_millis(200);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(2);
 /// A replica is replaced when it has failed for this long, because its substitute has to download
-/// the open segment. One that reports overload gets the whole proposal timeout.
+/// the open segment. One that reports overload gets the whole proposal timeout, unless another has signed.
 const FAILURE_TIMEOUT: Duration = Duration::from_secs(3);
 /// The interval between probes of a replica that has not yet signed a bulk chunk.
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
+/// A replica that answers probes may take this many times as long as the first signer and this node
+/// together, plus [`FAILURE_TIMEOUT`]. Its call continues beside that of its substitute.
+const SIGNING_TIME_FACTOR: u32 = 2;
 const RESUBMIT_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A replica's signature, or its final refusal.
@@ -33,12 +39,18 @@ impl ActiveLane {
         self.change.notify_waiters();
     }
 
-    /// Gives the turn of `replica` to another whenever it fails two probes in a row.
-    async fn probe_replica(&self, node: &Node, replica: NodeId) -> ! {
+    /// Gives the turn of `replica` to another whenever it `is_overdue` or fails two probes in a row.
+    async fn probe_replica(
+        &self,
+        node: &Node,
+        replica: NodeId,
+        is_overdue: impl Fn() -> bool,
+    ) -> ! {
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
-            if check_responsive(node, replica).await.is_err()
-                && check_responsive(node, replica).await.is_err()
+            if is_overdue()
+                || check_responsive(node, replica).await.is_err()
+                    && check_responsive(node, replica).await.is_err()
             {
                 self.record_failure(replica);
             }
@@ -87,7 +99,9 @@ pub(super) fn request_signatures(
     let transfer_time = estimate_replication_time(lane, row_bytes + proposal.block_hints.len());
     let (sender, receiver) = mpsc::channel(replicas.len());
     let replicas = Arc::new(replicas);
+    let first_signing_time = Arc::new(OnceLock::<Duration>::new());
     for &replica in replicas.iter() {
+        let first_signing_time = first_signing_time.clone();
         let (owner, active, sender) = (node.clone(), active.clone(), sender.clone());
         let (replicas, mut proposal) = (replicas.clone(), proposal.clone());
         if node.is_misbehaving(Misbehavior::Equivocate) && replica.cluster.0 % 2 == 1 {
@@ -114,18 +128,27 @@ pub(super) fn request_signatures(
                     continue;
                 }
                 let start = *first_attempt.get_or_insert_with(Instant::now);
+                let is_overdue = || {
+                    let build_time = owner.observations.get_build_time(active.id);
+                    first_signing_time.get().is_some_and(|time| {
+                        start.elapsed() >= FAILURE_TIMEOUT + SIGNING_TIME_FACTOR * (*time + build_time)
+                    })
+                };
                 let reply = tokio::select! {
                     biased;
                     reply = owner.context.pool.call(replica, &*proposal, timeout + transfer_time) => reply,
-                    never = active.probe_replica(&owner, replica), if target_count < replicas.len() => never,
+                    never = active.probe_replica(&owner, replica, is_overdue), if target_count < replicas.len() => never,
                     // A discarded chunk must not compete with those of the next epoch for the links.
                     _ = wait_until(&active.change, Duration::MAX, check_epoch_end) => return,
                 };
+                if reply.is_ok() {
+                    _ = first_signing_time.set(start.elapsed());
+                }
                 match reply {
                     Err(error) if error.is_retryable() => {
                         tracing::debug!(%replica, %error, "a replica did not sign a chunk");
                         let is_overloaded = error.kind == ErrorKind::Overloaded;
-                        if start.elapsed()
+                        if is_overdue() || start.elapsed()
                             >= if is_overloaded {
                                 timeout
                             } else {

@@ -96,6 +96,10 @@ pub(super) fn is_bulk_lane(lane: LaneId) -> bool {
 }
 
 impl Observations {
+    pub fn get_build_time(&self, lane: LaneId) -> Duration {
+        self.build_times.lock()[usize::from(is_bulk_lane(lane))]
+    }
+
     /// The estimate rises at once, and falls by an eighth with each faster chunk.
     pub fn record_build_time(&self, lane: LaneId, duration: Duration) {
         let estimate = &mut self.build_times.lock()[usize::from(is_bulk_lane(lane))];
@@ -201,7 +205,7 @@ impl Watchdog {
             (true, false) => BULK_TIMEOUTS,
             (true, true) => SUSPECT_TIMEOUTS,
         };
-        let allowance = BUILD_TIME_FACTOR * observations.build_times.lock()[usize::from(is_bulk)];
+        let allowance = BUILD_TIME_FACTOR * observations.get_build_time(lane.id);
         let factor = if self.sequencer == node.context.node {
             RESIGNATION_FACTOR
         } else {

@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 use rand::{RngExt, rngs::StdRng};
 use tallyhouse_ledger::{Record, Rejection, State};
 use tallyhouse_primitives::NodeId;
-use tallyhouse_rpc::{BodyObserver, RecordSink, Router, RpcError, Transport};
+use tallyhouse_rpc::{
+    BodyObserver, RecordSink, Router, Rpc, RpcError, Transport, messages::ingest::ProposeChunk,
+};
 
 const PACKET_BYTES: usize = 16 << 10;
 
@@ -32,6 +34,8 @@ pub struct LinkFaults {
     pub node_packet_time: Duration,
     /// The nodes to which `node_packet_time` does not apply.
     pub fast_nodes: BTreeSet<NodeId>,
+    /// The nodes that answer every call except proposals, as if their disk hung.
+    pub stalled_replicas: BTreeSet<NodeId>,
 }
 
 pub(super) struct Links {
@@ -150,6 +154,10 @@ impl Transport for Endpoint {
                 .get(&node)
                 .cloned()
                 .ok_or_else(refusal)?;
+            let is_stalled = self.links.lock().faults.stalled_replicas.contains(&node);
+            if is_stalled && method == ProposeChunk::METHOD {
+                return pending().await;
+            }
             let response = router.dispatch_request(caller, method, body).await?;
             assert!(
                 response.len() <= max_response_bytes,

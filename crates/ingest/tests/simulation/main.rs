@@ -8,5 +8,6 @@ mod random;
 mod read_replicas;
 mod scenarios;
 mod slow_lanes;
+mod stalled_replicas;
 mod surplus_copies;
 mod verification;
