@@ -8,7 +8,7 @@
 
 **Fix.** A batch is packed with provisional codes, and its values are registered just before it is sent. An abort still sends the batch whose registration has started. No more are registered while 4,096 values have no saved row.
 
-**What remains.** A killed process or an outage can leave 4,096 values, or one batch's. Rows hold codes, so their values must be registered first. A resumed load uses them.
+**What remains.** A killed process or an outage can leave 4,096 values, or one batch's. Rows hold codes, so their values must be registered first. A resumed load uses them. Freeing them would reuse codes that signed batches in flight and cached proofs may hold. Saving values and rows in one record would change what replicas check and sign. Neither was attempted, and `a_killed_load_leaves_no_value_without_a_row` is an expected failure: "1000 registered values have no row".
 
 **Tests.** `an_aborted_load_registers_only_the_values_of_its_saved_rows` and `a_load_whose_rows_are_not_saved_stops_registering_values`.
 
@@ -28,4 +28,4 @@ An independent tester of the write path (a model) found three faults of this fix
 
 - **N69, fixed.** Each batch checked and counted all remaining values of the file again, so a load with 800,000 new ones took 2.5 times as long. The count is now kept, and repeated only every 10 s or when the write is blocked. It has no test, since only the time differs.
 - **[N70](bug-reservation-blocks-same-values.md).** A paused load blocked writes of the same values.
-- **N71, fixed.** After Ctrl-C, the reservation of a large `INSERT` blocked its repetition. Its id now derives from the key and the write's last value (`a_repeated_write_takes_over_the_reservation_of_an_interrupted_one`).
+- **N71, fixed.** After Ctrl-C, the reservation of a large `INSERT` blocked its repetition. Its id now derives from the key and [the write's values](bug-inserts-share-reservation.md) (`a_repeated_write_takes_over_the_reservation_of_an_interrupted_one`).

@@ -594,6 +594,30 @@ async fn a_load_whose_rows_are_not_saved_stops_registering_values() {
     assert_eq!(list_registered_ids(&fixture).len(), 4_096);
 }
 
+/// A known issue: a batch's values are registered before its rows are sent, and are never freed.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "registered values have no row")]
+async fn a_killed_load_leaves_no_value_without_a_row() {
+    let mut fixture = Fixture::start().await;
+    let (session, name) = (fixture.open_session(0), fixture.name.clone());
+    let parts = vec![build_distinct_rows(0..1_000)];
+    let task = tokio::spawn(async move { load_rows(&session, &name, 0, parts).await });
+    while list_registered_ids(&fixture).is_empty() {
+        assert!(!task.is_finished(), "{:?}", task.await);
+        fixture.network.advance_block().await;
+    }
+    task.abort();
+    fixture
+        .network
+        .run_until(tokio::time::sleep(3 * TIMEOUT))
+        .await;
+    let unused_count = list_registered_ids(&fixture).len() - fixture.read_ids().len();
+    assert!(
+        unused_count == 0,
+        "{unused_count} registered values have no row"
+    );
+}
+
 /// Returns rows that each have their own dimension value.
 fn build_distinct_rows(ids: Range<i128>) -> RowBatch {
     let mut rows = build_rows(ids.clone());
@@ -809,4 +833,24 @@ async fn a_repeated_write_takes_over_the_reservation_of_an_interrupted_one() {
             .await
             .unwrap(),
     );
+}
+
+#[tokio::test(start_paused = true)]
+async fn writes_with_the_same_last_value_keep_separate_reservations() {
+    let mut config = build_genesis_config(4, 1);
+    // The capacity fits one write and the first transaction of the other.
+    config.parameters.metadata_bytes_per_deposit_credit = 400_000 / config.parameters.table_deposit;
+    let mut fixture = Fixture::start_network(config).await;
+    let mut writes = Vec::new();
+    for ids in [10_000..42_000, 50_000..82_000] {
+        let (writer, mut rows) = (
+            fixture.open_writer(0).await.unwrap(),
+            build_distinct_rows(ids),
+        );
+        rows.columns[2][0] = Value::Text("99999".into());
+        writes.push(async move { writer.submit_rows(rows).await.is_ok() });
+    }
+    let results = fixture.network.run_until(join_all(writes)).await;
+    assert_eq!(list_registered_ids(&fixture).len(), 32_000);
+    assert_ne!(results[0], results[1]);
 }

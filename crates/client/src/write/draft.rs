@@ -88,12 +88,13 @@ impl DraftBatch {
         .map_err(ClientError::invalid)
     }
 
-    /// Returns each provisional column with the index of its vector and its dictionary.
-    fn list_provisional_columns(
+    /// Returns each of `columns` with the index of its vector and its dictionary.
+    fn list_dictionary_columns(
         &self,
         schema: &TableSchema,
+        columns: &[ColumnIndex],
     ) -> Vec<(ColumnIndex, usize, &Dictionary)> {
-        Vec::from_iter(self.provisional_columns.iter().filter_map(|column| {
+        Vec::from_iter(columns.iter().filter_map(|column| {
             match Layout::new(schema).get_column(*column)?.encoding {
                 Encoding::Code(vector) => {
                     Some((*column, vector.into(), &self.dictionaries[column]))
@@ -129,10 +130,27 @@ impl DraftBatch {
         &self,
         schema: &TableSchema,
     ) -> Result<DimensionValues, ClientError> {
+        self.list_values(schema, &self.provisional_columns)
+    }
+
+    /// Returns the values other than NULL that the rows have in any dimension.
+    pub fn list_all_values(&self, schema: &TableSchema) -> Result<DimensionValues, ClientError> {
+        let mut values =
+            self.list_values(schema, &Vec::from_iter(self.dictionaries.keys().copied()))?;
+        // A column of NULLs may have no dictionary yet.
+        values.remove_registered(&Dictionaries::new());
+        Ok(values)
+    }
+
+    fn list_values(
+        &self,
+        schema: &TableSchema,
+        columns: &[ColumnIndex],
+    ) -> Result<DimensionValues, ClientError> {
         let mut values = DimensionValues::default();
-        if !self.provisional_columns.is_empty() {
+        if !columns.is_empty() {
             let rows = self.unpack_rows(schema)?;
-            for (column, vector, dictionary) in self.list_provisional_columns(schema) {
+            for (column, vector, dictionary) in self.list_dictionary_columns(schema, columns) {
                 let codes = list_distinct_codes(&rows.vectors[vector]).into_iter();
                 let used = codes.filter_map(|code| dictionary.get_value(code).cloned());
                 values.0.insert(column, used.collect());
@@ -151,7 +169,9 @@ impl DraftBatch {
             return Ok(self.packed);
         }
         let mut rows = self.unpack_rows(schema)?;
-        for (column, vector, provisional) in self.list_provisional_columns(schema) {
+        for (column, vector, provisional) in
+            self.list_dictionary_columns(schema, &self.provisional_columns)
+        {
             let registered = snapshot
                 .dictionaries
                 .get(&column)

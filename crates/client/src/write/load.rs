@@ -393,7 +393,7 @@ impl Load {
             .await;
         let (values, value_count) = self.wait_for_value_capacity(&draft).await?;
         self.is_registering = value_count > 0;
-        let registration = self.encoder.register_values(values).await;
+        let registration = self.encoder.register_values(values, &[]).await;
         registration.inspect_err(|_| self.is_registering = false)?;
         let batch = self.encoder.finalize_batch(draft).await?;
         self.is_registering = false;

@@ -16,6 +16,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::{
     DimensionValues,
+    draft::DraftBatch,
     encoder::TableEncoder,
     fingerprints::{PublishedReservation, compute_fingerprints},
 };
@@ -138,7 +139,12 @@ impl TableEncoder {
     }
 
     /// Registers `values`, or none of them if they and the planned values exceed a limit together.
-    pub async fn register_values(&self, values: DimensionValues) -> Result<(), ClientError> {
+    /// Unless the write is a load, `drafts` are all of its rows.
+    pub async fn register_values(
+        &self,
+        values: DimensionValues,
+        drafts: &[&DraftBatch],
+    ) -> Result<(), ClientError> {
         let is_renewal_due = || {
             let reserved_at = self.registration.try_lock().ok()?.reserved_at?;
             Some(reserved_at.elapsed() >= RENEWAL_INTERVAL)
@@ -155,7 +161,7 @@ impl TableEncoder {
         self.provisional_dictionaries.lock().clear();
         self.register_waiting_values(deadline).await?;
         let result = self
-            .submit_values(registration, Arc::unwrap_or_clone(values), deadline)
+            .submit_values(registration, Arc::unwrap_or_clone(values), drafts, deadline)
             .await;
         // A write still has its reservation if another one registered its last values.
         let has_ended =
@@ -203,14 +209,14 @@ impl TableEncoder {
         &self,
         registration: &mut Registration,
         mut values: DimensionValues,
+        drafts: &[&DraftBatch],
         mut deadline: Instant,
     ) -> Result<(), ClientError> {
         registration.remove_planned_values(&values);
-        // A repeated write has the same last value, so it takes over an interrupted one's reservation.
-        if !registration.is_load && registration.reserved_at.is_none() {
-            let input = (self.client.key().to_seed(), values.iter_values().last());
-            let digest = Digest::hash_value("tallyhouse/value-reservation/v1", &input);
-            registration.nonce = std::array::from_fn(|index| digest.0[index]);
+        let mut has_nonce = registration.is_load;
+        if !has_nonce {
+            // An earlier write may have been cancelled.
+            self.release_reservation(registration).await;
         }
         let lifetime = Duration::from_millis(VALUE_RESERVATION_LIFETIME_MS);
         registration.is_published &= registration.is_load
@@ -248,6 +254,10 @@ impl TableEncoder {
                     .check_snapshot(&self.client, &snapshot, deadline)
                     .await?;
                 continue;
+            }
+            if !has_nonce && (later_count > 0 || is_blocked) {
+                registration.nonce = self.derive_reservation_nonce(drafts)?;
+                has_nonce = true;
             }
             if is_blocked {
                 let mut all_values = registration.planned_values.clone();
@@ -315,6 +325,18 @@ impl TableEncoder {
             let header = self.client.choose_recent_header(false, header.height);
             snapshot = self.refresh_snapshot(header, deadline).await?;
         }
+    }
+
+    /// Hashes all dimension values of `drafts`, registered ones included. A repeated write thus takes
+    /// over the reservation of an interrupted one, and a write of other values does not.
+    fn derive_reservation_nonce(&self, drafts: &[&DraftBatch]) -> Result<[u8; 16], ClientError> {
+        let mut values = DimensionValues::default();
+        for draft in drafts {
+            values.merge_values(draft.list_all_values(self.schema())?);
+        }
+        let input = (self.client.key().to_seed(), values.0);
+        let digest = Digest::hash_value("tallyhouse/value-reservation/v2", &input);
+        Ok(std::array::from_fn(|index| digest.0[index]))
     }
 
     /// Makes the registrations `operations` use the write's reservation, and leave `usage` in it.

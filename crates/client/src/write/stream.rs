@@ -283,7 +283,8 @@ impl TableWriter {
             values.merge_values(self.encoder.list_new_values(&draft).await?);
             drafts.push((batch.lane, batch.indexes, draft));
         }
-        wait_before_sending(deadline, self.encoder.register_values(values)).await??;
+        let all_drafts = Vec::from_iter(drafts.iter().map(|(_, _, draft)| draft));
+        wait_before_sending(deadline, self.encoder.register_values(values, &all_drafts)).await??;
         let mut packed = Vec::new();
         for (lane, indexes, draft) in drafts {
             packed.push((lane, indexes, self.encoder.finalize_batch(draft).await?));
