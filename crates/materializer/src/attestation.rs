@@ -20,7 +20,7 @@ use tallyhouse_primitives::{Digest, NodeId, Signature};
 use tallyhouse_rpc::{Rpc, RpcError};
 use tokio::sync::Notify;
 
-use crate::{Demand, Materializer};
+use crate::{Demand, Materializer, exchange::call_node};
 
 const ROUND_INTERVAL: Duration = Duration::from_millis(100);
 const CALL_TIMEOUT: Duration = Duration::from_millis(500);
@@ -215,7 +215,7 @@ impl Materializer {
                 let request = SignViews(keys);
                 let response = match node == self.context.node {
                     true => self.clone().sign_views(None, request).await,
-                    false => self.call_node(node, &request, CALL_TIMEOUT).await,
+                    false => call_node(&self.context.pool, node, &request, CALL_TIMEOUT).await,
                 };
                 (node, indexes, response.unwrap_or_default())
             },

@@ -5,7 +5,7 @@
 //! wrong costs time only: the next one in rank takes its turn.
 
 use std::{
-    collections::HashMap,
+    collections::{HashMap, HashSet},
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -13,7 +13,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{State, StateReader, TableId, UnitId, ViewId};
 use tallyhouse_primitives::{Digest, Level, NodeId};
-use tallyhouse_rpc::{Rpc, RpcError};
+use tallyhouse_rpc::{Pool, Rpc, RpcError, compute_link_time};
 
 use crate::{
     Demand, Materializer, ViewCommitments, ViewData, store::compute_file_id, worker::ViewTask,
@@ -26,6 +26,8 @@ const MAX_ROUND_TRIP: Duration = Duration::from_secs(1);
 const MAX_COPIED_BYTES: u64 = 24 << 20;
 /// How long a node that failed a call or a check, or timed out, is not asked.
 const FAILURE_BACKOFF: Duration = Duration::from_secs(30);
+/// Failures of more than `f` clusters within this time are attributed to slow links.
+const SLOW_LINK_PERIOD: Duration = Duration::from_secs(120);
 /// How long a node waits for another one that delivers no index at all, if queries wait and if not.
 const URGENT_TIMEOUT: Duration = Duration::from_secs(1);
 const BACKGROUND_TIMEOUT: Duration = Duration::from_secs(10);
@@ -44,6 +46,9 @@ pub struct GetViewCommitments {
     is_read: bool,
     /// Whether the caller has the view's attestation, and so can check a copy.
     is_attested: bool,
+    /// Whether the caller's timeout excludes the time in which the reply arrives.
+    #[serde(skip)]
+    is_link_slow: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -68,6 +73,10 @@ impl Rpc for GetViewCommitments {
     const MAX_CONCURRENT_REQUESTS: usize = 64;
     const REQUIRES_NODE_KEY: bool = true;
     type Response = CommitmentsReply;
+
+    fn get_download_bytes(&self) -> usize {
+        usize::from(self.is_link_slow) * Self::MAX_RESPONSE_BYTES
+    }
 }
 
 /// What a node does next about a view that it lacks.
@@ -84,21 +93,20 @@ pub(crate) struct Exchange {
     delivery_times: HashMap<NodeId, Instant>,
 }
 
-impl Materializer {
-    /// Adds three round trips to `timeout`, since a new connection takes two more.
-    pub(crate) async fn call_node<R: Rpc>(
-        &self,
-        node: NodeId,
-        request: &R,
-        timeout: Duration,
-    ) -> Result<R::Response, RpcError> {
-        let pool = &self.context.pool;
-        let round_trip = pool
-            .get_round_trip(node)
-            .map_or(MAX_ROUND_TRIP, |x| x.min(MAX_ROUND_TRIP));
-        pool.call(node, request, timeout + 3 * round_trip).await
-    }
+/// Adds three round trips to `timeout`, since a new connection takes two more.
+pub(crate) async fn call_node<R: Rpc>(
+    pool: &Pool,
+    node: NodeId,
+    request: &R,
+    timeout: Duration,
+) -> Result<R::Response, RpcError> {
+    let round_trip = pool
+        .get_round_trip(node)
+        .map_or(MAX_ROUND_TRIP, |x| x.min(MAX_ROUND_TRIP));
+    pool.call(node, request, timeout + 3 * round_trip).await
+}
 
+impl Materializer {
     pub(crate) async fn serve_commitments(
         self: Arc<Self>,
         peer: Option<NodeId>,
@@ -172,12 +180,13 @@ impl Exchange {
         if !is_attested && (is_small || task.view.layout.get_rollup().is_some()) {
             return Step::Compute;
         }
-        let request = GetViewCommitments {
+        let mut request = GetViewCommitments {
             table: task.table,
             unit: task.unit.id,
             view: task.view.id,
             is_read: task.view.get_demand() == Demand::Read,
             is_attested,
+            is_link_slow: false,
         };
         let mut sources = list_sources(state, task);
         let own_rank = sources.iter().position(|x| *x == service.context.node);
@@ -191,8 +200,11 @@ impl Exchange {
             if (self.failure_times.get(&source)).is_some_and(|x| x.elapsed() < FAILURE_BACKOFF) {
                 continue;
             }
-            match service
-                .call_node(source, &request, self.timeout.min(MAX_CALL_TIMEOUT))
+            // A signer computes the view instead of waiting.
+            request.is_link_slow =
+                !task.is_signer && self.is_link_slow(state.genesis().max_faulty_clusters());
+            match self
+                .fetch_commitments(&service.context.pool, source, &request)
                 .await
             {
                 Ok(CommitmentsReply::Ready(claim)) => {
@@ -217,6 +229,26 @@ impl Exchange {
         Step::Compute
     }
 
+    /// Faulty clusters alone cannot make this true, and so cannot stall the worker with slow replies.
+    fn is_link_slow(&self, max_faulty_clusters: usize) -> bool {
+        let failures =
+            (self.failure_times.iter()).filter(|(_, time)| time.elapsed() < SLOW_LINK_PERIOD);
+        let clusters: HashSet<_> = failures.map(|(node, _)| node.cluster).collect();
+        clusters.len() > max_faulty_clusters
+    }
+
+    async fn fetch_commitments(
+        &self,
+        pool: &Pool,
+        source: NodeId,
+        request: &GetViewCommitments,
+    ) -> Result<CommitmentsReply, RpcError> {
+        let call = call_node(pool, source, request, self.timeout.min(MAX_CALL_TIMEOUT));
+        let max_duration =
+            MAX_CALL_TIMEOUT + compute_link_time(GetViewCommitments::MAX_RESPONSE_BYTES);
+        (tokio::time::timeout(max_duration, call).await).map_err(RpcError::unavailable)?
+    }
+
     fn has_timed_out(&self, source: NodeId, start: Instant) -> bool {
         let delivery_time = self.delivery_times.get(&source).copied();
         start.max(delivery_time.unwrap_or(start)).elapsed() > self.timeout
@@ -238,4 +270,84 @@ fn list_sources(state: &State, task: &ViewTask) -> Vec<NodeId> {
     let rotation = (usize::from(offset) + task.view.id.0 as usize) % nodes.len().max(1);
     nodes.rotate_left(rotation);
     nodes
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use futures::future::BoxFuture;
+    use tallyhouse_ledger::LaneId;
+    use tallyhouse_primitives::{ClusterId, codec};
+    use tallyhouse_rpc::{BodyObserver, Transport};
+
+    use super::*;
+
+    /// Sends each reply at 2 Mbit/s, for `transfer_seconds`.
+    struct SlowLink {
+        transfer_seconds: u64,
+    }
+
+    impl Transport for SlowLink {
+        fn send_request(
+            &self,
+            _: NodeId,
+            _: &'static str,
+            _: Bytes,
+            _: usize,
+        ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
+            Box::pin(std::future::pending())
+        }
+
+        fn send_observed_request(
+            &self,
+            _: NodeId,
+            _: &'static str,
+            _: Bytes,
+            _: usize,
+            mut observer: BodyObserver,
+        ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
+            Box::pin(async move {
+                for _ in 0..self.transfer_seconds * 10 {
+                    tokio::time::sleep(Duration::from_millis(100)).await;
+                    observer.record_frame(25_000);
+                }
+                Ok(codec::encode(&Ok::<_, RpcError>(CommitmentsReply::Pending)).into())
+            })
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_slow_reply_is_awaited_only_after_more_than_f_clusters_have_failed() {
+        for (clusters, transfer_seconds, expected) in [
+            ([0, 1, 2], 20, [false, false, true]),
+            ([0, 0, 0], 20, [false; 3]),
+            ([0, 1, 2], 200, [false; 3]),
+        ] {
+            let pool = Pool::from_transport(Arc::new(SlowLink { transfer_seconds }));
+            let (mut exchange, mut actual) = (Exchange::new(false), Vec::new());
+            for (cluster, index) in clusters.map(ClusterId).into_iter().zip(0..) {
+                let request = GetViewCommitments {
+                    table: TableId(0),
+                    unit: UnitId {
+                        lane: LaneId::Bulk(0),
+                        first_row: 0,
+                        level: Level::Segment,
+                    },
+                    view: ViewId(0),
+                    is_read: false,
+                    is_attested: true,
+                    is_link_slow: exchange.is_link_slow(1),
+                };
+                let source = NodeId { cluster, index };
+                actual.push(
+                    exchange
+                        .fetch_commitments(&pool, source, &request)
+                        .await
+                        .is_ok(),
+                );
+                exchange.record_failure(source);
+            }
+            assert_eq!(actual, expected, "{clusters:?}, {transfer_seconds} s");
+        }
+    }
 }

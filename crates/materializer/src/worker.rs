@@ -36,7 +36,7 @@ pub(crate) struct ViewTask {
     pub view: Arc<PreparedView>,
     /// The node whose commitments the task waits for, and since when.
     pub awaited: Option<(NodeId, Instant)>,
-    is_signer: bool,
+    pub is_signer: bool,
     due_time: Instant,
 }
 
