@@ -5,20 +5,24 @@ use tallyhouse_rpc::Misbehavior;
 
 use crate::fixture::*;
 
+fn disable_read_copies(fixture: &mut Fixture) {
+    let operation = Operation::SetReplication {
+        table: fixture.table,
+        max_read_replicas: Some(0),
+        replicated_segments: Some(0),
+    };
+    fixture
+        .network
+        .ledger
+        .execute_operation(&derive_user_key(0), operation)
+        .unwrap();
+}
+
 #[test]
 fn a_returning_holder_leaves_no_surplus_copy() {
     run_simulated(async {
         let fixture = &mut Fixture::start(4, 1, 1, 0).await;
-        let operation = Operation::SetReplication {
-            table: fixture.table,
-            max_read_replicas: Some(0),
-            replicated_segments: Some(0),
-        };
-        fixture
-            .network
-            .ledger
-            .execute_operation(&derive_user_key(0), operation)
-            .unwrap();
+        disable_read_copies(fixture);
         let writer = Writer::new(0, LaneId::Bulk(0), 0);
         for index in 0..8 {
             fixture
@@ -83,5 +87,33 @@ fn a_returning_holder_completes_segments_whose_replacement_has_a_full_disk() {
             fixture.get_health(nodes[2]).await.incomplete_segment_count,
             0
         );
+    });
+}
+
+#[test]
+fn successive_outages_with_slow_repairs_leave_no_surplus_copy() {
+    run_simulated(async {
+        let fixture = &mut Fixture::start(5, 2, 1, 0).await;
+        disable_read_copies(fixture);
+        fixture.load_segments(100).await;
+        fixture.wait_for_seconds(90).await;
+        (fixture.network).set_max_job_delay(std::time::Duration::from_millis(1_000));
+        for cluster in 0..2 {
+            let mut nodes = Vec::from_iter(fixture.network.nodes.keys().copied());
+            nodes.retain(|node| node.cluster.0 == cluster);
+            nodes.iter().for_each(|x| fixture.network.crash_node(*x));
+            fixture.wait_for_seconds(60).await;
+            nodes.iter().for_each(|x| fixture.network.start_node(*x));
+            fixture.wait_for_seconds(5).await;
+        }
+        fixture.wait_for_seconds(200).await;
+        assert!(fixture.is_repaired());
+        let copy_counts = Vec::from_iter(fixture.list_units().iter().map(|(_, unit)| {
+            let nodes = fixture.network.nodes.values();
+            nodes
+                .filter(|x| x.store.has_synced_unit(unit.content))
+                .count()
+        }));
+        assert_eq!(copy_counts, [3; 100]);
     });
 }

@@ -100,6 +100,9 @@ impl Executor {
         {
             // A lost node must not displace its replacement.
             return Err(Rejection::NotAssigned { node, segment });
+        } else if !holders.lost.contains(&node) && self.state.can_delete_segment(segment, node) {
+            // Another replica has completed the repair.
+            return Err(Rejection::NoEffect);
         }
         holders
             .nodes

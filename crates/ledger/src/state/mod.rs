@@ -313,7 +313,7 @@ impl State {
 
     /// Returns whether `node` may delete its copy of saved rows of `segment`: the table was
     /// dropped, or the node is no holder and `f + 2` others are. A replica deletes only a full
-    /// segment for which it was reported and replaced.
+    /// segment whose repair after a loss report has ended without it.
     ///
     /// # Soundness
     ///
@@ -322,7 +322,7 @@ impl State {
         match (self.list_replica_set(segment), self.get_holders(segment)) {
             (Err(Rejection::UnknownTable(table)), _) => self.is_table_dropped(table),
             (Ok(replica_set), Some(holders)) => {
-                let is_surplus = holders.lost.contains(&node)
+                let is_surplus = !holders.lost.is_empty()
                     && self.compute_holder_deficit(segment) == 0
                     && (self.find_lane(segment.table, segment.lane))
                         .is_some_and(|x| x.get_open_segment(self.genesis.geometry()) != segment);

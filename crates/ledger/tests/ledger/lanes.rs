@@ -584,3 +584,29 @@ fn a_holder_that_returns_during_its_repair_leaves_no_surplus_copy() {
     let holders = fixture.chain.state.get_holders(segment).unwrap();
     assert_eq!(holders.nodes.len(), 3, "a surplus holder remains");
 }
+
+#[test]
+fn of_two_replicas_that_repair_a_segment_only_the_first_becomes_a_holder() {
+    let mut fixture = Fixture::new();
+    fixture.append_rows(STREAM, SEGMENT_ROWS);
+    let segment = SegmentId {
+        table: fixture.table,
+        lane: STREAM,
+        index: 0,
+    };
+    let order = fixture.chain.genesis.list_repair_order(segment);
+    for reporter in &order[1..3] {
+        report_loss(&mut fixture, segment, order[0], *reporter).unwrap();
+    }
+    assert!(!fixture.chain.state.can_delete_segment(segment, order[4]));
+    attest_segment(&mut fixture, segment, order[3], SEGMENT_ROWS).unwrap();
+    let result = attest_segment(&mut fixture, segment, order[4], SEGMENT_ROWS);
+    assert_eq!(result, Err(Rejection::NoEffect));
+    assert!(fixture.chain.state.can_delete_segment(segment, order[4]));
+
+    for reporter in &order[1..3] {
+        report_loss(&mut fixture, segment, order[3], *reporter).unwrap();
+    }
+    assert!(!fixture.chain.state.can_delete_segment(segment, order[4]));
+    attest_segment(&mut fixture, segment, order[4], SEGMENT_ROWS).unwrap();
+}
