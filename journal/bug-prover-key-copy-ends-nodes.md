@@ -6,7 +6,7 @@ Found by an independent tester of operations (a model).
 
 **Cause.** Nodes mapped that file, and `cp` truncates it first.
 
-**Fix.** Nodes map a hidden copy, which those of one machine share. A node that can write no copy warns, and maps the original.
+**Fix.** Nodes map a hidden copy, which those of one machine share, and which [has no name](bug-restored-key-copy-ends-nodes.md). A node that can write no copy warns, and maps the original.
 
 **Test.** `test_nodes_keep_working_while_their_prover_key_is_overwritten`.
 

@@ -1,13 +1,15 @@
 """Changes to the prover key's files, and errors in reading them."""
 
+import json
 import os
 import signal
 import subprocess
+from contextlib import suppress
 from pathlib import Path
 
 from known_issues import check_promise, mark_open_bug
 from network import TIMEOUT_SECONDS, run_network, wait_until
-from validators import create_validators
+from validators import ValidatorNetwork, create_validators
 
 # Reads of the file LINK, under any of its names, fail with EIO, or with SIGBUS in a mapping.
 UNREADABLE_FILE_SOURCE = """
@@ -33,11 +35,30 @@ void *mmap64(void *address, size_t length, int mode, int flags, int descriptor, 
 
 
 def build_unreadable_file_library(directory: Path, unreadable_path: Path) -> str:
-    path, link_path = str(directory / "unreadable_file.so"), directory / "unreadable_file"
-    link_path.hardlink_to(unreadable_path)
-    command = ["cc", "-shared", "-fPIC", f'-DLINK="{link_path}"', "-x", "c", "-", "-o", path]
+    path, macro = str(directory / "unreadable_file.so"), f'-DLINK="{unreadable_path}"'
+    command = ["cc", "-shared", "-fPIC", macro, "-x", "c", "-", "-o", path]
     subprocess.run(command, input=UNREADABLE_FILE_SOURCE, text=True, check=True)
     return path
+
+
+def find_key_copy(directory: Path, pid: int) -> Path:
+    """Return the descriptor of the process `pid` for its copy of `directory`'s prover key."""
+    size = (directory / "prover.key").stat().st_size
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        with suppress(FileNotFoundError):
+            if (path.stat().st_size, path.stat().st_nlink) == (size, 0):
+                return path
+    raise AssertionError(f"process {pid} has no copy of the prover key")
+
+
+def run_insert(network: ValidatorNetwork) -> list[int | None]:
+    """Return the exit codes of an INSERT and of each node, once any of them has exited."""
+    sql = "INSERT INTO a VALUES (1)"
+    with network.owner.start_command("sql", "--timeout", TIMEOUT_SECONDS, sql) as insert:
+        nodes = network.processes.values()
+        wait_until(lambda: insert.poll() is not None or any(node.poll() for node in nodes))
+        insert.kill()
+    return [insert.returncode, *(node.poll() for node in nodes)]
 
 
 def test_nodes_keep_working_while_their_prover_key_is_overwritten(tmp_path: Path) -> None:
@@ -50,23 +71,36 @@ def test_nodes_keep_working_while_their_prover_key_is_overwritten(tmp_path: Path
             network.owner.run_sql("INSERT INTO a VALUES (1), (2)")
             assert network.owner.query_rows("SELECT sum(id) FROM a") == [[3]]
             file.write(content)
-        assert len(list(network.directory.glob(".prover.key.mapped-*"))) == 1
+        nodes = json.loads((network.directory / "nodes.json").read_text())
+        copy_paths = [find_key_copy(network.directory, node["pid"]) for node in nodes]
+        assert len({copy_path.stat().st_ino for copy_path in copy_paths}) == 1
+
+
+def test_nodes_keep_working_while_the_key_directory_is_restored(tmp_path: Path) -> None:
+    with create_validators(tmp_path) as network:
+        network.start_nodes(network.clusters)
+        network.wait_until_voting()
+        network.owner.run_sql("CREATE TABLE a (id INT)")
+        # `cp -a` truncates hidden files too.
+        for path in network.directory.glob("*prover.key*"):
+            os.truncate(path, 0)
+        exit_codes = run_insert(network)
+        assert exit_codes == [0, None, None, None, None]
 
 
 def test_node_replaces_an_unreadable_key_copy_when_it_starts(tmp_path: Path) -> None:
     with create_validators(tmp_path) as network:
         network.start_nodes([0])
         wait_until(lambda: network.read_endpoint(0, "/metrics") != "")
-        network.kill_nodes([0])
-        [copy_path] = network.directory.glob(".prover.key.mapped-*")
+        copy_path = find_key_copy(network.directory, network.processes[0].pid)
         old_inode = copy_path.stat().st_ino
         environment = {"LD_PRELOAD": build_unreadable_file_library(tmp_path, copy_path)}
         network.environments = dict.fromkeys(network.clusters, environment)
-        network.start_nodes(network.clusters)
-        node = network.processes[0]
-        wait_until(lambda: node.poll() is not None or network.read_endpoint(0, "/metrics") != "")
+        network.start_nodes([1, 2, 3])
+        node = network.processes[1]
+        wait_until(lambda: node.poll() is not None or network.read_endpoint(1, "/metrics") != "")
         assert node.poll() is None
-        assert copy_path.stat().st_ino != old_inode
+        assert find_key_copy(network.directory, node.pid).stat().st_ino != old_inode
         network.wait_until_voting()
         network.owner.run_sql("CREATE TABLE a (id INT); INSERT INTO a VALUES (1), (2)")
         assert network.owner.query_rows("SELECT sum(id) FROM a") == [[3]]
@@ -78,13 +112,9 @@ def test_running_nodes_survive_a_read_error_in_their_key_copy(tmp_path: Path) ->
         network.start_nodes(network.clusters)
         network.wait_until_voting()
         network.owner.run_sql("CREATE TABLE a (id INT)")
-        [copy_path] = network.directory.glob(".prover.key.mapped-*")
+        copy_path = find_key_copy(network.directory, network.processes[0].pid)
         # A mapped page beyond the end of its file faults like an unreadable sector.
         os.truncate(copy_path, 0)
-        nodes, sql = network.processes.values(), "INSERT INTO a VALUES (1)"
-        with network.owner.start_command("sql", "--timeout", TIMEOUT_SECONDS, sql) as insert:
-            wait_until(lambda: insert.poll() is not None or any(node.poll() for node in nodes))
-            insert.kill()
-        exit_codes = [node.poll() for node in nodes]
-        check_promise(-signal.SIGBUS not in exit_codes, f"the nodes' exit codes are {exit_codes}")
-        assert insert.returncode == 0
+        exit_codes = run_insert(network)
+        check_promise(-signal.SIGBUS not in exit_codes, f"the exit codes are {exit_codes}")
+        assert exit_codes[0] == 0
