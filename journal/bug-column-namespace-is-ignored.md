@@ -10,4 +10,6 @@
 
 **Test.** `test_qualified_columns_refer_to_the_table_of_their_namespace`, and `resolution.slt`, which also runs on PostgreSQL.
 
-**Cost.** `public.alias.column` is now an error, as in PostgreSQL. The rule applies in every format, so saved answers of such queries no longer verify to their old rows.
+**Cost.** From format 3, `public.alias.column` is an error, as in PostgreSQL. A namespace that matches a table selects it in every format, so the wrong saved answers no longer verify to their old rows.
+
+**Regression.** That error at first applied in every format, so right saved answers with `public.alias.column` were rejected. Formats 1 and 2 again ignore a namespace that matches no table. `an_alias_may_have_a_namespace_before_format_3` printed `42P01` without this fix.

@@ -33,3 +33,12 @@
 - **Fix:** `lower/having.rs` moves them below aggregates and projections that can fail, and below no others.
 - **Test:** `rewrites.txt`.
 - **Cost:** From format 3, such a condition on a key is a filter of the plan, which a grant must allow.
+
+## Conditions that can fail, and conditions above other operators
+
+- **Found by:** a model, with queries against PostgreSQL.
+- **Symptom:** `sum(40 / teu)` still failed under `HAVING sqrt(teu) > 0`, and under an outer `WHERE teu > 0` above a `UNION`, a `DISTINCT`, a window's partition or a second aggregation.
+- **Fix:** A query that ends with a data error runs once more, with its conditions copied as far down as they commute (`logical/early_filters.rs`). Doing that at once could have made a grant deny queries that work.
+- **Test:** `rewrites.txt` and `rewrites.slt`. Queries of these forms printed "division by zero" without the fix.
+- **Cost:** Such a query pays for the answers of both runs, and `EXPLAIN` lists only those of the first.
+- **What remains:** PostgreSQL can also infer `s.teu = 1` from `s.teu = k.teu AND k.teu = 1`. We do not, and raise the errors of the other groups of `s`.

@@ -1,15 +1,20 @@
 # N55: An average of intervals was off by a microsecond
 
+**Partly fixed.**
+
 **Found by** an independent tester of SQL (a model).
 
 **Symptom.** Seven stays averaged `10:00:00.285715`, and in PostgreSQL `10:00:00.285714`.
 
-**Cause.** The total's hours were carried into days, and both fields were divided and rounded.
+**Cause.** PostgreSQL sums the days and the times of the intervals separately, and divides and rounds each. A plan summed only their lengths.
 
-**Fix.** Only whole days for each row are carried, so the mean is rounded once.
+**Fix.** From format 3, a plan also sums the whole days of an average, and of a sum that is multiplied or divided. The carry from days to time has the floating-point operations of PostgreSQL's `interval_div`, whose errors decide ties. A first fix only rounded the exact mean once, which is PostgreSQL's result if no interval has days.
 
-**Test.** `resolution.slt`.
+**Test.** `crates/testkit/cases/rewrites.txt`, against PostgreSQL: 16 of its new cases differed without the fix. `a_buyer_gets_the_rounding_of_postgresql` printed `03:25:43.428571` for `.428572`.
 
-**Cost.** None. It applies from format 3, so that saved answers keep their digits.
+**Cost.** Such a plan proves a division for each row, and has one more column. A materialized view of an earlier format lacks that sum, so it serves no average of intervals until it is created again. The stored text of such a view is checked by the plans of format 2.
 
-**What remains.** PostgreSQL itself rounds twice if some interval has days, and so do we if the average is combined from finer groups. Matching that would need a second proved sum, which the default grant does not allow. The manual lists the difference.
+**What remains.** Without the sum of days, the exact mean is rounded once, and can be a microsecond from PostgreSQL's:
+
+- Under a grant that does not allow that sum, such as `arithmetic` alone, and even under `all_options` for `least(b - a, interval '2 days')` or a constant minus a timestamp. No fix is possible within such a grant: seven durations that total a day and 4 s average `.428572` in PostgreSQL if one has a whole day, and otherwise `.428571`. `a_grant_without_rounding_gives_the_rounding_of_postgresql` is expected to fail.
+- If the further sums would exceed the limits of a plan.

@@ -75,11 +75,3 @@ def test_cancel_request_ends_an_insert_during_an_outage(
             assert connection.execute("SHOW timezone").fetchall() == [("UTC",)]
         finally:
             network.start_nodes()
-
-
-def test_oversized_result_is_an_error(uri: str) -> None:
-    rows = ", ".join(f"({index})" for index in range(200))
-    text = "x" * 60_000
-    sql = f"SELECT '{text}' FROM (VALUES {rows}) a, (VALUES {rows}) b"
-    with psycopg.connect(uri) as connection, pytest.raises(psycopg.errors.ProgramLimitExceeded):
-        next(connection.cursor().stream(sql))

@@ -125,6 +125,7 @@ fn run_interruptibly<T: Send>(
 
 /// Fails, before `output` is paid for, if Arrow cannot hold one of its numbers or intervals.
 fn check_conversion(output: &QueryOutput) -> Result<(), ClientError> {
+    output.check_arrow_size()?;
     let mut types = output.columns.iter().map(|column| column.sql_type);
     if types.any(|sql_type| matches!(sql_type, SqlType::Numeric | SqlType::Interval)) {
         output.to_record_batch()?;

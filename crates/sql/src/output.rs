@@ -15,6 +15,9 @@ use crate::{
     value::numeric,
 };
 
+/// The offsets of an Arrow `Utf8` array have 32 bits.
+const MAX_ARROW_TEXT_BYTES: usize = i32::MAX as usize;
+
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct OutputColumn {
     pub name: String,
@@ -64,9 +67,29 @@ pub struct Explanation {
 }
 
 impl QueryOutput {
+    /// Fails if a column has more text than an Arrow array holds.
+    pub fn check_arrow_size(&self) -> Result<()> {
+        for (index, column) in self.columns.iter().enumerate() {
+            let measure_text = |row: &Vec<Datum>| match &row[index] {
+                Datum::Text(text) => text.len(),
+                _ => 0,
+            };
+            let byte_count: usize = self.rows.iter().map(measure_text).sum();
+            if byte_count > MAX_ARROW_TEXT_BYTES {
+                bail!(
+                    LimitExceeded,
+                    "column {:?} has {byte_count} bytes of text; the limit of an Arrow array is {MAX_ARROW_TEXT_BYTES}",
+                    column.name
+                );
+            }
+        }
+        Ok(())
+    }
+
     /// Converts the rows to Arrow. A `numeric` column becomes a `Decimal128`, or a `Decimal256` if
     /// it needs more than 38 digits, at the largest scale among its values.
     pub fn to_record_batch(&self) -> Result<RecordBatch> {
+        self.check_arrow_size()?;
         let (mut fields, mut arrays) = (Vec::new(), Vec::new());
         for (index, column) in self.columns.iter().enumerate() {
             let values = Vec::from_iter(self.rows.iter().map(|row| &row[index]));

@@ -14,9 +14,9 @@ use crate::{
     QueryOutput, SqlError, SqlState, SqlType, TableName, WindowScope,
     bind::{Binder, Tables, Views},
     explain,
-    local::{Context, Evaluator, Rows, check_result_bytes},
+    local::{Context, Evaluator, Rows},
     logical::{
-        ColumnId, Relation, empty::remove_empty_relations, fold,
+        ColumnId, Relation, early_filters::add_early_filters, empty::remove_empty_relations, fold,
         interval_fields::mark_interval_fields, limit::narrow_limits, prune::prune_columns,
         session_zone::relation_uses_zone,
     },
@@ -66,6 +66,14 @@ impl Query {
         execution.prepare(Some(bindings))?;
         let mut with_totals = execution.clone();
         let mut result = execution.run(catalog, |_| true).await?;
+        let is_available =
+            |request: &Request| catalog.can_execute_plan(&request.table, &request.plan);
+        if result.as_ref().is_err_and(SqlError::is_data_error)
+            && add_early_filters(&mut with_totals.relation)
+            && let Ok(output) = with_totals.clone().run(catalog, is_available).await?
+        {
+            result = Ok(output);
+        }
         let is_affected = match &result {
             Ok(_) if bindings.window_scope == WindowScope::ShownData => false,
             Ok(output) => {
@@ -76,8 +84,6 @@ impl Query {
         };
         // A total costs an answer, so it is proved only if the groups turn out not to add up to it.
         if is_affected && rewrite_totals(&mut with_totals.relation, &mut with_totals.allocator) {
-            let is_available =
-                |request: &Request| catalog.can_execute_plan(&request.table, &request.plan);
             match with_totals.run(catalog, is_available).await? {
                 Err(_) if result.is_ok() => {}
                 exact => result = exact,
@@ -268,7 +274,6 @@ impl Execution {
     fn evaluate_remainder(self) -> Result<QueryOutput, SqlError> {
         let evaluator = Evaluator::new(&self.results, self.window_scope);
         let rows = evaluator.run(&self.relation, &Context::default())?.rows;
-        check_result_bytes(&rows)?;
         Ok(QueryOutput {
             columns: self.description.columns,
             rows,

@@ -51,6 +51,59 @@ fn a_field_of_an_average_is_denied_if_the_grant_allows_only_its_length() {
     assert_eq!(result.unwrap_err().sqlstate, "42501");
 }
 
+/// Returns a buyer's average of seven durations, one of which is a day and four seconds.
+fn query_rounded_average(grant_option: &str) -> String {
+    let mut database = create_database(grant_option);
+    let sql = format!(
+        "INSERT INTO calls VALUES ('y', 0, '2026-01-01', '2026-01-02 00:00:04'){}",
+        ", ('y', 0, '2026-01-01', '2026-01-01')".repeat(6)
+    );
+    database.run_statement(User::Owner, &sql).unwrap();
+    let sql = "SELECT avg(b - a) FROM calls WHERE port = 'y'";
+    query_value(&mut database, User::Buyer, sql)
+}
+
+#[test]
+fn a_buyer_gets_the_rounding_of_postgresql() {
+    assert_eq!(query_rounded_average("all_options"), "03:25:43.428572");
+}
+
+#[test]
+fn a_grant_without_rounding_allows_the_exact_mean() {
+    assert_eq!(query_rounded_average("arithmetic"), "03:25:43.428571");
+}
+
+/// See `journal/bug-interval-average-rounds-twice.md`.
+#[test]
+#[should_panic(expected = "03:25:43.428571")]
+fn a_grant_without_rounding_gives_the_rounding_of_postgresql() {
+    assert_eq!(query_rounded_average("arithmetic"), "03:25:43.428572");
+}
+
+#[test]
+fn a_total_of_intervals_includes_withheld_groups() {
+    let mut database = create_database("all_options");
+    let sql = "INSERT INTO calls VALUES ('y', 0, '2026-01-01', '2026-01-03')";
+    database.run_statement(User::Owner, sql).unwrap();
+    for (total, expected) in [
+        ("sum(sum(b - a)) OVER () / 2", "2 days -00:05:00"),
+        ("extract(day FROM sum(sum(b - a)) OVER ())", "4"),
+    ] {
+        let sql = format!("SELECT {total} FROM calls GROUP BY port");
+        assert_eq!(query_value(&mut database, User::Buyer, &sql), expected);
+    }
+    for (total, expected) in [
+        ("sum(v) / 2", "2 days -00:05:00"),
+        ("avg(v)", "2 days -00:05:00"),
+        ("extract(day FROM sum(v))", "4"),
+    ] {
+        let sql = format!(
+            "SELECT {total} FROM (SELECT sum(b - a) AS v FROM calls WHERE a IS NOT NULL AND b IS NOT NULL GROUP BY port) s"
+        );
+        assert_eq!(query_value(&mut database, User::Buyer, &sql), expected);
+    }
+}
+
 #[test]
 fn a_buyer_extracts_a_field_of_a_median() {
     let mut database = create_database("all_options");

@@ -73,3 +73,13 @@ fn limits_in_time_order_read_few_rows_and_match_postgresql() {
         }
     }
 }
+
+#[test]
+fn only_an_arrow_column_is_limited_to_2_gib_of_text() {
+    let rows = Vec::from_iter((0..200).map(|index| format!("({index})"))).join(", ");
+    let text = "x".repeat(60_000);
+    let sql = format!("SELECT '{text}' FROM (VALUES {rows}) a, (VALUES {rows}) b");
+    let result = ReferenceDatabase::default().run_statement(User::Owner, &sql);
+    let error = result.unwrap().to_record_batch().unwrap_err();
+    assert_eq!(error.state.to_code(), "54000");
+}

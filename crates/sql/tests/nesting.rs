@@ -88,6 +88,14 @@ fn long_key_lists_are_refused() {
 }
 
 #[test]
+fn the_limit_on_keys_applies_to_each_grouping_set() {
+    let keys = Vec::from_iter((0..70).map(|index| format!("a + {index}"))).join(", ");
+    let sets = vec![format!("({keys})"); 64].join(", ");
+    let sql = format!("SELECT count(*) FROM (VALUES (1)) t (a) GROUP BY GROUPING SETS ({sets})");
+    assert_eq!(run_query(sql), Ok(()));
+}
+
+#[test]
 fn joins_without_conditions_do_not_overflow_the_stack() {
     for count in [127, 2_000, 100_000] {
         let sql = format!("SELECT 1 FROM t{}", " JOIN t".repeat(count));

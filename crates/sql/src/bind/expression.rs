@@ -309,14 +309,6 @@ impl<'a> Binder<'a> {
                 _ => {}
             }
         }
-        if let Some(table) = table.filter(|table| table.0.len() > 1)
-            && !self.scopes.iter().flat_map(|x| &x.columns).any(is_visible)
-        {
-            bail!(
-                UndefinedTable,
-                "{table} matches no table of the FROM clause"
-            );
-        }
         bail!(
             UndefinedColumn,
             "column {:?} does not exist",

@@ -129,7 +129,16 @@ impl<'a> Binder<'a> {
         match item {
             Expr::GroupingSets(lists) => {
                 check_set_count(lists.len())?;
-                lists.iter().map(|keys| bind_list(keys)).collect()
+                let previous_count = self.get_scope().group_key_count;
+                let mut sets = Vec::new();
+                for keys in lists {
+                    self.get_scope().group_key_count = previous_count;
+                    let keys = keys.iter().map(|key| self.bind_group_key(key, outputs));
+                    sets.push(keys.collect::<Result<Vec<_>>>()?);
+                }
+                let max_count = sets.iter().map(Vec::len).max().unwrap_or(0);
+                self.get_scope().group_key_count = previous_count + max_count;
+                Ok(sets)
             }
             Expr::Function(function)
                 if let call = parse_call(function)?
@@ -172,7 +181,7 @@ impl<'a> Binder<'a> {
         if *count > MAX_GROUP_BY_ENTRIES {
             bail!(
                 LimitExceeded,
-                "GROUP BY has more than {MAX_GROUP_BY_ENTRIES} expressions"
+                "GROUP BY has more than {MAX_GROUP_BY_ENTRIES} expressions in one grouping set"
             );
         }
         let is_input = matches!(strip_parentheses(key), Expr::Identifier(name) if self.get_scope().columns.iter().any(|column| column.name == normalize_identifier(name)));

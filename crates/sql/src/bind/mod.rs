@@ -30,7 +30,7 @@ pub use select::derive_column_name;
 pub use type_name::{TypeName, bind_type};
 
 use crate::{
-    OutputColumn, SqlType, TableInfo, TableName,
+    OutputColumn, SqlError, SqlType, TableInfo, TableName,
     error::{Result, bail},
     logical::{
         AggregateCall, ColumnId, MAX_SCALAR_DEPTH, Operator, Relation, Scalar, WindowCall,
@@ -57,6 +57,8 @@ pub struct Binder<'a> {
     current_view: Option<&'a TableName>,
     /// Set when binding fails because this table is not in `tables`.
     pub missing_table: Option<TableName>,
+    /// Set by a column whose namespace matches no table. Formats before 3 ignore such a namespace.
+    namespace_error: Option<SqlError>,
     pub allocator: ColumnId,
     /// Set when a literal without a zone becomes a `timestamptz`.
     pub has_local_literal: bool,
@@ -131,6 +133,7 @@ impl<'a> Binder<'a> {
             default_namespace: None,
             current_view: None,
             missing_table: None,
+            namespace_error: None,
             has_local_literal: false,
             allocator: ColumnId::default(),
             parameter_types: declared_types
@@ -151,8 +154,9 @@ impl<'a> Binder<'a> {
         &mut self,
         query: &'a ast::Query,
     ) -> Result<(Relation, Vec<OutputColumn>)> {
-        let table = self.bind_query(query)?;
-        let Table { relation, columns } = self.materialize(table)?;
+        let table = self.bind_query(query);
+        self.check_namespaces()?;
+        let Table { relation, columns } = self.materialize(table?)?;
         let modifiers = infer_modifiers(&relation);
         let describe = |column: ScopeColumn| OutputColumn {
             name: column.name[..column.name.floor_char_boundary(MAX_NAME_BYTES)].into(),
@@ -190,7 +194,16 @@ impl<'a> Binder<'a> {
     ) -> Result<(Scalar, Vec<ColumnId>)> {
         let (ids, columns) = self.define_columns(schema);
         self.get_scope().columns = columns;
-        Ok((self.bind_expression(syntax)?, ids))
+        let value = self.bind_expression(syntax)?;
+        self.check_namespaces()?;
+        Ok((value, ids))
+    }
+
+    fn check_namespaces(&mut self) -> Result<()> {
+        let error = self.namespace_error.take();
+        error
+            .filter(|_| self.has_format_3_plans())
+            .map_or(Ok(()), Err)
     }
 
     /// Returns the parameter types. A parameter that nothing constrains is `text`.

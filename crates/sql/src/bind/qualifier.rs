@@ -7,7 +7,7 @@ use tallyhouse_primitives::Identity;
 
 use super::{Binder, ScopeColumn, Table};
 use crate::{
-    TableName,
+    SqlState, TableName,
     error::{Result, bail},
     statement::{normalize_identifier, parse_table_name},
 };
@@ -71,11 +71,17 @@ impl Binder<'_> {
         }
     }
 
-    pub(super) fn bind_qualifier(&self, syntax: &ast::ObjectName) -> Result<Qualifier> {
-        let qualifier = match syntax.0.as_slice() {
+    pub(super) fn bind_qualifier(&mut self, syntax: &ast::ObjectName) -> Result<Qualifier> {
+        let mut qualifier = match syntax.0.as_slice() {
             [ast::ObjectNamePart::Identifier(alias)] => Qualifier::from_alias(alias),
             _ => self.qualify_table(&parse_table_name(syntax)?),
         };
+        let mut columns = self.scopes.iter().flat_map(|scope| &scope.columns);
+        if qualifier.namespace.is_some() && !columns.any(|x| qualifier.matches_column(x)) {
+            let message = format!("{syntax} matches no table of the FROM clause");
+            (self.namespace_error).get_or_insert(SqlState::UndefinedTable.with_message(message));
+            qualifier.namespace = None;
+        }
         let count_tables = |scope: &super::Scope| {
             list_tables(scope.columns.iter().filter(|x| qualifier.matches_column(x))).len()
         };

@@ -29,8 +29,6 @@ use crate::{
 /// The most rows of a result and of an intermediate result.
 const MAX_ROWS: usize = 1 << 22;
 const MAX_CELLS: usize = 1 << 25;
-/// Rows share their texts, but each output format copies them. It is also the limit of an Arrow column.
-const MAX_RESULT_TEXT_BYTES: usize = i32::MAX as usize;
 /// The most operator applications in one evaluation: some seconds of CPU time.
 const MAX_STEPS: u64 = 1 << 28;
 const STEPS_PER_CANCELLATION_CHECK: u64 = 1 << 10;
@@ -130,21 +128,6 @@ impl<'a> Evaluator<'a> {
         }
         Ok(())
     }
-}
-
-pub fn check_result_bytes(rows: &[Row]) -> Result<()> {
-    let measure_text = |datum: &Datum| match datum {
-        Datum::Text(text) => text.len(),
-        _ => 0,
-    };
-    let byte_count: usize = rows.iter().flatten().map(measure_text).sum();
-    if byte_count > MAX_RESULT_TEXT_BYTES {
-        bail!(
-            LimitExceeded,
-            "the result has {byte_count} bytes of text; the limit is {MAX_RESULT_TEXT_BYTES}"
-        );
-    }
-    Ok(())
 }
 
 pub fn check_result_size(row_count: usize, column_count: usize) -> Result<()> {

@@ -1,15 +1,18 @@
-//! Finds the aggregates of intervals whose fields `extract` reads.
+//! Finds the aggregates of intervals whose fields `extract` reads, or a product or quotient rounds.
 
 use super::{ColumnSet, Function, Node, Operator, Precision, Relation, Scalar};
 use crate::{Datum, SqlType, value::calendar::Field};
 
-/// Sets [`Precision::IntervalFields`] on each aggregate whose result can reach such an `extract`.
+/// Sets [`Precision::IntervalFields`] on each aggregate whose result can reach such an `extract`, and
+/// [`Precision::IntervalRounding`] on each other one that can reach a product or quotient.
 pub fn mark_interval_fields(relation: &mut Relation) {
-    mark_relation(relation, &mut ColumnSet::new());
+    for precision in [Precision::IntervalRounding, Precision::IntervalFields] {
+        mark_relation(relation, precision, &mut ColumnSet::new());
+    }
 }
 
 /// `observed` has the interval columns whose fields are read above `relation`.
-fn mark_relation(relation: &mut Relation, observed: &mut ColumnSet) {
+fn mark_relation(relation: &mut Relation, precision: Precision, observed: &mut ColumnSet) {
     let is_any_observed = (relation.list_columns().iter()).any(|column| observed.contains(column));
     let mut definitions = Vec::new();
     match &mut relation.node {
@@ -20,7 +23,7 @@ fn mark_relation(relation: &mut Relation, observed: &mut ColumnSet) {
             definitions.extend(grouping.keys.iter_mut().map(|(column, key)| (*column, key)));
             for (column, call) in &mut grouping.calls {
                 if observed.contains(column) && call.argument.sql_type == SqlType::Interval {
-                    call.precision = Precision::IntervalFields;
+                    call.precision = precision;
                     definitions.push((*column, &mut call.argument));
                 }
             }
@@ -37,7 +40,7 @@ fn mark_relation(relation: &mut Relation, observed: &mut ColumnSet) {
         if defines_columns && is_any_observed {
             collect_sources(scalar, observed);
         }
-        collect_extracted(scalar, observed);
+        collect_extracted(scalar, precision, observed);
     }
     for child in relation
         .node
@@ -45,20 +48,31 @@ fn mark_relation(relation: &mut Relation, observed: &mut ColumnSet) {
         .into_iter()
         .chain(&mut relation.inputs)
     {
-        mark_relation(child, observed);
+        mark_relation(child, precision, observed);
     }
 }
 
-/// Adds the sources of each interval from which `scalar` extracts a field.
-fn collect_extracted(scalar: &Scalar, observed: &mut ColumnSet) {
-    if let Some((Function::ExtractByName, [name, source])) = scalar.as_call()
-        && !matches!(name.as_literal(), Some(Datum::Text(name)) if Field::parse(name) == Ok(Field::Epoch))
-    {
-        collect_sources(source, observed);
+/// Adds the sources of each interval of which `scalar` needs `precision`.
+fn collect_extracted(scalar: &Scalar, precision: Precision, observed: &mut ColumnSet) {
+    use Function::{AverageInterval, Divide, ExtractByName, Multiply};
+    match (precision, scalar.as_call()) {
+        (Precision::IntervalFields, Some((ExtractByName, [name, source])))
+            if !is_epoch_name(name) =>
+        {
+            collect_sources(source, observed)
+        }
+        (Precision::IntervalRounding, Some((AverageInterval | Divide | Multiply, _))) => {
+            collect_sources(scalar, observed)
+        }
+        _ => {}
     }
     for operand in &scalar.operands {
-        collect_extracted(operand, observed);
+        collect_extracted(operand, precision, observed);
     }
+}
+
+fn is_epoch_name(name: &Scalar) -> bool {
+    matches!(name.as_literal(), Some(Datum::Text(name)) if Field::parse(name) == Ok(Field::Epoch))
 }
 
 /// Adds the columns from which `scalar` takes its fields, if it is an interval.

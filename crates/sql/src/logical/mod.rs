@@ -1,5 +1,6 @@
 //! Typed, name-resolved queries.
 
+pub mod early_filters;
 pub mod empty;
 pub mod fold;
 pub mod interval_fields;

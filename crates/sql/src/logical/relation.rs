@@ -1,6 +1,9 @@
 //! Relational operators.
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{BTreeMap, HashMap},
+    sync::Arc,
+};
 
 use sqlparser::ast::{SetOperator, WindowFrameUnits};
 
@@ -112,6 +115,8 @@ pub enum Precision {
     Value,
     /// A variance or covariance subtracts nearly equal sums, so a quotient needs more digits.
     Moment,
+    /// A product or quotient of an interval rounds its days and its time separately.
+    IntervalRounding,
     /// `extract` reads the days and hours of an interval, so hours must not carry into days.
     IntervalFields,
 }
@@ -190,6 +195,17 @@ pub enum FrameBound {
 }
 
 impl Grouping {
+    /// Rewrites `condition` over the input if it reads only keys that every grouping set has, and
+    /// returns whether it does. Without such keys, a group can exist without rows.
+    pub fn substitute_common_keys(&self, condition: &mut Scalar) -> bool {
+        let common_keys = (self.keys.iter().enumerate())
+            .filter(|(index, _)| self.sets.iter().all(|set| set[*index]));
+        let keys = BTreeMap::from_iter(common_keys.map(|(_, key)| key.clone()));
+        !keys.is_empty()
+            && (condition.list_columns().iter()).all(|column| keys.contains_key(column))
+            && condition.substitute(&keys).is_ok()
+    }
+
     /// Returns a grouping with one set. A constant key is added, so that an empty input has no group.
     pub fn from_keys(
         mut keys: Vec<(ColumnId, Scalar)>,
@@ -217,6 +233,15 @@ impl AggregateCall {
             precision: Precision::Value,
             weight: Scalar::from_integer(1),
         }
+    }
+
+    /// Returns whether this has no filter, `DISTINCT` or weight, and is no moment of a variance.
+    pub fn is_plain(&self) -> bool {
+        let plain = Self {
+            precision: self.precision,
+            ..Self::new(self.kind.clone(), self.argument.clone())
+        };
+        self.precision != Precision::Moment && *self == plain
     }
 
     pub fn is_weighted(&self) -> bool {

@@ -415,6 +415,17 @@ impl Scalar {
         self.check_size()
     }
 
+    /// A subquery that failed or is withheld still counts, since a plan cannot filter by it.
+    pub fn has_subquery(&self) -> bool {
+        match &self.operator {
+            Operator::Subquery(..) | Operator::Failure(_) | Operator::Literal(Datum::Withheld) => {
+                true
+            }
+            Operator::InSet(set) if set.contains(&Datum::Withheld) => true,
+            _ => self.operands.iter().any(Self::has_subquery),
+        }
+    }
+
     /// Bounds the growth that results from copying operands.
     pub fn check_size(&self) -> Result<()> {
         self.check_copies(1)

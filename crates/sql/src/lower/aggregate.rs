@@ -254,7 +254,7 @@ impl RequestBuilder<'_> {
         add_terms(self, &proposal)
     }
 
-    fn add_sums(&mut self, call: &AggregateCall, filter: Expr) -> Result<Scalar> {
+    pub(super) fn add_sums(&mut self, call: &AggregateCall, filter: Expr) -> Result<Scalar> {
         let is_squared = call.kind == AggregateKind::SumSquares;
         let (core, factors) = split_factors(&call.argument);
         let is_cast_exact = factors.is_empty() && call.get_type() == SqlType::BigInt;

@@ -1,12 +1,13 @@
 //! Conditions on groups, which PostgreSQL applies before it evaluates their other columns.
 
-use std::collections::BTreeMap;
-
 use super::{
     outer_join::{can_fail, has_format_3_plans},
     source::is_source,
 };
-use crate::logical::{AggregateKind, ColumnSet, Node, Operator, Relation, Scalar};
+use crate::{
+    Datum,
+    logical::{AggregateKind, ColumnSet, Node, Operator, Relation, Scalar, SubqueryKind},
+};
 
 /// If `relation` is a filter, moves its conditions below the aggregates and projections that can fail.
 /// A group that they exclude then raises no error.
@@ -30,6 +31,37 @@ pub fn push_group_conditions(relation: &mut Relation) {
     }
 }
 
+/// Returns whether `relation` is a filter with a condition that can be moved once the values of its
+/// subqueries are known. Its input must not be planned until then.
+pub fn awaits_subqueries(relation: &Relation) -> bool {
+    let Node::Filter(conjuncts) = &relation.node else {
+        return false;
+    };
+    let mut conjuncts = Scalar::all(conjuncts.clone()).into_conjuncts();
+    conjuncts.retain(Scalar::has_subquery);
+    if conjuncts.is_empty() {
+        return false;
+    }
+    conjuncts.iter_mut().for_each(erase_constant_subqueries);
+    let filter = Node::Filter(conjuncts);
+    let mut trial = relation.inputs[0].clone().apply(filter.clone());
+    push_group_conditions(&mut trial);
+    trial.node != filter
+}
+
+/// Replaces the subqueries that PostgreSQL evaluates in advance by NULL.
+fn erase_constant_subqueries(scalar: &mut Scalar) {
+    if let Operator::Subquery(SubqueryKind::Value | SubqueryKind::Exists, query) = &scalar.operator
+        && query.list_outer_columns().is_empty()
+    {
+        *scalar = Scalar::from_datum(Datum::Null, scalar.sql_type);
+    }
+    scalar
+        .operands
+        .iter_mut()
+        .for_each(erase_constant_subqueries);
+}
+
 /// Returns whether `condition` was added inside `relation`.
 fn push_condition(relation: &mut Relation, mut condition: Scalar) -> bool {
     match &relation.node {
@@ -50,17 +82,11 @@ fn push_condition(relation: &mut Relation, mut condition: Scalar) -> bool {
             is_moved
         }
         Node::Aggregate(grouping) => {
-            let common_keys = (grouping.keys.iter().enumerate())
-                .filter(|(index, _)| grouping.sets.iter().all(|set| set[*index]));
-            let keys = BTreeMap::from_iter(common_keys.map(|(_, key)| key.clone()));
-            let columns = condition.list_columns();
             let is_moved = grouping.calls.iter().any(|(_, call)| {
                 can_fail(&call.argument, call.kind != AggregateKind::Count)
                     || can_fail(&call.filter, false)
-            }) && !columns.is_empty()
-                && columns.iter().all(|column| keys.contains_key(column))
-                && condition.substitute(&keys).is_ok()
-                && !has_subquery(&condition);
+            }) && grouping.substitute_common_keys(&mut condition)
+                && !condition.has_subquery();
             if is_moved {
                 relation.inputs[0] = relation.inputs[0]
                     .take()
@@ -73,9 +99,5 @@ fn push_condition(relation: &mut Relation, mut condition: Scalar) -> bool {
 }
 
 fn is_movable(condition: &Scalar) -> bool {
-    !can_fail(condition, false) && !has_subquery(condition)
-}
-
-fn has_subquery(scalar: &Scalar) -> bool {
-    matches!(scalar.operator, Operator::Subquery(..)) || scalar.operands.iter().any(has_subquery)
+    !can_fail(condition, false) && !condition.has_subquery()
 }

@@ -5,7 +5,11 @@ use bigdecimal::RoundingMode;
 use tallyhouse_plan::Expr;
 use tallyhouse_schema::MICROSECONDS_PER_DAY;
 
-use super::{aggregate::split_factors, request::RequestBuilder};
+use super::{
+    aggregate::split_factors,
+    request::{RequestBuilder, has_normalized_fields},
+    sum_terms::convert_to_case,
+};
 use crate::{
     Datum, SqlType, TimeInterval,
     error::{Result, bail},
@@ -25,7 +29,8 @@ impl RequestBuilder<'_> {
         call.precision == Precision::IntervalFields && self.lowerer.table.has_format_3_plans()
     }
 
-    /// Adds a `Sum` or `SumField` of intervals. Hours carry into days, unless `call` needs the fields.
+    /// Adds a `Sum` or `SumField` of intervals. Hours carry into days, unless `call` needs the fields
+    /// or their rounding.
     pub(super) fn add_interval_sum(
         &mut self,
         call: &AggregateCall,
@@ -37,6 +42,8 @@ impl RequestBuilder<'_> {
         let total = self.add_allowed_sums(call, filter.clone())?;
         let days = if self.needs_interval_fields(call) {
             self.add_day_sum(call, filter)?
+        } else if let Some(days) = self.try_add_day_sum(call, filter.clone()) {
+            days
         } else if call.kind == AggregateKind::Sum {
             return Ok(total);
         } else {
@@ -88,6 +95,25 @@ impl RequestBuilder<'_> {
         Ok(set_days(length, days.cast(SqlType::Numeric)))
     }
 
+    /// Adds the sum of the days if the rounding of `call` depends on it, and the plan may have it.
+    fn try_add_day_sum(&mut self, call: &AggregateCall, filter: Expr) -> Option<Scalar> {
+        let lowerer = self.lowerer;
+        if call.precision != Precision::IntervalRounding
+            || !lowerer.table.has_format_3_plans()
+            || !lowerer.uses_day_sums
+        {
+            return None;
+        }
+        let checkpoint = self.create_checkpoint();
+        let days = AggregateCall::new(AggregateKind::Sum, extract_days(&call.argument));
+        // Another form of the sum could be withheld where the total is shown.
+        let sum = (self.add_sums(&days, filter).ok()).filter(|_| self.find_violation().is_none());
+        if sum.is_none() {
+            self.restore_checkpoint(checkpoint);
+        }
+        sum
+    }
+
     fn add_day_sum(&mut self, call: &AggregateCall, filter: Expr) -> Result<Scalar> {
         let days = AggregateCall::new(AggregateKind::Sum, extract_days(&call.argument));
         match self.add_allowed_sums(&days, filter) {
@@ -108,18 +134,32 @@ fn set_days(duration: Scalar, days: Scalar) -> Scalar {
     duration.combine(Function::Add, carry)
 }
 
-/// Returns `extract(day FROM interval)`, applied to each result of a `CASE` or `coalesce`.
+/// Returns `extract(day FROM interval)`, applied to each operand of a sum, a difference or a selection.
 fn extract_days(interval: &Scalar) -> Scalar {
     let map_result = |operand: &Scalar| match operand.sql_type {
         SqlType::Interval => extract_days(operand),
         _ => operand.clone(),
+    };
+    if matches!(interval.operator, Operator::Extreme(_))
+        && !has_normalized_fields(interval)
+        && let Some(case) = convert_to_case(interval)
+    {
+        return extract_days(&case);
+    }
+    let is_distributive = match interval.operator {
+        Operator::Case | Operator::Coalesce | Operator::Literal(_) => true,
+        Operator::Call(Function::Add | Function::Subtract) => {
+            interval.operands[0].sql_type == SqlType::Interval
+        }
+        Operator::Extreme(_) => has_normalized_fields(interval),
+        _ => false,
     };
     let (operator, operands) = match &interval.operator {
         Operator::Literal(Datum::Interval(value)) => (
             Operator::Literal(Datum::Numeric(value.days.into())),
             Vec::new(),
         ),
-        operator @ (Operator::Case | Operator::Coalesce | Operator::Literal(_)) => (
+        operator if is_distributive => (
             operator.clone(),
             interval.operands.iter().map(map_result).collect(),
         ),

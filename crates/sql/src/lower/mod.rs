@@ -79,6 +79,8 @@ struct Lowerer<'a> {
     uses_truth_codes: bool,
     /// Whether [`calendar`] functions of distant dates have a step for each month.
     uses_month_tables: bool,
+    /// Whether a sum of intervals that is only rounded also sums their days.
+    uses_day_sums: bool,
 }
 
 impl<'a> Lowerer<'a> {
@@ -100,6 +102,7 @@ impl<'a> Lowerer<'a> {
             step_count: Cell::new(0),
             uses_truth_codes: false,
             uses_month_tables: false,
+            uses_day_sums: false,
         }
     }
 

@@ -9,7 +9,7 @@ use tallyhouse_schema::{Encoding, Layout};
 use super::{
     Request,
     grouping::SourcePlanner,
-    having::push_group_conditions,
+    having::{awaits_subqueries, push_group_conditions},
     outer_join::aggregate_nullable_side,
     source::{Source, find_main_input, is_source},
     weights::group_by_weights,
@@ -75,7 +75,12 @@ impl<'a> Planner<'a> {
         consumer: &'static str,
     ) -> Result<bool> {
         match &relation.node {
-            Node::Filter(_) if !self.is_view => push_group_conditions(relation),
+            Node::Filter(_) if !self.is_view => {
+                if awaits_subqueries(relation) && !self.resolve_scalars(relation)? {
+                    return Ok(false);
+                }
+                push_group_conditions(relation)
+            }
             Node::Aggregate(_) if !has_aggregate_grant(relation) => {
                 aggregate_nullable_side(relation, self.allocator)
             }

@@ -315,7 +315,7 @@ fn find_or_push<T: PartialEq>(list: &mut Vec<T>, item: T) -> usize {
 }
 
 /// Returns whether `scalar` is no interval, or has the fields of a difference of two timestamps.
-fn has_normalized_fields(scalar: &Scalar) -> bool {
+pub(super) fn has_normalized_fields(scalar: &Scalar) -> bool {
     match &scalar.operator {
         _ if scalar.sql_type != SqlType::Interval => true,
         Operator::Literal(datum) => datum.has_normalized_fields(),

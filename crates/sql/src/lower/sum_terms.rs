@@ -83,7 +83,7 @@ fn split_extreme(scalar: &Scalar) -> Option<Vec<Scalar>> {
 }
 
 /// A `CASE` becomes filters, to which the suppression rule applies.
-fn convert_to_case(scalar: &Scalar) -> Option<Scalar> {
+pub fn convert_to_case(scalar: &Scalar) -> Option<Scalar> {
     let [left, right] = &scalar.operands[..] else {
         return None;
     };

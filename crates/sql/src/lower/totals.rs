@@ -182,8 +182,7 @@ impl<'a> Groups<'a> {
                 count.filter = Scalar::all([inner.filter.clone(), has_value]);
             }
         }
-        let is_plain = *call == AggregateCall::new(AggregateKind::Count, call.argument.clone());
-        (is_plain && outer.sets.len() == 1).then_some(count)
+        (call.is_plain() && outer.sets.len() == 1).then_some(count)
     }
 
     /// Returns the call of the groups whose value over their union is `outer`.
@@ -203,8 +202,7 @@ impl<'a> Groups<'a> {
             (&outer.kind, &inner.kind),
             (Sum, Sum | Count) | (SumField(_), Sum) | (Min, Min) | (Max, Max)
         );
-        let is_plain = *outer == AggregateCall::new(outer.kind.clone(), outer.argument.clone());
-        (is_mergeable && is_plain && !inner.is_distinct).then_some(inner)
+        (is_mergeable && outer.is_plain() && !inner.is_distinct).then_some(inner)
     }
 
     /// Returns a relation with the value of `call` for each partition in `column`, and the

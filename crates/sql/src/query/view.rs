@@ -63,7 +63,7 @@ pub(super) async fn parse_view<C: Catalog>(
     if alternatives.is_empty() {
         return Ok(query);
     }
-    // The stored plan was derived from the original text.
+    // The stored plan was derived from the original text, before format 3.
     let (mut tables, views) = (Tables::new(), Views::new());
     let namespace = catalog.normalize_name(name).namespace;
     if let Ok(Binding::Missing(table_name)) = query.try_bind(&tables, &views, namespace, &[]) {
@@ -71,9 +71,11 @@ pub(super) async fn parse_view<C: Catalog>(
             namespace: table_name.namespace.or(name.namespace),
             ..table_name.clone()
         };
+        let table = Arc::unwrap_or_clone(catalog.get_table(&qualified).await?);
         let table = TableInfo {
             access: Access::Select,
-            ..Arc::unwrap_or_clone(catalog.get_table(&qualified).await?)
+            format_version: table.format_version.min(2),
+            ..table
         };
         tables.insert(table_name, table.into());
     }

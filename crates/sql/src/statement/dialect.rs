@@ -21,6 +21,17 @@ const BASE: PostgreSqlDialect = PostgreSqlDialect {};
 const MIN_OPERAND_BUDGET: usize = 1 << 16;
 const OPERANDS_PER_TOKEN: usize = 4;
 const MAX_NESTABLE_JOINS: usize = 128;
+/// The words that can follow a parenthesized query inside a larger one.
+const QUERY_CONTINUATIONS: [&str; 8] = [
+    "except",
+    "fetch",
+    "for",
+    "intersect",
+    "limit",
+    "offset",
+    "order",
+    "union",
+];
 
 type Parsed<T> = Option<std::result::Result<T, ParserError>>;
 
@@ -174,11 +185,51 @@ impl Dialect for StrictDialect {
         {
             return Some(parser.expected("the end of the expression", parser.peek_token()));
         }
+        let is_negated = is_word(first, "not");
+        let in_index = parser.index() + usize::from(is_negated);
+        if is_word(&parser.token_at(in_index).token, "in") && is_nested_list(parser, in_index + 1) {
+            return Some(parse_in_list(parser, left));
+        }
         is_word(first, "isnull").then(|| {
             parser.advance_token();
             Ok(Expr::IsNull(left.clone().into()))
         })
     }
+}
+
+/// Returns whether the tokens from `start` are `((...)`, followed by what cannot continue a query.
+/// `sqlparser` takes such a list for a query if its first operand is one.
+fn is_nested_list(parser: &Parser, start: usize) -> bool {
+    let get_token = |index| &parser.token_at(index).token;
+    if [start, start + 1].map(get_token) != [&Token::LParen; 2] {
+        return false;
+    }
+    let (mut index, mut depth) = (start + 2, 1);
+    while depth > 0 {
+        match get_token(index) {
+            Token::LParen => depth += 1,
+            Token::RParen => depth -= 1,
+            Token::EOF => return false,
+            _ => {}
+        }
+        index += 1;
+    }
+    let next = get_token(index);
+    *next != Token::RParen && !QUERY_CONTINUATIONS.iter().any(|word| is_word(next, word))
+}
+
+/// Parses `[NOT] IN (value, ...)`.
+fn parse_in_list(parser: &mut Parser, left: &Expr) -> std::result::Result<Expr, ParserError> {
+    let negated = parser.parse_keyword(Keyword::NOT);
+    parser.expect_keyword(Keyword::IN)?;
+    parser.expect_token(&Token::LParen)?;
+    let list = parser.parse_comma_separated(Parser::parse_expr)?;
+    parser.expect_token(&Token::RParen)?;
+    Ok(Expr::InList {
+        expr: left.clone().into(),
+        list,
+        negated,
+    })
 }
 
 /// Parses `trim([side] [[characters] FROM] text [, characters])`.

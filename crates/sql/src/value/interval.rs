@@ -73,13 +73,16 @@ impl TimeInterval {
         )
     }
 
-    /// Carries fractions of months and days downward.
+    /// Carries fractions of months and days downward. A tie is decided by the rounding errors of the
+    /// carry, which is therefore computed in seconds, as in PostgreSQL.
     pub(crate) fn from_fractional_fields([months, days, microseconds]: [f64; 3]) -> Result<Self> {
-        let month_days = (months.fract() * DAYS_PER_MONTH as f64 * 1e6).round() / 1e6;
-        let carry = ((days.fract() + month_days.fract()) * MICROSECONDS_PER_DAY as f64).round();
-        let carry = Self::from_difference(carry as i64);
-        let days = days.trunc() + month_days.trunc() + f64::from(carry.days);
-        let microseconds = (microseconds + carry.microseconds as f64).round_ties_even();
+        const SECONDS_PER_DAY: f64 = 86_400.0;
+        let round_to_millionths = |value: f64| (value * 1e6).round_ties_even() / 1e6;
+        let month_days = round_to_millionths(months.fract() * DAYS_PER_MONTH as f64);
+        let carry_days = days.fract() + month_days - month_days.trunc();
+        let carry_seconds = round_to_millionths(carry_days * SECONDS_PER_DAY);
+        let days = days.trunc() + month_days.trunc() + (carry_seconds / SECONDS_PER_DAY).trunc();
+        let microseconds = (microseconds + carry_seconds % SECONDS_PER_DAY * 1e6).round_ties_even();
         if !(months.abs().max(days.abs()) <= i32::MAX.into()
             && microseconds.abs() < i64::MAX as f64)
         {
