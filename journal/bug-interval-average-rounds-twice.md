@@ -14,6 +14,8 @@
 
 **Cost.** Such a plan proves a division for each row, and has one more column. A materialized view of an earlier format lacks that sum, so it serves no average of intervals until it is created again. The stored text of such a view is checked by the plans of format 2.
 
+**The same mistake elsewhere.** A median of intervals rounded half a microsecond up, where PostgreSQL rounds the distance from the first row to even: `09:32:17.145755` for `.145754`. A plan now also has the discrete percentile and the count, which share its histogram and need no other option of a grant. They give both rows, which the client interpolates.
+
 **What remains.** Without the sum of days, the exact mean is rounded once, and can be a microsecond from PostgreSQL's:
 
 - Under a grant that does not allow that sum, such as `arithmetic` alone, and even under `all_options` for `least(b - a, interval '2 days')` or a constant minus a timestamp. No fix is possible within such a grant: seven durations that total a day and 4 s average `.428572` in PostgreSQL if one has a whole day, and otherwise `.428571`. `a_grant_without_rounding_gives_the_rounding_of_postgresql` is expected to fail.

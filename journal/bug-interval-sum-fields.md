@@ -18,4 +18,4 @@
 
 ## Regression: a buyer's fields of a median were refused
 
-A plan returned only the interpolated length. It now also proves the same percentile of the whole days, which PostgreSQL rounds toward the first of the two rows. `a_buyer_extracts_a_field_of_a_median` tests it. It costs a second histogram, in format 3.
+A plan returned only the interpolated length. It now also gives [the two rows that it lies between](bug-interval-average-rounds-twice.md). `a_buyer_extracts_a_field_of_a_median` tests it.

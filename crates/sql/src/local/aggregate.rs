@@ -9,6 +9,7 @@ use super::{
     Context, Evaluator, Row, Rows,
     arithmetic::{add_non_null, apply_operator},
     check_not_withheld, check_result_size,
+    interpolation::{interpolate_rows, locate_percentile},
 };
 use crate::{
     Datum, SqlType, TimeInterval,
@@ -145,23 +146,9 @@ impl<'a> Accumulator<'a> {
                 ((count * numerator + denominator - 1) / denominator - 1).max(0),
             ));
         }
-        let (index, remainder) = (
-            (count - 1) * numerator / denominator,
-            (count - 1) * numerator % denominator,
-        );
-        let (low, high) = (
-            get_value(index),
-            get_value(index + i128::from(remainder > 0)),
-        );
-        let apply = |function, left: &Datum, right: &Datum| {
-            apply_operator(function, left, right, self.call.get_type())
-        };
-        let increment = apply(
-            Function::Multiply,
-            &apply(Function::Subtract, &high, &low)?,
-            &Datum::Double(remainder as f64 / denominator as f64),
-        )?;
-        apply(Function::Add, &low, &increment)
+        let (index, remainder) = locate_percentile(fraction, count);
+        let rows = [index, index + i128::from(remainder > 0)].map(get_value);
+        interpolate_rows(rows, fraction, count, self.call.get_type())
     }
 }
 

@@ -2,6 +2,7 @@
 
 use bigdecimal::{BigDecimal, RoundingMode, Signed, Zero};
 
+use super::interpolation::compute_interval_percentile;
 use crate::{
     Datum, SqlType, TimeInterval,
     error::{Result, bail},
@@ -124,6 +125,15 @@ pub fn call_math_function(
         ) => {
             let fields = [months, days, microseconds].map(|sum| sum / count);
             return TimeInterval::from_fractional_fields(fields).map(Interval);
+        }
+        (
+            IntervalPercentile {
+                fraction,
+                is_descending,
+            },
+            _,
+        ) => {
+            return compute_interval_percentile(fraction, is_descending, arguments);
         }
         (FromTicks, [ticks]) => {
             return Datum::from_scaled(ticks.to_scaled(0).unwrap_or(i128::MAX).into(), 0, sql_type);

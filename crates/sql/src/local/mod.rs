@@ -2,6 +2,7 @@
 
 mod aggregate;
 mod arithmetic;
+mod interpolation;
 mod join;
 mod regex_syntax;
 mod relation;

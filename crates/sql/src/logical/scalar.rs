@@ -130,6 +130,12 @@ pub enum Function {
     ExpandDouble,
     /// Takes the sums of the months, days and microseconds of intervals, and their count.
     AverageInterval,
+    /// The `percentile_cont` of differences of timestamps, from its exact microseconds, one of the two
+    /// rows that it lies between, and the number of rows.
+    IntervalPercentile {
+        fraction: tallyhouse_plan::Fraction,
+        is_descending: bool,
+    },
     /// Takes the count, the sum and the sum of squares.
     Variance {
         is_sample: bool,
@@ -226,7 +232,9 @@ impl Function {
             Not | Compare(_) => "a comparison",
             Cast | ExpandDouble | FromTicks => "a cast",
             Add | Subtract | Multiply | Abs | Sign | StrictExtreme(_) => "arithmetic",
-            Divide | DivideMoment | AverageInterval | Modulo => "a division",
+            Divide | DivideMoment | AverageInterval | IntervalPercentile { .. } | Modulo => {
+                "a division"
+            }
             Round(_) | FitNumeric { .. } | RoundToReal => "rounding",
             SquareRoot
             | Power

@@ -177,9 +177,14 @@ impl RequestBuilder<'_> {
                 self.add_interval_sum(call, filter)
             }
             AggregateKind::Percentile {
+                fraction,
                 is_continuous: true,
-                ..
-            } if self.needs_interval_fields(call) => self.add_interval_percentile(call, filter),
+                is_descending,
+            } if call.argument.sql_type == SqlType::Interval
+                && self.lowerer.table.has_format_3_plans() =>
+            {
+                self.add_interval_percentile(call, fraction, *is_descending, filter)
+            }
             AggregateKind::Sum | AggregateKind::SumSquares if !call.is_distinct => {
                 self.add_allowed_sums(call, filter)
             }
@@ -187,7 +192,7 @@ impl RequestBuilder<'_> {
                 Unsupported,
                 "DISTINCT in SUM, AVG or a variance cannot be proved"
             ),
-            _ => self.add_order_statistic(call, filter),
+            _ => self.add_order_statistic(call, filter, call.get_type()),
         }
     }
 
@@ -352,6 +357,7 @@ impl RequestBuilder<'_> {
         &mut self,
         call: &AggregateCall,
         mut filter: Expr,
+        result_type: SqlType,
     ) -> Result<Scalar> {
         let (core, factors) = split_factors(&call.argument);
         let is_positive = |constant: &Scalar| {
@@ -380,13 +386,11 @@ impl RequestBuilder<'_> {
             } else {
                 core.sql_type
             });
-            let value = self.add_order_statistic(
-                &AggregateCall {
-                    argument,
-                    ..call.clone()
-                },
-                filter,
-            )?;
+            let inner = AggregateCall {
+                argument,
+                ..call.clone()
+            };
+            let value = self.add_order_statistic(&inner, filter, inner.get_type())?;
             let apply_factor = |value: Scalar, (function, constant): (Function, Scalar)| {
                 let sql_type = value.sql_type.max(constant.sql_type);
                 value
@@ -396,7 +400,7 @@ impl RequestBuilder<'_> {
             return Ok(factors
                 .into_iter()
                 .fold(value, apply_factor)
-                .cast(call.get_type()));
+                .cast(result_type));
         }
         let mut argument = match (core, factors) {
             (core, factors)
@@ -424,7 +428,7 @@ impl RequestBuilder<'_> {
                 self.lowerer.evaluator.evaluate_fraction(fraction)?,
                 is_continuous,
             ) {
-                (None, _) => return Ok(Scalar::from_datum(Datum::Null, call.get_type())),
+                (None, _) => return Ok(Scalar::from_datum(Datum::Null, result_type)),
                 (
                     Some(Fraction {
                         numerator,
@@ -490,7 +494,7 @@ impl RequestBuilder<'_> {
                         offset,
                         denominator,
                     },
-                    call.get_type(),
+                    result_type,
                 ),
                 _ => (
                     base,
@@ -515,7 +519,7 @@ impl RequestBuilder<'_> {
                 sql_type,
                 coding,
             )
-            .cast(call.get_type()))
+            .cast(result_type))
     }
 }
 

@@ -77,7 +77,7 @@ impl SourcePlanner<'_> {
         let mut lowerer = Lowerer::new(&scan.table, &scan.columns, self.evaluator, !self.is_view);
         lowerer.uses_truth_codes = strategy == Strategy::TruthCodes;
         lowerer.uses_month_tables = strategy != Strategy::TruthCodes;
-        lowerer.uses_day_sums = strategy != Strategy::TruthCodes;
+        lowerer.uses_interval_rounding = strategy != Strategy::TruthCodes;
         let key_failures = match (strategy, node) {
             (Strategy::GuardedLookUp, Node::Aggregate(_)) => lowerer.guard_join_keys(&mut source),
             _ => Vec::new(),

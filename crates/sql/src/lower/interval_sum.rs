@@ -1,7 +1,6 @@
 //! Sums and interpolations of intervals. A plan computes with their microseconds, and PostgreSQL with
 //! each of their fields.
 
-use bigdecimal::RoundingMode;
 use tallyhouse_plan::Expr;
 use tallyhouse_schema::MICROSECONDS_PER_DAY;
 
@@ -25,7 +24,7 @@ const DAY_CARRY: TimeInterval = TimeInterval {
 };
 
 impl RequestBuilder<'_> {
-    pub(super) fn needs_interval_fields(&self, call: &AggregateCall) -> bool {
+    fn needs_interval_fields(&self, call: &AggregateCall) -> bool {
         call.precision == Precision::IntervalFields && self.lowerer.table.has_format_3_plans()
     }
 
@@ -72,27 +71,48 @@ impl RequestBuilder<'_> {
         })
     }
 
-    /// Adds a `percentile_cont` of intervals with PostgreSQL's fields. The days of a duration do not
-    /// decrease with its length, so the same percentile of the days interpolates between the same rows.
+    /// Adds a `percentile_cont` of intervals. PostgreSQL's fields and rounding depend on the two rows
+    /// that it lies between, one of which is the discrete percentile.
     pub(super) fn add_interval_percentile(
         &mut self,
         call: &AggregateCall,
+        fraction: &Scalar,
+        is_descending: bool,
         filter: Expr,
     ) -> Result<Scalar> {
-        let length = self.add_order_statistic(call, filter.clone())?;
-        let days = extract_days(&call.argument).cast(SqlType::Double);
-        let days =
-            self.add_order_statistic(&AggregateCall::new(call.kind.clone(), days), filter)?;
-        // PostgreSQL rounds the days toward those of the first of the two rows.
-        let mode = match call.kind {
-            AggregateKind::Percentile {
-                is_descending: true,
-                ..
-            } => RoundingMode::Ceiling,
-            _ => RoundingMode::Floor,
+        let Some(fraction) = self.lowerer.evaluator.evaluate_fraction(fraction)? else {
+            return Ok(Scalar::from_datum(Datum::Null, SqlType::Interval));
         };
-        let days = Scalar::call(Function::Round(mode), [days], SqlType::Double);
-        Ok(set_days(length, days.cast(SqlType::Numeric)))
+        let checkpoint = self.create_checkpoint();
+        let numerator = match is_descending {
+            true => fraction.denominator - fraction.numerator,
+            false => fraction.numerator,
+        };
+        let ascending = Datum::Double(f64::from(numerator) / f64::from(fraction.denominator));
+        let discrete = AggregateCall {
+            kind: AggregateKind::Percentile {
+                fraction: Scalar::from_datum(ascending, SqlType::Double),
+                is_continuous: false,
+                is_descending: false,
+            },
+            ..call.clone()
+        };
+        let operands = [
+            self.add_order_statistic(call, filter.clone(), SqlType::Numeric)?,
+            self.add_order_statistic(&discrete, filter.clone(), SqlType::Interval)?,
+            self.add_counts(&call.argument, filter.clone())?,
+        ];
+        if !self.needs_interval_fields(call)
+            && (!self.lowerer.uses_interval_rounding || self.find_violation().is_some())
+        {
+            self.restore_checkpoint(checkpoint);
+            return self.add_order_statistic(call, filter, SqlType::Interval);
+        }
+        let function = Function::IntervalPercentile {
+            fraction,
+            is_descending,
+        };
+        Ok(Scalar::call(function, operands, SqlType::Interval))
     }
 
     /// Adds the sum of the days if the rounding of `call` depends on it, and the plan may have it.
@@ -100,7 +120,7 @@ impl RequestBuilder<'_> {
         let lowerer = self.lowerer;
         if call.precision != Precision::IntervalRounding
             || !lowerer.table.has_format_3_plans()
-            || !lowerer.uses_day_sums
+            || !lowerer.uses_interval_rounding
         {
             return None;
         }

@@ -79,8 +79,8 @@ struct Lowerer<'a> {
     uses_truth_codes: bool,
     /// Whether [`calendar`] functions of distant dates have a step for each month.
     uses_month_tables: bool,
-    /// Whether a sum of intervals that is only rounded also sums their days.
-    uses_day_sums: bool,
+    /// Whether the plan has the aggregates that only PostgreSQL's rounding of intervals needs.
+    uses_interval_rounding: bool,
 }
 
 impl<'a> Lowerer<'a> {
@@ -102,7 +102,7 @@ impl<'a> Lowerer<'a> {
             step_count: Cell::new(0),
             uses_truth_codes: false,
             uses_month_tables: false,
-            uses_day_sums: false,
+            uses_interval_rounding: false,
         }
     }
 
