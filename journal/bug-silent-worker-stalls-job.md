@@ -6,7 +6,7 @@
 
 **Fix.** Once only `f` attempts remain, a job fails after 15 s or four hedge delays. The silent node is penalized, and the client repeats at a new header. Each timeout triples after a stall, since the node may be honest, and it or its link slow.
 
-**Open for audits.** The same fix, after 20 s, discarded honest proofs that took longer, as an independent tester (a model) showed, and was reverted. An audit needs a hedge at a new header that keeps the first attempt. `test_audit_finishes_beside_a_silent_holder` is expected to fail.
+**Audits.** The same fix, after 20 s, discarded honest proofs that took longer, as an independent tester (a model) showed, and was reverted. A hedge now reads a new header, and the earlier attempts go on. Nodes that failed are retried beside a pending one, and a node that left a request unanswered is asked last for the other units. Without this, `test_audit_finishes_beside_a_silent_holder` printed "node 0.0 did not answer ... within 59.00259076s". An honest proof of over 10 s can now be started on `f + 1` clusters.
 
 **The same mistake elsewhere.** The calls for the signatures and commitments of views had timeouts of 0.5 to 3 s whatever the round trip. They now add three round trips. A transfer of commitments that is slower than that still ends, and the node computes them itself.
 

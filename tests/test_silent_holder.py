@@ -2,11 +2,9 @@
 
 from pathlib import Path
 
-from known_issues import check_promise, mark_open_bug
 from network import run_network, wait_until
 
 
-@mark_open_bug("silent-worker-stalls-job", is_deterministic=False)
 def test_audit_finishes_beside_a_silent_holder(tmp_path: Path) -> None:
     with run_network(tmp_path / "network", "--small-geometry", "--nodes-per-cluster=1") as network:
         owner, sql = network.owner, "AUDIT VIEW calls_port_default_idx"
@@ -17,5 +15,4 @@ def test_audit_finishes_beside_a_silent_holder(tmp_path: Path) -> None:
         network.set_misbehavior("never-answer", [0])
         with owner.start_command("sql", "--timeout=60", sql) as process:
             _, error = process.communicate()
-        assert process.returncode in (0, 4), error
-        check_promise(process.returncode == 0, error)
+        assert process.returncode == 0, error

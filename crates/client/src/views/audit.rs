@@ -2,11 +2,12 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 use tallyhouse_ledger::{
     ManifestQuery, ManifestUnit, StateQuery, StateReader, TableName, UnitId, View,
 };
-use tallyhouse_primitives::Digest;
+use tallyhouse_primitives::{Digest, Geometry, NodeId};
 use tallyhouse_rpc::{
     RpcError,
     messages::{
@@ -40,9 +41,32 @@ struct AuditedState<'a> {
     view: &'a View,
     layout: ViewLayout,
     key_count: usize,
+    /// Until then, nodes accept a request at this header.
+    expires_at: Instant,
 }
 
 impl AuditedState<'_> {
+    /// Returns the audit of `unit`, if it has the `attested_root` at this header.
+    fn build_audit(
+        &self,
+        geometry: Geometry,
+        unit: &ManifestUnit,
+        attested_root: Digest,
+    ) -> Option<UnitAudit> {
+        let unit = self.units.iter().find(|other| other.id == unit.id)?;
+        (unit.views.iter()).find(|x| x.view == self.view.id && x.root == attested_root)?;
+        Some(UnitAudit {
+            geometry,
+            schema: self.snapshot.table.definition.schema.clone(),
+            dictionaries: self.snapshot.dictionaries.clone(),
+            layout: self.layout.clone(),
+            key_count: self.key_count,
+            unit_level: unit.id.level,
+            unit_commitments: unit.commitments.clone(),
+            attested_root,
+        })
+    }
+
     fn build_report(&self, proved_units: &BTreeSet<(UnitId, Digest)>) -> QueryResponse {
         let (view, table) = (self.view.id, &self.snapshot.table);
         let proved = self.units.iter().filter(|unit| {
@@ -92,22 +116,23 @@ impl Client {
             let message = format!("index or materialized view {:?} does not exist", name.name);
             ClientError::invalid(message).with_sqlstate(UNKNOWN_TABLE_SQLSTATE)
         })?;
-        let max_age =
-            Duration::from_millis(self.session().genesis().parameters().max_header_age_ms / 2);
+        let unanswered_nodes = Mutex::default();
         let (mut proved_units, delivery) = (
             BTreeSet::new(),
             Delivery::new(self.session(), &self.delivery_gate),
         );
         // An audit can outlast a header. It then continues at a new one, with the units that remain.
         'headers: loop {
-            let state = retry_until(deadline, || {
-                self.read_audited_state(&table, &view, &delivery, deadline)
-            })
-            .await?;
-            let (start, empty_root) = (
-                Instant::now(),
-                PartTree::default().compute_root(state.layout.compute_digest()),
+            let state = Arc::new(
+                retry_until(deadline, || async {
+                    delivery.end_attempt();
+                    let snapshot = self.read_audited_table(&table, deadline).await?;
+                    delivery.hold_table(&snapshot).await?;
+                    self.read_audited_state(snapshot, &view).await
+                })
+                .await?,
             );
+            let empty_root = PartTree::default().compute_root(state.layout.compute_digest());
             for unit in &state.units {
                 // No cover opens the root of a view that was too large to store.
                 let attestation = unit
@@ -119,11 +144,15 @@ impl Client {
                 else {
                     continue;
                 };
-                if start.elapsed() > max_age {
+                if Instant::now() > state.expires_at {
                     continue 'headers;
                 }
-                match self.audit_unit(&state, unit, root, deadline).await {
-                    Ok(()) => _ = proved_units.insert((unit.id, root)),
+                match self
+                    .audit_unit(&state, unit, root, &unanswered_nodes, deadline)
+                    .await
+                {
+                    Ok(true) => _ = proved_units.insert((unit.id, root)),
+                    Ok(false) => continue 'headers,
                     Err(error)
                         if error.kind == ErrorKind::Unavailable
                             && Instant::now() + HEDGE_DELAY < deadline =>
@@ -160,23 +189,26 @@ impl Client {
         }
     }
 
-    async fn read_audited_state<'a>(
+    async fn read_audited_table(
         &self,
         name: &TableName,
-        view: &'a View,
-        delivery: &Delivery,
         deadline: Instant,
+    ) -> Result<TableSnapshot, ClientError> {
+        let header = self.session().choose_current_header(true, deadline).await;
+        self.session().read_table(name, header).await
+    }
+
+    async fn read_audited_state<'a>(
+        &self,
+        snapshot: TableSnapshot,
+        view: &'a View,
     ) -> Result<AuditedState<'a>, ClientError> {
         let session = self.session();
-        delivery.end_attempt();
-        let header = session.choose_current_header(true, deadline).await;
-        let snapshot = session.read_table(name, header).await?;
-        delivery.hold_table(&snapshot).await?;
         let TableSnapshot { table, access, .. } = &snapshot;
         if !access.can_select && access.aggregate.is_none() {
             let message = format!(
                 "an audit needs a SELECT or AGGREGATE grant on table {:?}",
-                name.name
+                table.definition.name.name
             );
             return Err(ClientError::denied(message));
         }
@@ -199,7 +231,9 @@ impl Client {
             &view.definition,
         )
         .map_err(ClientError::invalid)?;
+        let max_age = Duration::from_millis(session.genesis().parameters().max_header_age_ms / 2);
         Ok(AuditedState {
+            expires_at: Instant::now() + max_age,
             key_count: count_auditable_keys(access, table, layout.get_keys()),
             snapshot,
             units,
@@ -208,53 +242,72 @@ impl Client {
         })
     }
 
-    /// Succeeds if any node proves the view of `unit` that has the `attested_root`.
+    /// Returns `true` once any node proves the view of `unit` that has the `attested_root`, and
+    /// `false` if a later header lacks that attestation.
+    ///
+    /// `unanswered_nodes` has the nodes whose last request was abandoned. They are asked last.
     async fn audit_unit(
         &self,
-        state: &AuditedState<'_>,
+        state: &Arc<AuditedState<'_>>,
         unit: &ManifestUnit,
         attested_root: Digest,
+        unanswered_nodes: &Mutex<BTreeSet<NodeId>>,
         deadline: Instant,
-    ) -> Result<(), ClientError> {
-        let (session, snapshot) = (self.session(), &state.snapshot);
-        let geometry = session.genesis().geometry();
-        if unit.info.row_count as usize != geometry.row_capacity(unit.id.level) {
+    ) -> Result<bool, ClientError> {
+        let (session, genesis) = (self.session(), self.session().genesis());
+        if unit.info.row_count as usize != genesis.geometry().row_capacity(unit.id.level) {
             return Err(ClientError::verification(
                 "the unit has a view, but is not full",
             ));
         }
-        let audit = Arc::new(UnitAudit {
-            geometry,
-            schema: snapshot.table.definition.schema.clone(),
-            dictionaries: snapshot.dictionaries.clone(),
-            layout: state.layout.clone(),
-            key_count: state.key_count,
-            unit_level: unit.id.level,
-            unit_commitments: unit.commitments.clone(),
-            attested_root,
-        });
+        let latest_state = tokio::sync::Mutex::new(state.clone());
         let attempt = async |node| {
+            // A hedge needs a newer header than the attempts that it runs beside.
+            let state = self.refresh_audited_state(&latest_state, deadline).await?;
+            let Some(audit) = state.build_audit(genesis.geometry(), unit, attested_root) else {
+                return Ok(false);
+            };
             let request = AuditView(session.sign(ViewAuditRequest {
                 node,
                 nonce: rand::random(),
-                height: snapshot.header().height,
-                table: snapshot.table.id,
+                height: state.snapshot.header().height,
+                table: state.snapshot.table.id,
                 view: state.view.id,
                 unit: unit.id,
                 key_count: state.key_count as u8,
             }));
             let timeout = deadline.saturating_duration_since(Instant::now());
-            let evidence =
-                (session.pool().call(node, &request, timeout).await).map_err(convert_error)?;
-            let (audit, caches) = (audit.clone(), self.caches.clone());
+            unanswered_nodes.lock().insert(node);
+            let response = session.pool().call(node, &request, timeout).await;
+            unanswered_nodes.lock().remove(&node);
+            let (evidence, caches) = (response.map_err(convert_error)?, self.caches.clone());
             let verify = move || audit.verify_evidence(&caches.verifier_key, &evidence);
             let verdict = tokio::task::spawn_blocking(verify).await;
-            (verdict.map_err(ClientError::unavailable)?).map_err(ClientError::verification)
+            (verdict.map_err(ClientError::unavailable)?).map_err(ClientError::verification)?;
+            Ok(true)
         };
         // A client does not know the holders of a unit. The other nodes refuse at once.
-        let mut nodes = Vec::from_iter(session.genesis().list_nodes().map(|(node, _)| node));
+        let mut nodes = Vec::from_iter(genesis.list_nodes().map(|(node, _)| node));
         nodes.shuffle(&mut rand::rng());
-        session.call_any(nodes, HEDGE_DELAY, attempt).await
+        nodes.sort_by_key(|node| unanswered_nodes.lock().contains(node));
+        let call = (session.failover()).call_with_retries(nodes, HEDGE_DELAY, None, attempt);
+        (call.await)
+            .map_err(|errors| ClientError::from_attempts(errors, genesis.max_faulty_clusters()))
+    }
+
+    /// Returns `state`, after replacing it if it has expired.
+    async fn refresh_audited_state<'a>(
+        &self,
+        state: &tokio::sync::Mutex<Arc<AuditedState<'a>>>,
+        deadline: Instant,
+    ) -> Result<Arc<AuditedState<'a>>, ClientError> {
+        let mut state = state.lock().await;
+        if Instant::now() > state.expires_at {
+            let name = &state.snapshot.table.definition.name;
+            let snapshot = self.read_audited_table(name, deadline).await?;
+            *state = Arc::new(self.read_audited_state(snapshot, state.view).await?);
+        }
+        Ok(state.clone())
     }
 }
 
