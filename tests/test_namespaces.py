@@ -1,5 +1,7 @@
 """The relations that names refer to."""
 
+import psycopg
+
 from network import Network
 
 
@@ -40,3 +42,34 @@ def test_drop_removes_only_the_kind_of_relation_that_it_names(network: Network) 
             result = owner.run_sql(f"DROP {other} IF EXISTS {name}", expected_code=2)
             assert f"use DROP {kind}" in result.stderr
         owner.run_sql(f"DROP {kind} {name}; DROP {kind} IF EXISTS {name}")
+
+
+def test_index_is_created_in_the_namespace_of_its_table(network: Network) -> None:
+    partner = network.writer
+    namespace = f'"{partner.get_identity()}"'
+    partner.run_sql(f"""
+        CREATE TABLE {namespace}.berths (day DATE);
+        CREATE INDEX berth_days ON {namespace}.berths (day);
+        DROP INDEX {namespace}.berth_days""")
+
+
+def test_unnamed_indexes_get_distinct_names(network: Network) -> None:
+    owner, keys = network.owner, ["t::date", "date_trunc('hour', t)"]
+    owner.run_sql("CREATE TABLE gates (t TIMESTAMP)")
+    for key in keys * 2:
+        owner.run_sql(f"CREATE INDEX IF NOT EXISTS ON gates ({key})")
+    indexes = {row[0]: row[2] for row in owner.query_rows("SHOW VIEWS ON gates")}
+    del indexes["gates_t_default_idx"]
+    assert indexes == {"gates_t_idx": keys[0], "gates_t_idx1": keys[1]}
+    result = owner.run_sql(f"CREATE INDEX ON gates ({keys[1]})", expected_code=2)
+    assert "gates_t_idx1" in result.stderr
+
+
+def test_regclass_finds_a_table_of_any_namespace(network: Network) -> None:
+    own, other = (f'"{user.get_identity()}".cranes' for user in (network.owner, network.writer))
+    network.owner.run_sql("CREATE TABLE cranes (id INT)")
+    network.writer.run_sql(f"CREATE TABLE {other} (id INT)")
+    sql = f"""SELECT to_regclass('{own}'), '{other}'::regclass, to_regclass(%s),
+        to_regclass('{other}_missing')"""
+    with network.owner.run_proxy() as uri, psycopg.connect(uri) as connection:
+        assert connection.execute(sql, [other]).fetchall() == [("cranes", other, other, None)]

@@ -193,12 +193,13 @@ impl Client {
             }
             Statement::CreateIndex {
                 index,
+                has_name,
                 table,
                 keys,
                 if_not_exists,
             } => {
                 return self
-                    .create_index(&index, &table, &keys, if_not_exists, deadline)
+                    .create_index(&index, has_name, &table, &keys, if_not_exists, deadline)
                     .await;
             }
             Statement::DropView {

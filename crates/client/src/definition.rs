@@ -164,9 +164,9 @@ impl Client {
         };
         let result = drop_table.await;
         if (result.as_ref()).is_err_and(|error| error.sqlstate == UNKNOWN_TABLE_SQLSTATE)
-            && let Some((_, kind)) = self.find_view_kind(name, deadline).await?
+            && let Some((_, view)) = self.find_view_definition(name, deadline).await?
         {
-            return Err(report_wrong_kind(name, get_kind_name(kind)));
+            return Err(report_wrong_kind(name, get_kind_name(view.kind)));
         }
         ignore_error(result, UNKNOWN_TABLE_SQLSTATE, if_exists)?;
         Ok(Response::from_tag("DROP TABLE"))
@@ -240,20 +240,40 @@ impl Client {
     pub(crate) async fn create_index(
         &self,
         index: &TableName,
+        has_name: bool,
         table: &TableName,
         keys: &[IndexKey],
         if_not_exists: bool,
         deadline: Instant,
     ) -> Result<Response, ClientError> {
-        let (name, table) = (
+        let (mut name, table) = (
             self.resolve_own_name(index)?,
             self.find_table(table, deadline).await?,
         );
         let (schema, table_name) = (&table.definition.schema, &table.definition.name.name);
         let key_list = Vec::from_iter(keys.iter().map(IndexKey::to_string)).join(", ");
-        let sql = format!("CREATE INDEX {name:?} ON {table_name:?} ({key_list})");
-        let keys = keys.iter().map(|key| key.to_expression(schema));
-        let definition = ViewDefinition::for_index(sql, keys.collect::<Result<_, _>>()?);
+        let expressions = keys.iter().map(|key| key.to_expression(schema));
+        let mut definition =
+            ViewDefinition::for_index(String::new(), expressions.collect::<Result<_, _>>()?);
+        let mut collision_count = 0;
+        // The same index keeps its name, so that a repeated statement creates no copy.
+        while !has_name
+            && let Some((other_table, other)) = self
+                .find_view_definition(
+                    &TableName {
+                        name: name.clone(),
+                        ..*index
+                    },
+                    deadline,
+                )
+                .await?
+            && (other_table, other.kind, &other.plan)
+                != (table.id, definition.kind, &definition.plan)
+        {
+            collision_count += 1;
+            name = tallyhouse_sql::generate_index_name(table_name, keys, collision_count);
+        }
+        definition.sql = format!("CREATE INDEX {name:?} ON {table_name:?} ({key_list})");
         self.submit_view(&table, name, definition, if_not_exists, deadline)
             .await?;
         Ok(Response::from_tag("CREATE INDEX"))
@@ -279,19 +299,22 @@ impl Client {
         ignore_error(result, DUPLICATE_TABLE_SQLSTATE, if_not_exists)
     }
 
-    /// Returns the table and the kind of the index or materialized view `name`.
-    async fn find_view_kind(
+    /// Returns the table and the definition of the index or materialized view `name`.
+    async fn find_view_definition(
         &self,
         name: &TableName,
         deadline: Instant,
-    ) -> Result<Option<(TableId, ViewKind)>, ClientError> {
+    ) -> Result<Option<(TableId, ViewDefinition)>, ClientError> {
         let name = resolve_name(name, self.namespace());
         self.read_current_state(vec![StateQuery::View(name.clone())], deadline, |state| {
             let table = state.find_view_table(&name)?;
             let mut views = state.list_views(table).into_iter();
             Some((
                 table,
-                views.find(|view| view.name == name.name)?.definition.kind,
+                views
+                    .find(|view| view.name == name.name)?
+                    .definition
+                    .clone(),
             ))
         })
         .await
@@ -305,14 +328,14 @@ impl Client {
         deadline: Instant,
     ) -> Result<Response, ClientError> {
         let kind_name = get_kind_name(kind);
-        let found = self.find_view_kind(view, deadline).await?;
+        let found = self.find_view_definition(view, deadline).await?;
         let name = resolve_name(view, self.namespace());
         if found.is_none() && self.read_current_table(&name, deadline).await?.1.is_some() {
             return Err(report_wrong_kind(view, "table"));
         }
         match found {
-            Some((_, actual)) if actual != kind => {
-                return Err(report_wrong_kind(view, get_kind_name(actual)));
+            Some((_, actual)) if actual.kind != kind => {
+                return Err(report_wrong_kind(view, get_kind_name(actual.kind)));
             }
             Some((table, _)) => {
                 self.execute_operations(

@@ -482,6 +482,13 @@ impl Connection {
                     .rows;
             }
         }
+        let mut qualified_tables = Vec::new();
+        for name in query.list_qualified_names(&options.parameters) {
+            match self.client.find_table(&name, deadline).await {
+                Err(error) if error.sqlstate == SqlState::UndefinedTable.to_code() => {}
+                table => qualified_tables.push((name, TableDescription::new(&table?, &[]).oid)),
+            }
+        }
         let catalog = {
             let state = self.state.lock();
             CatalogState {
@@ -489,6 +496,7 @@ impl Connection {
                     .iter()
                     .map(|table| TableDescription::new(table, &grants))
                     .collect(),
+                qualified_tables,
                 last_answer: state.last_answer.clone(),
                 settings: state.transaction.get_settings().clone(),
                 process_id: state.process_id,

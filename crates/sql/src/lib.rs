@@ -30,6 +30,7 @@ pub use lower::MAX_FULL_READ_ROWS;
 pub use output::{Description, Explanation, OutputColumn, QueryOutput};
 pub use statement::{
     GrantStatement, IndexKey, Insert, MAX_STATEMENT_BYTES, Query, Statement, describe_options,
-    normalize_identifier, parse_query_syntax, parse_statement, split_statements, tokenize,
+    generate_index_name, normalize_identifier, parse_query_syntax, parse_statement,
+    split_statements, tokenize,
 };
 pub use value::{Datum, SqlType, TimeInterval};

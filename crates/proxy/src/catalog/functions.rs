@@ -178,14 +178,11 @@ impl Interpreter<'_> {
             // No row refers to a system relation.
             ObjectKind::Table if name.starts_with("pg_") => 0,
             ObjectKind::Table => {
-                let name = parse_table_name(&name)
-                    .ok()
-                    .filter(|name| name.namespace.is_none())?;
-                self.state
-                    .tables
-                    .iter()
-                    .find(|table| table.name == name.name)?
-                    .oid
+                let (name, state) = (parse_table_name(&name).ok()?, self.state);
+                match name.namespace {
+                    None => state.tables.iter().find(|x| x.name == name.name)?.oid,
+                    Some(_) => state.qualified_tables.iter().find(|x| x.0 == name)?.1,
+                }
             }
             ObjectKind::Type => {
                 let has_name = |wire_type: &Type| {
@@ -209,7 +206,15 @@ impl Interpreter<'_> {
                 .tables
                 .iter()
                 .find(|table| table.oid == oid)
-                .map(|table| quote_identifier(&table.name)),
+                .map(|table| quote_identifier(&table.name))
+                .or_else(|| {
+                    let (table, _) = self.state.qualified_tables.iter().find(|x| x.1 == oid)?;
+                    Some(format!(
+                        "\"{}\".{}",
+                        table.namespace?,
+                        quote_identifier(&table.name)
+                    ))
+                }),
             ObjectKind::Type => format_type(oid, -1),
         }
     }

@@ -12,12 +12,16 @@ mod relations;
 mod select;
 mod table_references;
 
-use std::{cell::RefCell, collections::HashMap, time::Duration};
+use std::{
+    cell::RefCell,
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
 use sqlparser::{ast, tokenizer::Token};
 use tallyhouse_client::{
-    ClientError, QueryResponse,
-    sql::{Datum, Description, OutputColumn, QueryOutput, SqlType, parse_query_syntax},
+    ClientError, QueryResponse, parse_table_name,
+    sql::{Datum, Description, OutputColumn, QueryOutput, SqlType, TableName, parse_query_syntax},
 };
 
 pub(crate) use self::relations::TableDescription;
@@ -44,6 +48,8 @@ const TABLE_WORDS: [&str; 7] = ["columns", "pg_attribute", "pg_class", "pg_table
 /// What a catalog query can read.
 pub(crate) struct CatalogState {
     pub tables: Vec<TableDescription>,
+    /// The OIDs of those of [`CatalogQuery::list_qualified_names`] that exist.
+    pub qualified_tables: Vec<(TableName, i64)>,
     pub last_answer: QueryResponse,
     pub settings: Settings,
     pub process_id: i32,
@@ -55,6 +61,8 @@ pub(crate) struct CatalogQuery {
     pub description: Description,
     pub reads_tables: bool,
     pub reads_grants: bool,
+    /// The string literals, if the query can convert a name to a `regclass`.
+    name_literals: Option<Vec<String>>,
 }
 
 struct Interpreter<'a> {
@@ -109,7 +117,16 @@ impl CatalogQuery {
         });
         let syntax = parse_query_syntax(sql)?;
         table_references::check_table_references(tokens, &words)?;
+        let literals = tokens.iter().filter_map(|token| match token {
+            Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => {
+                Some(text.clone())
+            }
+            Token::DollarQuotedString(text) => Some(text.value.clone()),
+            _ => None,
+        });
+        let has_regclass = words.iter().any(|word| word.ends_with("regclass"));
         Ok(Some(Self {
+            name_literals: has_regclass.then(|| literals.collect()),
             description: Description {
                 parameter_types: vec![SqlType::Text; parameter_numbers.max().unwrap_or(0).into()],
                 columns: infer_columns(&syntax)?,
@@ -121,6 +138,19 @@ impl CatalogQuery {
             reads_grants: words.iter().any(|word| word == "relacl") || tokens.contains(&Token::Mul),
             syntax,
         }))
+    }
+
+    /// Returns the tables with an explicit namespace that the query may look up by name. The
+    /// catalogs list only the default namespace.
+    pub fn list_qualified_names(&self, parameters: &[Datum]) -> HashSet<TableName> {
+        let texts = (self.name_literals.iter()).flat_map(|literals| {
+            literals
+                .iter()
+                .cloned()
+                .chain(parameters.iter().map(Datum::to_string))
+        });
+        let names = texts.filter_map(|text| parse_table_name(&text).ok());
+        names.filter(|name| name.namespace.is_some()).collect()
     }
 
     pub fn execute(&self, state: &CatalogState) -> Result<QueryOutput> {
@@ -152,6 +182,7 @@ fn run_statement(syntax: &ast::Query, state: &CatalogState, is_sample: bool) -> 
 fn infer_columns(syntax: &ast::Query) -> Result<Vec<OutputColumn>> {
     let state = CatalogState {
         tables: Vec::new(),
+        qualified_tables: Vec::new(),
         last_answer: QueryResponse::default(),
         settings: Settings::new(Duration::ZERO),
         parameters: Vec::new(),

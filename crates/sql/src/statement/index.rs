@@ -66,6 +66,18 @@ impl fmt::Display for IndexKey {
     }
 }
 
+/// Returns the name of an unnamed index after `collision_count` names that other indexes have.
+pub fn generate_index_name(table: &str, keys: &[IndexKey], collision_count: usize) -> String {
+    let columns = keys.iter().map(|key| key.column.as_str());
+    let mut name = Vec::from_iter([table].into_iter().chain(columns)).join("_");
+    let suffix = match collision_count {
+        0 => "_idx".into(),
+        _ => format!("_idx{collision_count}"),
+    };
+    name.truncate(name.floor_char_boundary(MAX_NAME_BYTES - suffix.len()));
+    name + &suffix
+}
+
 pub(super) fn parse_create_index(parser: &mut Parser) -> Result<Statement> {
     let if_not_exists = parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]);
     let has_name = !parser.peek_keyword(Keyword::ON);
@@ -78,21 +90,14 @@ pub(super) fn parse_create_index(parser: &mut Parser) -> Result<Statement> {
         keys.push(parse_key(parser)?);
     }
     expect_key_token(parser, &Token::RParen)?;
-    let index = index.unwrap_or_else(|| {
-        let words = [&table.name]
-            .into_iter()
-            .chain(keys.iter().map(|key| &key.column));
-        let stem = Vec::from_iter(words.map(String::as_str)).join("_");
-        TableName {
-            namespace: table.namespace,
-            name: format!(
-                "{}_idx",
-                &stem[..stem.floor_char_boundary(MAX_NAME_BYTES - 4)]
-            ),
-        }
-    });
+    let index = TableName {
+        // As in PostgreSQL, an index is in the namespace of its table.
+        namespace: (index.as_ref().and_then(|x| x.namespace)).or(table.namespace),
+        name: index.map_or_else(|| generate_index_name(&table.name, &keys, 0), |x| x.name),
+    };
     Ok(Statement::CreateIndex {
         index,
+        has_name,
         table,
         keys,
         if_not_exists,

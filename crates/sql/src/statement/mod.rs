@@ -14,7 +14,7 @@ use tallyhouse_plan::ViewKind;
 use tallyhouse_schema::TableSchema;
 
 pub use grant::{GrantStatement, describe_options};
-pub use index::IndexKey;
+pub use index::{IndexKey, generate_index_name};
 pub use insert::Insert;
 pub use parser::{
     MAX_STATEMENT_BYTES, normalize_identifier, parse_query_syntax, parse_statement,
@@ -59,6 +59,8 @@ pub enum Statement {
     /// `CREATE INDEX [IF NOT EXISTS] [name] ON table (key, ...)`.
     CreateIndex {
         index: TableName,
+        /// Unset if the name of `index` is generated.
+        has_name: bool,
         table: TableName,
         keys: Vec<IndexKey>,
         if_not_exists: bool,
