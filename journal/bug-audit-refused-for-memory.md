@@ -1,6 +1,4 @@
-# Lead: `AUDIT VIEW` of a full segment was refused at the default budget of one thread
-
-**Partly fixed.**
+# N65: `AUDIT VIEW` of a full segment was refused at the default budget of one thread
 
 **Found by** an independent tester (a model).
 
@@ -12,8 +10,8 @@
 
 A first version passed only because its test had lost the table's measure when it was moved. An independent tester (a model) reported that as N65, and the measure is restored.
 
-**What remains.** Each `INTEGER` measure in an index adds about 36 MiB to the one job. So the audit of a wide table's index still needs a larger budget: 467 MiB for a job with 12 measures. Lifting that needs an audit in several proofs. `test_index_of_a_wide_table_can_be_audited` is expected to fail.
+**Wide tables.** Each `INTEGER` measure in an index added about 36 MiB to the one job, so 12 measures needed 467 MiB. From format 3, such an audit is [several proofs](../docs/circuits.md#audits-of-views), each of some vectors, which share one committed permutation. A materialized view, and the keys of an index, are still one proof, which is refused above 40% of the budget, as documented.
 
-**Test.** `test_view_of_a_full_segment_can_be_audited`.
+**Test.** `test_view_of_a_full_segment_can_be_audited`. `test_index_of_a_wide_table_can_be_audited` printed "Proving needs 467 MiB of memory" without the division. `a_forged_index_fails_its_audit` runs each forgery against one, two and three proofs, including values that are permuted unlike their keys.
 
-**Cost.** None for an audit that fitted before.
+**Cost.** None for an audit that fitted before. A divided one repeats the bus for each proof. Its evidence has a field of format 3.

@@ -4,7 +4,7 @@
 
 | Option | Verdict |
 |---|---|
-| Pieces over part of a segment; final steps by ranges of values; audits in several proofs | Not built. Each needs a new statement, a new answer format and its own soundness argument |
+| Pieces over part of a segment; final steps by ranges of values | Not built. Each needs a new statement, a new answer format and its own soundness argument |
 | Range checks as virtual look-ups | Not built. By the estimates it saves a third, and changes circuits |
 | **Recompute more of the tree** | Chosen. It changes no proof, so it serves every format |
 

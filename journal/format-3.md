@@ -18,7 +18,7 @@ Release 0.3.0 fixes bugs whose causes are in the ledger's rules, in plans and in
 | Fixed classes also for plans that need only `all_time_columns`. No separators under `min_contributors` or a `min_group_size` above 256 | The head's version |
 | Workers prove a plan before its dimension is claimed, for a coordinator that may fetch its rows | The version of the request's header |
 | `TableHead::isolated_row_count`, by which a small table allows no breakdown | The block's version |
-| Plans: `HAVING` below fallible aggregates, month tables for distant dates, a day sum for averages and quotients of intervals, and a day percentile for the fields of a median. Text lists of over 40 constants use range checks | The head's version |
+| Plans: `HAVING` below fallible aggregates, month tables for distant dates, a day sum for averages and quotients of intervals, and a discrete percentile and a count beside a `percentile_cont` of intervals. Text lists of over 40 constants use range checks | The head's version |
 | Validators announce large records on mesh channel 6, and fetch them with `GetPendingRecord` | The tip's version |
 | The call `ReportDiscard`, and a coordinator's `discards-v1/` | Nothing: older coordinators refuse the call |
 | Circuit version 3: a public limit on groups under fixed classes, and text `IN` lists. `RowSample(n)` delivers only `n` rows | The head's version |
@@ -28,3 +28,4 @@ Release 0.3.0 fixes bugs whose causes are in the ledger's rules, in plans and in
 | `PublishFingerprints`, `ValueFingerprints` and the query `ValueReservations`: [writes of the same values share it](bug-reservation-blocks-same-values.md) | The block's version |
 | A reported holder of a full segment stays lost when it attests again, and is released when the repair ends | The block's version |
 | The calls `ProbeLink` and `CheckPendingChunk`, and the file `chain/owner.v1` | Nothing |
+| The audit of a wide index has further proofs | The version of the request's header |

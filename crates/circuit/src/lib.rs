@@ -26,9 +26,9 @@ pub use merge::{
     exceeds_row_count, prove_final, verify_final,
 };
 pub use piece::{
-    AuditProof, AuditStatement, AuditedRows, InputData, InputId, KeyRanks, PieceProof, PieceSecret,
-    PieceStatement, Rollup, VerifiedPiece, check_secret, prove_bounded_piece, prove_piece,
-    verify_piece,
+    AuditProof, AuditProver, AuditStatement, AuditedRows, InputData, InputId, KeyRanks, PieceProof,
+    PieceSecret, PieceStatement, Rollup, VerifiedPiece, check_secret, prove_bounded_piece,
+    prove_piece, verify_piece,
 };
 pub use query::QueryCircuit;
 pub use tallyhouse_proof::TreeStorage;

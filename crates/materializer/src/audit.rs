@@ -3,6 +3,7 @@
 use tallyhouse_commit::UnitHint;
 use tallyhouse_ledger::Unit;
 use tallyhouse_primitives::IntVector;
+use tallyhouse_schema::VectorIndex;
 use tallyhouse_storage::StorageError;
 use tallyhouse_views::TreeDisclosure;
 
@@ -14,21 +15,32 @@ impl ViewData {
         let commitments = parts.filter_map(|id| Some(self.parts.get(&id)?.commitments.clone()));
         self.tree.disclose_trees(key_count, commitments.collect())
     }
+
+    /// Returns the unit's row for each row of an index.
+    pub fn list_source_rows(&self) -> Vec<i32> {
+        let mut rows = Vec::new();
+        for page in self.parts.values().take(self.tree.count_pages()) {
+            page.rows.append_to(&mut rows);
+        }
+        rows.into_iter().map(|row| row as i32).collect()
+    }
 }
 
 impl ViewReader<'_> {
-    /// Returns the values and the hint of each commitment of [`ViewData::disclose_trees`].
+    /// Returns the values and the hint of each commitment of [`ViewData::disclose_trees`] that is one
+    /// of `vectors`.
     pub fn read_all_parts(
         &self,
         unit: &Unit,
         view: &PreparedView,
         data: &ViewData,
+        vectors: &[VectorIndex],
     ) -> Result<Vec<(IntVector, UnitHint)>, StorageError> {
         let (rows, mut inputs) = (self.units.open_unit(unit.content)?, Vec::new());
         for id in data.tree.list_parts() {
             let part =
                 (data.read_part(self.key.geometry(), id)).ok_or(StorageError::WrongCommitments)?;
-            inputs.extend(part.read_inputs(self.key, &rows, view, &view.vectors)?);
+            inputs.extend(part.read_inputs(self.key, &rows, view, vectors)?);
         }
         Ok(inputs)
     }

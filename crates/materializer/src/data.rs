@@ -63,7 +63,7 @@ impl RowList {
         }
     }
 
-    fn append_to(&self, rows: &mut Vec<u32>) {
+    pub(crate) fn append_to(&self, rows: &mut Vec<u32>) {
         let mut index = 0;
         for (first_bit, word) in (0..).step_by(64).zip(self.high_bits.as_chunks().0) {
             let mut word = u64::from_le_bytes(*word);

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use tallyhouse_circuit::{AuditStatement, InputData, TreeStorage};
+use tallyhouse_circuit::{AuditProver, AuditStatement, CircuitError, Cost, InputData, TreeStorage};
 use tallyhouse_ledger::{Rejection, StateReader, Table, Unit};
 use tallyhouse_materializer::{PreparedView, ViewData, ViewReader, compute_file_id};
 use tallyhouse_primitives::{Digest, IntVector, NodeId, Signed, codec};
@@ -35,6 +35,7 @@ struct AuditTask {
     unit: Arc<Unit>,
     view: Arc<PreparedView>,
     audit: UnitAudit,
+    format_version: u16,
 }
 
 impl QueryService {
@@ -52,10 +53,10 @@ impl QueryService {
         ticket.set_shape(("audit", table, view));
         let (scheduler, planned, proved) = (&self.scheduler, task.clone(), task.clone());
         let _slot = scheduler.acquire_slot(&ticket)?;
-        let estimate = move || planned.choose_storage();
-        let (storage, cost) =
+        let estimate = move || planned.choose_division();
+        let (further_count, storage, cost) =
             (scheduler.run_task(&ticket, TaskKind::Plan, PLANNING_COST, estimate)).await??;
-        let prove = move || storage.run_scope(|| proved.prove_view());
+        let prove = move || storage.run_scope(|| proved.prove_view(further_count));
         let evidence = (scheduler.run_task(&ticket, TaskKind::Piece, cost, prove)).await??;
         // Proving can outlast a revocation.
         self.check_audit_grant(&request, &task.table)?;
@@ -137,6 +138,7 @@ impl QueryService {
                 unit,
                 view,
                 audit,
+                format_version: block.header().version,
             })
         };
         build_task().ok_or_else(|| {
@@ -167,15 +169,51 @@ impl AuditTask {
         })
     }
 
-    /// Returns the fastest storage with which the proof fits a job, if any does, and its cost.
-    fn choose_storage(&self) -> Result<(TreeStorage, JobCost), RpcError> {
+    /// Returns a number of further proofs and a storage with which the audit fits a job, if any do,
+    /// and its cost.
+    fn choose_division(&self) -> Result<(usize, TreeStorage, JobCost), RpcError> {
         let statement = self.load_view()?.2;
         let max_bytes = (self.service.scheduler.get_job_limit(Duration::ZERO, 1)).memory_bytes;
-        choose_tree_storage(max_bytes, || statement.estimate_cost())
+        // Clients of earlier formats cannot decode further proofs.
+        let max_count = match self.format_version {
+            3.. => statement.count_separable_vectors(),
+            _ => 0,
+        };
+        let mut further_count = 0;
+        loop {
+            let estimate = || estimate_divided_cost(&statement, further_count);
+            match choose_tree_storage(max_bytes, estimate) {
+                Ok((storage, cost))
+                    if cost.memory_bytes <= max_bytes || further_count == max_count =>
+                {
+                    return Ok((further_count, storage, cost));
+                }
+                Err(error) if further_count == max_count => return Err(error),
+                _ => further_count = max_count.min(2 * further_count + 1),
+            }
+        }
     }
 
-    fn prove_view(&self) -> Result<AuditEvidence, RpcError> {
-        let ((data, trees, statement), service) = (self.load_view()?, &self.service);
+    fn prove_view(&self, further_count: usize) -> Result<AuditEvidence, RpcError> {
+        let (data, trees, statement) = self.load_view()?;
+        let mut prover = AuditProver::new(match further_count {
+            0 => Vec::new(),
+            _ => data.list_source_rows(),
+        });
+        for substatement in (statement.divide_vectors(further_count)).map_err(RpcError::invalid)? {
+            self.prove_substatement(&mut prover, &data, &substatement)?;
+        }
+        let proof = prover.into_proof();
+        Ok(AuditEvidence { trees, proof })
+    }
+
+    fn prove_substatement(
+        &self,
+        prover: &mut AuditProver,
+        data: &ViewData,
+        statement: &AuditStatement,
+    ) -> Result<(), RpcError> {
+        let (service, vectors) = (&self.service, statement.rows.view_vectors());
         let reader = ViewReader {
             key: &service.prover_key,
             units: &service.store,
@@ -183,7 +221,7 @@ impl AuditTask {
         };
         let unit_inputs = (reader.read_inputs(&self.unit, None, statement.rows.unit_vectors()))
             .map_err(RpcError::unavailable)?;
-        let mut view_inputs = (reader.read_all_parts(&self.unit, &self.view, &data))
+        let mut view_inputs = (reader.read_all_parts(&self.unit, &self.view, data, vectors))
             .map_err(RpcError::unavailable)?;
         if service.misbehavior.is_active(Misbehavior::WrongResult) {
             let values = Vec::from_iter(view_inputs[0].0.as_slice().iter().map(|x| x ^ 1));
@@ -203,8 +241,21 @@ impl AuditTask {
                     hint: hint.clone(),
                 }),
         );
-        let proof =
-            (statement.prove_audit(&service.prover_key, &inputs)).map_err(RpcError::invalid)?;
-        Ok(AuditEvidence { trees, proof })
+        (prover.prove_substatement(&service.prover_key, statement, &inputs))
+            .map_err(RpcError::invalid)
     }
+}
+
+/// The substatements are proved one after the other.
+fn estimate_divided_cost(
+    statement: &AuditStatement,
+    further_count: usize,
+) -> Result<Cost, CircuitError> {
+    let mut total = Cost::default();
+    for substatement in statement.divide_vectors(further_count)? {
+        let cost = substatement.estimate_cost()?;
+        total.cpu_nanoseconds += cost.cpu_nanoseconds;
+        total.memory_bytes = total.memory_bytes.max(cost.memory_bytes);
+    }
+    Ok(total)
 }

@@ -1,6 +1,6 @@
 //! Audits of views that their holders have forged, committed to and attested.
 
-use tallyhouse_circuit::{InputData, Rollup};
+use tallyhouse_circuit::{AuditProver, InputData, Rollup};
 use tallyhouse_commit::{Commitment, ProverKey, RowRun, UnitHint, derive_blinder};
 use tallyhouse_plan::Expr;
 use tallyhouse_primitives::{Digest, Geometry, IntSlice, Level, codec};
@@ -50,7 +50,17 @@ fn commit_vector(key: &ProverKey, values: Vec<i64>) -> (Commitment, UnitHint, Ve
 }
 
 impl TestView {
-    fn passes_audit(&self, key: &ProverKey) -> bool {
+    /// Matches each row with an unused row of the unit: an equal one, or else one with its code.
+    fn list_source_rows(&self) -> Vec<i32> {
+        let mut unused = Vec::from_iter((0..).zip(list_unit_rows()));
+        Vec::from_iter(self.rows.iter().map(|row| {
+            let position = (unused.iter().position(|(_, other)| other == row))
+                .or_else(|| unused.iter().position(|(_, other)| other[0] == row[0]));
+            unused.remove(position.unwrap_or(0)).0
+        }))
+    }
+
+    fn passes_audit(&self, key: &ProverKey, further_count: usize) -> bool {
         let schema = TableSchema::new(vec![
             Column::new("size", DataType::Integer, Role::Dimension),
             Column::new("dwell", DataType::Integer, Role::Measure),
@@ -130,18 +140,22 @@ impl TestView {
         };
         let trees = tree.disclose_trees(1, commitments);
         let statement = audit.build_statement(&trees).unwrap();
-        let unit_inputs = statement
-            .rows
-            .unit_vectors()
-            .iter()
-            .map(|x| &unit[usize::from(*x)]);
-        let inputs = Vec::from_iter(unit_inputs.chain(parts.iter().flatten()).map(
-            |(_, hint, values)| InputData {
-                runs: vec![(0, IntSlice::I64(values))],
-                hint: hint.clone(),
-            },
-        ));
-        let proof = statement.prove_audit(key, &inputs).unwrap();
+        let mut prover = AuditProver::new(self.list_source_rows());
+        for substatement in statement.divide_vectors(further_count).unwrap() {
+            let rows = &substatement.rows;
+            let unit_inputs = rows.unit_vectors().iter().map(|x| &unit[usize::from(*x)]);
+            let view_inputs = (parts.iter().flat_map(|part| part.iter().zip(&vectors)))
+                .filter(|(_, vector)| rows.view_vectors().contains(vector))
+                .map(|(input, _)| input);
+            let inputs = unit_inputs
+                .chain(view_inputs)
+                .map(|(_, hint, values)| InputData {
+                    runs: vec![(0, IntSlice::I64(values))],
+                    hint: hint.clone(),
+                });
+            (prover.prove_substatement(key, &substatement, &Vec::from_iter(inputs))).unwrap();
+        }
+        let proof = prover.into_proof();
         let evidence = codec::encode(&AuditEvidence { trees, proof });
         let other = UnitAudit {
             attested_root: Digest::default(),
@@ -160,11 +174,14 @@ type Forgery = (&'static str, fn(&mut TestView));
 
 fn assert_only_honest_view_passes(honest: &TestView, forgeries: &[Forgery]) {
     let key = ProverKey::generate(GEOMETRY).unwrap();
-    assert!(honest.passes_audit(&key));
-    for (label, forge_view) in forgeries {
-        let mut view = honest.clone();
-        forge_view(&mut view);
-        assert!(!view.passes_audit(&key), "{label}");
+    for further_count in 0..=if honest.is_index { 2 } else { 0 } {
+        assert!(honest.passes_audit(&key, further_count));
+        for (label, forge_view) in forgeries {
+            let mut view = honest.clone();
+            forge_view(&mut view);
+            let is_accepted = view.passes_audit(&key, further_count);
+            assert!(!is_accepted, "{label}, further_count {further_count}");
+        }
     }
 }
 
@@ -182,6 +199,9 @@ fn a_forged_index_fails_its_audit() {
         &view,
         &[
             ("a changed value", |x| x.rows[3][1] += 1),
+            ("values that are permuted unlike their keys", |x| {
+                (x.rows[0][1], x.rows[511][1]) = (x.rows[511][1], x.rows[0][1])
+            }),
             ("a repeated row", |x| x.rows[0] = x.rows[1]),
             ("rows in the wrong pages", |x| x.rows.swap(0, 511)),
             ("a separator below its left page", |x| x.separators[0] = 9),

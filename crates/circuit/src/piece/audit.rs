@@ -1,5 +1,6 @@
 //! Audits: proofs that the parts of a view hold exactly the rows, or the groups, of one unit.
 
+mod division;
 mod groups;
 #[cfg(test)]
 mod tests;
@@ -12,11 +13,11 @@ use std::{
 use serde::{Deserialize, Serialize};
 use tallyhouse_commit::{BatchVerifier, Commitment, ProverKey};
 use tallyhouse_plan::{ColumnDays, Expr, Interval, TableBounds};
-use tallyhouse_primitives::{Geometry, I256, IntVector, Level};
-use tallyhouse_proof::{Column, InputUnit, ProgramError, UnitShape, check_length};
+use tallyhouse_primitives::{Geometry, I256, IntSlice, IntVector, Level, codec::Extension};
+use tallyhouse_proof::{Column, CommittedPage, InputUnit, ProgramError, UnitShape, check_length};
 use tallyhouse_schema::{Dictionaries, Digit, Encoding, Layout, TableSchema, VectorIndex};
 
-use self::groups::GroupTerms;
+use self::{division::SourceRows, groups::GroupTerms};
 use super::{InputData, Rollup};
 use crate::{
     CircuitError, Cost,
@@ -70,11 +71,27 @@ pub struct AuditedRows {
     groups: Option<GroupTerms>,
     /// The memory of one row of `unit_vectors`, and of `view_vectors`.
     row_bytes: [usize; 2],
+    /// The memory of one value of each vector of the table.
+    value_bytes: BTreeMap<VectorIndex, usize>,
+    source_rows: SourceRows,
 }
 
-/// A zero-knowledge proof of an [`AuditStatement`]. Its shape depends on the statement alone.
+/// A zero-knowledge proof of an [`AuditStatement`]. Its shape depends on the statement and on the
+/// prover's memory alone.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
-pub struct AuditProof(CircuitProof);
+pub struct AuditProof {
+    /// The proofs of the substatements after the first. See [`AuditStatement::divide_vectors`].
+    #[serde(with = "Extension::<3>")]
+    further: Vec<CircuitProof>,
+    first: CircuitProof,
+}
+
+/// Proves the substatements of [`AuditStatement::divide_vectors`], in order.
+pub struct AuditProver {
+    source_rows: Vec<i32>,
+    source_pages: Vec<CommittedPage>,
+    proofs: Vec<CircuitProof>,
+}
 
 /// A table over committed vectors, which are zero from `row_count` on.
 struct InputTable<'a> {
@@ -149,9 +166,12 @@ impl AuditedRows {
         view_vectors: Vec<VectorIndex>,
         rollup: Option<&Rollup>,
     ) -> Self {
+        let value_bytes = list_value_bytes(&Layout::new(schema));
         let Some(rollup) = rollup else {
             return Self {
-                row_bytes: [count_row_bytes(&Layout::new(schema), &view_vectors); 2],
+                row_bytes: [count_row_bytes(&value_bytes, &view_vectors); 2],
+                value_bytes,
+                source_rows: SourceRows::Omitted,
                 unit_vectors: view_vectors.clone(),
                 view_vectors,
                 groups: None,
@@ -182,12 +202,14 @@ impl AuditedRows {
         let unit_vectors = Vec::from_iter(unit_vectors);
         Self {
             row_bytes: [
-                count_row_bytes(&layout, &unit_vectors),
+                count_row_bytes(&value_bytes, &unit_vectors),
                 view_vectors.len() * size_of::<i64>(),
             ],
             unit_vectors,
             view_vectors,
             groups: Some(groups),
+            value_bytes,
+            source_rows: SourceRows::Omitted,
         }
     }
 
@@ -203,42 +225,21 @@ impl AuditedRows {
 impl AuditStatement {
     /// Unlike other estimates, it includes the memory of the inputs.
     pub fn estimate_cost(&self) -> Result<Cost, CircuitError> {
-        let mut cost = estimate_cost(self.geometry, |builder| self.build_program(builder))?;
+        let mut cost = estimate_cost(self.geometry, |builder| self.build_program(builder, &[]))?;
         let ([unit_bytes, view_bytes], geometry) = (self.rows.row_bytes, self.geometry);
         let view_row_count = self.page_bounds.len() * geometry.row_capacity(Level::Page)
             + self.blocks.len() * geometry.row_capacity(Level::Block);
         // The runs of a unit are read, and then joined.
         cost.memory_bytes += (2 * unit_bytes * geometry.row_capacity(self.unit_level)
             + view_bytes * view_row_count) as u64;
+        if self.rows.source_rows != SourceRows::Omitted {
+            cost.memory_bytes += (size_of::<i32>() * view_row_count) as u64;
+        }
         if self.rows.groups.is_some() {
             cost.memory_bytes +=
                 MATCHING_BYTES_PER_ROW * self.geometry.row_capacity(self.unit_level) as u64;
         }
         Ok(cost)
-    }
-
-    /// `inputs` follows [`Self::commitments`]. A false statement yields a proof that does not verify.
-    pub fn prove_audit(
-        &self,
-        key: &ProverKey,
-        inputs: &[InputData],
-    ) -> Result<AuditProof, CircuitError> {
-        let lengths = self.list_input_lengths();
-        check_length("inputs", lengths.len(), inputs.len())?;
-        let vectors = (inputs.iter().zip(lengths))
-            .map(|(input, length)| input.join_runs(length))
-            .collect::<Result<Vec<_>, _>>()?;
-        let parts = Vec::from_iter(vectors.iter().map(|vector| vector.as_slice()));
-        let units = Vec::from_iter(inputs.iter().zip(&self.commitments).map(
-            |(input, commitment)| InputUnit {
-                commitment: *commitment,
-                hint: input.hint.clone(),
-            },
-        ));
-        let builder = Builder::new(self.geometry, Role::Prover { parts: &parts });
-        self.build_program(&builder)?;
-        let (proof, _) = builder.finish().prove(key, CONTEXT, &parts, &units)?;
-        Ok(AuditProof(proof))
     }
 
     /// # Soundness
@@ -250,9 +251,16 @@ impl AuditStatement {
         proof: &AuditProof,
         batch: &mut BatchVerifier,
     ) -> Result<(), CircuitError> {
-        let builder = Builder::new(self.geometry, proof.0.get_verifier_role());
-        self.build_program(&builder)?;
-        (builder.finish()).verify(batch, CONTEXT, &self.commitments, &proof.0)?;
+        let substatements = self.divide_vectors(proof.further.len())?;
+        let proofs = [&proof.first].into_iter().chain(&proof.further);
+        let mut source_pages = Vec::new();
+        for (statement, proof) in substatements.iter().zip(proofs) {
+            let builder = Builder::new(self.geometry, proof.get_verifier_role());
+            statement.build_program(&builder, &[])?;
+            let commitments = [&statement.commitments[..], &source_pages].concat();
+            let outputs = (builder.finish()).verify(batch, CONTEXT, &commitments, proof)?;
+            source_pages.extend(outputs.into_iter().flatten());
+        }
         Ok(())
     }
 
@@ -299,7 +307,12 @@ impl AuditStatement {
         Ok(())
     }
 
-    fn build_program<'a>(&self, builder: &'a Builder<'a>) -> Result<(), CircuitError> {
+    /// Only the prover passes `source_rows`.
+    fn build_program<'a>(
+        &self,
+        builder: &'a Builder<'a>,
+        source_rows: &[i32],
+    ) -> Result<(), CircuitError> {
         self.check_shape()?;
         builder.set_fixed_classes(true);
         let (geometry, page_count) = (self.geometry, self.page_bounds.len());
@@ -324,15 +337,18 @@ impl AuditStatement {
             groups.assert_groups(&unit, &view);
         } else {
             let bus = builder.add_bus();
-            for (side, weight) in [
-                (&unit, unit.read_presence()),
-                (&view, -view.read_presence()),
+            let (unit_row, source_row) = self.emit_row_indexes(&unit, &view, source_rows).unzip();
+            for (side, row, weight) in [
+                (&unit, unit_row, unit.read_presence()),
+                (&view, source_row, -view.read_presence()),
             ] {
-                (side.table).add_interaction(bus, &side.select_wires(view_vectors), &[weight]);
+                let mut key = side.select_wires(view_vectors);
+                key.extend(row);
+                side.table.add_interaction(bus, &key, &[weight]);
             }
         }
         self.assert_page_bounds(&view);
-        if !self.blocks.is_empty() {
+        if !self.blocks.is_empty() && !view_vectors.is_empty() {
             let list_pages = |first: &usize| *first..first + geometry.fanout();
             let pages = Vec::from_iter(self.blocks.iter().flat_map(list_pages));
             let table = builder.add_table("blocks", pages.len() << geometry.page_bits);
@@ -372,8 +388,61 @@ impl AuditStatement {
     }
 }
 
-/// Returns the size of one row of the table's `vectors`, each in the narrowest type of its range.
-fn count_row_bytes(layout: &Layout, vectors: &[VectorIndex]) -> usize {
+impl AuditProver {
+    /// `source_rows` has the unit's row for each row of an index. Only a divided statement reads it.
+    pub fn new(source_rows: Vec<i32>) -> Self {
+        Self {
+            source_rows,
+            source_pages: Vec::new(),
+            proofs: Vec::new(),
+        }
+    }
+
+    /// `inputs` follows `statement.commitments`. A false statement yields a proof that does not verify.
+    pub fn prove_substatement(
+        &mut self,
+        key: &ProverKey,
+        statement: &AuditStatement,
+        inputs: &[InputData],
+    ) -> Result<(), CircuitError> {
+        let (lengths, geometry) = (statement.list_input_lengths(), statement.geometry);
+        check_length("inputs", lengths.len(), inputs.len())?;
+        let vectors = (inputs.iter().zip(lengths))
+            .map(|(input, length)| input.join_runs(length))
+            .collect::<Result<Vec<_>, _>>()?;
+        let mut parts = Vec::from_iter(vectors.iter().map(|vector| vector.as_slice()));
+        let mut units = Vec::from_iter(inputs.iter().zip(&statement.commitments).map(
+            |(input, commitment)| InputUnit {
+                commitment: *commitment,
+                hint: input.hint.clone(),
+            },
+        ));
+        let pages = self.source_rows.chunks(geometry.row_capacity(Level::Page));
+        for (values, page) in pages.zip(&self.source_pages) {
+            parts.push(IntSlice::I32(values));
+            units.push((*page).into());
+        }
+        let builder = Builder::new(geometry, Role::Prover { parts: &parts });
+        statement.build_program(&builder, &self.source_rows)?;
+        let (proof, outputs) = builder.finish().prove(key, CONTEXT, &parts, &units)?;
+        self.source_pages.extend(outputs.into_iter().flatten());
+        self.proofs.push(proof);
+        Ok(())
+    }
+
+    /// # Panics
+    ///
+    /// If no substatement has been proved.
+    pub fn into_proof(mut self) -> AuditProof {
+        AuditProof {
+            first: self.proofs.remove(0),
+            further: self.proofs,
+        }
+    }
+}
+
+/// Returns the size of one value of each of the table's vectors, in the narrowest type of its range.
+fn list_value_bytes(layout: &Layout) -> BTreeMap<VectorIndex, usize> {
     let mut sizes = BTreeMap::new();
     for column in layout.columns() {
         sizes.extend(column.validity.map(|vector| (vector, size_of::<u8>())));
@@ -388,7 +457,11 @@ fn count_row_bytes(layout: &Layout, vectors: &[VectorIndex]) -> usize {
             })),
         }
     }
-    vectors.iter().filter_map(|vector| sizes.get(vector)).sum()
+    sizes
+}
+
+fn count_row_bytes(value_bytes: &BTreeMap<VectorIndex, usize>, vectors: &[VectorIndex]) -> usize {
+    vectors.iter().filter_map(|x| value_bytes.get(x)).sum()
 }
 
 /// Reads `vectors` of full units of one `level`. The inputs of each unit begin at its entry of `starts`.

@@ -21,7 +21,7 @@ mod truncation;
 
 use std::ops::Range;
 
-pub use audit::{AuditProof, AuditStatement, AuditedRows, KeyRanks};
+pub use audit::{AuditProof, AuditProver, AuditStatement, AuditedRows, KeyRanks};
 pub use input::InputData;
 use rayon::prelude::*;
 pub use rollup::Rollup;

@@ -64,7 +64,7 @@ impl Assignment {
         let parts = Vec::from_iter(inputs.iter().map(IntVector::as_slice));
         let mut builder = Builder::new(GEOMETRY, Role::Prover { parts: &parts });
         builder.tamper = tamper;
-        statement.build_program(&builder).unwrap();
+        statement.build_program(&builder, &[]).unwrap();
         Self(builder.finish())
     }
 
@@ -103,7 +103,7 @@ fn build_circuit(statement: &AuditStatement) -> Option<Circuit> {
             is_worst_case: false,
         },
     );
-    statement.build_program(&builder).ok()?;
+    statement.build_program(&builder, &[]).ok()?;
     Some(builder.finish())
 }
 

@@ -1,0 +1,130 @@
+//! The division of an index's audit into substatements, each of which reads only some vectors.
+//!
+//! # Soundness
+//!
+//! The first proof commits to the *source row* of each row of the index, and the others read that
+//! commitment. Each adds it to the key of its bus, against the row indexes of the unit. Those are
+//! distinct, so the source rows are one permutation, by which every vector is copied.
+
+use tallyhouse_plan::Interval;
+use tallyhouse_primitives::{IntVector, Level};
+use tallyhouse_schema::VectorIndex;
+
+use super::{AuditStatement, AuditedRows, InputTable, KeyRanks, count_row_bytes, read_inputs};
+use crate::{CircuitError, builder::Wire};
+
+/// What the source rows are to a program.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum SourceRows {
+    Omitted,
+    Output,
+    /// Their pages follow [`AuditStatement::commitments`].
+    Input,
+}
+
+impl KeyRanks {
+    fn reads_vector(&self, vector: VectorIndex) -> bool {
+        match self {
+            Self::Codes(codes, _) => *codes == vector,
+            Self::Quotients {
+                digits, validity, ..
+            } => *validity == Some(vector) || digits.iter().any(|digit| digit.vector == vector),
+        }
+    }
+}
+
+impl AuditStatement {
+    /// Returns statements that together imply this one: itself if `further_count` is 0, and otherwise
+    /// one for the vectors of the keys, and `further_count` for the other vectors.
+    pub fn divide_vectors(&self, further_count: usize) -> Result<Vec<Self>, CircuitError> {
+        if further_count == 0 {
+            return Ok(vec![self.clone()]);
+        }
+        self.check_shape()?;
+        if further_count > self.count_separable_vectors() {
+            return Err(CircuitError::MalformedProof(
+                "the audit has more further proofs than separable vectors",
+            ));
+        }
+        let (key_positions, others) = self.partition_positions();
+        let first = Self {
+            keys: self.keys.clone(),
+            page_bounds: self.page_bounds.clone(),
+            ..self.select_vectors(&key_positions, SourceRows::Output)
+        };
+        let further = (0..further_count).map(|index| {
+            let [start, end] = [index, index + 1].map(|x| x * others.len() / further_count);
+            self.select_vectors(&others[start..end], SourceRows::Input)
+        });
+        Ok([first].into_iter().chain(further).collect())
+    }
+
+    /// Returns the largest `further_count` of [`Self::divide_vectors`].
+    pub fn count_separable_vectors(&self) -> usize {
+        match self.rows.groups {
+            Some(_) => 0,
+            None => self.partition_positions().1.len(),
+        }
+    }
+
+    /// Returns the positions in `view_vectors` that the keys read, and the other positions.
+    fn partition_positions(&self) -> (Vec<usize>, Vec<usize>) {
+        let vectors = &self.rows.view_vectors;
+        (0..vectors.len()).partition(|x| self.keys.iter().any(|key| key.reads_vector(vectors[*x])))
+    }
+
+    /// Returns the statement without keys about the vectors at `positions`. In an index, the unit and
+    /// each part have the same vectors.
+    fn select_vectors(&self, positions: &[usize], source_rows: SourceRows) -> Self {
+        let vectors = Vec::from_iter(positions.iter().map(|x| self.rows.view_vectors[*x]));
+        let parts = self.commitments.chunks(self.rows.view_vectors.len());
+        Self {
+            geometry: self.geometry,
+            unit_level: self.unit_level,
+            rows: AuditedRows {
+                row_bytes: [count_row_bytes(&self.rows.value_bytes, &vectors); 2],
+                unit_vectors: vectors.clone(),
+                view_vectors: vectors,
+                source_rows,
+                ..self.rows.clone()
+            },
+            keys: Vec::new(),
+            page_bounds: vec![Default::default(); self.page_bounds.len()],
+            blocks: self.blocks.clone(),
+            commitments: Vec::from_iter(parts.flat_map(|part| positions.iter().map(|x| part[*x]))),
+        }
+    }
+
+    /// Returns the index of each row of `unit` and the source row of each row of `view`, unless the
+    /// statement is undivided.
+    pub(super) fn emit_row_indexes<'a>(
+        &self,
+        unit: &InputTable<'a>,
+        view: &InputTable<'a>,
+        source_rows: &[i32],
+    ) -> Option<(Wire<'a>, Wire<'a>)> {
+        let source_row = match self.rows.source_rows {
+            SourceRows::Omitted => return None,
+            SourceRows::Output => {
+                let bounds = Interval::new(0, unit.row_count as u64);
+                let get_values = || IntVector::I32(source_rows.to_vec());
+                let wire = (view.table).add_short_witness(
+                    "source row",
+                    view.row_count,
+                    bounds,
+                    get_values,
+                );
+                wire.mark_output();
+                wire
+            }
+            SourceRows::Input => {
+                let pages = (self.commitments.len()..).take(self.page_bounds.len());
+                read_inputs(view.table, Level::Page, &[0], &Vec::from_iter(pages)).wires[&0]
+            }
+        };
+        Some((
+            unit.table.read_index_bits(0, unit.table.row_bits),
+            source_row,
+        ))
+    }
+}
