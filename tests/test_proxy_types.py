@@ -52,6 +52,7 @@ def test_numeric_columns_have_modifiers(
         ("SELECT timestamp '2024-03-31 02:30'::timestamptz::timestamp", None),
         ("SELECT extract(hour FROM to_timestamp('2024-03-31 02', 'YYYY-MM-DD HH24'))", None),
         ("SELECT to_char(max(day), 'HH24') FROM invoices", None),
+        ("SELECT to_char(max(day)::timestamp::timestamptz, 'HH24') FROM invoices", None),
         (
             "CREATE MATERIALIZED VIEW v AS SELECT sent::date, count(*) FROM invoices GROUP BY 1",
             None,
@@ -76,6 +77,7 @@ def test_time_zone_of_the_options_is_not_ignored(
 def test_statements_that_need_no_time_zone_run(uri: str) -> None:
     sql = """SELECT now() - interval '1 hour', now() AT TIME ZONE 'Asia/Tokyo', max(sent),
         extract(epoch FROM now()), to_char(max(day), 'YYYY'), date_trunc('month', max(day))::date,
+        to_char(max(sent) AT TIME ZONE 'Asia/Tokyo', 'YYYY-MM HH24'),
         to_date('2024-01-01', 'YYYY-MM-DD') FROM invoices
         WHERE sent BETWEEN '2024-01-01 00:00Z' AND %s AND day > '2024-01-01'"""
     with psycopg.connect(uri, options=AMSTERDAM) as connection:

@@ -36,6 +36,7 @@ pub enum SqlState {
     UndefinedFunction,
     UndefinedTable,
     UndefinedParameter,
+    AmbiguousParameter,
     InvalidDefinition,
     LimitExceeded,
     /// By the caller, or at its timeout.
@@ -67,6 +68,7 @@ impl SqlState {
             Self::UndefinedFunction => "42883",
             Self::UndefinedTable => "42P01",
             Self::UndefinedParameter => "42P02",
+            Self::AmbiguousParameter => "42P08",
             Self::InvalidDefinition => "42P16",
             Self::LimitExceeded => "54000",
             Self::Cancelled => "57014",

@@ -10,7 +10,8 @@ const SETUP: [&str; 2] = [
 const VALUE: &str = "2026-03-02 12:00:00+00";
 
 /// `@a` and `@b` are a date and a timestamp, in both orders.
-const TEMPLATES: [&str; 14] = [
+const TEMPLATES: [&str; 15] = [
+    "SELECT sum(n) FROM t WHERE @a >= date($1) AND @b <= $1",
     "SELECT sum(n) FILTER (WHERE @a < $1) FROM t WHERE @b < $1",
     "SELECT sum(n) FILTER (WHERE z > $1::timestamptz) FROM t WHERE @b < $1::date",
     "SELECT sum(n) FILTER (WHERE @a < $1) FROM t HAVING min(@b) < $1",
@@ -50,4 +51,32 @@ fn a_parameter_takes_its_type_from_the_use_that_postgresql_analyzes_first() {
         }
     }
     assert!(mismatches.is_empty(), "{}", mismatches.join("\n"));
+}
+
+#[test]
+fn a_repeated_parameter_of_an_insert_has_the_type_that_postgresql_gives_it() {
+    let (mut database, mut oracle) = (ReferenceDatabase::default(), Postgres::start().unwrap());
+    database.run_statement(User::Owner, SETUP[0]).unwrap();
+    oracle.run_statement(User::Owner, SETUP[0]).unwrap();
+    database.bindings.parameters = vec![VALUE.into()];
+    let rows = [
+        "date($1), $1",
+        "$1, $1",
+        "$1, $1::timestamptz",
+        "$1::date, $1",
+    ];
+    for (index, row) in rows.into_iter().enumerate() {
+        let sql = format!("INSERT INTO t VALUES ({row}, {index})");
+        let expected = oracle
+            .run_statement(User::Owner, &format!("PREPARE q{index} AS {sql}"))
+            .and_then(|_| {
+                oracle.run_statement(User::Owner, &format!("EXECUTE q{index} ('{VALUE}')"))
+            });
+        let [actual, expected] = [database.run_statement(User::Owner, &sql), expected]
+            .map(|result| result.err().map(|failure| failure.sqlstate));
+        assert_eq!(actual, expected, "{sql}");
+    }
+    let sql = "SELECT * FROM t ORDER BY n";
+    let actual = database.run_statement(User::Owner, sql).unwrap();
+    compare_outputs(&actual, &oracle.run_statement(User::Owner, sql).unwrap()).unwrap();
 }

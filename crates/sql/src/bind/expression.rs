@@ -17,7 +17,7 @@ use crate::{
 };
 
 impl<'a> Binder<'a> {
-    pub(super) fn bind_expression(&mut self, syntax: &'a Expr) -> Result<Scalar> {
+    pub fn bind_expression(&mut self, syntax: &'a Expr) -> Result<Scalar> {
         let scalar = self.descend(|binder| binder.bind_operator(strip_parentheses(syntax)))?;
         scalar.check_size()?;
         Ok(scalar.into_explicit())

@@ -50,7 +50,17 @@ impl<'a> Binder<'a> {
             }
             ("localtimestamp", 0) => return Ok(now.cast(SqlType::Timestamp)),
             ("current_date", 0) => return Ok(now.cast(SqlType::Date)),
-            ("date", 1) => return self.convert(operands.remove(0), SqlType::Date),
+            ("date", 1) => {
+                let mut value = operands.remove(0);
+                // PostgreSQL takes this for a cast only if the untyped argument is a literal.
+                if value.sql_type == SqlType::Unknown
+                    && value.as_literal().is_none()
+                    && self.has_format_3_plans()
+                {
+                    value = self.convert(value, SqlType::TimestampTz)?;
+                }
+                return self.convert(value, SqlType::Date);
+            }
             ("date_part", 2) => {
                 return Ok(self
                     .resolve_call("extract", operands)?

@@ -169,13 +169,21 @@ impl<'a> Binder<'a> {
         Ok((relation, columns.into_iter().map(describe).collect()))
     }
 
-    /// Binds a value that is assigned to a column of type `data_type`.
-    pub fn bind_assignment(
-        &mut self,
-        syntax: &'a ast::Expr,
-        data_type: DataType,
-    ) -> Result<Scalar> {
-        let (value, target) = (self.bind_expression(syntax)?, SqlType::from(data_type));
+    /// Converts a value that is assigned to a column of type `data_type`.
+    pub fn bind_assignment(&mut self, value: Scalar, data_type: DataType) -> Result<Scalar> {
+        let target = SqlType::from(data_type);
+        if let (Operator::Parameter(index), SqlType::Unknown) = (&value.operator, value.sql_type)
+            && let inferred = self.parameter_types[*index]
+            && ![SqlType::Unknown, target].contains(&inferred)
+            // No value changes on its way through an integer.
+            && !(inferred.is_integer() && target.is_number())
+        {
+            bail!(
+                AmbiguousParameter,
+                "parameter ${} is used as both {inferred} and {target}; use two parameters",
+                index + 1
+            );
+        }
         if value.sql_type.unify(target).is_none() && target != SqlType::Text {
             bail!(
                 TypeMismatch,

@@ -30,6 +30,14 @@ pub fn scalar_uses_zone(scalar: &Scalar) -> bool {
         Some((Cast, [time])) if is_instant(time) => {
             scalar.sql_type != SqlType::Date || local_time_uses_zone(time)
         }
+        // PostgreSQL formats a `timestamp` without this implicit cast.
+        Some((FormatTime, [time, template]))
+            if let Some((Cast, [local])) = time.as_call()
+                && local.sql_type == SqlType::Timestamp
+                && !time.is_explicit =>
+        {
+            scalar_uses_zone(local) || scalar_uses_zone(template)
+        }
         Some((FormatTime, [time, text]) | (ExtractByName, [text, time]))
             if is_instant(time) && !is_epoch(text) =>
         {

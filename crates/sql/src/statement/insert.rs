@@ -9,7 +9,7 @@ use tallyhouse_schema::{MAX_BATCH_ROWS, RowBatch, TableSchema, Value};
 
 use super::{normalize_identifier, parser::parse_name};
 use crate::{
-    Bindings, Description, SqlState, SqlType, TableName,
+    Bindings, Description, SqlError, SqlState, SqlType, TableName,
     bind::{Binder, Tables},
     error::{Result, bail},
     local::Evaluator,
@@ -124,22 +124,30 @@ impl Insert {
                     targets.len()
                 );
             }
-            for (syntax, column_index) in row.iter().zip(&targets) {
-                if matches!(syntax, Expr::Identifier(word) if word.to_string().eq_ignore_ascii_case("default"))
+            let locate_error = |column_index: usize, error: SqlError| {
+                error.state.with_message(format!(
+                    "row {}, column {:?}: {error}",
+                    row_index + 1,
+                    schema.columns()[column_index].name
+                ))
+            };
+            // As in PostgreSQL, the whole row is bound before its columns give parameters their types.
+            let mut values = Vec::new();
+            for (syntax, &column_index) in row.iter().zip(&targets) {
+                if !matches!(syntax, Expr::Identifier(word) if word.to_string().eq_ignore_ascii_case("default"))
                 {
-                    continue;
+                    let value = binder.bind_expression(syntax);
+                    values.push((
+                        column_index,
+                        value.map_err(|x| locate_error(column_index, x))?,
+                    ));
                 }
-                let column = &schema.columns()[*column_index];
+            }
+            for (column_index, value) in values {
                 binder
-                    .bind_assignment(syntax, column.data_type)
-                    .and_then(|value| visit(row_index, *column_index, value))
-                    .map_err(|error| {
-                        error.state.with_message(format!(
-                            "row {}, column {:?}: {error}",
-                            row_index + 1,
-                            column.name
-                        ))
-                    })?;
+                    .bind_assignment(value, schema.columns()[column_index].data_type)
+                    .and_then(|value| visit(row_index, column_index, value))
+                    .map_err(|error| locate_error(column_index, error))?;
             }
         }
         Ok(())
