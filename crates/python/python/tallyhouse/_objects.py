@@ -1,0 +1,151 @@
+"""The Python containers and objects that `append` accepts as a column.
+
+pyarrow iterates over any container, infers a type from the first values, and converts the others to
+it without checking for a loss. Therefore only the listed types are accepted, one kind in a column.
+"""
+
+from __future__ import annotations
+
+import sys
+from collections.abc import Iterator, KeysView, Sequence, ValuesView
+from datetime import date, datetime, time, timedelta
+from decimal import Decimal
+from functools import lru_cache
+from typing import Any
+from uuid import UUID
+
+import pyarrow as pa
+
+_TEXT_TYPES = (str, bytes, bytearray, memoryview)
+_ARRAY_PROTOCOLS = ("__array__", "__arrow_array__", "__arrow_c_array__", "__arrow_c_stream__")
+# pyarrow keeps every value of a column that has only one of these types, and None.
+_EXACT_TYPES = {str, bytes, bool, int, float, Decimal, date, datetime, timedelta}
+
+
+def get_loaded_types(module: str, *names: str) -> tuple[Any, ...]:
+    """Return the types `names` of an optional `module`, without importing it."""
+    # Another thread may be importing the module, which then lacks its attributes.
+    return tuple(getattr(sys.modules.get(module), name, ()) for name in names)
+
+
+def prepare_column(name: str, column: Any) -> Any:
+    """Return the value `column` of a mapping as a container that can be read more than once."""
+    if any(hasattr(column, protocol) for protocol in _ARRAY_PROTOCOLS):
+        _check_time_unit(name, column)
+        if getattr(column, "ndim", 1) == 1 and not hasattr(type(column), "columns"):
+            # pyarrow ends a text of fixed width at its first NUL.
+            return column.tolist() if _get_numpy_kind(column) in ("S", "U") else column
+    elif isinstance(column, Sequence) and not isinstance(column, _TEXT_TYPES):
+        return column
+    elif isinstance(column, Iterator | KeysView | ValuesView):
+        return list(column)
+    raise TypeError(
+        f"column {name!r} has the type {type(column).__name__}, "
+        "expected a list, a tuple, an iterator, a series or a one-dimensional array"
+    )
+
+
+def _get_numpy_kind(value: object) -> str | None:
+    dtype: Any = getattr(value, "dtype", None)
+    return str(dtype.kind) if isinstance(dtype, get_loaded_types("numpy", "dtype")) else None
+
+
+def _check_time_unit(name: str, value: Any) -> None:
+    """Refuse a NumPy array or scalar with a unit such as `10s`, which pyarrow reads as `s`."""
+    if (
+        _get_numpy_kind(value) in ("m", "M")
+        and sys.modules["numpy"].datetime_data(value.dtype)[1] != 1
+    ):
+        raise TypeError(
+            f"column {name!r} has the type {value.dtype}, expected a unit without a factor"
+        )
+
+
+@lru_cache
+def _describe_kind(value_type: type) -> str | None:
+    """Return the kind of `value_type`, or None if the type is not accepted."""
+    kinds: dict[str, Any] = {
+        "a text": _TEXT_TYPES,
+        "a boolean": (bool, get_loaded_types("numpy", "bool_")),
+        "a numpy.datetime64": get_loaded_types("numpy", "datetime64"),
+        # This is a subclass of numpy.integer.
+        "a numpy.timedelta64": get_loaded_types("numpy", "timedelta64"),
+        "a numpy.float16": get_loaded_types("numpy", "float16"),
+        "a number": (int, float, Decimal, get_loaded_types("numpy", "integer", "float32")),
+        "a date or datetime": date,
+        "a time": time,
+        "a timedelta": timedelta,
+        "an interval": pa.MonthDayNano,
+        "a UUID": UUID,
+        "an Arrow scalar": pa.Scalar,
+        # The loader refuses such a column, unless it skips it.
+        "a collection": (list, tuple, set, dict, get_loaded_types("numpy", "ndarray")),
+    }
+    return next((kind for kind, types in kinds.items() if issubclass(value_type, types)), None)
+
+
+def read_objects(name: str, source: Any) -> list[Any] | None:
+    """Check the column `source`. Return its values, unless pyarrow is known to keep them."""
+    if isinstance(source, Sequence):
+        values = list(source)
+    elif str(getattr(source, "dtype", "")).lower() in ("object", "category"):
+        values = source.tolist() if hasattr(source, "tolist") else list(source)
+    else:
+        return None
+    types = set(map(type, values)) - {type(None)}
+    if len(types) <= 1 and types <= _EXACT_TYPES:
+        return None
+    values = _replace_missing_values(values)
+    _check_kinds(name, values)
+    return values
+
+
+def correct_objects(column: pa.ChunkedArray, values: list[Any]) -> pa.Array | None:
+    """Convert the result `values` of `read_objects`, if pyarrow's own `column` differs."""
+    data_type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
+    if pa.types.is_date(data_type) and any(isinstance(value, datetime) for value in values):
+        return pa.array([_convert_to_datetime(value) for value in values])
+    if sum(value is None for value in values) > column.null_count:
+        # pyarrow read NaT as the year 1, or the integers around a NaN as floats.
+        return pa.array(values, data_type if pa.types.is_temporal(data_type) else None)
+    return None
+
+
+def _replace_missing_values(values: list[Any]) -> list[Any]:
+    """Return `values` with None for NaN, NaT and pandas' NA."""
+    missing_value = getattr(sys.modules.get("pandas"), "NA", None)
+    return [None if value is missing_value or _is_nan(value) else value for value in values]
+
+
+def _is_nan(value: object) -> bool:
+    if isinstance(value, Decimal):
+        return value.is_nan()
+    # pandas' NaT is a datetime that differs from itself.
+    return isinstance(value, float | datetime) and value != value
+
+
+def _check_kinds(name: str, values: list[Any]) -> None:
+    expected_kind = None
+    for row, value in enumerate(values, 1):
+        if value is None:
+            continue
+        value_type: type = type(value)
+        kind = _describe_kind(value_type)
+        expected_kind = expected_kind or kind
+        if kind is None:
+            cause = f"has the unsupported type {value_type.__name__}"
+        elif kind != expected_kind:
+            cause = f"is {kind}, expected {expected_kind}"
+        elif isinstance(value, time) and value.tzinfo is not None:
+            cause = "has a time zone but no date"
+        else:
+            if kind in ("a numpy.datetime64", "a numpy.timedelta64"):
+                _check_time_unit(name, value)
+            continue
+        raise ValueError(f"row {row}, column {name!r}: {value!s:.60} {cause}")
+
+
+def _convert_to_datetime(value: object) -> object:
+    if isinstance(value, date) and not isinstance(value, datetime):
+        return datetime.combine(value, time())
+    return value

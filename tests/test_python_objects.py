@@ -1,0 +1,83 @@
+"""`append` saves the values of Python containers and objects unchanged, or refuses them."""
+
+from collections import deque
+from collections.abc import Iterator
+from datetime import date, datetime, time, timedelta, timezone
+from decimal import Decimal
+from typing import Any
+
+import numpy as np
+import pandas as pd
+import polars as pl
+import pyarrow as pa
+import pytest
+
+import tallyhouse
+from network import TIMEOUT_SECONDS, User
+
+DAY, TIMESTAMP = date(2024, 1, 2), datetime(2024, 1, 3, 10, 30)
+
+
+@pytest.fixture(scope="module")
+def connection(owner: User) -> Iterator[tallyhouse.Connection]:
+    owner.run_sql("CREATE TABLE texts (x TEXT)")
+    with tallyhouse.connect(owner.profile) as open_connection:
+        yield open_connection
+
+
+@pytest.mark.parametrize(
+    ("column", "expected"),
+    [
+        ({0: 101, 1: 102}, "dict"),
+        ({101, 102}, "set"),
+        ("CNSHA", "str"),
+        (b"CNSHA", "bytes"),
+        (np.array([TIMESTAMP], "datetime64[10s]"), r"datetime64\[10s\]"),
+        (list(np.array([TIMESTAMP], "datetime64[10s]")), r"datetime64\[10s\]"),
+        ([DAY, Decimal(45_306)], "row 2, .* is a number"),
+        (pd.Series([DAY, np.float32(45_306)]), "row 2, .* is a number"),
+        ({0: DAY, 1: 45_306}.values(), "row 2, .* is a number"),
+        ([DAY, np.True_], "row 2, .* is a boolean"),
+        ([1, np.float16(1.5)], "row 2, .*float16"),
+        ([time(10, tzinfo=timezone(timedelta(hours=2)))], "row 1, .* time zone"),
+    ],
+)
+def test_column_that_would_change_is_refused(
+    connection: tallyhouse.Connection, column: object, expected: str
+) -> None:
+    with pytest.raises(tallyhouse.InvalidRequestError, match=expected):
+        connection.append("texts", {"x": column})
+
+
+def test_containers_give_the_same_values(connection: tallyhouse.Connection) -> None:
+    values: list[Any] = [DAY, TIMESTAMP, pd.NaT]
+    expected = [datetime(2024, 1, 2), TIMESTAMP, None]
+    containers = [
+        tuple(values),
+        deque(values),
+        iter(values),
+        dict(enumerate(values)).values(),
+        dict.fromkeys(values).keys(),
+        np.array(values),
+        np.ma.array([DAY, TIMESTAMP, DAY], mask=[False, False, True]),
+        np.array(expected, "datetime64[s]"),
+        pd.Series(values, dtype=object),
+        pd.Index(expected),
+        pd.Categorical(expected),
+        pl.Series(expected),
+        pa.array(expected),
+        pa.chunked_array([expected]),
+    ]
+    data = {f"c{index}": container for index, container in enumerate(containers)}
+    columns = ", ".join(f"{name} TIMESTAMP" for name in data)
+    connection.query(f"CREATE TABLE containers ({columns})", timeout=TIMEOUT_SECONDS)
+    connection.append("containers", data | {"tags": [[1], [], None]}, ignore_extra_columns=True)
+    answer = connection.query("SELECT * FROM containers ORDER BY 1", timeout=TIMEOUT_SECONDS)
+    assert answer.rows == [(value,) * len(data) for value in expected]
+
+
+def test_nan_does_not_turn_integers_into_floats(connection: tallyhouse.Connection) -> None:
+    connection.query("CREATE TABLE codes (x TEXT)", timeout=TIMEOUT_SECONDS)
+    connection.append("codes", {"x": [123, float("nan")]})
+    answer = connection.query("SELECT x FROM codes ORDER BY 1", timeout=TIMEOUT_SECONDS)
+    assert answer.rows == [("123",), (None,)]
