@@ -1,6 +1,7 @@
 """Catalog queries return PostgreSQL's rows, or are refused."""
 
 from collections.abc import Iterator
+from datetime import datetime, timezone
 
 import psycopg
 import pytest
@@ -39,3 +40,23 @@ def test_catalog_query_has_standard_semantics(
 def test_unsupported_syntax_is_not_ignored(connection: psycopg.Connection, clause: str) -> None:
     with pytest.raises(psycopg.NotSupportedError):
         connection.execute(f"SELECT nspname FROM pg_namespace {clause}")
+
+
+@pytest.mark.parametrize(
+    "output",
+    [
+        "coalesce(NULL::timestamptz, %s)",
+        "CASE WHEN oid = 0 THEN (NULL::timestamptz) ELSE %s END",
+        "%s::timestamptz",
+    ],
+)
+def test_parameter_takes_the_type_timestamptz(connection: psycopg.Connection, output: str) -> None:
+    sql, parameters = f"SELECT {output} FROM pg_namespace", ["2024-01-02 10:00"]
+    expected = datetime(2024, 1, 2, 10, tzinfo=timezone.utc)
+    assert connection.execute(sql, parameters).fetchone() == (expected,)
+    info, options = connection.info, "-c TimeZone=Asia/Tokyo"
+    with (
+        psycopg.connect(info.dsn, password=info.password, options=options) as local_connection,
+        pytest.raises(psycopg.NotSupportedError, match="Asia/Tokyo"),
+    ):
+        local_connection.execute(sql, parameters)

@@ -74,6 +74,14 @@ pub(super) fn call_sql_function(
     Ok(call_function(name, arguments)?)
 }
 
+fn is_timestamptz_cast(mut syntax: &Expr) -> bool {
+    while let Expr::Nested(inner) = syntax {
+        syntax = inner;
+    }
+    matches!(syntax, Expr::Cast { data_type, .. }
+        if bind_type(data_type).is_ok_and(|bound| bound.sql_type == SqlType::TimestampTz))
+}
+
 fn negate_if(is_negated: bool, value: Datum) -> Datum {
     match value {
         Datum::Boolean(truth) => Datum::Boolean(truth != is_negated),
@@ -312,6 +320,10 @@ impl Interpreter<'_> {
                 let expected = operand
                     .as_deref()
                     .map_or(Ok(Datum::Boolean(true)), evaluate)?;
+                let results = conditions.iter().map(|branch| &branch.result);
+                let convert = |value| {
+                    self.convert_to_common_type(value, results.chain(else_result.as_deref()), &[])
+                };
                 for branch in conditions {
                     if apply_operator(
                         settings,
@@ -320,10 +332,10 @@ impl Interpreter<'_> {
                         &evaluate(&branch.condition)?,
                     )? == Datum::Boolean(true)
                     {
-                        return evaluate(&branch.result);
+                        return convert(evaluate(&branch.result)?);
                     }
                 }
-                else_result.as_deref().map_or(Ok(Datum::Null), evaluate)?
+                convert(else_result.as_deref().map_or(Ok(Datum::Null), evaluate)?)?
             }
             Expr::Array(array) => format_array(self.evaluate_all(&array.elem, scope)?),
             Expr::CompoundFieldAccess { root, access_chain }
@@ -355,6 +367,33 @@ impl Interpreter<'_> {
             }
             _ => return Err(report_unsupported(syntax)),
         })
+    }
+
+    /// Converts `value`, the result of `CASE`, `coalesce` or `nullif`, to `timestamptz` if one of
+    /// `branches` is a cast to that type, or one of the `evaluated` branches has it.
+    fn convert_to_common_type<'e>(
+        &self,
+        value: Datum,
+        mut branches: impl Iterator<Item = &'e Expr>,
+        evaluated: &[Datum],
+    ) -> Result<Datum> {
+        match branches.any(is_timestamptz_cast)
+            || evaluated
+                .iter()
+                .any(|other| matches!(other, Datum::TimestampTz(_)))
+        {
+            true => self.cast_value(&value, SqlType::TimestampTz),
+            false => Ok(value),
+        }
+    }
+
+    fn cast_value(&self, value: &Datum, sql_type: SqlType) -> Result<Datum> {
+        // A sample has no parameters, and NULL would not show its type.
+        if self.is_sample && sql_type == SqlType::TimestampTz {
+            return Ok(Datum::TimestampTz(0));
+        }
+        (self.state.settings).check_zone_use(|| cast_uses_zone(value, sql_type))?;
+        Ok(value.cast(sql_type)?)
     }
 
     /// Returns the first column of `query`.
@@ -402,9 +441,7 @@ impl Interpreter<'_> {
         } else {
             Self::evaluate
         };
-        let value = evaluate(self, operand, scope)?;
-        (self.state.settings).check_zone_use(|| cast_uses_zone(&value, sql_type))?;
-        let value = value.cast(sql_type)?;
+        let value = self.cast_value(&evaluate(self, operand, scope)?, sql_type)?;
         match modifier.filter(|_| !value.is_null()) {
             None => Ok(value),
             Some(length) if sql_type == SqlType::Text => {
@@ -462,7 +499,16 @@ impl Interpreter<'_> {
         let Some((rows, is_aggregated)) =
             scope.group.filter(|_| AGGREGATES.contains(&name.as_str()))
         else {
-            return self.call_function(&name, &self.evaluate_arguments(&list.args, scope)?);
+            let arguments = self.evaluate_arguments(&list.args, scope)?;
+            let value = self.call_function(&name, &arguments)?;
+            let branches = list.args.iter().filter_map(|argument| match argument {
+                FunctionArg::Unnamed(FunctionArgExpr::Expr(syntax)) => Some(syntax),
+                _ => None,
+            });
+            return match name.as_str() {
+                "coalesce" | "nullif" => self.convert_to_common_type(value, branches, &arguments),
+                _ => Ok(value),
+            };
         };
         is_aggregated.set(true);
         let evaluate_row =
