@@ -3,8 +3,10 @@
 import signal
 import time
 from datetime import timedelta
+from io import TextIOWrapper
 from pathlib import Path
 
+import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
 from pyarrow import csv
@@ -173,3 +175,46 @@ def test_serial_dates_do_not_become_a_measure(owner: User) -> None:
     assert "serial number" in owner.run_command(*command, stdin=rows, expected_code=2).stderr
     proposal = owner.run_command(*command, "--keep-serial-numbers", stdin=rows).stdout
     assert '"date" INTEGER' in proposal
+
+
+@pytest.mark.parametrize(
+    ("table", "line", "flag"), [("gaps", "", "--empty-rows"), ("repeats", "id", "--header-line")]
+)
+def test_line_that_may_be_no_row_has_no_row_number(
+    owner: User, table: str, line: str, flag: str
+) -> None:
+    owner.run_sql(f"CREATE TABLE {table} (id TEXT)")
+    rows = f"id\n1\n2\n{line}\n3\n"
+    error = owner.run_command("load", table, "-", stdin=rows, expected_code=2).stderr
+    assert flag in error and "its number" not in error and error.endswith("--skip-rows 2\n")
+    owner.run_command("load", "--skip-rows=3", table, "-", stdin=rows, expected_code=2)
+    assert owner.query_rows(f"SELECT id FROM {table} ORDER BY 1") == [["1"], ["2"]]
+
+
+def test_total_is_found_after_a_skipped_invalid_row(owner: User) -> None:
+    owner.run_sql("CREATE TABLE report (port TEXT, day DATE, id INT)")
+    command = ["load", "--skip-rows=2", "report", "-"]
+    for last_id, invalid_row in enumerate(["B,2024-02-30,30", "B,,3O"]):
+        rows = f"port,day,id\nA,,10\n{invalid_row}\nTotal SA,,{last_id}\nTotal,,{40 + last_id}\n"
+        error = owner.run_command(*command, stdin=rows, expected_code=2).stderr
+        assert "--keep-total-row" in error and error.endswith("--skip-rows 3\n")
+    assert_has_ids(owner, "report", range(2))
+
+
+def test_parquet_stream_resumes_after_invalid_rows(owner: User, tmp_path: Path) -> None:
+    owner.run_sql("CREATE TABLE columnar (id INT, note TEXT)")
+    path = tmp_path / "rows.parquet"
+    notes = ["", "", "", "x" * 70_000, ""]
+    pq.write_table(pa.table({"id": [0, 2**40, 1, 9, 2], "note": notes}), path)
+    for count, expected in [(0, "its number, 2,"), (2, "its number, 4,"), (4, "4 skipped")]:
+        with owner.start_command("load", f"--skip-rows={count}", "columnar", "-") as process:
+            assert isinstance(process.stdin, TextIOWrapper)
+            process.stdin.buffer.write(path.read_bytes())
+            assert expected in process.communicate()[1]
+    assert_has_ids(owner, "columnar", range(3))
+
+
+def test_skipped_short_row_does_not_set_the_field_count(owner: User) -> None:
+    owner.run_sql("CREATE TABLE short_first (id INT, a TEXT)")
+    owner.run_command("load", "--skip-rows=1", "short_first", "-", stdin="id,a\n9\n0,x,\n1,y,\n")
+    assert_has_ids(owner, "short_first", range(2))

@@ -26,6 +26,8 @@ pub(crate) const ENCODING_ERROR: &str =
 pub(crate) struct Block {
     pub bytes: Vec<u8>,
     pub first_line: u64,
+    /// Whether the byte before `bytes` is a carriage return.
+    follows_return: bool,
 }
 
 pub(crate) struct BlockReader {
@@ -67,6 +69,12 @@ impl<'a> LineCounter<'a> {
 }
 
 impl Block {
+    /// Returns whether `offset` is inside CR CR LF, which a program writes in text mode on Windows.
+    pub fn continues_line_break(&self, offset: usize) -> bool {
+        self.bytes[offset..].starts_with(b"\r\n")
+            && (self.bytes[..offset].last()).map_or(self.follows_return, |byte| *byte == b'\r')
+    }
+
     /// Returns the line of the first byte from `offset` on that is not a line break.
     pub fn find_line(&self, offset: usize) -> u64 {
         let break_length = self.bytes[offset..]
@@ -132,6 +140,7 @@ impl BlockReader {
             pending: Block {
                 bytes: Vec::new(),
                 first_line: 1,
+                follows_return: false,
             },
             is_at_end: false,
         }
@@ -170,8 +179,8 @@ impl BlockReader {
         };
         match result {
             Ok(0) => {
+                let is_terminated = bytes.last().is_none_or(|byte| b"\r\n".contains(byte));
                 if self.is_stream {
-                    let is_terminated = bytes.last().is_none_or(|byte| b"\r\n".contains(byte));
                     thread::sleep(if is_terminated {
                         STREAM_END_DELAY
                     } else {
@@ -179,7 +188,7 @@ impl BlockReader {
                     });
                 }
                 self.is_at_end = true;
-                if bytes.last().is_some_and(|byte| *byte != b'\n') {
+                if !is_terminated {
                     bytes.push(b'\n');
                 }
             }
@@ -197,7 +206,16 @@ impl BlockReader {
     pub fn take_block(&mut self, length: usize) -> Block {
         let bytes = self.pending.bytes.split_off(length);
         let first_line = self.pending.first_line + count_lines(&self.pending.bytes);
-        std::mem::replace(&mut self.pending, Block { bytes, first_line })
+        let follows_return =
+            (self.pending.bytes.last()).map_or(self.pending.follows_return, |byte| *byte == b'\r');
+        std::mem::replace(
+            &mut self.pending,
+            Block {
+                bytes,
+                first_line,
+                follows_return,
+            },
+        )
     }
 
     /// Returns the line at `offset` of the pending bytes, with its line break, and consumes nothing.
@@ -206,7 +224,7 @@ impl BlockReader {
             let rest = &self.pending.bytes[offset..];
             let length =
                 memchr::memchr2(b'\n', b'\r', rest).and_then(|index| match rest[index..] {
-                    [b'\r'] => None,
+                    [b'\r'] if !self.is_at_end => None,
                     [b'\r', b'\n', ..] => Some(index + 2),
                     _ => Some(index + 1),
                 });
@@ -262,7 +280,10 @@ impl BlockReader {
                 }
                 // Quoted line breaks were counted. Doubling keeps the repeated scans linear.
                 _ if !is_exhausted => scanned_length = bytes.len().min(2 * scanned_length),
-                _ if self.is_at_end => return Ok(None),
+                // What remains is a record that ends in a carriage return.
+                _ if self.is_at_end => {
+                    return Ok((scanned_length > 0).then(|| self.take_block(scanned_length)));
+                }
                 _ => self.fill_buffer(0)?,
             }
         }

@@ -12,7 +12,7 @@ use crate::{
         read_header,
     },
     inference::is_typed_value,
-    pipeline::ParsedRows,
+    pipeline::{ParsedRows, RowNotes},
     records::{Dialect, Field, RecordError},
     source::Pass,
     text::ValueParser,
@@ -22,7 +22,7 @@ use crate::{
 const QUOTED_EMPTY_ERROR: &str = "\"\" may be NULL or an empty text, because every field is quoted; use --quoted-empty null or --quoted-empty text";
 
 const EMPTY_LINE_ERROR: &str = "an empty line may be a row with NULL, because the input has one column; use --empty-rows null or --empty-rows skip";
-/// A stream's first rows wait for one that cannot be shifted, but not for more than this many.
+/// A stream's first rows wait until most of them cannot be shifted, but not for more than this many.
 const MAX_AMBIGUOUS_STREAM_ROWS: usize = 20;
 
 pub(crate) struct CsvParser {
@@ -37,8 +37,6 @@ pub(crate) struct CsvParser {
     extra_field_count: Option<usize>,
     /// Whether spaces around a field are removed although `dialect` has no padding.
     trims_fields: bool,
-    /// Whether lines end in CR CR LF, which a program writes in text mode on Windows.
-    has_doubled_line_breaks: bool,
     parsers: Vec<ValueParser>,
     options: ReadOptions,
     pass: Pass,
@@ -63,7 +61,6 @@ impl CsvParser {
             min_field_count: column_count,
             extra_field_count: None,
             trims_fields: false,
-            has_doubled_line_breaks: false,
             parsers: ValueParser::build_for_schema(schema),
             options: options.clone(),
             pass,
@@ -103,101 +100,105 @@ impl CsvParser {
         self.pass != Pass::Inference && self.options.version == ReaderVersion::Current
     }
 
-    /// Sets `extra_field_count`. Fails if a delimiter in a value explains it in every sampled row.
+    /// Sets `extra_field_count`. Fails if a delimiter in a value explains it in most sampled rows.
+    /// A few rows cannot rule that out, because they may have invalid values.
     fn measure_first_rows(mut self, reader: &mut BlockReader) -> Result<Self, InputError> {
         if self.options.version != ReaderVersion::Current {
             return Ok(self);
         }
-        let (offset, ends_in_return) = match &self.header {
-            Some(header) => (0, header.text.ends_with('\r')),
-            None => (reader.peek_line(0)?)
-                .map_or((0, false), |line| (line.len(), line.ends_with(b"\r"))),
-        };
-        self.has_doubled_line_breaks = ends_in_return && reader.peek_line(offset)? == Some(b"\r\n");
         let mut position = Position {
             offset: 0,
             line: reader.get_next_line(),
         };
-        let (mut row_count, mut shift_error) = (0, None);
-        let mut may_be_shifted = self.rejects_ambiguity() && !self.options.has_trailing_delimiter;
+        let (mut row_count, mut short_count, mut shifted_count, mut shift_error) = (0, 0, 0, None);
+        let may_be_shifted = self.rejects_ambiguity()
+            && !self.options.has_trailing_delimiter
+            && matches!(self.dialect.delimiter, b',' | b';');
         while position.offset <= MAX_SAMPLE_BYTES
-            && !(reader.is_stream() && row_count == MAX_AMBIGUOUS_STREAM_ROWS)
+            && !(reader.is_stream() && row_count + short_count == MAX_AMBIGUOUS_STREAM_ROWS)
             && let Some(row) = Record::peek(reader, position, self.dialect.delimiter)?
         {
-            let is_header =
-                (self.header.as_ref()).is_some_and(|header| header.is_repeated_by(&row.fields));
-            if !is_header && !self.is_blank_record(&row.fields, self.options.version) {
-                let count = row.fields.len().saturating_sub(self.targets.len());
-                self.extra_field_count = Some(count.min(self.extra_field_count.unwrap_or(count)));
-                row_count += 1;
-                match self.find_split_value(&row.fields).filter(|_| count > 0) {
-                    None => may_be_shifted = false,
-                    Some(value) if row_count == 1 => shift_error = Some(row.build_error(&format!(
-                        "has {} fields, expected {}, so {} may be one value; quote such values, or use --trailing-delimiter if every row ends in a delimiter",
-                        row.fields.len(),
-                        self.targets.len(),
-                        quote_text(&value)
-                    ))),
-                    Some(_) => {}
-                }
-                // A stream would save a shifted first row before it reaches the second.
-                if count == 0 || row_count >= 2 && !may_be_shifted {
-                    break;
-                }
-            }
             position = row.end;
+            if self.find_repeated_header(&row.fields).is_some()
+                || self.is_blank_record(&row.fields, self.options.version)
+            {
+                continue;
+            }
+            if row.fields.len() < self.min_field_count {
+                short_count += 1;
+                continue;
+            }
+            let count = row.fields.len().saturating_sub(self.targets.len());
+            // The error then names this row, and not the first one.
+            if count == 0 && row_count >= 2 && 2 * shifted_count < row_count {
+                break;
+            }
+            if count == 0 || row_count < 2 {
+                self.extra_field_count = Some(count.min(self.extra_field_count.unwrap_or(count)));
+            }
+            if count == 0 {
+                return Ok(self);
+            }
+            row_count += 1;
+            if may_be_shifted && let Some(value) = self.find_split_value(&row.fields) {
+                shifted_count += 1;
+                shift_error.get_or_insert_with(|| row.build_error(&format!(
+                    "has {} fields, expected {}, so {} may be one value; quote such values, or use --trailing-delimiter if every row ends in a delimiter",
+                    row.fields.len(),
+                    self.targets.len(),
+                    quote_text(&value)
+                )));
+            }
+            // A stream would save a shifted first row before it reaches the second.
+            if row_count >= 2
+                && 2 * shifted_count < row_count
+                && (reader.is_stream() || !may_be_shifted)
+            {
+                break;
+            }
         }
-        shift_error.filter(|_| may_be_shifted).map_or(Ok(self), Err)
+        shift_error
+            .filter(|_| 2 * shifted_count > row_count)
+            .map_or(Ok(self), Err)
     }
 
-    /// Finds two adjacent `fields` that may be one number or text with an unquoted delimiter.
+    /// Finds two adjacent `fields` without quotes that are one value of a valid row if they are joined.
     fn find_split_value(&self, fields: &[Field<'_>]) -> Option<String> {
-        let delimiter = char::from(self.dialect.delimiter);
-        let fits_target = |(field, target): (&Field<'_>, &Option<usize>)| {
-            target.is_none_or(|target| {
-                self.parsers[target]
-                    .parse_text(&field.text, &self.options)
-                    .is_ok()
+        let get_parser = |index: usize| self.targets[index].map(|target| &self.parsers[target]);
+        let fits_previous_column = |index: usize| {
+            get_parser(index - 1).is_none_or(|parser| match &*fields[index].text {
+                "" if !self.options.keeps_empty_text && !fields[index].is_quoted => {
+                    parser.column.is_nullable
+                }
+                text => parser.parse_text(text, &self.options).is_ok(),
             })
         };
-        fields
-            .windows(2)
-            .zip(&self.targets)
-            .enumerate()
-            .find_map(|(index, (pair, target))| {
-                // With more extra fields, a later value may be split too.
-                if fields.len() == self.targets.len() + 1
-                    && !(fields[index + 2..].iter().zip(&self.targets[index + 1..]))
-                        .all(fits_target)
-                {
-                    return None;
-                }
-                let (left, right) = (&pair[0], &pair[1]);
-                if pair.iter().any(|field| field.is_quoted || field.is_blank()) {
-                    return None;
-                }
-                let parser = target.map(|target| &self.parsers[target]);
-                if right.has_leading_space {
-                    let is_text = matches!(delimiter, ',' | ';')
-                        && !self.dialect.is_padded
-                        && !is_typed_value(&right.text, &self.options)
-                        && parser.is_none_or(ValueParser::is_text);
-                    return is_text.then(|| format!("{}{delimiter} {}", left.text, right.text));
-                }
-                let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
-                let whole = left.text.trim_start_matches(['-', '+', '$', '€', '£', '¥']);
-                let group = right.text.split('.').next()?;
-                let is_grouped = (1..=3).contains(&whole.len())
-                    && !whole.starts_with('0')
-                    && is_digits(whole)
-                    && group.len() == 3
-                    && is_digits(group);
-                let has_decimal_comma = parser.is_some_and(|parser| parser.scale > 0)
-                    && is_digits(whole)
-                    && is_digits(&right.text);
-                (delimiter == ',' && (is_grouped || has_decimal_comma))
-                    .then(|| format!("{},{}", left.text, right.text))
-            })
+        // With more extra fields, a later value may be split too.
+        let last_misfit = (2..fields.len())
+            .rfind(|index| fields.len() == self.targets.len() + 1 && !fits_previous_column(*index));
+        (last_misfit.map_or(0, |index| index - 1)..self.targets.len()).find_map(|index| {
+            let (left, right) = (&fields[index], &fields[index + 1]);
+            if [left, right]
+                .iter()
+                .any(|field| field.is_quoted || field.is_blank())
+            {
+                return None;
+            }
+            let delimiter = char::from(self.dialect.delimiter);
+            let space = if right.has_leading_space { " " } else { "" };
+            let value = format!("{}{delimiter}{space}{}", left.text, right.text);
+            let is_valid = get_parser(index).is_none_or(|parser| {
+                b".,".iter().any(|separator| {
+                    let options = ReadOptions {
+                        decimal_separator: Some(*separator),
+                        rounds_numbers: parser.scale > 0,
+                        ..ReadOptions::default()
+                    };
+                    parser.parse_text(&value, &options).is_ok()
+                })
+            });
+            is_valid.then_some(value)
+        })
     }
 
     /// Fails if one of `titles`, the records above `header`, may be a row.
@@ -309,12 +310,17 @@ impl CsvParser {
                 Err(error) => return rows.finish(Some(locate_error(InputError::new(error)))),
                 Ok(length) => length,
             };
-            if !(self.has_doubled_line_breaks && text[offset..].starts_with("\r\n"))
-                && let Err(error) = self.parse_record(&fields, &mut rows)
-            {
-                match self.pass {
-                    Pass::Resume => rows.record_invalid_row(locate_error(error)),
-                    _ => return rows.finish(Some(locate_error(error))),
+            if !block.continues_line_break(offset) {
+                match self.is_row(&fields, &mut rows.notes) {
+                    // The record gets no row number, because its flag would renumber later rows.
+                    Err(error) => return rows.finish(Some(locate_error(error))),
+                    Ok(true) if let Err(error) = self.parse_row(&fields, &mut rows) => {
+                        match self.pass {
+                            Pass::Resume => rows.record_invalid_row(locate_error(error)),
+                            _ => return rows.finish(Some(locate_error(error))),
+                        }
+                    }
+                    Ok(_) => {}
                 }
             }
             offset += length;
@@ -322,8 +328,8 @@ impl CsvParser {
         rows.finish(encoding_error)
     }
 
-    /// Adds a row to `rows`, unless the record is blank or a repeated header.
-    fn parse_record(&self, fields: &[Field<'_>], rows: &mut ParsedRows) -> Result<(), InputError> {
+    /// Returns whether `fields` are neither blank nor a repeated header. Fails if a flag must decide.
+    fn is_row(&self, fields: &[Field<'_>], notes: &mut RowNotes) -> Result<bool, InputError> {
         if self.is_blank_record(fields, self.options.version) {
             let may_be_null = self.options.empty_rows.is_none()
                 && fields.len() == 1
@@ -331,27 +337,28 @@ impl CsvParser {
                 && (fields[0].text.is_empty() || !self.is_typed_field(0));
             return match may_be_null && self.rejects_ambiguity() {
                 true => Err(InputError::new(EMPTY_LINE_ERROR)),
-                false => Ok(()),
+                false => Ok(false),
             };
         }
-        rows.notes.depends_on_version |= self.is_blank_record(fields, ReaderVersion::Release0_2);
-        let repeated_header = (self.header.as_ref()).filter(|header| header.is_repeated_by(fields));
-        match repeated_header
+        notes.depends_on_version |= self.is_blank_record(fields, ReaderVersion::Release0_2);
+        let Some(header) = (self.find_repeated_header(fields))
             .filter(|_| self.options.version != ReaderVersion::Release0_1Uncorrected)
-        {
-            None => self.parse_row(fields, rows),
-            Some(_) if self.pass == Pass::Inference => Ok(()),
-            Some(header) => {
-                match self.parse_row(fields, &mut ParsedRows::new(self.parsers.len())) {
-                    Err(_) => Ok(()),
-                    Ok(()) if self.options.header_line.is_some() => self.parse_row(fields, rows),
-                    Ok(()) => Err(InputError::new(format!(
-                        "the line repeats the header; remove it, or use --header-line {} to load it as a row",
-                        header.start.line
-                    ))),
-                }
-            }
+        else {
+            return Ok(true);
+        };
+        let is_valid_row = self.pass != Pass::Inference
+            && (self.parse_row(fields, &mut ParsedRows::new(self.parsers.len()))).is_ok();
+        if is_valid_row && self.options.header_line.is_none() {
+            return Err(InputError::new(format!(
+                "the line repeats the header; remove it, or use --header-line {} to load it as a row",
+                header.start.line
+            )));
         }
+        Ok(is_valid_row)
+    }
+
+    fn find_repeated_header(&self, fields: &[Field<'_>]) -> Option<&Record> {
+        (self.header.as_ref()).filter(|header| header.is_repeated_by(fields))
     }
 
     /// Returns whether `fields` are a spacer, and not a row of NULLs and blank texts.

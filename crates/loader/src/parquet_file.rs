@@ -26,6 +26,7 @@ use crate::{
     parquet_pages::measure_row_bytes,
     parquet_types::ParquetColumn,
     pipeline::{ParsedRows, Task, TaskReader, get_max_task_rows},
+    source::Pass,
     text::ValueParser,
     totals::{MAX_FOOTNOTE_ROWS, is_total_label},
 };
@@ -156,6 +157,7 @@ impl ParquetFile {
         self,
         schema: &TableSchema,
         options: &ReadOptions,
+        pass: Pass,
     ) -> Result<TaskReader, InputError> {
         let selection = self.select_columns(schema, options)?;
         let metadata = self.metadata.metadata();
@@ -198,7 +200,7 @@ impl ParquetFile {
                 && let Some(batch) = reader.next()
             {
                 let batch = batch.map_err(|error| InputError::new(error).at_row(first_row + 1))?;
-                let ranges = partition_rows(&batch, first_row)?.into_iter();
+                let ranges = partition_rows(&batch).into_iter();
                 slices.extend(ranges.map(|rows| batch.slice(rows.start, rows.len())));
             }
             let Some(batch) = slices.pop_front() else {
@@ -218,8 +220,12 @@ impl ParquetFile {
             );
             Ok(Some(Task {
                 parse: Box::new(move || {
-                    let mut rows =
-                        ParsedRows::from_result(converter.convert_batch(&batch, first_row));
+                    let mut rows = match converter.convert_batch(&batch, first_row) {
+                        Err(_) if pass == Pass::Resume => {
+                            converter.convert_each_row(&batch, first_row)
+                        }
+                        result => ParsedRows::from_result(result),
+                    };
                     rows.notes.depends_on_version = converter.has_nan_text(&batch);
                     rows.notes.total_labels = total_labels;
                     rows
@@ -230,26 +236,28 @@ impl ParquetFile {
     }
 }
 
-/// Cuts `batch` into ranges of about [`MAX_TASK_TEXT_BYTES`]. A text above the limit is an error
-/// here, before it is copied.
-fn partition_rows(batch: &RecordBatch, first_row: u64) -> Result<Vec<Range<usize>>, InputError> {
+/// Returns the index and the length in bytes of each text in `array`.
+fn measure_texts(array: &dyn Array) -> impl Iterator<Item = (usize, usize)> {
+    let views: &[u128] = match array.data_type() {
+        ArrowType::Utf8View => array.as_string_view().views(),
+        ArrowType::BinaryView => array.as_binary_view().views(),
+        _ => &[],
+    };
+    let nulls = array.nulls();
+    (0..views.len())
+        .filter(move |row| nulls.is_none_or(|nulls| nulls.is_valid(*row)))
+        .map(|row| (row, views[row] as u32 as usize))
+}
+
+/// Cuts `batch` into ranges of about [`MAX_TASK_TEXT_BYTES`].
+fn partition_rows(batch: &RecordBatch) -> Vec<Range<usize>> {
     let mut row_lengths = vec![0; batch.num_rows()];
-    for (array, field) in batch.columns().iter().zip(batch.schema_ref().fields()) {
-        let views = match array.data_type() {
-            ArrowType::Utf8View => array.as_string_view().views(),
-            ArrowType::BinaryView => array.as_binary_view().views(),
-            _ => continue,
-        };
-        let nulls = array.nulls();
-        for row in (0..views.len()).filter(|row| nulls.is_none_or(|nulls| nulls.is_valid(*row))) {
-            let length = views[row] as u32 as usize;
-            if length > MAX_TEXT_BYTES {
-                let cause = format!("the text has {length} bytes; the limit is {MAX_TEXT_BYTES}");
-                let error = InputError::new(cause).in_column(field.name());
-                return Err(error.at_row(first_row + row as u64 + 1));
-            }
-            row_lengths[row] += length;
-        }
+    for (row, length) in batch
+        .columns()
+        .iter()
+        .flat_map(|array| measure_texts(array))
+    {
+        row_lengths[row] += length;
     }
     let (mut ranges, mut start, mut byte_count) = (Vec::new(), 0, 0);
     for (end, length) in (1..).zip(row_lengths) {
@@ -259,7 +267,7 @@ fn partition_rows(batch: &RecordBatch, first_row: u64) -> Result<Vec<Range<usize
             (start, byte_count) = (end, 0);
         }
     }
-    Ok(ranges)
+    ranges
 }
 
 struct BatchConverter {
@@ -276,10 +284,32 @@ impl BatchConverter {
         })
     }
 
+    /// Like [`Self::convert_batch`], but continues after an invalid row.
+    fn convert_each_row(&self, batch: &RecordBatch, first_row: u64) -> ParsedRows {
+        let mut rows = ParsedRows::new(self.parsers.len());
+        for index in 0..batch.num_rows() {
+            match self.convert_batch(&batch.slice(index, 1), first_row + index as u64) {
+                Ok(row) => rows.append_rows(row),
+                Err(error) if error.location.is_some() => rows.record_invalid_row(error),
+                // The error is in a column's type.
+                Err(error) => return rows.finish(Some(error)),
+            }
+        }
+        rows
+    }
+
     /// `first_row` is the index of the batch's first row in its input.
     fn convert_batch(&self, batch: &RecordBatch, first_row: u64) -> Result<RowBatch, InputError> {
         let mut columns = vec![Vec::new(); self.parsers.len()];
         for ((column, target), array) in self.columns.iter().zip(batch.columns()) {
+            // This precedes the conversion, which copies the text.
+            if let Some((row, length)) =
+                measure_texts(array).find(|(_, length)| *length > MAX_TEXT_BYTES)
+            {
+                let cause = format!("the text has {length} bytes; the limit is {MAX_TEXT_BYTES}");
+                let error = InputError::new(cause).in_column(&column.name);
+                return Err(error.at_row(first_row + row as u64 + 1));
+            }
             let converter = ColumnConverter {
                 parser: &self.parsers[*target],
                 options: &self.options,

@@ -93,6 +93,13 @@ impl ParsedRows {
         Ok(())
     }
 
+    pub fn append_rows(&mut self, rows: RowBatch) {
+        self.row_count += rows.row_count();
+        for (values, new_values) in self.rows.columns.iter_mut().zip(rows.columns) {
+            values.extend(new_values);
+        }
+    }
+
     /// Replaces the current row with a placeholder for `error`.
     pub fn record_invalid_row(&mut self, error: InputError) {
         for values in &mut self.rows.columns {

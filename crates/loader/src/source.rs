@@ -313,7 +313,7 @@ impl Source {
                     get_progress,
                 )
             }
-            Content::Parquet(file) => file.read_tasks(schema, options)?,
+            Content::Parquet(file) => file.read_tasks(schema, options, pass)?,
         })
     }
 }

@@ -50,8 +50,9 @@ impl RowCollector<'_> {
                 end => return Some(end.map(drop)),
             };
             let first_row = self.first_row + self.rows.row_count() as u64;
-            let invalid_row = (std::mem::take(&mut batch.notes.invalid_rows).into_iter())
-                .find(|(row, _)| !is_skipped_row(first_row + *row as u64, self.skipped_rows));
+            let invalid_row = (batch.notes.invalid_rows.iter())
+                .find(|(row, _)| !is_skipped_row(first_row + *row as u64, self.skipped_rows))
+                .cloned();
             if let Some((row, _)) = &invalid_row {
                 (batch.content.columns.iter_mut()).for_each(|values| values.truncate(*row));
             }

@@ -18,6 +18,12 @@ const METADATA_WORDS: [&str; 31] = [
     "exported", "filter", "filters", "from", "generated", "note", "notes", "period", "prepared", "printed", "report",
     "source", "statement", "summary", "title", "to", "unit", "units", "updated", "version", "year",
 ];
+/// These complete a label such as `Account Number` or `Printed on`.
+#[rustfmt::skip]
+const QUALIFIER_WORDS: [&str; 22] = [
+    "applied", "at", "balance", "code", "data", "end", "file", "fiscal", "for", "format", "holder", "id", "last", "name",
+    "no", "number", "on", "range", "start", "status", "time", "type",
+];
 const LABEL_SUFFIXES: [&str; 3] = ["_by", "_date", "as_of"];
 const COMMENT_PREFIXES: [&str; 5] = ["# ", "##", "//", "--", "sep="];
 /// A single field with more words is a sentence.
@@ -38,6 +44,10 @@ pub(crate) struct TitleClassifier<'a> {
 enum LineClass {
     Blank,
     Title,
+    /// Several values that only resemble a title, such as `Acme Company,5` or a group heading.
+    UncertainTitle,
+    /// A label without a colon, such as `Created` or a column's name, and its values.
+    LabeledValues,
     Row,
     /// The name of one `VARCHAR` column.
     TextColumnName,
@@ -49,6 +59,37 @@ enum LineClass {
     Word,
     /// One other short text.
     Phrase,
+}
+
+/// Returns whether `values`, the fields of a line that are not blank, are a comment, a rule or labels
+/// with a colon.
+fn has_title_punctuation(values: &[&str]) -> bool {
+    let text = values[0];
+    text.ends_with(':')
+        || values.iter().all(|value| value.contains(": "))
+        || COMMENT_PREFIXES
+            .iter()
+            .any(|prefix| text.starts_with(prefix))
+        || values.len() == 1
+            && (text.strip_prefix('#')).is_some_and(|rest| rest.starts_with(char::is_alphabetic))
+        || text.len() > 2 && !text.contains(char::is_alphanumeric)
+}
+
+fn is_metadata_label(text: &str) -> bool {
+    let name = normalize_name(text);
+    let mut words = name
+        .split('_')
+        .filter(|word| !QUALIFIER_WORDS.contains(word))
+        .peekable();
+    LABEL_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))
+        || words.peek().is_some() && words.all(|word| METADATA_WORDS.contains(&word))
+}
+
+/// Only the first `word_limit` words of `text` count as keywords.
+fn resembles_label(text: &str, word_limit: usize) -> bool {
+    text.contains(": ")
+        || (normalize_name(text).split('_').take(word_limit))
+            .any(|word| METADATA_WORDS.contains(&word))
 }
 
 impl TitleClassifier<'_> {
@@ -64,7 +105,22 @@ impl TitleClassifier<'_> {
                 .enumerate()
                 .map(|(index, title)| self.classify_line(title, Some(index) < last_blank)),
         );
+        // The rows of a table resemble each other, and its titles do not.
+        let is_repeated = |index: usize, is_similar: fn(&[Field<'_>], &[Field<'_>]) -> bool| {
+            let fields = self.split_line(&titles[index]);
+            (index + 1..titles.len()).any(|later| {
+                classes[later] == classes[index]
+                    && is_similar(&fields, &self.split_line(&titles[later]))
+            })
+        };
         (0..classes.len()).find(|&index| match &classes[index..] {
+            [UncertainTitle, ..] => is_repeated(index, |left, right| {
+                (left.iter().map(Field::is_blank)).eq(right.iter().map(Field::is_blank))
+            }),
+            [LabeledValues, ..] => is_repeated(index, |left, right| {
+                (left.iter().zip(right).find(|(field, _)| !field.is_blank()))
+                    .is_some_and(|(left, right)| left.text == right.text)
+            }),
             [Row, ..] | [Word, Word, ..] | [Period { .. }, Period { .. }, ..] => true,
             [Period { fits_position }, ..] => *fits_position && index == 0,
             [Word | Phrase, ..] if classes[..index].last() == Some(&TextColumnName) => true,
@@ -86,11 +142,15 @@ impl TitleClassifier<'_> {
         let Some(position) = fields.iter().position(|field| !field.is_blank()) else {
             return LineClass::Blank;
         };
-        if let Some(column) = find_column(self.schema, values[0]) {
-            return match values.len() == 1 && self.parsers[column].is_text() {
-                true => LineClass::TextColumnName,
-                false => LineClass::Title,
-            };
+        let named_column = find_column(self.schema, values[0]);
+        if values.len() == 1 && named_column.is_some_and(|column| self.parsers[column].is_text()) {
+            return LineClass::TextColumnName;
+        }
+        let starts_with_text = !is_typed_value(values[0], self.options);
+        if starts_with_text && has_title_punctuation(&values)
+            || 2 * count_matches(line, self.schema) > values.len()
+        {
+            return LineClass::Title;
         }
         // `Acme Company` or `Unit 4` starts a row as often as `Sales report` starts a title.
         let word_limit = if values.len() > 1 && values[0].contains(char::is_numeric) {
@@ -100,27 +160,32 @@ impl TitleClassifier<'_> {
         } else {
             1
         };
-        if self.is_metadata_label(values[0], word_limit)
-            || 2 * count_matches(line, self.schema) > values.len()
-        {
-            return LineClass::Title;
-        }
         let has_typed_value = values.iter().any(|value| self.fits_typed_column(value));
-        // Group headings and page numbers have gaps, and stand above columns of any type.
+        let may_be_row = self.count_text_fields() >= self.targets.len().min(2) || has_typed_value;
+        let is_label = named_column.is_some() || starts_with_text && is_metadata_label(values[0]);
+        if is_label || starts_with_text && resembles_label(values[0], word_limit) {
+            return match values.len() {
+                1 => LineClass::Title,
+                _ if !may_be_row => LineClass::Title,
+                _ if self.fits_first_columns(&fields) => LineClass::Row,
+                _ if is_label => LineClass::LabeledValues,
+                _ => LineClass::UncertainTitle,
+            };
+        }
+        // Page numbers and group headings have gaps. The latter span the header, with its typed columns.
         let is_heading = !has_typed_value
             && fields[..values.len()].iter().any(Field::is_blank)
             && fields.iter().zip(self.targets).any(|(field, target)| {
                 field.text.starts_with("Page ")
                     || !field.is_blank()
+                        && fields.len() >= self.targets.len()
                         && target.is_some_and(|target| !self.parsers[target].is_text())
             });
         match values[..] {
             [value] => self.classify_single_value(value, position),
-            _ if is_heading => LineClass::Title,
-            _ if self.count_text_fields() >= self.targets.len().min(2) || has_typed_value => {
-                LineClass::Row
-            }
-            _ => LineClass::Title,
+            _ if !may_be_row => LineClass::Title,
+            _ if is_heading => LineClass::UncertainTitle,
+            _ => LineClass::Row,
         }
     }
 
@@ -172,25 +237,14 @@ impl TitleClassifier<'_> {
         splits.max_by_key(Vec::len).unwrap_or_default()
     }
 
-    /// Only the first `word_limit` words of `text` count as keywords.
-    fn is_metadata_label(&self, text: &str, word_limit: usize) -> bool {
-        !is_typed_value(text, self.options)
-            && (text.ends_with(':')
-                || text.contains(": ")
-                || text
-                    .strip_prefix('#')
-                    .is_some_and(|rest| rest.starts_with(char::is_alphabetic))
-                || LABEL_SUFFIXES
-                    .iter()
-                    .any(|suffix| normalize_name(text).ends_with(suffix))
-                || COMMENT_PREFIXES
-                    .iter()
-                    .any(|prefix| text.starts_with(prefix))
-                || text.len() > 2 && !text.contains(char::is_alphanumeric)
-                || normalize_name(text)
-                    .split('_')
-                    .take(word_limit)
-                    .any(|word| METADATA_WORDS.contains(&word)))
+    /// Returns whether each of `fields` is valid in its position, one of them in a typed column.
+    fn fits_first_columns(&self, fields: &[Field<'_>]) -> bool {
+        let mut typed_fields = (fields.iter().zip(self.targets))
+            .filter_map(|(field, target)| Some((field, &self.parsers[(*target)?])))
+            .filter(|(field, parser)| !field.is_blank() && !parser.is_text())
+            .peekable();
+        typed_fields.peek().is_some()
+            && typed_fields.all(|(field, parser)| self.accepts_typed_value(parser, &field.text))
     }
 
     /// Counts the fields of the header that take any text, as a skipped one does.

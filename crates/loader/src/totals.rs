@@ -24,6 +24,8 @@ pub(crate) const MAX_FOOTNOTE_ROWS: u64 = 20;
 pub(crate) struct ColumnTotals {
     row_count: u64,
     columns: Vec<ColumnTotal>,
+    /// The index of the first invalid row. The sums lack its numbers.
+    first_invalid_row: Option<u64>,
 }
 
 #[derive(Default)]
@@ -63,6 +65,7 @@ impl ColumnTotals {
         Self {
             row_count: rows.row_count() as u64,
             columns: rows.columns.iter().map(summarize_column).collect(),
+            first_invalid_row: None,
         }
     }
 
@@ -82,11 +85,16 @@ impl ColumnTotals {
                 total.last_number = Some((number, self.row_count + row, label));
             }
         }
+        if let Some((row, _)) = notes.invalid_rows.first() {
+            self.first_invalid_row
+                .get_or_insert(self.row_count + *row as u64);
+        }
         self.row_count += later.row_count;
     }
 
     /// Finds a row that has a label such as `Total`, and a column's last number, which is the sum
-    /// of the others. Returns the number of rows from it to the end, and the error.
+    /// of the others or follows an invalid row. Returns the number of rows from it to the end, and
+    /// the error.
     pub fn find_total_row(
         &self,
         schema: &TableSchema,
@@ -97,20 +105,22 @@ impl ColumnTotals {
                 return None;
             };
             // Rounding, by the load or by the spreadsheet, moves each number by up to half a unit.
-// A tenth of the total limits that for a column of very small numbers.
+            // A tenth of the total limits that for a column of very small numbers.
             let is_rounded = options.rounds_numbers || matches!(column.data_type, DataType::Decimal { scale: 1.., .. });
             let tolerance = if is_rounded { (total.nonzero_count as u128 / 2).min(number.unsigned_abs().div_ceil(10)) } else { 0 };
             let difference = number.wrapping_mul(2).wrapping_sub(total.wrapping_sum);
+            let is_sum_known = self.first_invalid_row.is_none_or(|invalid_row| invalid_row > *row);
             let is_total = options.rejects_total_row
                 && column.data_type.is_numeric()
                 && *number != 0
                 && *row >= 2
                 && self.row_count - row <= MAX_FOOTNOTE_ROWS + 1
-                && difference.unsigned_abs() <= tolerance;
+                && (!is_sum_known || difference.unsigned_abs() <= tolerance);
             is_total.then(|| {
                 let error = InputError::new(format!(
-                    "the row {} has the sum of the rows above it; remove it, or use --keep-total-row",
-                    quote_text(label)
+                    "the row {} {} the sum of the rows above it; remove it, or use --keep-total-row",
+                    quote_text(label),
+                    if is_sum_known { "has" } else { "may have" }
                 ));
                 ((self.row_count - row) as usize, error.at_row(row + 1).in_column(&column.name))
             })

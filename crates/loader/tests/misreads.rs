@@ -367,7 +367,11 @@ fn a_delimiter_in_a_value_of_every_row_is_no_trailing_delimiter() {
         count("a,1,200,\nb,3,400,\nc,5,\n", false),
         "line 2: the row has 4 fields",
     );
-    assert_eq!(count("a,1,200,\nb,3,400,\nc,5,x,\n", false), Ok(3));
+    assert_error(
+        count("a,1,200,\nb,3,400,\nc,5,x,\n", false),
+        "--trailing-delimiter",
+    );
+    assert_eq!(count("a,1,200,\nb,3,400,\nc,5,x,\nd,6,y,\n", false), Ok(4));
     let result = count_rows(
         "name TEXT, note TEXT",
         "name,note\nDoe, Jane,\n",
@@ -421,6 +425,9 @@ fn serial_dates_are_not_proposed_as_numbers() {
         "id,date\n1,45306\n2,\n",
         "id,Arrived At\n1,45306.4166666667\n",
         "id,Order Date (UTC)\n1,45306\n",
+        "id,end\n1,45306\n",
+        "port,cutoff\nA,45292\nB,45293\n",
+        "id,valid_to_date\n1,45306\n",
         "id,Date of birth\n1,21916\n",
         "{\"id\":1,\"OrderDate\":45306}\n",
     ] {
@@ -431,6 +438,8 @@ fn serial_dates_are_not_proposed_as_numbers() {
         "id,salary\n1,45306\n",
         "id,sales_to_date\n1,45306\n",
         "id,response_time\n1,45306\n2,800\n",
+        "id,order_id\n1,45306\n",
+        "id,year_to_date_sales\n1,25000\n",
         "id,day\n1,15\n",
     ] {
         assert_eq!(propose(content, false), Ok(2), "{content}");
@@ -471,5 +480,101 @@ fn a_trailing_delimiter_that_no_shift_explains_needs_no_option() {
         ),
     ] {
         assert_eq!(count_rows(columns, content, &ReadOptions::default()), Ok(1));
+    }
+}
+
+#[test]
+fn mixed_line_breaks_add_no_null() {
+    let options = ReadOptions {
+        empty_rows: Some(EmptyRows::Null),
+        ..ReadOptions::default()
+    };
+    for content in [
+        "id\r\n1\r\r\n2\r\r\n3\r\r\n",
+        "id\r\r\n1\r\n\r\n3\r\n",
+        "id\r1\r2\r\"3\"\r",
+    ] {
+        assert_eq!(
+            count_rows("id INT", content, &options),
+            Ok(3),
+            "{content:?}"
+        );
+    }
+}
+
+#[test]
+fn rows_that_are_also_valid_with_joined_fields_need_an_option() {
+    let prices = format!(
+        "a,b,c,d\n{}{}",
+        "13,5,tbd,b,\n".repeat(2),
+        "12,5,3,a,\n".repeat(9)
+    );
+    for (columns, content) in [
+        ("a DECIMAL(9, 2), b INT, c TEXT, d TEXT", prices.as_str()),
+        (
+            "a TEXT, b INT, c TEXT",
+            "a,b,c\nJan 5, 2024,7,\nJan 6, 2024,8,\n",
+        ),
+        ("a TEXT, b TEXT", "a,b\nDoe,Jane,\nRoe,Jim,\n"),
+        ("a TEXT, b INT", "a;b\nMain St;12;\n"),
+        ("a TEXT, b TEXT, c TEXT", "a,b,c\nred,green,blue,,\n"),
+    ] {
+        let mut options = ReadOptions::default();
+        assert_error(
+            count_rows(columns, content, &options),
+            "--trailing-delimiter",
+        );
+        options.has_trailing_delimiter = true;
+        let expected = content.lines().count() as u64 - 1;
+        assert_eq!(count_rows(columns, content, &options), Ok(expected));
+    }
+    for (columns, content) in [
+        ("a TEXT, b TEXT", "a,b,\nDoe,Jane,\n"),
+        ("a TEXT, b TEXT", "a,b\n\"Doe\",Jane,\n"),
+        ("a TEXT, b TEXT", "a|b\nDoe|Jane|\n"),
+        ("a TEXT, b TEXT NOT NULL", "a,b\nDoe,Jane,\n"),
+        ("a TEXT, b DATE, c INT", "a,b,c\nOslo,2024-01-05,7,\n"),
+        ("a INT, b INT", "a,b\n1,2,\n"),
+    ] {
+        assert_eq!(
+            count_rows(columns, content, &ReadOptions::default()),
+            Ok(1),
+            "{content:?}"
+        );
+    }
+}
+
+#[test]
+fn rows_that_resemble_labels_comments_or_headings_are_not_titles() {
+    let count = |first_part| {
+        let content = format!("{first_part}event,day,port,teu,note\nx,2024-01-05,Oslo,5,y\n");
+        let columns = "event TEXT, day DATE, port TEXT, teu INT, note TEXT";
+        count_rows(columns, content, &ReadOptions::default())
+    };
+    let skipped_rows = [
+        "#A1001,5\n",
+        "#A1001,Ann\n",
+        ",Ann,,Lee\n",
+        ",Ann,,Lee,\n,Bob,,Kim,\n",
+        "Created,2024-01-04\n",
+        "Created,Ann\nCreated,Bob\n\n",
+        "Unit A,5\nUnit B,6\n",
+        "Re: order,5\nRe: invoice,6\n",
+        "Acme Company,5\nNorth Company,6\n\n",
+        "Port,Ann\nPort,Bob\n",
+    ]
+    .into_iter()
+    .filter(|rows| !count(*rows).is_err_and(|error| error.contains("--header-line")));
+    assert_eq!(Vec::from_iter(skipped_rows), [""; 0]);
+    for titles in [
+        "Report Name,Calls\nReport Type,Daily\nAccount Number,123\nAccount Holder,Ann\n\n",
+        "Created:,2024-01-04\nUpdated:,2024-01-05\n",
+        "Filter:,Oslo\nFilter:,Kiel\n",
+        "Account: 1,Currency: EUR\nFrom: Oslo,To: Kiel\n",
+        "# Oslo,Kiel\n# Riga,Gent\n",
+        "Acme Shipping,,Page 1\n\n",
+        ",Route,,Cargo,\n",
+    ] {
+        assert_eq!(count(titles), Ok(1), "{titles}");
     }
 }
