@@ -19,6 +19,7 @@ mod queue;
 mod reading;
 mod rows;
 mod selection;
+mod separators;
 mod service;
 mod sorting;
 mod store;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use tallyhouse_commit::{ProverKey, UnitHint};
 use tallyhouse_ledger::{Unit, compute_inherited_root, extend_block_chain};
 use tallyhouse_primitives::{Digest, Level};
-use tallyhouse_schema::VectorIndex;
+use tallyhouse_schema::{Dictionaries, VectorIndex};
 use tallyhouse_storage::{StorageError, Store, UnitVector, compute_block_commitments};
 use tallyhouse_views::{Cover, InheritedProof, PartFilter, PartId};
 
@@ -34,6 +34,8 @@ pub struct Selection {
 struct Run {
     content: Digest,
     file: Arc<ViewFile>,
+    /// Selects the search tree that the requester sees.
+    key_count: usize,
     parts: Vec<PartId>,
 }
 
@@ -45,6 +47,7 @@ impl ViewReader<'_> {
         unit: &Unit,
         usable: &UsableView,
         filter: &PartFilter,
+        dictionaries: &Dictionaries,
         max_page_count: usize,
     ) -> Option<Selection> {
         let (view, attestation) = (&usable.view, usable.find_attestation(unit)?);
@@ -68,6 +71,12 @@ impl ViewReader<'_> {
         };
         for run in &mut runs {
             run.parts = (run.file.tree).select_parts(filter, usable.key_count, max_page_count)?;
+            // A coarser tree selects no fewer pages, so only a view that saves work is checked.
+            run.key_count =
+                self.count_visible_keys(run.content, &run.file, usable, dictionaries)?;
+            if run.key_count < usable.key_count {
+                run.parts = (run.file.tree).select_parts(filter, run.key_count, max_page_count)?;
+            }
         }
         Some(Selection {
             usable: usable.clone(),
@@ -123,6 +132,7 @@ impl ViewReader<'_> {
         Some(Run {
             content,
             file: self.files.open_view(content, view)?,
+            key_count: 0,
             parts: Vec::new(),
         })
     }
@@ -158,10 +168,10 @@ impl Selection {
         filter: &PartFilter,
         is_read: impl Fn(usize, VectorIndex) -> bool,
     ) -> Cover {
-        let (view, key_count) = (&self.usable.view, self.usable.key_count);
+        let view = &self.usable.view;
         let mut parts = self.parts.iter().enumerate().peekable();
         let mut trees = Vec::from_iter(self.runs.iter().enumerate().map(|(run_index, run)| {
-            run.file.tree.prove_parts(filter, key_count, |id| {
+            run.file.tree.prove_parts(filter, run.key_count, |id| {
                 let (index, (_, part)) =
                     parts.next_if(|(_, x)| (x.0, x.1.id) == (run_index, id))?;
                 Some(part.open_vectors(view, |vector| is_read(index, vector)))

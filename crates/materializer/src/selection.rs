@@ -3,7 +3,7 @@
 use std::{cmp::Reverse, sync::Arc};
 
 use tallyhouse_ledger::{Access, Unit, ViewAttestation};
-use tallyhouse_plan::{Aggregate, DimensionUse, Expr, QueryPlan, RowFacts};
+use tallyhouse_plan::{Aggregate, DimensionUse, Expr, QueryPlan, RowFacts, Suppression};
 use tallyhouse_schema::ColumnIndex;
 use tallyhouse_verifier::{CompiledQuery, allows_separators};
 use tallyhouse_views::{Cover, SortKey};
@@ -16,6 +16,9 @@ pub struct UsableView {
     pub view: Arc<PreparedView>,
     /// The number of leading sort keys whose separators the requester may see.
     pub key_count: usize,
+    /// Set if the requester's grant could withhold the rows that share a separator. A holder then
+    /// lowers `key_count` for each unit in which it does.
+    pub separator_rule: Option<Suppression>,
     /// The columns whose conditions the days of a unit must decide.
     decided_columns: Vec<ColumnIndex>,
 }
@@ -57,17 +60,26 @@ pub fn list_usable_views(
     access: Option<&Access>,
 ) -> Vec<UsableView> {
     let is_restricted = |key: &&SortKey| query.filter().restricts_column(key.column);
+    let separator_rule = query.circuit().plan().suppression.filter(|rule| {
+        !access.is_some_and(|x| x.can_select) && !allows_separators(*rule, query.table())
+    });
     let check_view = |view: Arc<PreparedView>| {
         let (keys, is_index) = (view.layout.get_keys(), view.layout.get_rollup().is_none());
         let min_key_count = match is_index {
             true => keys.iter().position(|key| is_restricted(&key))? + 1,
             false => 0,
         };
+        // Keys after the last restricted one would cost a check, and prune nothing.
+        let max_key_count = match separator_rule {
+            Some(_) => (keys.iter().rposition(|key| is_restricted(&key))).map_or(0, |x| x + 1),
+            None => keys.len(),
+        };
         let is_visible = |count: &usize| {
             *count == 0 || access.is_some_and(|access| covers_keys(access, query, &keys[..*count]))
         };
         Some(UsableView {
-            key_count: (min_key_count..=keys.len()).rfind(is_visible)?,
+            key_count: (min_key_count..=max_key_count).rfind(is_visible)?,
+            separator_rule,
             decided_columns: query.check_layout(&view.layout)?,
             view,
         })
@@ -108,9 +120,6 @@ fn covers_keys(access: &Access, query: &CompiledQuery, keys: &[SortKey]) -> bool
             })
         })
     };
-    let allows_counts = |rule| allows_separators(rule, query.table());
     access.can_select
-        || access.aggregate.is_some()
-            && plan.suppression.is_some_and(allows_counts)
-            && find_missing_use(&counts).is_some_and(is_claimed)
+        || access.aggregate.is_some() && find_missing_use(&counts).is_some_and(is_claimed)
 }

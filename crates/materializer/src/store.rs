@@ -20,6 +20,7 @@ use parking_lot::Mutex;
 use prometheus_client::metrics::gauge::Gauge;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyhouse_commit::Commitment;
+use tallyhouse_plan::Suppression;
 use tallyhouse_primitives::{Digest, Geometry, codec};
 use tallyhouse_runtime::{Consumer, MemoryPool};
 use tallyhouse_storage::{check_free_space, is_resource_error};
@@ -58,6 +59,9 @@ pub struct ViewFile {
     id: Digest,
     pub tree: PartTree,
     sections: BTreeMap<PartId, Range<u64>>,
+    /// Whether a rule shows the rows of every separator of a number of keys.
+    #[serde(skip)]
+    pub(crate) separator_checks: Mutex<HashMap<(Suppression, usize), bool>>,
 }
 
 /// Names the file of one view of one unit. Views with equal layouts share it.
@@ -187,7 +191,13 @@ impl ViewStore {
         let mut bytes = Vec::new();
         let sections = (parts.iter()).map(|(part, x)| (*part, append_section(&mut bytes, id, x)));
         let sections = sections.collect();
-        let range = append_section(&mut bytes, id, &ViewFile { id, tree, sections });
+        let file = ViewFile {
+            id,
+            tree,
+            sections,
+            separator_checks: Mutex::default(),
+        };
+        let range = append_section(&mut bytes, id, &file);
         bytes.extend(((range.end - range.start) as u32).to_le_bytes());
         // The directory may have been deleted. Any other error recurs below.
         _ = fs::create_dir(&self.directory);

@@ -9,14 +9,14 @@ use std::{
 };
 
 use tallyhouse_circuit::{InputData, PieceStatement};
-use tallyhouse_ledger::{State, StateReader, Unit, ViewAttestation, ViewId};
+use tallyhouse_ledger::{Rejection, State, StateReader, Unit, ViewAttestation, ViewId};
 use tallyhouse_materializer::{
     Demand, Materializer, Selection, UsableView, ViewReader, ViewStore, list_usable_views,
 };
 use tallyhouse_plan::{ColumnDays, RowFacts};
 use tallyhouse_primitives::{Digest, Geometry, Identity, Level};
 use tallyhouse_rpc::RpcError;
-use tallyhouse_schema::VectorIndex;
+use tallyhouse_schema::{Dictionaries, VectorIndex};
 use tallyhouse_verifier::{AnswerError, BoundView, CompiledQuery, Source};
 use tallyhouse_views::Cover;
 
@@ -91,7 +91,11 @@ impl UsableViews {
 
     /// Equal for the requesters of one plan that may see the same covers.
     pub fn compute_digest(&self) -> Digest {
-        let views = Vec::from_iter(self.views.iter().map(|x| (x.view.id, x.key_count)));
+        let views = Vec::from_iter(
+            self.views
+                .iter()
+                .map(|x| (x.view.id, x.key_count, x.separator_rule)),
+        );
         Digest::hash_value("tallyhouse/usable-views/v2", &views)
     }
 
@@ -138,7 +142,9 @@ impl UsableViews {
         let mut candidates = Vec::new();
         for (index, (unit, facts)) in piece.units.iter().zip(&facts).enumerate() {
             let views = self.list_candidates(unit, facts);
-            candidates.extend(views.map(|(view, root)| (index, root, view.key_count)));
+            candidates.extend(
+                views.map(|(view, root)| (index, root, view.key_count, view.separator_rule)),
+            );
         }
         // Parts of any of the units can share a scan, which then spans the days between them.
         let expressions = (!candidates.is_empty()).then(|| {
@@ -206,14 +212,20 @@ impl UsableViews {
     }
 
     /// Returns the view that costs the least to read, if that saves a quarter of the unit's rows.
-    fn choose_view(&self, reader: ViewReader, unit: &Unit) -> Option<ChosenView> {
+    fn choose_view(
+        &self,
+        reader: ViewReader,
+        unit: &Unit,
+        dictionaries: &Dictionaries,
+    ) -> Option<ChosenView> {
         let (geometry, facts) = (self.query.circuit().geometry(), self.describe_unit(unit));
         let (mut best, mut cost_limit) = (None, unit.row_count as usize / 4 * 3 + 1);
         for (usable, _) in self.list_candidates(unit, &facts) {
             let filter = (self.query.filter()).for_view(usable.view.layout.get_keys(), &facts.days);
             let max_page_count = cost_limit >> geometry.page_bits;
             if self.query.filter().selects_unit(&facts.days)
-                && let Some(selection) = reader.select_parts(unit, usable, &filter, max_page_count)
+                && let Some(selection) =
+                    reader.select_parts(unit, usable, &filter, dictionaries, max_page_count)
                 && compute_read_cost(geometry, &selection) < cost_limit
             {
                 cost_limit = compute_read_cost(geometry, &selection);
@@ -266,11 +278,13 @@ impl QueryService {
                 views,
             })
         };
-        let units = piece.units.iter();
+        let (units, table) = (piece.units.iter(), usable.query.table().id);
+        let dictionaries = query.block.state.get_dictionaries(table);
+        let dictionaries = dictionaries.ok_or(Rejection::UnknownTable(table))?;
         build_sources(
             units
                 .clone()
-                .map(|x| usable.choose_view(self.get_view_reader(), x))
+                .map(|x| usable.choose_view(self.get_view_reader(), x, dictionaries))
                 .collect(),
         )
         .or_else(|error: AnswerError| {

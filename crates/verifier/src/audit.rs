@@ -59,7 +59,7 @@ impl KeyDomain {
     }
 }
 
-/// Returns whether the rows that share a separator satisfy `suppression`, in a network of the default
+/// Returns whether the rows that share a separator always satisfy `suppression`, at the default
 /// geometry. They need not have any contributor. Before format 3, nodes and clients ignore this.
 pub fn allows_separators(suppression: Suppression, table: &Table) -> bool {
     let row_count = Separator::get_min_row_count(Geometry::DEFAULT);

@@ -89,8 +89,8 @@ impl Separator {
         self.to_prefix_range(MAX_SORT_KEYS)
     }
 
-    /// Returns the range of [`Self::truncate`].
-    pub(crate) fn to_prefix_range(&self, key_count: usize) -> KeyRange {
+    /// Returns the keys that have the first `key_count` keys of this prefix.
+    pub fn to_prefix_range(&self, key_count: usize) -> KeyRange {
         let mut range = KeyRange::FULL;
         let ends = range.low.iter_mut().zip(&mut range.high).take(key_count);
         for ((length, value), (low, high)) in (1..).zip(&self.values).zip(ends) {

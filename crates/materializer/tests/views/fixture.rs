@@ -500,7 +500,9 @@ impl Fixture {
                 let PreparedView { id, layout, .. } = &*usable.view;
                 views.insert(*id, query.bind_view(layout.clone()));
                 let filter = query.filter().for_view(layout.get_keys(), &facts.days);
-                let selection = reader.select_parts(unit, usable, &filter, usize::MAX);
+                let dictionaries = self.chain.state.get_dictionaries(self.table.id).unwrap();
+                let selection =
+                    reader.select_parts(unit, usable, &filter, dictionaries, usize::MAX);
                 let selection = reader.load_parts(selection.unwrap()).unwrap();
                 (selection.prove_cover(&filter, |_, _| true), selection)
             };

@@ -115,14 +115,21 @@ fn separators_are_served_only_for_keys_that_the_grant_covers() {
 #[test]
 fn separators_are_hidden_if_their_rows_could_be_a_withheld_group() {
     let mut fixture = Fixture::new(false);
-    let two_firms = ContributorMinimum {
-        column: FIRM,
-        min_count: 2,
+    let require_firms = |min_count| {
+        Some(ContributorMinimum {
+            column: FIRM,
+            min_count,
+        })
     };
-    for (min_group_size, contributors, is_visible) in [
-        (256, None, true),
-        (257, None, false),
-        (10, Some(two_firms), false),
+    // A segment has about 60 rows of most ports, and 1,000 of each of 4 firms.
+    for (min_group_size, contributors, column, is_visible, is_audited) in [
+        (256, None, PORT, true, true),
+        (257, None, PORT, false, false),
+        (257, None, FIRM, true, false),
+        (1_100, None, FIRM, false, false),
+        (10, require_firms(2), PORT, true, false),
+        (10, require_firms(5), PORT, false, false),
+        (10, require_firms(2), FIRM, false, false),
     ] {
         let suppression = Suppression {
             min_group_size,
@@ -135,7 +142,7 @@ fn separators_are_hidden_if_their_rows_could_be_a_withheld_group() {
             grant: Grant::Aggregate(AggregateTerms {
                 policy: AggregatePolicy {
                     suppression,
-                    dimension_sets: vec![BTreeSet::from([PORT])],
+                    dimension_sets: vec![BTreeSet::from([column])],
                     ..AggregatePolicy::default()
                 },
                 price: 0,
@@ -148,17 +155,20 @@ fn separators_are_hidden_if_their_rows_could_be_a_withheld_group() {
         let plan = QueryPlan {
             suppression: Some(suppression),
             ..build_plan(
-                test_codes(PORT, [3]),
+                test_codes(column, [3]),
                 Vec::new(),
                 vec![Aggregate::COUNT_ROWS],
             )
         };
-        let usable = fixture.list_usable_views(&plan);
-        assert_eq!(usable.iter().any(|x| x.key_count > 0), is_visible);
-        let keys = fixture.views[0].layout.get_keys();
+        let view = if column == PORT { 0 } else { 6 };
+        let keys = fixture.views[view].layout.get_keys();
         let audited_count = count_auditable_keys(&fixture.access, &fixture.table, keys);
-        assert_eq!(audited_count > 0, is_visible);
-        let answer = fixture.prove_answer(&plan, |views| views.last().copied());
+        assert_eq!(audited_count > 0, is_audited);
+        let answer = fixture.prove_answer(&plan, |views| views.contains(&view).then_some(view));
+        for cover in &answer.pieces[0].covers[..2] {
+            let has_separators = cover.as_ref().is_some_and(|x| x.count_keys() > 0);
+            assert_eq!(has_separators, is_visible, "{suppression:?} by {column}");
+        }
         assert_eq!(
             fixture.verify_answer(&plan, &answer).unwrap(),
             fixture.execute_reference(&plan)
