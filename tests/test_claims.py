@@ -56,7 +56,6 @@ def test_failed_breakdown_can_be_retried_after_an_append(network: Network) -> No
     assert network.buyer.query_rows(sql) == [[0, 501], [1, 500], [None, 1001]]
 
 
-@mark_open_bug("failed-query-uses-claim", is_deterministic=False)
 def test_failed_breakdown_of_unreplicated_segments_can_be_retried(network: Network) -> None:
     create_table(network, "unreplicated", "dimension_sets = 'port'", batch_count=12)
     network.set_misbehavior("never-answer", range(6))
@@ -64,4 +63,17 @@ def test_failed_breakdown_of_unreplicated_segments_can_be_retried(network: Netwo
         has_claim = fail_breakdown(network, "unreplicated")
     finally:
         network.set_misbehavior("none", range(6))
-    check_promise(not has_claim, "a breakdown that returned no rows is claimed")
+    assert not has_claim
+    network.owner.run_sql("INSERT INTO unreplicated (port, firm) VALUES (0, 0)")
+    sql = "SELECT count(*) FROM unreplicated"
+    wait_until(lambda: network.buyer.query_rows(sql) == [[12_001]])
+    assert network.buyer.query_rows(f"{sql} GROUP BY firm ORDER BY firm") == [[6001], [6000]]
+
+
+@mark_open_bug("failed-query-uses-claim")
+def test_breakdown_that_fails_after_its_proof_claims_nothing(network: Network) -> None:
+    create_table(network, "delivered", "dimension_sets = 'port'")
+    sql = "SELECT 1 / (count(*) - 500) FROM delivered GROUP BY firm"
+    assert "division by zero" in network.buyer.run_sql(sql, expected_code=2).stderr
+    grants = str(network.owner.query_rows("SHOW GRANTS ON delivered"))
+    check_promise("firm" not in grants, "a breakdown that returned no rows is claimed")

@@ -7,6 +7,7 @@
 //! starve, and so does one that fetches a priced answer.
 
 use std::{
+    collections::BTreeMap,
     sync::{
         Arc, Weak,
         atomic::{AtomicBool, Ordering},
@@ -16,7 +17,7 @@ use std::{
 
 use moka::sync::Cache;
 use parking_lot::Mutex;
-use tallyhouse_ledger::{TableHead, TableName};
+use tallyhouse_ledger::{TableHead, TableId, TableName};
 use tallyhouse_rpc::messages::state::HeaderChoice;
 use tokio::{
     sync::MutexGuard,
@@ -62,6 +63,8 @@ pub(crate) struct Delivery {
     snapshots: Mutex<Vec<Arc<SharedSnapshot>>>,
     holds: Mutex<Vec<Hold>>,
     reservations: Mutex<Vec<Hold>>,
+    /// By table and row count, the first height whose reply came too late for a claim.
+    late_heights: Mutex<BTreeMap<(TableId, u64), u64>>,
 }
 
 impl Default for DeliveryGate {
@@ -80,7 +83,16 @@ impl Delivery {
             snapshots: Mutex::default(),
             holds: Mutex::default(),
             reservations: Mutex::default(),
+            late_heights: Mutex::default(),
         }
+    }
+
+    /// Records that the header of `snapshot` became too old for a claim before a coordinator replied.
+    /// Returns whether that also happened at an earlier header with the same rows.
+    pub fn record_late_reply(&self, snapshot: &TableSnapshot) -> bool {
+        let (table, height) = (&snapshot.table, snapshot.header().height);
+        let key = (table.id, table.head.row_count);
+        *self.late_heights.lock().entry(key).or_insert(height) < height
     }
 
     /// Makes the holds of the following attempts strong.

@@ -34,6 +34,8 @@ pub struct AdmittedQuery {
     pub views: UsableViews,
     /// The requester's current aggregate grant, or `None` if it may read the rows.
     pub terms: Option<AggregateTerms>,
+    /// Set if workers withhold their outputs from the coordinator until this use is claimed.
+    pub awaited_claim: Option<DimensionUse>,
     /// Names the table, its format and the plan whose partial results the pieces hold.
     pub plan_id: Digest,
     /// That of `compiled`.
@@ -128,7 +130,7 @@ impl QueryService {
             sizes,
             view_ids,
         ));
-        let query = AdmittedQuery {
+        let mut query = AdmittedQuery {
             plan_id: Digest::hash_value(
                 "tallyhouse/plan-id/v3",
                 &(table.id, table.head.get_format_version(), piece_plan),
@@ -139,15 +141,20 @@ impl QueryService {
             block,
             compiled,
             terms,
+            awaited_claim: None,
             ticket,
             encoded_request: OnceLock::new(),
         };
-        // Workers return unsuppressed groups, so only a coordinator that may read the rows anyway can
-        // prove ahead of the claim. Workers of format 2 never allow it.
-        if let Some(requested) = missing_use
-            && (query.block.header().version < 3 || !query.can_coordinator_read_rows()?)
-        {
-            return Err(deny_unclaimed_use(requested));
+        if let Some(requested) = missing_use {
+            // Workers of format 2 prove nothing ahead of the claim.
+            if query.block.header().version < 3 {
+                return Err(deny_unclaimed_use(requested));
+            }
+            // Pieces have unsuppressed groups, so only a coordinator that may read the rows anyway
+            // receives them ahead of the claim.
+            if !query.can_coordinator_read_rows()? {
+                query.awaited_claim = Some(requested);
+            }
         }
         let (signer, coordinator) = (query.request.signer, query.request.message.coordinator);
         let is_own_request = genesis
@@ -219,6 +226,11 @@ impl AdmittedQuery {
             .map_err(RpcError::unavailable)?;
         let (_, missing_use) = check_policy(&latest.state, self.compiled.table(), &self.request)?;
         missing_use.map_or(Ok(()), |requested| Err(deny_unclaimed_use(requested)))
+    }
+
+    /// Fails if the coordinator may not receive partial results yet.
+    pub fn check_partial_results(&self) -> Result<(), RpcError> {
+        (self.awaited_claim).map_or(Ok(()), |requested| Err(deny_unclaimed_use(requested)))
     }
 
     /// Returns whether the request's coordinator may fetch every unit that the answer covers.

@@ -57,6 +57,10 @@ impl JobService for QueryService {
         query.encoded_request.get_or_init(encode).clone()
     }
 
+    fn check_output_access(query: &AdmittedQuery) -> Result<(), RpcError> {
+        query.check_partial_results()
+    }
+
     async fn admit_forwarded_query(
         self: &Arc<Self>,
         peer: Option<NodeId>,

@@ -66,6 +66,7 @@ impl QueryService {
                 block,
                 compiled,
                 terms: query.terms.clone(),
+                awaited_claim: query.awaited_claim,
             }))
         };
         let is_stale = self.misbehavior.is_active(Misbehavior::StaleState);

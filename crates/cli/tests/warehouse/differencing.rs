@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use tallyhouse_client::{ClientError, ErrorKind, retry_until};
+use tallyhouse_deploy::NetworkOptions;
 use tallyhouse_plan::{Expr, QueryPlan};
 use tallyhouse_query::messages::ProvePiece;
-use tallyhouse_rpc::messages::query::CLAIM_REQUIRED_MESSAGE;
+use tallyhouse_rpc::{Misbehavior, messages::query::CLAIM_REQUIRED_MESSAGE};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -234,5 +235,17 @@ async fn workers_deny_an_unclaimed_plan_over_rows_that_the_coordinator_may_not_c
         }
     };
     tokio::time::timeout(TIMEOUT, is_denied).await.unwrap();
+    assert_eq!(query_cells(&fixture, "firm", "").await.unwrap().len(), 4);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_breakdown_of_an_idle_table_is_claimed_although_every_reply_is_late() {
+    let mut options = NetworkOptions::default();
+    // A slow reply takes 3 s, after which too little of the header's 4 s remains for a claim.
+    options.parameters.max_header_age_ms = 4_000 + options.parameters.max_clock_skew_ms;
+    let fixture = recreate_with_three_dimensions(Fixture::start_network(options).await).await;
+    fixture.grant_aggregate("price = 0").await;
+    let table = fixture.read_table(&fixture.buyer).await;
+    fixture.set_misbehavior(&fixture.list_coordinators(&table), Misbehavior::Slow);
     assert_eq!(query_cells(&fixture, "firm", "").await.unwrap().len(), 4);
 }

@@ -94,7 +94,13 @@ impl RemoteSource<'_> {
                     "the breakdown was not claimed, because less than {CLAIM_MARGIN:?} of the timeout remains"
                 )));
             }
-            self.check_remaining_time(snapshot, CLAIM_MARGIN)?;
+            // After two late replies over the same rows, caches do not shorten the proof and the table is
+            // idle, so the claim is likely to hold at a newer header too.
+            if let Err(error) = self.check_remaining_time(snapshot, CLAIM_MARGIN)
+                && !self.delivery.record_late_reply(snapshot)
+            {
+                return Err(error);
+            }
         }
         let table = snapshot.table.id;
         let to_operation = |&requested| Operation::ClaimDimension { table, requested };

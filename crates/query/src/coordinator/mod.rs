@@ -107,6 +107,8 @@ impl QueryService {
                 query.compiled.context(),
                 query.plan_id,
                 query.get_max_result_rows(),
+                // Such a proof ends in a denial, which no claimed request may share.
+                query.awaited_claim,
             ),
             query.views.compute_digest(),
             Vec::from_iter(units.iter().map(|unit| (unit.content, &unit.views))),

@@ -100,6 +100,10 @@ impl QueryService {
             admitted_time: plan.final_cost.cpu_time,
             held: Mutex::default(),
         });
+        if let Err(denial) = query.check_partial_results() {
+            prover.prepare_pieces(plan.tasks).await?;
+            return Err(denial);
+        }
         let reused_count = plan.reused.iter().flat_map(Subtree::list_leaves).count();
         self.metrics.piece_requests.inc_by(reused_count as u64);
         tracing::debug!(
@@ -236,6 +240,36 @@ impl TreeProver {
         Ok(Arc::unwrap_or_clone(leaves.await?))
     }
 
+    fn can_split_task(&self, PieceTask { piece, cost, .. }: &PieceTask) -> bool {
+        // The units of one segment have the same holders, so only a lack of memory divides them.
+        self.query.find_only_segment(piece).is_none()
+            || piece.units.len() > 1 && cost.memory_bytes > self.get_max_job_bytes() / 8
+    }
+
+    /// Waits until workers have cached `tasks`, whose outputs they withhold until the claim. It fails
+    /// only with a retryable error.
+    fn prepare_pieces(
+        self: &Arc<Self>,
+        mut tasks: Vec<Arc<PieceTask>>,
+    ) -> BoxFuture<'_, Result<(), RpcError>> {
+        let service = &self.service;
+        tasks.retain(|task| !service.checked_pieces.has_key(&task.cache_key));
+        let prepare_piece = move |task: Arc<PieceTask>| async move {
+            let prepare_parts = async {
+                let task = task.clone();
+                let parts = self.run_planning(move |x| x.service.split_task(&task, x.row_cost));
+                self.prepare_pieces(parts.await?).await
+            };
+            let result = match self.can_split_task(&task) {
+                true => (service.obtain_job_or(task.clone(), drop, prepare_parts)).await,
+                false => service.obtain_job(task.clone()).await.map(drop),
+            };
+            (result.err().filter(RpcError::is_retryable)).map_or(Ok(()), Err)
+        };
+        let pieces = try_join_all(tasks.into_iter().map(prepare_piece));
+        async { pieces.await.map(drop) }.boxed()
+    }
+
     /// Obtains `task` as one piece, or as several if no node proves all of it in time.
     async fn obtain_piece(
         self: &Arc<Self>,
@@ -255,12 +289,9 @@ impl TreeProver {
             let parts = self.run_planning(move |x| x.service.split_task(&task, x.row_cost));
             self.share_pieces(parts.await?).await
         };
-        // The units of one segment have the same holders, so only a lack of memory divides them.
-        let can_split = self.query.find_only_segment(&piece).is_none()
-            || piece.units.len() > 1 && task.cost.memory_bytes > self.get_max_job_bytes() / 8;
         let leaves = match service.checked_pieces.get_value(&task.cache_key) {
             Some(checked) => to_leaf(checked),
-            None if can_split => {
+            None if self.can_split_task(&task) => {
                 (service.obtain_job_or(task.clone(), to_leaf, obtain_parts)).await?
             }
             None => to_leaf(service.obtain_job(task.clone()).await?),

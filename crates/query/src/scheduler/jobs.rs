@@ -58,6 +58,11 @@ pub(crate) trait JobService: Send + Sync + Sized + 'static {
     fn get_ticket(query: &Self::Query) -> &Ticket;
     fn encode_request(query: &Self::Query) -> Bytes;
 
+    /// Returns a denial if workers run and cache the jobs of `query`, but do not send their outputs.
+    fn check_output_access(_query: &Self::Query) -> Result<(), RpcError> {
+        Ok(())
+    }
+
     /// Checks the encoded `request` of a job that `peer` has sent.
     fn admit_forwarded_query(
         self: &Arc<Self>,
@@ -148,8 +153,13 @@ async fn serve_job<J: Job>(
         state.query_seconds = f64::from(call.query_cpu_ms) / 1e3;
         state.later_seconds = f64::from(call.later_cpu_ms) / 1e3;
     }
-    let job = J::from_id(&service, query, call.id).await?;
-    let (output, cpu_time) = run_measured(&service, job).await?;
+    let job = J::from_id(&service, query.clone(), call.id).await?;
+    let result = run_measured(&service, job).await;
+    // An exceeded limit depends on the rows, so it is withheld like an output.
+    if !result.as_ref().is_err_and(RpcError::is_retryable) {
+        J::Service::check_output_access(&query)?;
+    }
+    let (output, cpu_time) = result?;
     Ok(JobReply {
         output,
         cpu_us: cpu_time.as_micros().try_into().unwrap_or(u32::MAX),
@@ -211,6 +221,7 @@ async fn dispatch_job<J: Job, T>(
         drop(check_lock.lock().await);
         alternative.await.map(Ok)
     });
+    let is_withheld = J::Service::check_output_access(job.query()).is_err();
     let attempt = |worker| async move {
         drop(check_lock.lock().await);
         let attempt_index = attempt_count.fetch_add(1, Ordering::Relaxed);
@@ -218,7 +229,11 @@ async fn dispatch_job<J: Job, T>(
         let pending = attempts.start_attempt();
         let (output, cpu_time) = tokio::select! {
             biased;
-            result = request_output(service, job, worker) => result?,
+            result = request_output(service, job, worker) => match result {
+                // Another worker would only repeat the job and the denial.
+                Err(error) if is_withheld && error.kind == ErrorKind::Denied => return Ok(Err(error)),
+                result => result?,
+            },
             () = pending.wait_for_stall(stall_timeout), if worker != scheduler.node => {
                 failover.report_stall(worker);
                 scheduler.stall_timeouts.record_stall(key, start.elapsed());
