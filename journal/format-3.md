@@ -15,9 +15,10 @@ Release 0.3.0 fixes bugs whose causes are in the ledger's rules, in plans and in
 | Any node of a cluster can replace a lost candidate or replica | The block's version |
 | Limits on the work of a block, and on the dictionary values of a transaction | The block's version. Proposers apply the first in every format |
 | Plans: equal columns for all references to a `WITH` query with ties; PostgreSQL's inference of parameters; labels for each representation of equal values; a day sum for `extract` of interval sums; row-wise quotients in covariances, and all digits of doubles; counts evaluate fallible functions; fallible aggregates stay above a left join | The head's version |
-| Fixed classes also for plans that need only `all_time_columns`. No separators under `min_contributors` or a `min_group_size` above 256 | The head's version |
-| Workers prove a plan before its dimension is claimed, for a coordinator that may fetch its rows | The version of the request's header |
-| `TableHead::isolated_row_count`, by which a small table allows no breakdown | The block's version |
+| Fixed classes also for plans that need only `all_time_columns`. Under `min_contributors` or a `min_group_size` above 256, holders check separators against those minimums | The head's version |
+| Workers prove a plan before its dimension is claimed, and send the pieces only to a coordinator that may fetch its rows | The version of the request's header |
+| `TableHead::isolated_row_count`, by which a small table allows only breakdowns of row counts | The block's version |
+| Plans: Superset's time grains under an aggregate grant | The head's version |
 | Plans: `HAVING` below fallible aggregates, month tables for distant dates, a day sum for averages and quotients of intervals, and a discrete percentile and a count beside a `percentile_cont` of intervals. Text lists of over 40 constants use range checks | The head's version |
 | Validators announce large records on mesh channel 6, and fetch them with `GetPendingRecord` | The tip's version |
 | The call `ReportDiscard`, and a coordinator's `discards-v1/` | Nothing: older coordinators refuse the call |

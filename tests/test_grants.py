@@ -1,10 +1,11 @@
 """What grants and their denials tell the owner and the buyer."""
 
+from pathlib import Path
 from zlib import crc32
 
 import pytest
 
-from known_issues import check_promise, is_query_allowed, mark_open_bug
+from known_issues import check_promise, is_query_allowed
 from network import User, wait_until
 
 
@@ -30,10 +31,10 @@ def test_choice_of_dimension_is_announced_and_its_denial_has_a_remedy(
         "SELECT max(weight) FROM plans UNION ALL SELECT count(DISTINCT weight) FROM plans",
         "SELECT max(weight) FROM plans HAVING max(weight) > (SELECT sum(weight) FROM plans "
         "WHERE weight > 0) / 2",
-        pytest.param(
-            "SELECT count(*) FROM plans WHERE weight >= (SELECT min(weight) FROM plans)",
-            marks=mark_open_bug("remedy-covers-first-plan"),
-        ),
+        "SELECT count(*) FROM plans WHERE weight >= (SELECT min(weight) FROM plans)",
+        "SELECT count(*) FROM plans WHERE port IN "
+        "(SELECT port FROM plans GROUP BY 1 HAVING max(weight) > 5) GROUP BY firm",
+        "SELECT count(*) FROM plans WHERE at > (SELECT max(at) FROM plans) - interval '1 day'",
         "SELECT count(*) FROM plans GROUP BY GROUPING SETS ((port, firm), (port, ship))",
         "SELECT max(weight) FROM plans GROUP BY GROUPING SETS (port, firm, ship)",
     ],
@@ -42,9 +43,10 @@ def test_remedy_of_a_denial_allows_every_plan(owner: User, buyer: User, sql: str
     table = f"plans_{crc32(sql.encode())}"
     sql = sql.replace("plans", table)
     owner.run_sql(f"""
-        CREATE TABLE {table} (port INT, firm INT, ship INT, weight INT)
+        CREATE TABLE {table} (port INT, firm INT, ship INT, weight INT, at TIMESTAMP)
           WITH (dimensions = 'port, firm, ship', measures = 'weight');
-        INSERT INTO {table} VALUES (1, 1, 1, 5), (1, 1, 1, 6);
+        INSERT INTO {table}
+          VALUES (1, 1, 1, 5, '2026-03-01 10:00:07'), (1, 1, 1, 6, '2026-03-01 11:00:07');
         GRANT AGGREGATE ON {table} TO '{buyer.get_identity()}' WITH (min_group_size = 2)""")
     _, statements = buyer.run_sql(sql, expected_code=3).stderr.split("can allow it with: ")
     owner.run_sql(statements)
@@ -53,17 +55,18 @@ def test_remedy_of_a_denial_allows_every_plan(owner: User, buyer: User, sql: str
 
 def test_small_table_of_isolated_rows_allows_one_dimension(owner: User, buyer: User) -> None:
     def insert_rows(row_count: int, statement_count: int = 1) -> None:
-        rows = ", ".join(["(1, 1, 1)"] * row_count)
+        rows = ", ".join(["(1, 1, 1, 1)"] * row_count)
         for _ in range(statement_count):
             owner.run_sql(f"INSERT INTO slow VALUES {rows}")
         total = "SELECT count(*) FROM slow"
         wait_until(lambda: buyer.query_rows(total) == owner.query_rows(total))
 
     owner.run_sql(f"""
-        CREATE TABLE slow (port INT, firm INT, ship INT) WITH (dimensions = 'port, firm, ship');
-        INSERT INTO slow VALUES (1, 1, 1), (1, 1, 1);
+        CREATE TABLE slow (port INT, firm INT, ship INT, weight INT)
+          WITH (dimensions = 'port, firm, ship', measures = 'weight');
+        INSERT INTO slow VALUES (1, 1, 1, 1), (1, 1, 1, 1);
         GRANT AGGREGATE ON slow TO '{buyer.get_identity()}' WITH (min_group_size = 3)""")
-    sql = "SELECT count(*) FROM slow GROUP BY"
+    sql = "SELECT sum(weight) FROM slow GROUP BY"
     insert_rows(2)
     assert "used up" not in buyer.run_sql(f"{sql} ship").stderr
     insert_rows(1, statement_count=3)
@@ -73,6 +76,24 @@ def test_small_table_of_isolated_rows_allows_one_dimension(owner: User, buyer: U
     assert "WITH (dimension_sets = 'port; firm')" in denial
     insert_rows(3)
     assert buyer.query_rows(f"{sql} firm") == [[10]]
+
+
+def test_small_table_of_isolated_rows_allows_breakdowns_of_row_counts(
+    owner: User, buyer: User
+) -> None:
+    owner.run_sql(f"""
+        CREATE TABLE lone (port INT, firm INT, weight INT)
+          WITH (dimensions = 'port, firm', measures = 'weight');
+        GRANT AGGREGATE ON lone TO '{buyer.get_identity()}'
+          WITH (min_group_size = 3, dimension_sets = 'port')""")
+    for _ in range(3):
+        owner.run_sql("INSERT INTO lone VALUES (1, 7, 1)")
+    wait_until(lambda: buyer.query_rows("SELECT count(*) FROM lone") == [[3]])
+    assert buyer.query_rows("SELECT firm, count(*) FROM lone GROUP BY 1") == [[7, 3]]
+    assert buyer.query_rows("SELECT count(firm) FROM lone WHERE firm = 7") == [[3]]
+    for aggregate in ("sum(weight)", "count(weight)"):
+        denial = buyer.run_sql(f"SELECT {aggregate} FROM lone GROUP BY firm", expected_code=3)
+        assert "3 of its 3 were saved in appends" in denial.stderr
 
 
 def test_counts_reveal_no_pattern_of_nulls_and_no_hidden_value(owner: User, buyer: User) -> None:
@@ -118,6 +139,60 @@ def test_time_bounds_cannot_search_the_last_second_of_a_day(owner: User, buyer: 
     owner.run_sql(statement)
     assert buyer.query_rows(probe) == [[10]]
     owner.run_sql("DROP TABLE timed")
+
+
+def test_any_bound_in_the_last_second_is_answered_unless_it_locates_a_row(
+    owner: User, buyer: User, tmp_path: Path
+) -> None:
+    times = ["01 10:00"] * 3 + ["01 23:59:59", "01 23:59:59.95", "02 00:00", "02 10:00"]
+    rows = ", ".join(f"({port}, '2026-03-{time}', 5)" for port in (1, 2) for time in times)
+    owner.run_sql(f"""
+        CREATE TABLE fractions (port INT, at TIMESTAMP, weight INT)
+          WITH (dimensions = 'port', measures = 'weight', time_column = 'at');
+        INSERT INTO fractions VALUES {rows}, (1, NULL, 5), (2, '2026-03-01 23:59:59.3', 5);
+        GRANT AGGREGATE ON fractions TO '{buyer.get_identity()}' WITH (min_group_size = 2)""")
+    bound, total = "'2026-03-01 23:59:59.5'", "SELECT count(*), avg(weight) FROM fractions WHERE"
+    for sql in [
+        f"{total} port = 1 AND at <= {bound}",
+        f"{total} port = 1 AND at > {bound}",
+        f"{total} port = 1 AND (at < {bound} OR at IS NULL)",
+        f"{total} port = 1 AND at NOT BETWEEN '2026-03-01 23:59:59.2' AND {bound}",
+        f"{total} at <= '2026-03-01 23:59:59.997' GROUP BY ROLLUP (port) ORDER BY port",
+        f"SELECT sum(weight) FILTER (WHERE at >= {bound}) FROM fractions WHERE port = 1",
+    ]:
+        assert buyer.query_rows(sql) == owner.query_rows(sql), sql
+    buyer.run_sql(f"EXPLAIN {sql}")
+    buyer.run_command("sql", "--save-answer", str(tmp_path / "answer"), sql)
+    buyer.run_command("verify", str(tmp_path / "answer"))
+    # The denial is the same on both sides of the row.
+    for fraction in (".2", ".5"):
+        sql = f"{total} at <= '2026-03-01 23:59:59{fraction}'"
+        assert "depends on the exact time" in buyer.run_sql(sql, expected_code=3).stderr
+
+
+def test_time_grains_of_superset_follow_the_granularity(owner: User, buyer: User) -> None:
+    times = [f"'{year}-03-01 10:{x}:{x}.5'" for year in (1969, 2026) for x in (0, 14, 15, 44, 59)]
+    rows = ", ".join(f"({time}, {time})" for time in [*times, "NULL"] * 2)
+    owner.run_sql(f"""
+        CREATE TABLE grains (at TIMESTAMP, zoned TIMESTAMPTZ) WITH (time_column = 'at');
+        INSERT INTO grains VALUES {rows};
+        GRANT AGGREGATE ON grains TO '{buyer.get_identity()}'
+          WITH (min_group_size = 2, time_granularity = '15 minutes')""")
+
+    def format_query(column: str, unit: str, count: int, field: str) -> str:
+        index = f"FLOOR(EXTRACT({field} FROM {column}) / {count})"
+        grain = f"DATE_TRUNC('{unit}', {column}) + INTERVAL '{count} {field}s' * {index}"
+        return f"SELECT {grain}, count(*) FROM grains GROUP BY 1 ORDER BY 1"
+
+    for column, count in [("at", 15), ("zoned", 30)]:
+        sql = format_query(column, "hour", count, "minute")
+        assert buyer.query_rows(sql) == owner.query_rows(sql)
+    for other_divisor in ("/ 15)", "/ 30.4)"):
+        buyer.run_sql(sql.replace("/ 30)", other_divisor), expected_code=2)
+    sql = format_query("at", "minute", 5, "second")
+    _, statement = buyer.run_sql(sql, expected_code=3).stderr.split("can allow it with: ")
+    owner.run_sql(statement)
+    assert buyer.query_rows(sql) == owner.query_rows(sql)
 
 
 @pytest.mark.xfail(strict=True, reason="the counts of a breakdown locate a column's only NULL")

@@ -1,6 +1,7 @@
 //! The evaluation of one query at one header, from a node's answers or from saved ones.
 
 mod remedy;
+mod time_bounds;
 
 use std::{
     collections::BTreeMap,
@@ -195,6 +196,32 @@ impl<S: AnswerSource> RecordingCatalog<S> {
             .or_insert((Arc::new(snapshot), info))
             .clone())
     }
+
+    /// Returns the output of `plan`, which is requested from the source only once.
+    async fn record_answer(
+        &self,
+        table: &TableSnapshot,
+        plan: &QueryPlan,
+    ) -> Result<Arc<PlanOutput>, ClientError> {
+        let plan_id = compute_plan_id(table, plan);
+        if let Some(answer) = self.record.lock().answers.get(&plan_id) {
+            return Ok(answer.output.clone());
+        }
+        let answer = self.source.answer_plan(table, plan).await?;
+        if !S::IS_SAVED
+            && let Some(notice) = table.describe_dimension_choice(plan)
+        {
+            self.record.lock().notice = Some(notice);
+        }
+        Ok(self
+            .record
+            .lock()
+            .answers
+            .entry(plan_id)
+            .or_insert(answer)
+            .output
+            .clone())
+    }
 }
 
 impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
@@ -260,7 +287,10 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
         let table = record
             .tables
             .get(&resolve_name(name, self.default_namespace));
-        table.is_some_and(|(table, _)| self.source.can_answer_plan(&compute_plan_id(table, plan)))
+        table.is_some_and(|(table, _)| {
+            let rounded = self.round_time_bounds(table, plan);
+            (self.source).can_answer_plan(&compute_plan_id(table, rounded.as_ref().unwrap_or(plan)))
+        })
     }
 
     async fn execute_plan(
@@ -269,23 +299,12 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
         plan: &QueryPlan,
     ) -> Result<Arc<PlanOutput>, ClientError> {
         let (table, _) = self.open_table(name).await?;
-        let plan_id = compute_plan_id(&table, plan);
-        if let Some(answer) = self.record.lock().answers.get(&plan_id) {
-            return Ok(answer.output.clone());
+        match self.round_time_bounds(&table, plan) {
+            Some(rounded) => {
+                let output = self.record_answer(&table, &rounded).await?;
+                time_bounds::convert_rounded_output(&table, plan, &output)
+            }
+            None => self.record_answer(&table, plan).await,
         }
-        let answer = self.source.answer_plan(&table, plan).await?;
-        if !S::IS_SAVED
-            && let Some(notice) = table.describe_dimension_choice(plan)
-        {
-            self.record.lock().notice = Some(notice);
-        }
-        Ok(self
-            .record
-            .lock()
-            .answers
-            .entry(plan_id)
-            .or_insert(answer)
-            .output
-            .clone())
     }
 }

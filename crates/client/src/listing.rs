@@ -291,6 +291,8 @@ impl Client {
             let (mut lines, mut numbers) = (explanation.lines, std::collections::HashMap::new());
             for (number, (name, plan)) in (1..).zip(&explanation.plans) {
                 let (table, _) = catalog.open_table(name).await?;
+                let rounded = catalog.round_time_bounds(&table, plan);
+                let plan = rounded.as_ref().unwrap_or(plan);
                 let first = *numbers
                     .entry(compute_plan_id(&table, plan))
                     .or_insert(number);

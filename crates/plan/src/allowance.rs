@@ -24,10 +24,18 @@ const MAX_EVALUATED_NODES: usize = 1 << 22;
 /// From this row count on, searching a breakdown for known rows is taken to be too expensive.
 pub const SMALL_TABLE_ROW_LIMIT: u64 = 10_000;
 
-/// Returns whether a table of `row_count` rows allows breakdowns. Differences of versions give the
-/// measures of `isolated_count` of them, and the sum of a group of such rows identifies its members.
-pub fn allows_breakdowns(row_count: u64, isolated_count: u64) -> bool {
-    row_count >= SMALL_TABLE_ROW_LIMIT || isolated_count <= row_count / 2
+/// Returns whether a table of `row_count` rows allows `plan`, a breakdown by `dimension`. Differences of
+/// versions give the measures of `isolated_count` rows, and the sums of a group of such rows identify its
+/// members. An aggregate that reads no other column is the same for any members.
+pub fn allows_breakdown(
+    plan: &QueryPlan,
+    dimension: ColumnIndex,
+    row_count: u64,
+    isolated_count: u64,
+) -> bool {
+    row_count >= SMALL_TABLE_ROW_LIMIT
+        || isolated_count <= row_count / 2
+        || (plan.iter_expressions().flat_map(Expr::list_columns)).all(|index| index == dimension)
 }
 
 /// How one plan uses a dimension that its grant does not name.

@@ -11,7 +11,7 @@ mod result;
 mod sample;
 mod step;
 
-pub use allowance::{DimensionAllowance, DimensionUse, SMALL_TABLE_ROW_LIMIT, allows_breakdowns};
+pub use allowance::{DimensionAllowance, DimensionUse, SMALL_TABLE_ROW_LIMIT, allows_breakdown};
 pub use bounds::{Interval, TableBounds};
 pub use expression::{Expr, MAX_EXPRESSION_DEPTH, Operand};
 pub use facts::{ColumnDays, FilterOutcome, RowFacts, RowSet};

@@ -28,6 +28,7 @@ pub use error::{SqlError, SqlState};
 pub use local::PartialOperation;
 pub use lower::MAX_FULL_READ_ROWS;
 pub use output::{Description, Explanation, OutputColumn, QueryOutput};
+pub use query::AssumedResult;
 pub use statement::{
     GrantStatement, IndexKey, Insert, MAX_STATEMENT_BYTES, Query, Statement, describe_options,
     generate_index_name, normalize_identifier, parse_query_syntax, parse_statement,

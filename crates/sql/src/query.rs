@@ -1,5 +1,6 @@
 //! The entry points for queries.
 
+mod assumed_result;
 mod view;
 
 use std::{ops::ControlFlow, sync::Arc};
@@ -9,6 +10,7 @@ use indexmap::IndexSet;
 use tallyhouse_plan::{Cell, QueryPlan};
 use tallyhouse_primitives::Identity;
 
+pub use self::assumed_result::AssumedResult;
 use crate::{
     Access, Bindings, Catalog, Datum, Description, Explanation, NamedRelation, PlanOutput, Query,
     QueryOutput, SqlError, SqlState, SqlType, TableName, WindowScope,
@@ -32,6 +34,7 @@ struct Execution {
     reads_views: bool,
     allocator: ColumnId,
     window_scope: WindowScope,
+    assumed_result: AssumedResult,
     /// The decoded result of each request so far.
     results: Vec<Rows>,
     /// The later requests, which are answered but not yet decoded.
@@ -99,7 +102,18 @@ impl Query {
         catalog: &C,
         bindings: &Bindings,
     ) -> Result<Explanation, C::Error> {
+        (self.explain_with_result(catalog, bindings, AssumedResult::Empty)).await
+    }
+
+    /// As [`Self::explain`], with `assumed_result` for each plan under an aggregate grant.
+    pub async fn explain_with_result<C: Catalog>(
+        &self,
+        catalog: &C,
+        bindings: &Bindings,
+        assumed_result: AssumedResult,
+    ) -> Result<Explanation, C::Error> {
         let mut execution = self.bind(catalog, &bindings.parameter_types).await?;
+        execution.assumed_result = assumed_result;
         execution.prepare(Some(bindings))?;
         let (tables, mut with_totals) = (execution.tables.clone(), execution.clone());
         let has_totals = rewrite_totals(&mut with_totals.relation, &mut with_totals.allocator);
@@ -200,6 +214,7 @@ impl Query {
                 reads_views: !views.is_empty(),
                 allocator,
                 window_scope: WindowScope::default(),
+                assumed_result: AssumedResult::Empty,
                 results: Vec::new(),
                 answers: Vec::new(),
                 output: QueryOutput::default(),
@@ -316,7 +331,7 @@ impl Execution {
     }
 
     /// Executes equal plans once, and different ones concurrently. A plan on a table for which
-    /// `is_executed` does not hold gets an empty result.
+    /// `is_executed` does not hold gets the assumed result.
     async fn execute_requests<C: Catalog>(
         &mut self,
         catalog: &C,
@@ -334,21 +349,22 @@ impl Execution {
                 .iter()
                 .map(|(table, plan)| catalog.execute_plan(table, plan)),
         );
-        let (outputs, empty) = (
-            try_join_all(futures).await?,
-            Arc::new(PlanOutput::default()),
-        );
+        let outputs = try_join_all(futures).await?;
         for request in &requests {
+            let assume_output = || {
+                let table = &self.tables[&request.table];
+                Arc::new(self.assumed_result.build_output(table, &request.plan))
+            };
             let output = plans
                 .get_index_of(&(catalog.normalize_name(&request.table), &request.plan))
-                .map_or(&empty, |index| &outputs[index]);
+                .map_or_else(assume_output, |index| outputs[index].clone());
             self.output.has_suppressed_groups |= output.result.has_suppressed_groups;
             self.output.has_withheld_values |= output
                 .result
                 .rows
                 .iter()
                 .any(|row| row.cells.contains(&Cell::Withheld));
-            self.answers.push((request.clone(), output.clone()));
+            self.answers.push((request.clone(), output));
         }
         Ok(())
     }

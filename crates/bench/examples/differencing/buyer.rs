@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use rayon::prelude::*;
 use tallyhouse_plan::{
     Aggregate, AggregateFunction, AggregatePolicy, Cell, DimensionAllowance, Expr, QueryPlan,
-    StepFunction, TableBounds, allows_breakdowns, reference::execute_plan,
+    StepFunction, TableBounds, allows_breakdown, reference::execute_plan,
 };
 use tallyhouse_schema::ColumnIndex;
 
@@ -73,7 +73,8 @@ impl<'a> Buyer<'a> {
         {
             let counts = batches.iter().map(|batch| batch.row_count as u64);
             let isolated_count = counts.filter(|x| self.policy.is_small_append(*x)).sum();
-            (requested.breakdown_row_count).take_if(|x| !allows_breakdowns(*x, isolated_count));
+            (requested.breakdown_row_count)
+                .take_if(|x| !allows_breakdown(&plan, requested.column, *x, isolated_count));
             allowance.add_use(requested, schema).ok()?;
         }
         let result = execute_plan(&plan, layout, batches);

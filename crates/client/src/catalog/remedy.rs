@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tallyhouse_ledger::Grant;
 use tallyhouse_plan::PolicyViolation;
-use tallyhouse_sql::{Bindings, GrantStatement, Query, Statement, parse_statement};
+use tallyhouse_sql::{AssumedResult, Bindings, GrantStatement, Query, Statement, parse_statement};
 
 use super::{AnswerSource, RecordingCatalog};
 use crate::{ClientError, ErrorKind, TableSnapshot};
@@ -26,11 +26,13 @@ fn simulate_grant(snapshot: &TableSnapshot, statement: &GrantStatement) -> Optio
         Grant::Aggregate(terms) if terms != *current => terms,
         _ => return None,
     };
+    let resets_claims = statement.resets_claims(schema, Some(current));
     let mut changed = snapshot.clone();
     let (access, policy) = (&mut changed.access, &terms.policy);
     let allowances = std::mem::take(&mut access.allowances).into_iter();
     let allowances = allowances.filter_map(|(grantee, allowance)| {
         match grantee == snapshot.access.aggregate_grantee {
+            true if resets_claims => Some((grantee, policy.create_allowance(schema)?)),
             true => Some((grantee, policy.inherit_allowance(allowance, schema)?)),
             false => (policy.dimension_sets.is_empty()).then_some((grantee, allowance)),
         }
@@ -57,8 +59,7 @@ impl<S: AnswerSource> RecordingCatalog<S> {
             if statement.and_then(|sql| self.apply_grant(&sql)).is_none() {
                 break;
             }
-            let denial = self.check_plans(query, bindings).await.err();
-            statement = denial.as_ref().and_then(find_statement);
+            statement = self.find_next_statement(query, bindings).await;
             error
                 .message
                 .extend(statement.iter().map(|sql| format!("; {sql}")));
@@ -80,11 +81,32 @@ impl<S: AnswerSource> RecordingCatalog<S> {
         })
     }
 
+    /// Returns a statement that the query needs for some result of its subqueries.
+    async fn find_next_statement(&self, query: &Query, bindings: &Bindings) -> Option<String> {
+        for assumed_result in AssumedResult::ALL {
+            let denial = self
+                .check_plans(query, bindings, assumed_result)
+                .await
+                .err();
+            if let Some(statement) = denial.as_ref().and_then(find_statement) {
+                return Some(statement);
+            }
+        }
+        None
+    }
+
     /// Checks the query's plans against their grants, and requests no answer under one.
-    async fn check_plans(&self, query: &Query, bindings: &Bindings) -> Result<(), ClientError> {
+    async fn check_plans(
+        &self,
+        query: &Query,
+        bindings: &Bindings,
+        assumed_result: AssumedResult,
+    ) -> Result<(), ClientError> {
         let mut accesses = BTreeMap::new();
-        for (name, plan) in query.explain(self, bindings).await?.plans {
+        let explanation = query.explain_with_result(self, bindings, assumed_result);
+        for (name, plan) in explanation.await?.plans {
             let (snapshot, _) = self.open_table(&name).await?;
+            let plan = self.round_time_bounds(&snapshot, &plan).unwrap_or(plan);
             let access = accesses.entry(snapshot.table.id);
             (access.or_insert_with(|| snapshot.access.clone()))
                 .add_plan_use(&snapshot.table, &plan)?;

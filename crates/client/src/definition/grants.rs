@@ -33,7 +33,7 @@ fn build_operations(
                         grantee,
                         expected_digest: current.as_ref().map(AggregateTerms::compute_digest),
                         terms,
-                        resets_claims: statement.resets_claims(),
+                        resets_claims: statement.resets_claims(schema, current.as_ref()),
                     })
                 }
                 grant => Operation::Grant {

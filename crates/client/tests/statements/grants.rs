@@ -125,7 +125,7 @@ async fn removing_all_options_keeps_all_time_columns_as_it_is() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_grant_without_options_resets_claims() {
+async fn a_change_of_price_or_a_narrowing_keeps_claims() {
     let fixture = &mut Fixture::start().await;
     fixture.run_as_owner(&format_grant("price = 2")).await;
     assert!(claim_dimension(fixture, 1, PORT, None).await);
@@ -147,6 +147,34 @@ async fn only_a_grant_without_options_resets_claims() {
     assert!(!claim_dimension(fixture, 1, FIRM, None).await);
     fixture.run_as_owner(&format_grant("")).await;
     assert!(claim_dimension(fixture, 1, FIRM, None).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_grant_that_widens_or_repeats_an_opt_in_resets_claims() {
+    let fixture = &mut Fixture::start().await;
+    let strict_options = "min_contributors = 3, contributor_column = 'firm'";
+    fixture.run_as_owner(&format_grant(strict_options)).await;
+    for (options, is_reset) in [
+        ("min_max = true", true),
+        ("min_max = true", true),
+        ("min_max = true, price = 4", false),
+        ("query_budget = 9", false),
+        ("min_group_size = 2", true),
+        ("min_group_size = 5", false),
+        ("min_contributors = 2", true),
+        ("min_contributors = 4", false),
+        ("time_granularity = 'minute'", true),
+        ("time_granularity = 'hour'", false),
+        ("max_cells = 200000", true),
+        ("expressions = 'weight + 1'", true),
+        ("all_options = false", false),
+    ] {
+        assert!(claim_dimension(fixture, 1, PORT, None).await);
+        fixture.run_as_owner(&format_grant(options)).await;
+        let access = (fixture.network.ledger.state).get_access(TABLE, get_identity(1));
+        let (_, allowance) = &access.unwrap().allowances[0];
+        assert_eq!(allowance.unlimited.is_empty(), is_reset, "{options}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

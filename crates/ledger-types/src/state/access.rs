@@ -1,7 +1,7 @@
 //! What one key may do with one table.
 
 use tallyhouse_plan::{
-    DimensionAllowance, DimensionUse, QueryPlan, SMALL_TABLE_ROW_LIMIT, allows_breakdowns,
+    DimensionAllowance, DimensionUse, QueryPlan, SMALL_TABLE_ROW_LIMIT, allows_breakdown,
 };
 use tallyhouse_schema::TableSchema;
 
@@ -51,14 +51,15 @@ impl Access {
         let Some(mut requested) = requested else {
             return Ok(None);
         };
-        let denied_breakdown = (requested.breakdown_row_count)
-            .take_if(|row_count| !allows_breakdowns(*row_count, head.isolated_row_count));
+        let denied_breakdown = (requested.breakdown_row_count).take_if(|row_count| {
+            !allows_breakdown(plan, requested.column, *row_count, head.isolated_row_count)
+        });
         let lacking = self.list_lacking_allowances(requested, schema, head.get_format_version());
         for (grantee, allowance) in &lacking {
             if let Err(mut violation) = allowance.clone().add_use(requested, schema) {
                 if let Some(row_count) = denied_breakdown {
                     violation.usage = format!(
-                        "a breakdown by the further dimension {:?}, which could reveal whole rows until the table has {SMALL_TABLE_ROW_LIMIT} rows: {} of its {row_count} were saved in appends of fewer than min_group_size rows",
+                        "a breakdown by the further dimension {:?} with more than count(*), which could reveal whole rows until the table has {SMALL_TABLE_ROW_LIMIT} rows: {} of its {row_count} were saved in appends of fewer than min_group_size rows",
                         schema.get_column(requested.column).map_or("", |x| &x.name),
                         head.isolated_row_count
                     );

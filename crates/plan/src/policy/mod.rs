@@ -2,6 +2,7 @@
 
 mod arithmetic;
 mod checker;
+mod rounding;
 mod time;
 
 use std::collections::BTreeSet;
@@ -169,6 +170,43 @@ impl AggregatePolicy {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether any option allows more than it does in `other`. To name one dimension does not,
+    /// since a grant without `dimension_sets` lets the buyer choose one.
+    pub fn has_wider_option(&self, other: &Self) -> bool {
+        let list_flags = |policy: &Self| {
+            [
+                policy.allows_distinct_counts,
+                policy.allows_percentiles,
+                policy.allows_min_max,
+                policy.allows_measure_thresholds,
+                policy.extensions.allows_all_time_columns,
+                policy.extensions.allows_arithmetic,
+                policy.extensions.allows_identifier_counts,
+            ]
+        };
+        let list_dimensions =
+            |policy: &Self| BTreeSet::from_iter(policy.dimension_sets.iter().flatten().copied());
+        let is_new_set = |set: &BTreeSet<ColumnIndex>, others: &[BTreeSet<ColumnIndex>]| {
+            set.len() > 1 && !others.iter().any(|x| x.is_superset(set))
+        };
+        let has_fewer_contributors = other.suppression.contributors.is_some_and(|previous| {
+            (self.suppression.contributors)
+                .is_none_or(|x| x.column != previous.column || x.min_count < previous.min_count)
+        });
+        has_fewer_contributors
+            || self.suppression.min_group_size < other.suppression.min_group_size
+            || self.max_cells > other.max_cells
+            || !(self.time_granularity_seconds).is_multiple_of(other.time_granularity_seconds)
+            || std::iter::zip(list_flags(self), list_flags(other)).any(|(x, y)| x && !y)
+            || !(self.extensions.weight_columns).is_subset(&other.extensions.weight_columns)
+            || !self
+                .expressions
+                .iter()
+                .all(|x| other.expressions.contains(x))
+            || is_new_set(&list_dimensions(self), &[list_dimensions(other)])
+            || (self.dimension_sets.iter()).any(|set| is_new_set(set, &other.dimension_sets))
     }
 
     /// Checks that the grant's options allow a validated plan.

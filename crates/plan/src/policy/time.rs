@@ -7,7 +7,7 @@ use tallyhouse_schema::{ColumnIndex, MICROSECONDS_PER_DAY, Role};
 use super::checker::PlanChecker;
 use crate::{Expr, StepFunction};
 
-const MICROSECONDS_PER_SECOND: i128 = 1_000_000;
+pub(super) const MICROSECONDS_PER_SECOND: i128 = 1_000_000;
 /// The granularities that a denial proposes, in seconds.
 const PROPOSED_GRANULARITIES: [u32; 6] = [3600, 1800, 900, 300, 60, 1];
 
@@ -27,19 +27,24 @@ pub(super) enum TimeBounds {
     /// Those multiples, and a period's last second with a fraction of only nines or none, as in
     /// `23:59:59.999`, with any operator. A granularity of one second allows every time.
     Inclusive,
-    /// Also every other time in that second, which a binary search turns into exact values. Only
-    /// saved answers have such bounds.
+    /// Also every other time in that second, which a binary search turns into exact values. A
+    /// client rounds such bounds before it sends a plan.
     LastSecond,
+}
+
+/// Returns the distances in µs before the end of a period at which an inclusive bound can lie.
+pub(super) fn iter_inclusive_distances() -> impl Iterator<Item = i128> {
+    (0..=6).flat_map(|exponent| [0, 1].map(|x| 10i128.pow(exponent) - x))
 }
 
 impl TimeBounds {
     /// Returns whether a value may change `offset` µs after a multiple of `period` µs.
-    fn allows_offset(self, offset: i128, period: i128) -> bool {
+    pub fn allows_offset(self, offset: i128, period: i128) -> bool {
         let distance = period - offset;
         match self {
             Self::Aligned => offset == 0,
             _ if offset <= 1 || period == MICROSECONDS_PER_SECOND => true,
-            Self::Inclusive => (0..=6).any(|x| matches!(10i128.pow(x) - distance, 0 | 1)),
+            Self::Inclusive => iter_inclusive_distances().any(|x| x == distance),
             Self::LastSecond => distance <= MICROSECONDS_PER_SECOND,
         }
     }

@@ -169,6 +169,13 @@ impl Lowerer<'_> {
                 (_, SqlType::Date) => lower(operand)?.map_value(|time| divide_floor(time, day)),
                 _ => lower(operand)?,
             },
+            (Function::Add, [start, offset])
+                if self.get_policy().is_some()
+                    && self.table.has_format_3_plans()
+                    && let Some((time, stride)) = match_time_bucket(start, offset) =>
+            {
+                lower(time)?.map_value(|time| divide_floor(time, stride) * Expr::Constant(stride))
+            }
             (Function::Add | Function::Subtract, [left, right]) => {
                 let (left, right) = lower(left)?.align(lower(right)?)?;
                 let value = if function == Function::Add {
@@ -397,4 +404,32 @@ pub fn compute_power_of_ten(exponent: u32) -> Result<i128> {
             "a change of scale by {exponent} digits cannot be proved"
         ))
     })
+}
+
+/// Returns the time and the stride in µs if `start + offset` is the start of the time's bucket, as in
+/// `date_trunc('hour', t) + interval '15 minutes' * floor(extract(minute FROM t) / 15)`.
+fn match_time_bucket<'a>(start: &'a Scalar, offset: &Scalar) -> Option<(&'a Scalar, i128)> {
+    let (interval, factor) = match offset.as_call()? {
+        (Function::Multiply, [left, right]) if left.sql_type == SqlType::Interval => (left, right),
+        (Function::Multiply, [left, right]) => (right, left),
+        _ => return None,
+    };
+    if let (Function::Truncate(unit), [time]) = start.as_call()?
+        && let (Function::Cast, [index]) = factor.as_call()?
+        && let (Function::Round(RoundingMode::Floor), [quotient]) = index.as_call()?
+        && let (Function::Divide, [dividend, divisor]) = quotient.as_call()?
+        && let (Function::Extract(field), [operand]) = dividend.as_call()?
+        && let (Field::Minute, Field::Second)
+        | (Field::Hour, Field::Minute)
+        | (Field::Day, Field::Hour) = (unit, field)
+        && let divisor @ 1..=60 = convert_datum(divisor.as_literal()?, 0).ok()?
+        && let stride = divisor * i128::from(field.get_resolution())
+        && (operand == time
+            || operand.as_call()? == (Function::Truncate(field), std::slice::from_ref(time)))
+        && convert_datum(interval.as_literal()?, 0).ok()? == stride
+        && i128::from(unit.get_resolution()) % stride == 0
+    {
+        return Some((time, stride));
+    }
+    None
 }
