@@ -83,25 +83,3 @@ def test_new_key_does_not_renew_the_budget_of_a_public_grant(network: Network) -
     exhaust_budget(request_answers(network.buyer, "samples"))
     is_answered = next(request_answers(create_user(network, "second-key"), "samples"))
     check_promise(not is_answered, "a new key without credits has a new query_budget")
-
-
-@mark_open_bug("shared-key-underpays", is_deterministic=False)
-def test_two_machines_pay_for_every_answer_after_a_voucher_is_lost(network: Network) -> None:
-    first = network.writer
-    second, identity = create_user(network, "laptop", key_name="writer"), first.get_identity()
-    create_table(network, "vouchers", "price = 5", grantee=f"'{identity}'")
-    sql = "SELECT sum(weight) FROM vouchers"
-    first.run_sql(sql)
-    # A power loss before the settlement, which loses the unsynced file of the account.
-    cluster, path = find_account_file(network, first)
-    network.kill_clusters([cluster])
-    path.unlink()
-    network.start_nodes()
-    second.run_sql(sql)
-    first.run_sql(sql)
-    is_paid = poll_condition(
-        lambda: count_settled_answers(network, "vouchers") >= 3, SETTLEMENT_SECONDS
-    )
-    paid_count = count_settled_answers(network, "vouchers")
-    assert paid_count <= 3
-    check_promise(is_paid, f"{paid_count} of 3 answers are paid")

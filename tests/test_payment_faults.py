@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+import pytest
+
 from known_issues import create_user, poll_condition, run_small_network
 from network import wait_until
 from test_credits import run_credits
@@ -61,3 +63,26 @@ def test_coordinator_that_cannot_store_accounts_locks_no_credits(tmp_path: Path)
         for _ in range(answer_count - 8):
             buyer.run_sql(sql)
         assert "balance is 0" in buyer.run_sql(sql, expected_code=3).stderr
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_two_machines_pay_for_every_answer_after_a_voucher_is_lost(
+    tmp_path: Path, is_closed: bool
+) -> None:
+    with run_small_network(tmp_path) as network:
+        first, second = network.buyer, create_user(network, "laptop", key_name="buyer")
+        create_table(network, "vouchers", "price = 5")
+        sql, expected_count = "SELECT sum(weight) FROM vouchers", 2 if is_closed else 3
+        first.run_sql(sql)
+        # A power loss before the settlement, which loses the unsynced file of the account.
+        cluster, path = find_account_file(network, first)
+        network.kill_clusters([cluster])
+        path.unlink()
+        network.start_nodes()
+        second.run_sql(sql)
+        if is_closed:
+            run_credits(first, "close", "vouchers")
+        else:
+            first.run_sql(sql)
+        wait_until(lambda: count_settled_answers(network, "vouchers") >= expected_count)
+        assert count_settled_answers(network, "vouchers") == expected_count

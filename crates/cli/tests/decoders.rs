@@ -31,7 +31,7 @@ fuzz_calls! {
     chain_calls: SubmitRecord, GetHeader, GetStatus, GetClock;
     ingest_calls: SubmitBatches, GetReceipt, ProposeChunk, CheckPendingChunk, ProbeLink, FetchObject;
     query_calls: AnswerQuery, FetchAnswer, ProvePiece, ProveMerge, GetWorkerLoad, ReadTexts;
-    payment_calls: LockAccount, PayVoucher, ReportDiscard;
+    payment_calls: LockAccount, PayVoucher, ReportDiscard, ExchangeSubtotals;
     health_calls: GetStorageHealth, ListAvoidedWorkers;
     state_calls: ReadState, ReadDictionary, ReadManifest;
     sync_calls: GetBlocks, GetSnapshot, GetCandidate, GetRecoveryReport, GetViewEvidence, ForwardRecord;

@@ -3,36 +3,32 @@
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::codec::Extension;
-use tallyhouse_rpc::messages::payment::count_free_discards;
+pub(crate) use tallyhouse_rpc::messages::payment::Totals;
+use tallyhouse_rpc::messages::payment::{Subtotal, count_free_discards};
 
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Totals {
-    pub answer_count: u64,
-    pub amount: u64,
+/// Returns the largest totals that the key is certain to owe. `subtotals` have distinct ids.
+///
+/// Of any set of subtotals, the one that began first has a `start` that includes none of their
+/// payments. So the set's least `start` plus all its payments counts no payment twice.
+pub(crate) fn compute_minimum_totals(subtotals: &[Subtotal]) -> Totals {
+    let sum_from = |start: Totals| {
+        let is_later = |x: &&Subtotal| x.start.combine_fields(start, u64::min) == start;
+        let mut sum = start;
+        (subtotals.iter().filter(is_later)).for_each(|x| sum.add_totals(x.paid));
+        sum
+    };
+    (subtotals.iter()).fold(Totals::default(), |maximum, subtotal| {
+        maximum.combine_fields(sum_from(subtotal.start), u64::max)
+    })
 }
 
-impl Totals {
-    pub fn new(answer_count: u64, amount: u64) -> Self {
-        Self {
-            answer_count,
-            amount,
-        }
-    }
-
-    fn combine_fields(self, other: Self, combine: fn(u64, u64) -> u64) -> Self {
-        Self::new(
-            combine(self.answer_count, other.answer_count),
-            combine(self.amount, other.amount),
-        )
-    }
-
-    fn add_totals(&mut self, other: Self) {
-        *self = self.combine_fields(other, u64::saturating_add);
-    }
-
-    fn subtract_totals(&mut self, other: Self) {
-        *self = self.combine_fields(other, u64::saturating_sub);
-    }
+/// The account's current subtotal. It is replaced each day, so that the payments of machines that no
+/// longer report do not hide a missing one for good.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct SubtotalState {
+    value: Subtotal,
+    is_reported: bool,
+    is_expired: bool,
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -41,6 +37,9 @@ pub(crate) struct Account {
     pub signed: Totals,
     /// Payments that no voucher counts yet.
     pub debt: Totals,
+    /// Its id is stored with the debt, so that a restored copy of that debt counts under the same id.
+    #[serde(with = "Extension::<3>")]
+    subtotal: Option<SubtotalState>,
     /// Payments for verified answers that have not been returned. Later answers use them up.
     advance: Totals,
     /// The credits that remain of advances for answers at a higher price.
@@ -72,6 +71,11 @@ impl Account {
             self.payable = Totals::default();
             (self.discarded, self.lost_count) = (Totals::default(), 0);
         }
+        if let Some(state) = &mut self.subtotal {
+            state.is_expired |= day > self.day;
+        }
+        let has_debt = self.debt != Totals::default();
+        (self.subtotal).take_if(|state| state.is_expired && state.is_reported && !has_debt);
         self.day = self.day.max(day);
     }
 
@@ -81,7 +85,27 @@ impl Account {
     }
 
     pub fn sign_debt(&mut self) {
-        self.signed.add_totals(std::mem::take(&mut self.debt));
+        let debt = std::mem::take(&mut self.debt);
+        if let Some(state) = self.subtotal.as_mut().filter(|_| debt != Totals::default()) {
+            if state.value.paid == Totals::default() {
+                state.value.start = self.signed;
+            }
+            state.value.paid.add_totals(debt);
+            state.is_reported = false;
+        }
+        self.signed.add_totals(debt);
+    }
+
+    pub fn get_subtotal(&self) -> Option<Subtotal> {
+        let subtotal = self.subtotal.map(|state| state.value);
+        subtotal.filter(|subtotal| subtotal.paid != Totals::default())
+    }
+
+    /// Records that the coordinator has `subtotal`.
+    pub fn record_report(&mut self, subtotal: Subtotal) {
+        if let Some(state) = &mut self.subtotal {
+            state.is_reported |= state.value == subtotal;
+        }
     }
 
     pub fn record_verification(&mut self, price: u64, has_budget: bool) {
@@ -95,6 +119,13 @@ impl Account {
     }
 
     fn record_payment(&mut self, payment: Totals) {
+        self.subtotal.get_or_insert_with(|| SubtotalState {
+            value: Subtotal {
+                id: rand::random(),
+                ..Subtotal::default()
+            },
+            ..SubtotalState::default()
+        });
         self.debt.add_totals(payment);
         self.payable.subtract_totals(payment);
     }
@@ -175,7 +206,9 @@ impl Account {
 
 #[cfg(test)]
 mod tests {
-    use rand::{RngExt, SeedableRng, rngs::StdRng};
+    use std::collections::BTreeMap;
+
+    use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
 
     use super::*;
 
@@ -214,6 +247,75 @@ mod tests {
             assert_eq!(account.debt.amount, expected, "seed {seed}");
             assert!(seed % 2 == 1 || account.debt == returned, "seed {seed}");
         }
+    }
+
+    /// Machines pay, and see arbitrary earlier vouchers and reports. Odd seeds also change the day,
+    /// and replace accounts with backups of any machine.
+    #[test]
+    fn subtotals_recover_lost_payments_and_never_exceed_the_answers() {
+        for seed in 0..400 {
+            let mut rng = StdRng::seed_from_u64(seed);
+            let mut owed = Totals::new(100, 700);
+            let mut accounts = [Account {
+                signed: owed,
+                ..Account::default()
+            }; 3];
+            let mut history = accounts.to_vec();
+            let sum_subtotals = |accounts: &mut dyn Iterator<Item = Account>| {
+                let subtotals = accounts.filter_map(|x| x.get_subtotal()).map(|x| (x.id, x));
+                let subtotals = BTreeMap::from_iter(subtotals).into_values();
+                compute_minimum_totals(&Vec::from_iter(subtotals))
+            };
+            for step in 0..200 {
+                let account = &mut accounts[rng.random_range(0..3)];
+                let earlier = *history.choose(&mut rng).unwrap();
+                account.start_day(seed % 2 * step / 20);
+                match rng.random_range(0..7 + seed % 2) {
+                    0..2 => {
+                        let price = rng.random_range(0..9);
+                        account.pay_answer(price, 32);
+                        owed.add_totals(Totals::new(1, price));
+                    }
+                    2..4 => account.sign_debt(),
+                    4 => account.merge_signed(earlier.signed),
+                    5..7 => {
+                        let mut reports = history.iter().copied().filter(|_| rng.random_bool(0.9));
+                        account.merge_signed(sum_subtotals(&mut reports));
+                        account.record_report(account.get_subtotal().unwrap_or_default());
+                    }
+                    _ => {
+                        *account = earlier;
+                        account.sign_debt();
+                    }
+                }
+                let maximum = account.signed.combine_fields(owed, u64::max);
+                assert_eq!(maximum, owed, "seed {seed}, step {step}");
+                history.push(*account);
+            }
+            accounts.iter_mut().for_each(Account::sign_debt);
+            let recovered = sum_subtotals(&mut accounts.into_iter());
+            assert!(seed % 2 == 1 || recovered == owed, "seed {seed}");
+        }
+    }
+
+    #[test]
+    fn a_large_account_fits_the_file_name_of_a_state_cell() {
+        let (cumulative, pending) = (Totals::new(1 << 34, 1 << 62), Totals::new(9_999, 1 << 55));
+        let mut account = Account {
+            signed: cumulative,
+            advance: pending,
+            overpaid_amount: pending.amount,
+            day: 99_999,
+            discarded: pending,
+            ..Account::default()
+        };
+        account.record_payment(cumulative);
+        account.sign_debt();
+        (account.debt, account.payable) = (pending, pending);
+        let directory = tempfile::tempdir().unwrap();
+        let cell = crate::state_cell::StateCell::new(directory.path(), "account");
+        // The 6 bytes stand for a sequence number of 13 digits.
+        (cell.update_value(|value| Ok(value.replace((account, [0u8; 6]))))).unwrap();
     }
 
     #[test]

@@ -7,6 +7,7 @@ mod account;
 mod discards;
 mod escrows;
 mod storage;
+mod subtotals;
 mod vouchers;
 
 use std::{collections::HashMap, fs::File, sync::Arc, time::Duration};

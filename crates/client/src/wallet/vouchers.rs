@@ -2,6 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use tallyhouse_ledger::{Record, TableId, Voucher};
 use tallyhouse_primitives::{ClusterId, NodeId, Signed};
 use tallyhouse_rpc::messages::{
@@ -92,20 +93,38 @@ impl Wallet {
             let (lock, latest) = lock.map(|lock| (lock.id, lock.voucher)).unzip();
             let voucher = wallet.sign_debt(table, coordinator.cluster, latest.flatten())?;
             drop(payer_lock);
-            let settlement = SubmitRecord(Record::Settlement(voucher.clone()));
-            let (session, payment) = (&wallet.session, PayVoucher { voucher, lock });
             // A coordinator that gave no lock is probably down, and the process may be exiting.
             if lock.is_none() {
-                _ = session.submit_record(&settlement).await;
+                let settlement = SubmitRecord(Record::Settlement(voucher.clone()));
+                _ = wallet.session.submit_record(&settlement).await;
             }
-            let pay_or_settle = || async {
-                match (session.pool().call(coordinator, &payment, CALL_TIMEOUT)).await {
-                    Ok(()) => Ok(()),
-                    Err(_) => session.submit_record(&settlement).await,
-                }
-            };
-            retry_until(Instant::now() + PAYMENT_TIMEOUT, pay_or_settle).await
+            let payment = PayVoucher { voucher, lock };
+            if wallet.send_voucher(coordinator, payment).await?
+                && let Some(totals) = wallet.reconcile_subtotals(table, coordinator).await?
+            {
+                let (voucher, lock) =
+                    (wallet.sign_totals(table, coordinator.cluster, totals), None);
+                (wallet.send_voucher(coordinator, PayVoucher { voucher, lock })).await?;
+            }
+            Ok(())
         });
+    }
+
+    /// Returns whether the coordinator accepted the voucher. Otherwise the validators have it.
+    async fn send_voucher(
+        &self,
+        coordinator: NodeId,
+        payment: PayVoucher,
+    ) -> Result<bool, ClientError> {
+        let session = &self.session;
+        let settlement = SubmitRecord(Record::Settlement(payment.voucher.clone()));
+        let pay_or_settle = || async {
+            match (session.pool().call(coordinator, &payment, CALL_TIMEOUT)).await {
+                Ok(()) => Ok(true),
+                Err(_) => session.submit_record(&settlement).await.map(|()| false),
+            }
+        };
+        retry_until(Instant::now() + PAYMENT_TIMEOUT, pay_or_settle).await
     }
 
     /// Also reads the escrows again if the latest totals are known only to the ledger.
@@ -150,6 +169,11 @@ impl Wallet {
     ) -> Result<(), ClientError> {
         self.flush_tasks().await;
         let session = &self.session;
+        self.read_funds(table, 0, deadline).await?;
+        // An account does not record which node of its cluster was the coordinator.
+        let nodes = session.genesis().list_nodes().map(|(node, _)| node);
+        let nodes = nodes.filter(|node| self.get_escrow(table, node.cluster).balance > 0);
+        join_all(nodes.map(|node| self.reconcile_subtotals(table, node))).await;
         let submit_unsettled = || async {
             self.read_funds(table, 0, deadline).await?;
             let mut unsettled_count = 0;

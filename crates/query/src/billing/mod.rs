@@ -10,6 +10,7 @@
 mod account_locks;
 mod budget;
 mod discards;
+mod subtotals;
 
 use std::{
     collections::{HashMap, VecDeque},
@@ -31,8 +32,8 @@ use tallyhouse_rpc::{
     Chain, RpcError, ServiceContext,
     messages::{
         payment::{
-            AccountLock, AccountLockRequest, Discard, LockAccount, PayVoucher, ReportDiscard,
-            count_free_discards,
+            AccountLock, AccountLockRequest, Discard, ExchangeSubtotals, LockAccount, PayVoucher,
+            ReportDiscard, SubtotalReport, count_free_discards,
         },
         query::{AnswerTicket, FetchAnswer, MAX_REPLY_BYTES, QueryReply, TICKET_LIFETIME},
     },
@@ -41,7 +42,10 @@ use tallyhouse_rpc::{
 use tallyhouse_runtime::{Consumer, MemoryPool, Reservation};
 use tallyhouse_verifier::check_freshness;
 
-use self::{account_locks::AccountLocks, budget::count_inherited_answers, discards::DiscardLog};
+use self::{
+    account_locks::AccountLocks, budget::count_inherited_answers, discards::DiscardLog,
+    subtotals::SubtotalCache,
+};
 use crate::{admission::AdmittedQuery, credit_account::CreditAccount};
 
 const SETTLEMENT_INTERVAL: Duration = Duration::from_secs(3);
@@ -61,6 +65,7 @@ pub(crate) struct Billing {
     buyers: Mutex<HashMap<EscrowId, BuyerState>>,
     locks: AccountLocks,
     discards: DiscardLog,
+    subtotals: SubtotalCache,
     tickets: moka::sync::Cache<AnswerTicket, Arc<PendingAnswer>>,
     memory: MemoryPool,
 }
@@ -128,6 +133,7 @@ impl Billing {
             buyers: Mutex::new(buyers),
             locks: AccountLocks::default(),
             discards: DiscardLog::open(context.data_dir.join("discards-v1"))?,
+            subtotals: SubtotalCache::new(),
             tickets: moka::sync::Cache::builder()
                 .max_capacity(capacity_bytes)
                 .weigher(move |_, answer: &Arc<PendingAnswer>| {
@@ -147,6 +153,9 @@ impl Billing {
         context
             .router
             .register_method(&billing, Self::deliver_answer);
+        context
+            .router
+            .register_method(&billing, Self::exchange_subtotals);
         tokio::spawn(billing.clone().settle_periodically());
         Ok(billing)
     }
@@ -253,6 +262,16 @@ impl Billing {
         }
         let limit = count_free_discards(self.chain.genesis().parameters().credit_window_answers);
         (self.discards.add_discard(account, signed, limit.into())).map_err(RpcError::internal)
+    }
+
+    async fn exchange_subtotals(
+        self: Arc<Self>,
+        _peer: Option<NodeId>,
+        ExchangeSubtotals(signed): ExchangeSubtotals,
+    ) -> Result<Vec<Signed<SubtotalReport>>, RpcError> {
+        let SubtotalReport { table, cluster, .. } = signed.message;
+        let account = self.authenticate_buyer(&signed, table, cluster)?;
+        Ok(self.subtotals.add_report(account, signed))
     }
 
     async fn receive_payment(

@@ -2,7 +2,7 @@
 //!
 //! Vouchers are cumulative, so two machines with one key must not extend the same totals. Each
 //! locks the buyer's account at the coordinator, which returns the latest voucher, and unlocks it
-//! with the next voucher.
+//! with the next voucher. Where that fails, their [`Subtotal`]s show what is missing.
 
 use std::time::Duration;
 
@@ -85,4 +85,67 @@ pub struct ReportDiscard(pub Signed<Discard>);
 impl Rpc for ReportDiscard {
     const METHOD: &'static str = "/tallyhouse.v1.Query/ReportDiscard";
     type Response = Vec<Signed<Discard>>;
+}
+
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Totals {
+    pub answer_count: u64,
+    pub amount: u64,
+}
+
+impl Totals {
+    pub fn new(answer_count: u64, amount: u64) -> Self {
+        Self {
+            answer_count,
+            amount,
+        }
+    }
+
+    pub fn combine_fields(self, other: Self, combine: fn(u64, u64) -> u64) -> Self {
+        Self::new(
+            combine(self.answer_count, other.answer_count),
+            combine(self.amount, other.amount),
+        )
+    }
+
+    pub fn add_totals(&mut self, other: Self) {
+        *self = self.combine_fields(other, u64::saturating_add);
+    }
+
+    pub fn subtract_totals(&mut self, other: Self) {
+        *self = self.combine_fields(other, u64::saturating_sub);
+    }
+}
+
+/// The payments of one machine since some moment. No payment counts under two ids.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Subtotal {
+    pub id: [u8; 8],
+    /// The totals of the voucher that the first of these payments extended.
+    pub start: Totals,
+    pub paid: Totals,
+}
+
+/// Signed by a buyer for its other machines. It moves no credits.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub struct SubtotalReport {
+    pub table: TableId,
+    pub cluster: ClusterId,
+    pub subtotal: Subtotal,
+}
+
+impl Signable for SubtotalReport {
+    const NAMESPACE: &'static str = "tallyhouse/subtotal-report/v1";
+}
+
+/// The subtotals that a coordinator keeps for one key and table.
+pub const MAX_SUBTOTALS: usize = 64;
+
+/// Returns the latest subtotals of all the signer's machines.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ExchangeSubtotals(pub Signed<SubtotalReport>);
+
+impl Rpc for ExchangeSubtotals {
+    const METHOD: &'static str = "/tallyhouse.v1.Query/ExchangeSubtotals";
+    type Response = Vec<Signed<SubtotalReport>>;
 }
