@@ -231,6 +231,13 @@ def test_repeated_query_uses_the_budget_of_every_coordinator(network: Network) -
     assert "query_budget" in buyer.run_sql(COUNT_ROWS, expected_code=3).stderr
 
 
+def test_balance_that_equals_the_budget_buys_every_answer(network: Network) -> None:
+    buyer = create_buyer(network, "price = 10, query_budget = 5", balance=10 * 4 * 5)
+    for _ in range(4 * 5):
+        assert buyer.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
+    assert "query_budget" in buyer.run_sql(COUNT_ROWS, expected_code=3).stderr
+
+
 def test_last_credits_fund_a_live_coordinator(network: Network) -> None:
     buyers = [create_buyer(network, "price = 100", balance=150) for _ in range(4)]
     # The plan has the same first coordinator for every buyer, so one round kills that.

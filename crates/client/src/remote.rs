@@ -220,7 +220,7 @@ impl<'a> RemoteSource<'a> {
                 .check_price(&table.table.definition.name, terms.price)?;
             if terms.price > 0 {
                 coordinators = (self.wallet)
-                    .select_funded(table_id, terms.price, coordinators, self.deadline)
+                    .select_coordinators(table_id, terms, coordinators, self.deadline)
                     .await?;
             }
         }

@@ -267,10 +267,15 @@ mod tests {
                 compute_minimum_totals(&Vec::from_iter(subtotals))
             };
             for step in 0..200 {
+                let action = rng.random_range(0..7 + seed % 2);
+                if action == 7 {
+                    // A backup is restored after the payments that it interrupted have ended.
+                    accounts.iter_mut().for_each(Account::sign_debt);
+                }
                 let account = &mut accounts[rng.random_range(0..3)];
                 let earlier = *history.choose(&mut rng).unwrap();
                 account.start_day(seed % 2 * step / 20);
-                match rng.random_range(0..7 + seed % 2) {
+                match action {
                     0..2 => {
                         let price = rng.random_range(0..9);
                         account.pay_answer(price, 32);

@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use tallyhouse_ledger::{Operation, StateQuery, StateReader, TableId};
+use tallyhouse_ledger::{AggregateTerms, Escrow, Operation, StateQuery, StateReader, TableId};
 use tallyhouse_primitives::{ClusterId, NodeId};
 use tallyhouse_rpc::messages::chain::GetHeader;
 use tokio::time::Instant;
@@ -73,18 +73,75 @@ impl Wallet {
         surplus.map(|surplus| surplus.credits -= price).is_some()
     }
 
+    /// Returns an upper bound of the answers that `budget` still allows at `cluster`.
+    fn count_remaining_answers(
+        &self,
+        table: TableId,
+        cluster: ClusterId,
+        budget: Option<u64>,
+    ) -> Result<u64, ClientError> {
+        let Some(budget) = budget else {
+            return Ok(u64::MAX);
+        };
+        let account = self.read_account(table, cluster)?;
+        let paid_counts = [account.signed.answer_count, account.debt.answer_count];
+        Ok(paid_counts.into_iter().fold(budget, u64::saturating_sub))
+    }
+
+    /// Returns those `coordinators` at which `budget` may allow another answer.
+    fn list_within_budget(
+        &self,
+        table: TableId,
+        budget: Option<u64>,
+        coordinators: &[NodeId],
+    ) -> Result<Vec<NodeId>, ClientError> {
+        let mut nodes = Vec::new();
+        for &node in coordinators {
+            if self.count_remaining_answers(table, node.cluster, budget)? > 0 {
+                nodes.push(node);
+            }
+        }
+        Ok(nodes)
+    }
+
+    /// Returns the funded `coordinators`, and then those whose budget is used up, since a denial
+    /// needs the refusals of `f + 1`.
+    pub async fn select_coordinators(
+        self: &Arc<Self>,
+        table: TableId,
+        terms: &AggregateTerms,
+        mut coordinators: Vec<NodeId>,
+        deadline: Instant,
+    ) -> Result<Vec<NodeId>, ClientError> {
+        let (price, budget) = (terms.price, terms.query_budget);
+        let candidates = self.list_within_budget(table, budget, &coordinators)?;
+        if candidates.is_empty() {
+            return Ok(coordinators);
+        }
+        let funded = (self.select_funded(table, price, budget, candidates, deadline)).await;
+        // Reading the escrows can show that other machines have used up a budget.
+        let candidates = self.list_within_budget(table, budget, &coordinators)?;
+        if candidates.is_empty() {
+            return Ok(coordinators);
+        }
+        let funded = funded?;
+        coordinators.retain(|node| !candidates.contains(node) && !funded.contains(node));
+        Ok([funded, coordinators].concat())
+    }
+
     /// Returns those `coordinators` whose escrow covers `price`, after funding them if none does.
-    pub async fn select_funded(
+    async fn select_funded(
         self: &Arc<Self>,
         table: TableId,
         price: u64,
+        budget: Option<u64>,
         coordinators: Vec<NodeId>,
         deadline: Instant,
     ) -> Result<Vec<NodeId>, ClientError> {
         if self.try_spend_surplus(table, price, &coordinators) {
             return Ok(coordinators);
         }
-        (self.refill_targets.lock()).insert(table, (price, coordinators.clone()));
+        (self.refill_targets.lock()).insert(table, (price, budget, coordinators.clone()));
         let mut available = self.list_available(table, price, &coordinators)?;
         let needs_refill = |available: &[u64]| {
             available.iter().all(|credits| *credits < price)
@@ -102,7 +159,7 @@ impl Wallet {
         if needs_refill(&available) {
             let _refill = self.refill_lock.lock().await;
             if needs_refill(&self.list_available(table, price, &coordinators)?) {
-                self.refill_escrows(table, price, &coordinators, deadline)
+                self.refill_escrows(table, price, budget, &coordinators, deadline)
                     .await?;
             }
             available = self.list_available(table, price, &coordinators)?;
@@ -154,7 +211,8 @@ impl Wallet {
         let is_recent =
             (self.funds.lock().get(&table)).is_some_and(|x| x.read_at.elapsed() < min_age);
         let target = self.refill_targets.lock().get(&table).cloned();
-        let (wallet, Some((price, coordinators))) = (self.clone(), target.filter(|_| !is_recent))
+        let (wallet, Some((price, budget, coordinators))) =
+            (self.clone(), target.filter(|_| !is_recent))
         else {
             return;
         };
@@ -164,7 +222,7 @@ impl Wallet {
             };
             let deadline = Instant::now() + REFILL_TIMEOUT;
             wallet
-                .refill_escrows(table, price, &coordinators, deadline)
+                .refill_escrows(table, price, budget, &coordinators, deadline)
                 .await
         });
     }
@@ -232,10 +290,15 @@ impl Wallet {
         &self,
         table: TableId,
         price: u64,
+        budget: Option<u64>,
         coordinators: &[NodeId],
         deadline: Instant,
     ) -> Result<(), ClientError> {
         let mut balance = self.read_funds(table, 0, deadline).await?;
+        let coordinators = &self.list_within_budget(table, budget, coordinators)?;
+        if coordinators.is_empty() {
+            return Ok(());
+        }
         let coordinators = &match (1..coordinators.len() as u64).contains(&(balance / price)) {
             true => self.sort_by_liveness(coordinators).await,
             false => coordinators.to_vec(),
@@ -245,10 +308,8 @@ impl Wallet {
             .iter()
             .fold(balance, |sum, credits| sum.saturating_add(*credits));
         // Half of a small balance stays free, for other tables and for the busiest coordinators.
-        let target = price
-            * (total / price / (2 * coordinators.len() as u64))
-                .min(self.count_funded_answers(coordinators))
-                .max(1);
+        let full_count = self.count_funded_answers(coordinators);
+        let answer_count = (total / price / (2 * coordinators.len() as u64)).clamp(1, full_count);
         // A faulty coordinator that loses every answer must not draw the balance into its escrow.
         let lost_amounts = (coordinators.iter())
             .map(|node| {
@@ -260,7 +321,8 @@ impl Wallet {
         let max_faulty = self.session.genesis().max_faulty_clusters();
         let mut operations = Vec::new();
         for ((node, credits), lost) in coordinators.iter().zip(available).zip(&lost_amounts) {
-            if *lost > target / 2
+            if *lost > price * answer_count / 2
+                && lost_amounts.iter().any(|x| x < lost)
                 && lost_amounts.iter().filter(|x| *x >= lost).count() <= max_faulty
             {
                 continue;
@@ -269,6 +331,12 @@ impl Wallet {
                 self.get_committed_amount(table, node.cluster, price)?,
                 self.get_escrow(table, node.cluster),
             );
+            // Credits beyond the budget buy nothing, which only a large balance can spare at first.
+            let max_count = match escrow == Escrow::default() && answer_count == full_count {
+                true => full_count,
+                false => self.count_remaining_answers(table, node.cluster, budget)?,
+            };
+            let target = price * answer_count.min(max_count).max(1);
             let required = paid
                 .saturating_sub(escrow.settled_amount)
                 .saturating_add(target);

@@ -42,13 +42,15 @@ struct Surplus {
     counted_at: Instant,
 }
 
+/// The price, the query budget and the coordinators of a table's latest priced query.
+type RefillTarget = (u64, Option<u64>, Vec<NodeId>);
+
 pub(crate) struct Wallet {
     session: Arc<Session>,
     funds: Mutex<HashMap<TableId, Funds>>,
     surpluses: Mutex<HashMap<TableId, Surplus>>,
     refill_lock: tokio::sync::Mutex<()>,
-    /// The price and the coordinators of each table's latest priced query.
-    refill_targets: Mutex<HashMap<TableId, (u64, Vec<NodeId>)>>,
+    refill_targets: Mutex<HashMap<TableId, RefillTarget>>,
     /// The accounts for which a task waits for the coordinator's lock, with their payer locks.
     pending_payments: Mutex<HashMap<(TableId, NodeId), File>>,
     tasks: TaskTracker,
