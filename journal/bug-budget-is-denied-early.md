@@ -6,10 +6,8 @@
 
 **Cause.** Refusals by `f + 1` coordinators were final, but each has its own budget.
 
-**Fix.** Under a budget the client goes on to the others.
+**Fix.** Under a budget the client goes on to the others. It funds no more answers than a coordinator's budget still allows, except in a large balance's first funding. A coordinator that has lost many answers is refilled once it is the last with a budget.
 
-**Test.** `test_repeated_query_uses_the_budget_of_every_coordinator`.
+**Test.** `test_repeated_query_uses_the_budget_of_every_coordinator` and `test_balance_that_equals_the_budget_buys_every_answer`, which was denied before its 20th answer. The refill after lost answers has no test.
 
 **Cost.** A denial under a budget asks every coordinator.
-
-**What remains.** Credits in the escrow of a coordinator whose budget is used up buy no answer until they are withdrawn, so a balance of exactly 20 answers bought 18.

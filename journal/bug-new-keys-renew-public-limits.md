@@ -8,6 +8,14 @@
 
 **Cause.** Both limits are counted for each key, and keys are free.
 
-**Why it is open.** No fix was tried. It needs a deposit for each buyer, or payment before delivery, which would make buyers pay for unverified answers. Grants to named keys are not affected.
+**Why it is open.** No fix keeps the other promises. `PUBLIC` admits any key, a buyer pays only after it has verified an answer, only its signature moves credits, and it gets an unspent escrow back. Together they let any new key take an answer and leave without paying, and a node cannot tell that key from a new honest buyer.
+
+| Fix | Promise that it breaks |
+|---|---|
+| Payment before delivery, or a deposit that the operator can take | A faulty coordinator would be paid for no answer |
+| One window or budget for all keys of a `PUBLIC` grant | One buyer's free discards would lock out all others, and the budget is promised for each buyer |
+| A fee for each new key | A buyer pays only for answers |
+
+Grants to named keys are not affected.
 
 **Test.** `test_new_key_does_not_renew_the_budget_of_a_public_grant`, which is expected to fail.

@@ -11,3 +11,5 @@
 **Test.** `an_advance_is_used_up_after_a_price_cut`, which was an expected failure, and `a_large_overpayment_is_offset_over_days_without_filling_the_window`. Under varying prices the seeded test of `Account` now checks the exact amount in place of the count.
 
 **Cost.** The audit counts fewer answers than were returned, for the right amount. A large difference takes days: the tester's case had spent 21,300 on its first day, and less than one price of it stays unused.
+
+`a_large_overpayment_is_offset_on_the_same_day` shows that, and is expected to fail.

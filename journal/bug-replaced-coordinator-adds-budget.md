@@ -12,4 +12,4 @@
 
 **Cost.** Answers that read replicas gave before the budget was set now count too.
 
-**What remains.** The ledger does not know a replaced coordinator's unsettled and unpaid answers. The limit at each cluster, which is the promise, covers those.
+**What remains.** The ledger does not know a replaced coordinator's unsettled and unpaid answers. Only that coordinator and the buyer do, and either may be gone or lying. Counting its whole budget as used would deny answers that are promised. `test_coordinator_replaced_before_its_settlement_adds_no_answer` is the earlier form of the test, and is expected to fail.

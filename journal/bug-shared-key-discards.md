@@ -11,3 +11,5 @@
 **Test.** `test_discards_of_two_machines_do_not_lock_their_key_out`, which fails on 0.2.0. `test_discards_of_other_machines_do_not_lock_out_a_new_one` fails without the notes. `a_coordinator_cannot_invent_discards` checks replays.
 
 **Cost.** One more call for each free discard. While the windows stay full, each query takes one more attempt.
+
+**What remains.** Answers that killed processes fetched and never verified cannot be paid for, and must count in the window. Enough of them lock the key out. `answers_that_killed_processes_lost_do_not_lock_a_buyer_out` shows that, and is expected to fail.

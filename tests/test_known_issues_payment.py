@@ -21,6 +21,8 @@ COORDINATOR_COUNT = 4
 FREE_DISCARD_COUNT = 16
 # Three settlement intervals.
 SETTLEMENT_SECONDS = 9
+# Twice the time after which an unreachable coordinator is replaced.
+REPLACEMENT_SECONDS = 60
 
 
 @pytest.fixture(scope="module")
@@ -46,8 +48,9 @@ def count_settled_answers(network: Network, table: str) -> int:
 
 
 def find_account_file(network: Network, buyer: User) -> tuple[int, Path]:
-    """Return a cluster that has delivered an answer to `buyer`, and its file of that account."""
-    path = next(network.directory.glob(f"nodes/*/data/**/buyers-v1/*-{buyer.get_identity()}"))
+    """Return the cluster that last delivered an answer to `buyer`, and its file of that account."""
+    paths = network.directory.glob(f"nodes/*/data/**/buyers-v1/*-{buyer.get_identity()}")
+    path = max(paths, key=lambda path: path.stat().st_mtime_ns)
     node = path.relative_to(network.directory).parts[1]
     return int(node.removesuffix(".0")), path
 
@@ -83,3 +86,15 @@ def test_new_key_does_not_renew_the_budget_of_a_public_grant(network: Network) -
     exhaust_budget(request_answers(network.buyer, "samples"))
     is_answered = next(request_answers(create_user(network, "second-key"), "samples"))
     check_promise(not is_answered, "a new key without credits has a new query_budget")
+
+
+@mark_open_bug("replaced-coordinator-adds-budget", is_deterministic=False)
+def test_coordinator_replaced_before_its_settlement_adds_no_answer(tmp_path: Path) -> None:
+    with run_small_network(tmp_path, "--clusters=5") as network:
+        create_table(network, "budgets", "price = 5, query_budget = 1")
+        outcomes = request_answers(network.buyer, "budgets")
+        exhaust_budget(outcomes)
+        cluster, _ = find_account_file(network, network.buyer)
+        network.kill_clusters([cluster])
+        is_answered = poll_condition(lambda: next(outcomes), REPLACEMENT_SECONDS)
+        check_promise(not is_answered, "the replacement gave an answer beyond all budgets")

@@ -5,19 +5,17 @@ from pathlib import Path
 import pytest
 
 from known_issues import create_user, poll_condition, run_small_network
-from network import wait_until
+from network import Network, wait_until
 from test_credits import run_credits
 from test_known_issues_payment import (
     COORDINATOR_COUNT,
+    REPLACEMENT_SECONDS,
     count_settled_answers,
     create_table,
     exhaust_budget,
     find_account_file,
     request_answers,
 )
-
-# Twice the time after which an unreachable coordinator is replaced.
-REPLACEMENT_SECONDS = 60
 
 
 def test_replaced_coordinator_does_not_add_a_budget(tmp_path: Path) -> None:
@@ -65,24 +63,33 @@ def test_coordinator_that_cannot_store_accounts_locks_no_credits(tmp_path: Path)
         assert "balance is 0" in buyer.run_sql(sql, expected_code=3).stderr
 
 
+def lose_first_voucher(network: Network) -> str:
+    """Return a table with one bought answer. Try again if its settlement preceded the loss."""
+    for index in range(3):
+        table = f"vouchers_{index}"
+        create_table(network, table, "price = 5")
+        network.buyer.run_sql(f"SELECT sum(weight) FROM {table}")
+        # A power loss, which loses the unsynced file of the account.
+        cluster, path = find_account_file(network, network.buyer)
+        network.kill_clusters([cluster])
+        path.unlink()
+        network.start_nodes()
+        if count_settled_answers(network, table) == 0:
+            break
+    return table
+
+
 @pytest.mark.parametrize("is_closed", [False, True])
 def test_two_machines_pay_for_every_answer_after_a_voucher_is_lost(
     tmp_path: Path, is_closed: bool
 ) -> None:
     with run_small_network(tmp_path) as network:
         first, second = network.buyer, create_user(network, "laptop", key_name="buyer")
-        create_table(network, "vouchers", "price = 5")
-        sql, expected_count = "SELECT sum(weight) FROM vouchers", 2 if is_closed else 3
-        first.run_sql(sql)
-        # A power loss before the settlement, which loses the unsynced file of the account.
-        cluster, path = find_account_file(network, first)
-        network.kill_clusters([cluster])
-        path.unlink()
-        network.start_nodes()
-        second.run_sql(sql)
+        table, expected_count = lose_first_voucher(network), 2 if is_closed else 3
+        second.run_sql(f"SELECT sum(weight) FROM {table}")
         if is_closed:
-            run_credits(first, "close", "vouchers")
+            run_credits(first, "close", table)
         else:
-            first.run_sql(sql)
-        wait_until(lambda: count_settled_answers(network, "vouchers") >= expected_count)
-        assert count_settled_answers(network, "vouchers") == expected_count
+            first.run_sql(f"SELECT sum(weight) FROM {table}")
+        wait_until(lambda: count_settled_answers(network, table) >= expected_count)
+        assert count_settled_answers(network, table) == expected_count

@@ -238,6 +238,33 @@ def test_balance_that_equals_the_budget_buys_every_answer(network: Network) -> N
     assert "query_budget" in buyer.run_sql(COUNT_ROWS, expected_code=3).stderr
 
 
+def discard_distinct_answers(buyer: User, count: int) -> None:
+    """Run statements that fail after delivery. Each plan has its own order of coordinators."""
+    with connect_to_proxy(buyer) as connection:
+        for index in range(count):
+            with pytest.raises(psycopg.errors.DivisionByZero):
+                connection.execute(f"SELECT 1 / (0 * sum({index + 2} * weight)) FROM cargo")
+
+
+def test_price_increase_after_free_discards_locks_no_buyer_out(network: Network) -> None:
+    buyer = create_buyer(network, "price = 1, arithmetic = true", balance=400)
+    discard_distinct_answers(buyer, 32)
+    network.owner.run_sql(
+        f"GRANT AGGREGATE ON cargo TO '{buyer.get_identity()}' WITH (price = 100)"
+    )
+    buyer.run_command("credits", "accept", "cargo", 100)
+    for _ in range(2):
+        assert buyer.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
+
+
+def test_escrow_is_refilled_beyond_the_discards_of_another_machine(network: Network) -> None:
+    first = create_buyer(network, "price = 1, arithmetic = true", balance=56)
+    discard_distinct_answers(first, 32)
+    with connect_to_proxy(copy_profile(first)) as connection:
+        for _ in range(22):
+            assert connection.execute(COUNT_ROWS).fetchall() == [(ROW_COUNT,)]
+
+
 def test_last_credits_fund_a_live_coordinator(network: Network) -> None:
     buyers = [create_buyer(network, "price = 100", balance=150) for _ in range(4)]
     # The plan has the same first coordinator for every buyer, so one round kills that.

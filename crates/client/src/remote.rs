@@ -41,7 +41,7 @@ use crate::{
     query::Attempt,
     routing::rank_coordinators,
     views::find_view,
-    wallet::{Wallet, is_window_refusal},
+    wallet::{Wallet, is_escrow_refusal, is_window_refusal},
 };
 
 const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(100);
@@ -320,6 +320,10 @@ impl<'a> RemoteSource<'a> {
         let max_faulty = self.session.genesis().max_faulty_clusters();
         let is_refused = (errors.iter())
             .any(|x| matches!(x.get_class(), ErrorClass::Benign | ErrorClass::Refusal));
+        let escrow_refusal_count = errors
+            .iter()
+            .filter(|x| is_escrow_refusal(&x.message))
+            .count();
         let mut window_refusals = errors.clone();
         window_refusals.retain(|error| is_window_refusal(&error.message));
         let error = ClientError::from_attempts(errors, max_faulty);
@@ -331,7 +335,8 @@ impl<'a> RemoteSource<'a> {
                 .get_aggregate_terms()
                 .is_some_and(|terms| terms.price > 0)
         {
-            self.wallet.invalidate_funds(table_id);
+            self.wallet
+                .invalidate_funds(table_id, escrow_refusal_count > max_faulty);
             // Over `f` clusters have refused, so a liar alone gets nothing for discarded answers.
             let includes_discards = window_refusals.len() > max_faulty;
             if let Some(refusal) = window_refusals.first() {

@@ -77,6 +77,10 @@ impl CreditAccount {
         self.applied_amount = self.applied_amount.max(paid.amount);
     }
 
+    pub fn get_unpaid_amount(&self) -> u64 {
+        (self.unpaid_price.saturating_mul(self.unpaid_count)).saturating_sub(self.discount)
+    }
+
     /// Forgets the unpaid answers of days before `today`.
     pub fn expire_unpaid(&mut self, today: u64) {
         if self.day < today {

@@ -244,11 +244,13 @@ async fn interrupted_commands_do_not_fill_the_credit_windows() {
     .await;
 }
 
-/// Fetches an encoded answer from the first coordinator. Returns `None` if the credit window is full.
-async fn take_answer(fixture: &Fixture) -> Option<Vec<u8>> {
+/// Fetches an encoded answer from a coordinator. Returns `None` if the credit window is full.
+async fn take_answer(fixture: &Fixture, coordinator_index: usize) -> Option<Vec<u8>> {
     let attempt = || async {
         let table = fixture.read_table(&fixture.buyer).await;
-        let call = fixture.sign_request(&fixture.buyer, &table, &build_allowed_plan());
+        let mut call = fixture.sign_request(&fixture.buyer, &table, &build_allowed_plan());
+        call.request.message.coordinator = fixture.list_coordinators(&table)[coordinator_index];
+        call.request = fixture.buyer.session().sign(call.request.message);
         let take = async {
             let reply = fixture.send_request(&call).await?;
             let request = FetchAnswer(reply.ticket.unwrap());
@@ -270,7 +272,7 @@ async fn take_answer(fixture: &Fixture) -> Option<Vec<u8>> {
 }
 
 async fn count_taken_answers(fixture: &Fixture, attempt_count: u64) -> u64 {
-    let answers = join_all((0..attempt_count).map(|_| take_answer(fixture))).await;
+    let answers = join_all((0..attempt_count).map(|_| take_answer(fixture, 0))).await;
     answers.iter().flatten().count() as u64
 }
 
@@ -301,7 +303,7 @@ async fn a_buyer_gets_no_more_unpaid_answers_than_the_credit_window() {
     for reply in join_all((0..window + 1).map(|_| fixture.send_plan(&fixture.buyer, &plan))).await {
         assert_eq!(reply.unwrap().2.answer.len(), 0);
     }
-    let encoded = take_answer(&fixture).await.unwrap();
+    let encoded = take_answer(&fixture, 0).await.unwrap();
     codec::decode::<Answer>(&encoded).unwrap();
     let mut taken_counts = vec![1 + count_taken_answers(&fixture, window + 8).await];
 
@@ -330,6 +332,22 @@ async fn a_buyer_gets_no_more_unpaid_answers_than_the_credit_window() {
         assert_eq!(taken_counts, [window, 12, 0]);
     }
     assert!(taken_counts.iter().sum::<u64>() <= 2 * window + 12);
+}
+
+/// An open bug: journal/bug-shared-key-discards.md.
+#[tokio::test(flavor = "multi_thread")]
+#[should_panic(expected = "the buyer is locked out")]
+async fn answers_that_killed_processes_lost_do_not_lock_a_buyer_out() {
+    let fixture = Fixture::start_with_rows().await;
+    // Under a budget, the windows do not open at midnight.
+    (fixture.grant_aggregate("price = 5, query_budget = 1000")).await;
+    run_sql(&fixture.buyer, COUNT_ROWS).await.unwrap();
+    wait_until_spent(&fixture.buyer, 5).await;
+    for index in 0..fixture.network.genesis().candidate_count() {
+        while take_answer(&fixture, index).await.is_some() {}
+    }
+    let result = timeout(TIMEOUT / 24, run_sql(&fixture.buyer, COUNT_ROWS)).await;
+    assert!(matches!(result, Ok(Ok(_))), "the buyer is locked out");
 }
 
 #[tokio::test(flavor = "multi_thread")]

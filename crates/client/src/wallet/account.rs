@@ -361,6 +361,21 @@ mod tests {
         assert_eq!(account.debt.amount, 20 * 50);
     }
 
+    /// An open bug: journal/bug-price-cut-forfeits-advance.md.
+    #[test]
+    #[should_panic(expected = "the advance was not used up")]
+    fn a_large_overpayment_is_offset_on_the_same_day() {
+        let mut account = Account::default();
+        account.record_verification(100, false);
+        account.pay_in_advance(false);
+        account.discard_answer(100, 32);
+        for _ in 0..100 {
+            account.record_verification(1, false);
+            account.pay_answer(1, 32);
+        }
+        assert_eq!(account.debt.amount, 100, "the advance was not used up");
+    }
+
     #[test]
     fn an_account_without_an_overpayment_keeps_its_encoding() {
         let stored = [1, 5, 0, 0, 0, 0, 7, 0, 0, 0, 0, 0, 2];

@@ -228,8 +228,11 @@ impl Wallet {
     }
 
     /// Makes the next query read the escrows again. Another machine or `credits close` can empty them.
-    pub fn invalidate_funds(&self, table: TableId) {
-        (self.funds.lock().entry(table)).and_modify(|funds| funds.is_outdated = true);
+    pub fn invalidate_funds(&self, table: TableId, is_insufficient: bool) {
+        (self.funds.lock().entry(table)).and_modify(|funds| {
+            funds.is_outdated = true;
+            funds.is_insufficient |= is_insufficient;
+        });
         self.surpluses.lock().remove(&table);
     }
 
@@ -279,6 +282,7 @@ impl Wallet {
                 height,
                 read_at: Instant::now(),
                 is_outdated: false,
+                is_insufficient: false,
             },
         );
         self.surpluses.lock().remove(&table);
@@ -294,6 +298,7 @@ impl Wallet {
         coordinators: &[NodeId],
         deadline: Instant,
     ) -> Result<(), ClientError> {
+        let refused_funds = (self.funds.lock().get(&table).cloned()).filter(|x| x.is_insufficient);
         let mut balance = self.read_funds(table, 0, deadline).await?;
         let coordinators = &self.list_within_budget(table, budget, coordinators)?;
         if coordinators.is_empty() {
@@ -304,6 +309,16 @@ impl Wallet {
             false => coordinators.to_vec(),
         };
         let available = self.list_available(table, price, coordinators)?;
+        // An escrow must also cover the unpaid answers of other machines, at most one credit window.
+        // So what seems to remain of a refused one counts as taken, unless it was refilled since.
+        let max_taken = price.saturating_mul(self.get_window_answers());
+        let is_taken = |cluster, credits| {
+            let sum_deposits =
+                |escrow: &Escrow| escrow.balance.saturating_add(escrow.settled_amount);
+            let refused = refused_funds.as_ref().and_then(|x| x.escrows.get(&cluster));
+            credits < max_taken
+                && refused.map(sum_deposits) == Some(sum_deposits(&self.get_escrow(table, cluster)))
+        };
         let total = available
             .iter()
             .fold(balance, |sum, credits| sum.saturating_add(*credits));
@@ -337,10 +352,16 @@ impl Wallet {
                 false => self.count_remaining_answers(table, node.cluster, budget)?,
             };
             let target = price * answer_count.min(max_count).max(1);
+            let taken = if is_taken(node.cluster, credits) {
+                credits
+            } else {
+                0
+            };
             let required = paid
                 .saturating_sub(escrow.settled_amount)
+                .saturating_add(taken)
                 .saturating_add(target);
-            if credits < price.max(target / 2)
+            if credits - taken < price.max(target / 2)
                 && let Some(rest) = balance.checked_sub(required.saturating_sub(escrow.balance))
             {
                 balance = rest;

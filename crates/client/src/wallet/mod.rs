@@ -33,6 +33,8 @@ struct Funds {
     read_at: Instant,
     /// Whether a coordinator has refused this key since, so that the escrows may have changed.
     is_outdated: bool,
+    /// Whether over `f` of those refusals were for an insufficient escrow.
+    is_insufficient: bool,
 }
 
 /// The credits that each escrow of `coordinators` has beyond its refill threshold.
@@ -60,6 +62,11 @@ pub(crate) struct Wallet {
 /// kind as an empty escrow or a full queue, which no payment cures.
 pub(crate) fn is_window_refusal(message: &str) -> bool {
     message.contains("credit window")
+}
+
+/// As [`is_window_refusal`], for `Rejection::InsufficientEscrow`.
+pub(crate) fn is_escrow_refusal(message: &str) -> bool {
+    message.contains("open escrow")
 }
 
 impl Wallet {

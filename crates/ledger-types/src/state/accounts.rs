@@ -129,7 +129,7 @@ impl Escrow {
     /// Decides whether a cluster gives the buyer one more answer under `terms`.
     ///
     /// `voucher` is the buyer's latest voucher for the cluster (zero totals if there is none), and
-    /// `unpaid_count` the delivered answers that it does not cover.
+    /// `unpaid_count` the delivered answers that it does not cover, which cost `unpaid_amount`.
     ///
     /// # Soundness
     ///
@@ -141,6 +141,7 @@ impl Escrow {
         terms: &AggregateTerms,
         voucher: &Voucher,
         unpaid_count: u64,
+        unpaid_amount: u64,
     ) -> Result<(), Rejection> {
         let paid_count = voucher.answer_count.max(self.settled_answer_count);
         if let Some(budget) = terms.query_budget
@@ -159,7 +160,9 @@ impl Escrow {
             });
         }
         let unsettled = voucher.amount.saturating_sub(self.settled_amount);
-        let required = unsettled.saturating_add(terms.price.saturating_mul(unpaid_count + 1));
+        let required = unsettled
+            .saturating_add(unpaid_amount.min(terms.price.saturating_mul(unpaid_count)))
+            .saturating_add(terms.price);
         let available = self.withdrawable_at_ms.map_or(self.balance, |_| 0);
         if available < required {
             return Err(Rejection::InsufficientEscrow {

@@ -207,7 +207,13 @@ fn admission_enforces_the_escrow_the_credit_window_and_the_budget() {
             answer_count,
             amount: price * answer_count,
         };
-        escrow.check_admission(&parameters, &terms, &voucher, unpaid_count)
+        escrow.check_admission(
+            &parameters,
+            &terms,
+            &voucher,
+            unpaid_count,
+            price * unpaid_count,
+        )
     };
     assert_eq!(check(open, 5, None, 6, 3), Ok(()));
     assert_error!(

@@ -355,7 +355,11 @@ impl Billing {
         }
         buyer.account.expire_unpaid(today);
         let parameters = self.chain.genesis().parameters();
-        let result = escrow.check_admission(parameters, terms, &paid, buyer.account.unpaid_count);
+        let (count, amount) = (
+            buyer.account.unpaid_count,
+            buyer.account.get_unpaid_amount(),
+        );
+        let result = escrow.check_admission(parameters, terms, &paid, count, amount);
         result.map_err(|rejection| match rejection {
             // A voucher or a refill may be on its way, so the buyer retries.
             Rejection::CreditWindowFull { .. } | Rejection::InsufficientEscrow { .. }
