@@ -21,6 +21,7 @@ Release 0.3.0 fixes bugs whose causes are in the ledger's rules, in plans and in
 | Plans: Superset's time grains under an aggregate grant | The head's version |
 | Plans: `HAVING` below fallible aggregates, month tables for distant dates, a day sum for averages and quotients of intervals, and a discrete percentile and a count beside a `percentile_cont` of intervals. Text lists of over 40 constants use range checks | The head's version |
 | Validators announce large records on mesh channel 6, and fetch them with `GetPendingRecord` | The tip's version |
+| The operation `RequireBalance` | The block's version |
 | The calls `ReportDiscard` and `ExchangeSubtotals`, and a coordinator's `discards-v1/` | Nothing: older coordinators refuse the calls |
 | Circuit version 3: a public limit on groups under fixed classes, and text `IN` lists. `RowSample(n)` delivers only `n` rows | The head's version |
 | Heartbeats have `memory_budget_mib`, and transactions cannot grow the state beyond a share of it | The block's version |

@@ -238,17 +238,10 @@ def test_balance_that_equals_the_budget_buys_every_answer(network: Network) -> N
     assert "query_budget" in buyer.run_sql(COUNT_ROWS, expected_code=3).stderr
 
 
-def discard_distinct_answers(buyer: User, count: int) -> None:
-    """Run statements that fail after delivery. Each plan has its own order of coordinators."""
-    with connect_to_proxy(buyer) as connection:
-        for index in range(count):
-            with pytest.raises(psycopg.errors.DivisionByZero):
-                connection.execute(f"SELECT 1 / (0 * sum({index + 2} * weight)) FROM cargo")
-
-
 def test_price_increase_after_free_discards_locks_no_buyer_out(network: Network) -> None:
-    buyer = create_buyer(network, "price = 1, arithmetic = true", balance=400)
-    discard_distinct_answers(buyer, 32)
+    buyer = create_buyer(network, "price = 1", balance=56)
+    discard_answers([buyer], 32)
+    network.owner.run_command("credits", "transfer", buyer.get_identity(), 400)
     network.owner.run_sql(
         f"GRANT AGGREGATE ON cargo TO '{buyer.get_identity()}' WITH (price = 100)"
     )
@@ -258,11 +251,24 @@ def test_price_increase_after_free_discards_locks_no_buyer_out(network: Network)
 
 
 def test_escrow_is_refilled_beyond_the_discards_of_another_machine(network: Network) -> None:
-    first = create_buyer(network, "price = 1, arithmetic = true", balance=56)
-    discard_distinct_answers(first, 32)
+    first = create_buyer(network, "price = 1", balance=56)
+    discard_answers([first], 32)
     with connect_to_proxy(copy_profile(first)) as connection:
         for _ in range(22):
             assert connection.execute(COUNT_ROWS).fetchall() == [(ROW_COUNT,)]
+
+
+def test_concurrent_first_queries_leave_credits_for_every_table(network: Network) -> None:
+    buyer = create_buyer(network, "price = 1", balance=1_000)
+    tables, identity = [f"cargo_{index}" for index in range(5)], buyer.get_identity()
+    for table in tables:
+        network.owner.run_sql(f"""
+            CREATE TABLE {table} (weight INTEGER);
+            INSERT INTO {table} VALUES {", ".join(["(1)"] * 10)};
+            GRANT AGGREGATE ON {table} TO '{identity}' WITH (price = 1)""")
+    with ThreadPoolExecutor(len(tables)) as executor:
+        results = executor.map(buyer.query_rows, [f"SELECT count(*) FROM {x}" for x in tables])
+        assert list(results) == [[[10]]] * len(tables)
 
 
 def test_last_credits_fund_a_live_coordinator(network: Network) -> None:

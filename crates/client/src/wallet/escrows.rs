@@ -3,7 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::future::join_all;
-use tallyhouse_ledger::{AggregateTerms, Escrow, Operation, StateQuery, StateReader, TableId};
+use tallyhouse_ledger::{
+    AggregateTerms, Escrow, Operation, Rejection, StateQuery, StateReader, TableId,
+};
 use tallyhouse_primitives::{ClusterId, NodeId};
 use tallyhouse_rpc::messages::chain::GetHeader;
 use tokio::time::Instant;
@@ -273,6 +275,7 @@ impl Wallet {
             )
         });
         let read = read.await?;
+        let format_version = read.header().version;
         let (height, (balance, escrows)) = (read.header().height, read.value);
         self.funds.lock().insert(
             table,
@@ -280,6 +283,7 @@ impl Wallet {
                 balance,
                 escrows: escrows.into_iter().collect(),
                 height,
+                format_version,
                 read_at: Instant::now(),
                 is_outdated: false,
                 is_insufficient: false,
@@ -289,7 +293,6 @@ impl Wallet {
         Ok(balance)
     }
 
-    /// Spreads the balance over the escrows that are low.
     async fn refill_escrows(
         &self,
         table: TableId,
@@ -298,11 +301,28 @@ impl Wallet {
         coordinators: &[NodeId],
         deadline: Instant,
     ) -> Result<(), ClientError> {
+        while !(self.try_refill_escrows(table, price, budget, coordinators, deadline)).await? {}
+        Ok(())
+    }
+
+    /// Spreads the balance over the escrows that are low. Returns `false` if another transaction has
+    /// lowered the balance meanwhile.
+    async fn try_refill_escrows(
+        &self,
+        table: TableId,
+        price: u64,
+        budget: Option<u64>,
+        coordinators: &[NodeId],
+        deadline: Instant,
+    ) -> Result<bool, ClientError> {
         let refused_funds = (self.funds.lock().get(&table).cloned()).filter(|x| x.is_insufficient);
-        let mut balance = self.read_funds(table, 0, deadline).await?;
+        let initial_balance = self
+            .read_funds(table, self.get_funds_height(table), deadline)
+            .await?;
+        let mut balance = initial_balance;
         let coordinators = &self.list_within_budget(table, budget, coordinators)?;
         if coordinators.is_empty() {
-            return Ok(());
+            return Ok(true);
         }
         let coordinators = &match (1..coordinators.len() as u64).contains(&(balance / price)) {
             true => self.sort_by_liveness(coordinators).await,
@@ -372,13 +392,22 @@ impl Wallet {
                 });
             }
         }
-        if !operations.is_empty() {
-            let header = self
-                .session
-                .execute_transaction(operations, deadline)
-                .await?;
-            self.read_funds(table, header.height, deadline).await?;
+        if operations.is_empty() {
+            return Ok(true);
         }
-        Ok(())
+        // Concurrent refills for other tables must not each take half of the same balance.
+        if (self.funds.lock().get(&table)).is_some_and(|funds| funds.format_version >= 3) {
+            let minimum = balance.min(initial_balance - balance);
+            operations.push(Operation::RequireBalance { minimum });
+        }
+        let (header, result) = self
+            .session
+            .commit_transaction(operations, deadline)
+            .await?;
+        self.read_funds(table, header.height, deadline).await?;
+        match result {
+            Err(Rejection::InsufficientBalance { .. }) => Ok(false),
+            result => Ok(result.map(|()| true)?),
+        }
     }
 }

@@ -148,6 +148,11 @@ pub enum Operation {
         page_index: u16,
         page: FingerprintPage,
     },
+    /// Fails unless the signer's balance is at least `minimum`.
+    RequireBalance {
+        #[serde(serialize_with = "Extension::<3>::serialize_variant")]
+        minimum: u64,
+    },
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]

@@ -19,15 +19,23 @@ impl Executor {
         self.state.update::<Accounts>((), key, update);
     }
 
-    /// Subtracts `amount` from a balance.
-    pub(super) fn debit_account(&mut self, key: Identity, amount: u64) -> Result<(), Rejection> {
+    pub(super) fn compute_remaining_balance(
+        &self,
+        key: Identity,
+        amount: u64,
+    ) -> Result<u64, Rejection> {
         let available = self.state.get_account(key).balance;
-        let balance = available
+        available
             .checked_sub(amount)
             .ok_or(Rejection::InsufficientBalance {
                 available,
                 required: amount,
-            })?;
+            })
+    }
+
+    /// Subtracts `amount` from a balance.
+    pub(super) fn debit_account(&mut self, key: Identity, amount: u64) -> Result<(), Rejection> {
+        let balance = self.compute_remaining_balance(key, amount)?;
         self.update_account(key, |account| account.balance = balance);
         Ok(())
     }

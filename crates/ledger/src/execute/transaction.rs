@@ -160,6 +160,9 @@ impl Executor {
                 Ok(())
             }
             Operation::WithdrawEscrows { table } => self.withdraw_escrows(signer, table),
+            Operation::RequireBalance { minimum } => {
+                self.compute_remaining_balance(signer, minimum).map(drop)
+            }
             Operation::ReserveValues {
                 table,
                 nonce,
