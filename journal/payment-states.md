@@ -12,7 +12,7 @@ The client and the coordinator each counted deliveries, and nothing reconciled t
 | Fetched | Yes, or possibly if the reply was lost | Verified or lost. A refusal returns it to "ticket" |
 | Verified | Yes | Paid, advanced or discarded |
 | Advanced | No | Paid, which uses the advance up, or discarded, which leaves it to the next answer |
-| Discarded | Until the day ends | Free for the key's first 16. Advanced if over `f` clusters refuse the key |
+| Discarded | Until the day ends | Free for the key's first 16, and if its delivery was late. Advanced if over `f` clusters refuse the key |
 | Lost | Until the day ends | Never paid |
 
 Two rules follow. **Payments never exceed verified answers**, whatever a node says. And they equal the returned answers, plus discards beyond the free ones, plus the advance. A full window is therefore opened by paying for something verified, and that costs nothing once another answer is returned.

@@ -1,6 +1,9 @@
 //! What a buyer owes for one answer, from its arrival until it is paid or discarded.
 
-use std::sync::Arc;
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, Ordering},
+};
 
 use parking_lot::Mutex;
 use tallyhouse_ledger::{TableId, Voucher};
@@ -16,6 +19,7 @@ pub(crate) struct Charge {
     /// Unverified. It is ahead of the local totals if those were lost.
     coordinator_voucher: Option<Signed<Voucher>>,
     stage: Mutex<Stage>,
+    is_late: AtomicBool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -42,12 +46,18 @@ impl Charge {
             price,
             coordinator_voucher,
             stage: Mutex::new(Stage::NotOwed),
+            is_late: AtomicBool::new(false),
         }
     }
 
     /// Records that the coordinator may have delivered the answer.
     pub fn record_fetch(&self) {
         *self.stage.lock() = Stage::Fetched;
+    }
+
+    /// Records that the coordinator did not deliver in time, so that discarding the answer is free.
+    pub fn record_late_delivery(&self) {
+        self.is_late.store(true, Ordering::Relaxed);
     }
 
     pub fn record_verification(&self, has_budget: bool) -> Result<(), ClientError> {
@@ -82,7 +92,10 @@ impl Drop for Charge {
             Stage::Fetched => None,
             Stage::Verified => Some(self.price),
         };
-        if let Err(error) = (self.wallet).discard_answer(self.table, self.coordinator, price) {
+        let is_late = *self.is_late.get_mut();
+        if let Err(error) =
+            (self.wallet).discard_answer(self.table, self.coordinator, price, is_late)
+        {
             tracing::warn!(%error, "a discarded answer was not recorded");
         }
     }

@@ -13,6 +13,7 @@ use crate::{
     delivery::Delivery,
     remote::{HeaderMinimum, OVERTAKEN_SQLSTATE, Purchases, RemoteSource},
     retry_until,
+    routing::SlowDownloads,
     tables::UNKNOWN_TABLE_SQLSTATE,
     work_queue::WorkQueue,
 };
@@ -24,6 +25,7 @@ pub(crate) type RemoteCatalog<'a> = RecordingCatalog<RemoteSource<'a>>;
 pub(crate) struct Attempt {
     pub delivery: Arc<Delivery>,
     pub purchases: Arc<Purchases>,
+    pub slow_downloads: Arc<SlowDownloads>,
     pub minimum: HeaderMinimum,
     /// The start of the statement.
     pub start: Instant,
@@ -34,6 +36,7 @@ impl Attempt {
         Ok(Self {
             delivery: Arc::new(Delivery::new(client.session(), &client.delivery_gate)),
             purchases: Arc::default(),
+            slow_downloads: Arc::default(),
             start: Instant::now(),
             minimum: HeaderMinimum {
                 height: client.session().get_write_height()?,
@@ -85,20 +88,13 @@ impl Client {
     where
         F: Future<Output = Result<T, ClientError>>,
     {
-        let Attempt {
-            delivery,
-            purchases,
-            minimum,
-            start,
-        } = attempt;
-        let (delivery, purchases, evaluate) = (&delivery, &purchases, &evaluate);
+        let (first, evaluate) = (&attempt, &evaluate);
+        let (delivery, minimum) = (&first.delivery, first.minimum);
         let attempt = |minimum| async move {
             loop {
                 let attempt = Attempt {
-                    delivery: delivery.clone(),
-                    purchases: purchases.clone(),
                     minimum,
-                    start,
+                    ..first.clone()
                 };
                 let source = RemoteSource::new(self, attempt, deadline);
                 let mut catalog = RecordingCatalog::new(source, self.namespace());

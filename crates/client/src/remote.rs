@@ -39,7 +39,7 @@ use crate::{
     error::NODE_OVERLOADED_SQLSTATE,
     price_limit::PriceLimit,
     query::Attempt,
-    routing::rank_coordinators,
+    routing::{SlowDownloads, rank_coordinators},
     views::find_view,
     wallet::{Wallet, is_escrow_refusal, is_window_refusal},
 };
@@ -73,6 +73,7 @@ pub(crate) struct RemoteSource<'a> {
     price_limit: &'a PriceLimit,
     delivery: Arc<Delivery>,
     purchases: Arc<Purchases>,
+    slow_downloads: Arc<SlowDownloads>,
     minimum: HeaderMinimum,
     start: Instant,
     deadline: Instant,
@@ -100,6 +101,7 @@ impl<'a> RemoteSource<'a> {
         Attempt {
             delivery,
             purchases,
+            slow_downloads,
             minimum,
             start,
         }: Attempt,
@@ -112,6 +114,7 @@ impl<'a> RemoteSource<'a> {
             price_limit: &client.price_limit,
             delivery,
             purchases,
+            slow_downloads,
             minimum,
             deadline,
             start,
@@ -224,6 +227,10 @@ impl<'a> RemoteSource<'a> {
                     .await?;
             }
         }
+        self.slow_downloads.sort_coordinators(&mut coordinators);
+        let get_download_time = |node| self.session.pool().get_download_time(node);
+        let download_times =
+            BTreeMap::from_iter(coordinators.iter().map(|x| (*x, get_download_time(*x))));
         let (mut errors, funded_coordinators) = (Vec::new(), coordinators.clone());
         while !coordinators.is_empty() {
             let (start, pending_count) = (Instant::now(), &AtomicUsize::new(0));
@@ -301,6 +308,12 @@ impl<'a> RemoteSource<'a> {
                     answer.map(|answer| PlanAnswer { charge, ..answer })
                 }
             };
+            let download_time = get_download_time(coordinator) - download_times[&coordinator];
+            (self.slow_downloads).record_download(
+                coordinator,
+                table.header().height,
+                download_time,
+            );
             match result {
                 Ok(answer) => return Ok(answer),
                 Err(error) => {

@@ -1,10 +1,39 @@
 //! The order in which a plan is sent to a table's coordinators.
 
+use std::time::Duration;
+
+use parking_lot::Mutex;
 use tallyhouse_ledger::{Lane, LaneId, Replication, StateQuery, StateReader, TableId};
 use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::messages::state::HeaderChoice;
 
 use crate::{ClientError, Session, TableSnapshot, caches::QueryCaches};
+
+/// A third of the age at which an answer is stale.
+const SLOW_DOWNLOAD_TIME: Duration = Duration::from_millis(3_300);
+
+/// The coordinators whose answers to one statement arrived slowly, with the attempts' heights.
+#[derive(Default)]
+pub(crate) struct SlowDownloads(Mutex<Vec<(NodeId, u64)>>);
+
+impl SlowDownloads {
+    pub fn record_download(&self, node: NodeId, height: u64, duration: Duration) {
+        let mut downloads = self.0.lock();
+        if duration >= SLOW_DOWNLOAD_TIME && !downloads.contains(&(node, height)) {
+            downloads.push((node, height));
+        }
+    }
+
+    /// Moves the first slow coordinator back at once. If the next is slow too, the client's link may be
+    /// the cause, so each other one gets a second attempt, in which it omits the pieces that it has sent.
+    pub fn sort_coordinators(&self, coordinators: &mut [NodeId]) {
+        let downloads = self.0.lock();
+        coordinators.sort_by_key(|node| {
+            let weighted = downloads.first().into_iter().chain(&*downloads);
+            weighted.filter(|(other, _)| other == node).count() / 2
+        });
+    }
+}
 
 /// Returns the coordinators of `table` in an order that depends only on `plan_id`, so that equal
 /// plans meet one cache, and the plans about one busy key do not meet on one node.

@@ -84,6 +84,11 @@ impl Pool {
         self.round_trips.get_contact(node)?.round_trip
     }
 
+    /// Returns the total time during which responses of `node` have been arriving.
+    pub fn get_download_time(&self, node: NodeId) -> Duration {
+        self.responses.get_meter(node).get_totals().duration
+    }
+
     pub(crate) fn has_responded_since(&self, node: NodeId, time: Instant) -> bool {
         (self.round_trips.get_contact(node)).is_some_and(|contact| contact.responded_at > time)
             || self.responses.get_meter(node).get_totals().updated_at > Some(time)

@@ -13,7 +13,7 @@ use tallyhouse_client::{Client, ErrorKind, Profile, parse_table_name, retry_unti
 use tallyhouse_ledger::{Account, Operation, Parameters, StateQuery, StateReader, Voucher};
 use tallyhouse_primitives::codec;
 use tallyhouse_rpc::{
-    RpcError,
+    Rpc, RpcError,
     messages::{
         payment::{AccountLockRequest, LockAccount, PayVoucher},
         query::FetchAnswer,
@@ -22,7 +22,7 @@ use tallyhouse_rpc::{
 use tallyhouse_verifier::Answer;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::{fixture::*, sharing::build_allowed_plan};
+use crate::{fixture::*, scheduling::SlowUplink, sharing::build_allowed_plan};
 
 const COUNT_ROWS: &str = "SELECT count(*) FROM calls";
 
@@ -579,4 +579,57 @@ async fn a_command_pays_before_it_exits_although_it_gets_no_account_lock() {
         .status();
     assert!(status.await.unwrap().success());
     assert_eq!(wait_until_spent(&fixture.buyer, 5).await.spent, 5);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_delivery_is_not_paid_beside_its_replacement() {
+    let fixture = Fixture::start_with_rows().await;
+    // Under a budget, the free discards are not renewed at midnight.
+    (fixture.grant_aggregate("price = 5, query_budget = 1000")).await;
+    let table = fixture.read_table(&fixture.buyer).await.table.id;
+    let read_spent_credits = async |client: &Client| {
+        (client
+            .settle_payments(table, Instant::now() + TIMEOUT)
+            .await)
+            .unwrap();
+        let session = client.session();
+        let header = session
+            .execute_transaction(Vec::new(), Instant::now() + TIMEOUT)
+            .await
+            .unwrap();
+        let read = || {
+            session.read_state(
+                session.choose_recent_header(false, header.height),
+                vec![StateQuery::Account(session.identity())],
+                |state| state.get_account(session.identity()).spent,
+            )
+        };
+        retry_until(Instant::now() + TIMEOUT, read)
+            .await
+            .unwrap()
+            .value
+    };
+    for _ in 0..20 {
+        let sql = "SELECT 1 / (count(*) - count(*)) FROM calls";
+        run_sql(&fixture.buyer, sql).await.unwrap_err();
+    }
+    let (directory, mut expected) = (
+        fixture.load_profile("buyer").state_dir,
+        read_spent_credits(&fixture.buyer).await,
+    );
+    for frame_bytes in [16 << 10, 0] {
+        let client = SlowUplink::open_client(
+            &fixture.buyer,
+            &directory,
+            FetchAnswer::METHOD,
+            100,
+            frame_bytes,
+        );
+        expected += run_sql(&client, COUNT_ROWS).await.unwrap().price;
+        assert_eq!(
+            read_spent_credits(&client).await,
+            expected,
+            "{frame_bytes} bytes a frame"
+        );
+    }
 }

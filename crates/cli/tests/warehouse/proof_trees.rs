@@ -108,7 +108,7 @@ async fn start_loaded(options: NetworkOptions, port_count: Option<usize>) -> Fix
 }
 
 /// Returns the total of a counter of the query service over all nodes.
-fn read_counter(fixture: &Fixture, name: &str) -> u64 {
+pub fn read_counter(fixture: &Fixture, name: &str) -> u64 {
     let prefix = format!("tallyhouse_query_{name}_total ");
     let read_node = |node| {
         let metrics = fixture.read_metrics(node);

@@ -1,12 +1,16 @@
 //! Queries beside other work: a key's own newer answers and writes, and nodes that never answer.
 
-use std::{sync::Arc, time::Duration};
+use std::{
+    path::Path,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use tallyhouse_client::{Client, Session};
 use tallyhouse_primitives::NodeId;
-use tallyhouse_rpc::{Pool, Rpc, RpcError, Transport, messages::query::AnswerQuery};
+use tallyhouse_rpc::{BodyObserver, Pool, Rpc, RpcError, Transport, messages::query::AnswerQuery};
 
 use crate::fixture::*;
 
@@ -64,6 +68,101 @@ async fn a_slow_query_finishes_beside_fast_queries_and_inserts_of_its_key() {
         lines,
         [format!("{row_count},{}", (0..row_count).sum::<i64>())]
     );
+}
+
+/// The first coordinator that replies to `method` is slow to send each such response.
+pub struct SlowUplink {
+    pool: Pool,
+    slow_node: OnceLock<NodeId>,
+    method: &'static str,
+    frame_count: usize,
+    /// With 0, the node is silent until its response is complete.
+    frame_bytes: usize,
+}
+
+impl SlowUplink {
+    /// Returns a client with the key of `client`, which receives one frame every 50 ms.
+    pub fn open_client(
+        client: &Client,
+        state_directory: &Path,
+        method: &'static str,
+        frame_count: usize,
+        frame_bytes: usize,
+    ) -> Client {
+        let session = client.session();
+        let pool = Pool::from_transport(Arc::new(Self {
+            pool: session.pool().clone(),
+            slow_node: OnceLock::new(),
+            method,
+            frame_count,
+            frame_bytes,
+        }));
+        let session = Session::new(
+            session.genesis().clone(),
+            pool,
+            session.key().clone(),
+            state_directory,
+        );
+        Client::new(Arc::new(session), client.namespace()).unwrap()
+    }
+}
+
+impl Transport for SlowUplink {
+    fn send_request(
+        &self,
+        node: NodeId,
+        method: &'static str,
+        body: Bytes,
+        max_response_bytes: usize,
+    ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
+        (self.pool.transport()).send_request(node, method, body, max_response_bytes)
+    }
+
+    fn send_observed_request(
+        &self,
+        node: NodeId,
+        method: &'static str,
+        body: Bytes,
+        max_response_bytes: usize,
+        mut observer: BodyObserver,
+    ) -> BoxFuture<'_, Result<Bytes, RpcError>> {
+        Box::pin(async move {
+            let response = (self.send_request(node, method, body, max_response_bytes)).await?;
+            if method == self.method && *self.slow_node.get_or_init(|| node) == node {
+                let mut frames = tokio::time::interval(Duration::from_millis(50));
+                for _ in 0..=self.frame_count {
+                    frames.tick().await;
+                    observer.record_frame(self.frame_bytes);
+                }
+            }
+            Ok(response)
+        })
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_under_a_stream_leaves_a_coordinator_with_a_slow_uplink() {
+    let (fixture, directory) = (
+        Fixture::start_with_rows().await,
+        tempfile::tempdir().unwrap(),
+    );
+    let client = SlowUplink::open_client(
+        &fixture.owner,
+        directory.path(),
+        AnswerQuery::METHOD,
+        200,
+        16 << 10,
+    );
+    let write_rows = async {
+        for id in ROW_COUNT.. {
+            fixture.append_rows(id..id + 1).await;
+        }
+    };
+    let lines = tokio::select! {
+        lines = query_lines(&client, "SELECT count(*) FROM calls WHERE id < 7") => lines,
+        () = write_rows => unreachable!(),
+    };
+    assert_eq!(lines, ["7"]);
 }
 
 #[cfg(feature = "byzantine")]

@@ -16,6 +16,7 @@ use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{
     ErrorKind as RpcErrorKind,
     messages::query::{AnswerTicket, FetchAnswer, TICKET_LIFETIME},
+    run_with_transfer_timeout,
 };
 use tallyhouse_verifier::check_freshness;
 use tokio::{
@@ -206,10 +207,25 @@ impl RemoteSource<'_> {
         let has_budget = table
             .get_aggregate_terms()
             .is_some_and(|x| x.query_budget.is_some());
+        let (pool, header, pending_charge) = (
+            session.pool().clone(),
+            *table.header(),
+            Arc::downgrade(&charge),
+        );
+        let coordinator = charge.coordinator;
         let run_purchase = async move {
             let (_permit, start) = (permit, Instant::now());
             let encoded = fetch_answer(&session, &charge, ticket, &progress).await?;
             _ = progress.send(Ok(()));
+            if check_freshness(
+                session.genesis().parameters(),
+                &header,
+                session.clock().now_ms(),
+            )
+            .is_err()
+            {
+                charge.record_late_delivery();
+            }
             let answer = verify(encoded).await?;
             *queue.latest.lock() = Some((Instant::now(), start.elapsed()));
             charge.record_verification(has_budget)?;
@@ -226,14 +242,19 @@ impl RemoteSource<'_> {
         let purchase = receiver.map(|x| x.map_err(ClientError::unavailable).flatten());
         let key = (table.table.head.compute_digest(), plan_id);
         // A statement that has run for long may have a large answer.
-        let fetch = timeout(CALL_TIMEOUT + self.start.elapsed(), async move {
-            fetches.recv().await
-        });
+        let fetch_timeout = CALL_TIMEOUT + self.start.elapsed();
         let purchase = async move {
-            let fetch = fetch
-                .await
-                .map_err(|_| ClientError::unavailable("FetchAnswer timed out"));
-            fetch?.transpose()?;
+            let max_time = pool.get_download_time(coordinator) + max_age;
+            let get_time = || pool.get_download_time(coordinator).min(max_time);
+            let Some(fetch) =
+                run_with_transfer_timeout(fetch_timeout, get_time, fetches.recv()).await
+            else {
+                if let Some(charge) = pending_charge.upgrade() {
+                    charge.record_late_delivery();
+                }
+                return Err(ClientError::unavailable("FetchAnswer timed out"));
+            };
+            fetch.transpose()?;
             purchase.await
         };
         let purchase = purchase.boxed().shared();

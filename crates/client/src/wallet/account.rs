@@ -162,10 +162,14 @@ impl Account {
             < count_free_discards(window_answers).into()
     }
 
+    pub fn record_free_discard(&mut self, price: u64) {
+        self.discarded.add_totals(Totals::new(1, price));
+    }
+
     /// Pays for a verified answer only once free answers fill half of the credit window.
     pub fn discard_answer(&mut self, price: u64, window_answers: u64) {
         match self.has_free_discard(window_answers) {
-            true => self.discarded.add_totals(Totals::new(1, price)),
+            true => self.record_free_discard(price),
             false => self.pay_answer(price, window_answers),
         }
     }

@@ -11,18 +11,20 @@ use crate::{ClientError, session::CALL_TIMEOUT};
 
 impl Wallet {
     /// Records an answer that may have been delivered and is not returned. It has a `price` if it
-    /// was verified, and is then paid for unless it is among the key's free discards.
+    /// was verified, and is then paid for unless it `is_late` or among the key's free discards.
     pub fn discard_answer(
         self: &Arc<Self>,
         table: TableId,
         coordinator: NodeId,
         price: Option<u64>,
+        is_late: bool,
     ) -> Result<(), ClientError> {
         let (window_answers, free_day) = (self.get_window_answers(), Cell::new(None));
         self.update_and_pay(table, coordinator, |account| {
             let is_free = account.has_free_discard(window_answers);
             free_day.set(is_free.then_some(account.get_discard_day()));
             match price {
+                Some(price) if is_late => account.record_free_discard(price),
                 Some(price) => account.discard_answer(price, window_answers),
                 None => account.record_loss(),
             }
@@ -41,7 +43,7 @@ impl Wallet {
             let request = ReportDiscard(wallet.session.sign(discard));
             let pool = wallet.session.pool();
             let others = pool.call(coordinator, &request, CALL_TIMEOUT).await?;
-            match price.filter(|_| wallet.are_free_discards_used(&discard, &others)) {
+            match price.filter(|_| !is_late && wallet.are_free_discards_used(&discard, &others)) {
                 None => Ok(()),
                 Some(price) => wallet.update_and_pay(table, coordinator, |account| {
                     if account.get_discard_day() == day {

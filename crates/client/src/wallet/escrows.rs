@@ -397,7 +397,8 @@ impl Wallet {
         }
         // Concurrent refills for other tables must not each take half of the same balance.
         if (self.funds.lock().get(&table)).is_some_and(|funds| funds.format_version >= 3) {
-            let minimum = balance.min(initial_balance - balance);
+            // After a concurrent settlement more is moved than was planned, which could exceed a budget.
+            let minimum = budget.map_or(balance.min(initial_balance - balance), |_| balance);
             operations.push(Operation::RequireBalance { minimum });
         }
         let (header, result) = self
