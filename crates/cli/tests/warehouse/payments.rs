@@ -343,9 +343,9 @@ async fn answers_that_killed_processes_lost_do_not_lock_a_buyer_out() {
     (fixture.grant_aggregate("price = 5, query_budget = 1000")).await;
     run_sql(&fixture.buyer, COUNT_ROWS).await.unwrap();
     wait_until_spent(&fixture.buyer, 5).await;
-    for index in 0..fixture.network.genesis().candidate_count() {
-        while take_answer(&fixture, index).await.is_some() {}
-    }
+    let fill_window = async |index| while take_answer(&fixture, index).await.is_some() {};
+    let indexes = Vec::from_iter(0..fixture.network.genesis().candidate_count());
+    join_all(indexes.repeat(4).into_iter().map(fill_window)).await;
     let result = timeout(TIMEOUT / 24, run_sql(&fixture.buyer, COUNT_ROWS)).await;
     assert!(matches!(result, Ok(Ok(_))), "the buyer is locked out");
 }
