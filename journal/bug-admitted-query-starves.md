@@ -12,6 +12,8 @@
 
 **What remains.** In one run of the same load with the fix, at a similar load average, 2 queries ended with a timeout, and the 90th percentile of the answers fell from 22 s to 5.6 s. A tenth of the refusals with a predicted wait still took over 6 s, and some the whole timeout. By reading, an answer that has waited until its header is stale is requested again, and that request can be refused. `test_query_in_an_overload_is_answered_or_refused` can therefore still fail on a loaded machine.
 
+**A second attempt failed.** Node logs show admitted tasks of 0.1 s that waited 11 to 17 s where 1.4 to 2.5 s were predicted, which is beyond the 9 s of a header. A build that made queries overdue after 2 s on a saturated node, and ran the oldest overdue one first, had 10, 11 and 6 timeouts in 1,873 queries. The unchanged scheduler, run beside it, had 3, 5 and 6, so the change was dropped. Admitting a repetition only if it need not wait was considered and not built, since it would refuse long scans after they were proved.
+
 **Tests.** `admission_corrects_a_low_estimate_of_the_final_step` and `a_scan_that_is_admitted_just_before_an_overload_finishes_during_it`, in simulated time.
 
 **Cost.** An overload now refuses the queries that timed out. Overdue scans can take half of a node from cheaper queries.

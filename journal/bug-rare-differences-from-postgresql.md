@@ -16,3 +16,5 @@
 
 - **N73.** It did not count the columns of outer queries, and aggregates of constants, among those items. It does now.
 - **N72.** It also changed `ROLLUP` of an outer query's column, because `... ORDER BY 1 NULLS FIRST LIMIT 1` gave NULL, and in PostgreSQL 1. But PostgreSQL has the same two rows, and returns them unsorted. That change is undone.
+
+A later tester (a model) found that window functions of constants are such items too. Two cases of `rewrites.txt` gave true for PostgreSQL's false without that fix.

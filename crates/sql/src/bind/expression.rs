@@ -12,14 +12,21 @@ use super::{
 use crate::{
     Datum, SqlType,
     error::{Result, bail},
-    logical::{ColumnSet, Comparison, Function, Node, Operator, Relation, Scalar, SubqueryKind},
+    logical::{
+        ColumnSet, Comparison, Function, Node, Operator, Relation, Scalar, SubqueryKind,
+        WindowFunction,
+    },
     statement::normalize_identifier,
 };
 
 impl<'a> Binder<'a> {
     pub fn bind_expression(&mut self, syntax: &'a Expr) -> Result<Scalar> {
-        let scalar = self.descend(|binder| binder.bind_operator(strip_parentheses(syntax)))?;
+        let syntax = strip_parentheses(syntax);
+        let mut scalar = self.descend(|binder| binder.bind_operator(syntax))?;
         scalar.check_size()?;
+        if let Expr::Subquery(_) | Expr::InSubquery { .. } | Expr::Exists { .. } = syntax {
+            self.intern_subquery(&mut scalar);
+        }
         Ok(scalar.into_explicit())
     }
 
@@ -446,6 +453,16 @@ impl<'a> Binder<'a> {
                 .iter()
                 .all(|x| x.list_columns().is_subset(&constants))
             {
+                constants.insert(*column);
+            }
+        }
+        // The columns of a window's definition do not count.
+        for (column, call) in &scope.windows {
+            let mut arguments = Vec::from_iter(&call.arguments);
+            if let WindowFunction::Aggregate(aggregate) = &call.function {
+                arguments.extend([&aggregate.argument, &aggregate.filter]);
+            }
+            if (arguments.iter()).all(|x| x.list_columns().is_subset(&constants)) {
                 constants.insert(*column);
             }
         }

@@ -10,6 +10,7 @@ mod literal;
 mod parameters;
 mod qualifier;
 mod query;
+mod repeated_subqueries;
 mod select;
 mod type_name;
 mod window;
@@ -94,6 +95,8 @@ struct Scope<'a> {
     /// key, to which `GROUPING` refers.
     grouping_aliases: Vec<(Scalar, Scalar)>,
     group_key_count: usize,
+    /// The canonical form and the first copy of each distinct subquery.
+    subqueries: Vec<(Relation, Relation)>,
     named_windows: &'a [ast::NamedWindowDefinition],
     /// The windows that the inference of parameter types binds after all other clauses.
     deferred_windows: Vec<&'a ast::WindowType>,

@@ -5,7 +5,8 @@ use std::borrow::Cow;
 use tallyhouse_plan::Expr;
 
 use super::{
-    Lowerer, Request, guard::take_key_conditions, request::RequestBuilder, source::Source,
+    Lowerer, Request, balance::balance_plan, guard::take_key_conditions, request::RequestBuilder,
+    source::Source,
 };
 use crate::{
     Access, SqlError, SqlState,
@@ -132,6 +133,9 @@ impl SourcePlanner<'_> {
                 (builder.request, nodes)
             }
         };
+        if strategy == Strategy::TruthCodes && request.plan.validate(&lowerer.bounds).is_err() {
+            balance_plan(&mut request.plan);
+        }
         request.plan.validate(&lowerer.bounds)?;
         if let Some(policy) = lowerer.get_policy() {
             policy

@@ -7,6 +7,7 @@
 
 mod aggregate;
 mod algebra;
+mod balance;
 mod calendar;
 mod decode;
 mod domain;
