@@ -218,3 +218,21 @@ def test_skipped_short_row_does_not_set_the_field_count(owner: User) -> None:
     owner.run_sql("CREATE TABLE short_first (id INT, a TEXT)")
     owner.run_command("load", "--skip-rows=1", "short_first", "-", stdin="id,a\n9\n0,x,\n1,y,\n")
     assert_has_ids(owner, "short_first", range(2))
+
+
+@pytest.mark.parametrize(
+    ("columns", "rows", "flag"),
+    [
+        ("id INT", "id\n \n1\n\n2\n", "--empty-rows null"),
+        ("id TEXT, a TEXT", '"id","a"\n"",""\n"1","x"\n"2",""\n', "--quoted-empty text"),
+    ],
+)
+def test_advice_counts_the_blank_lines_that_its_flag_makes_rows(
+    owner: User, columns: str, rows: str, flag: str
+) -> None:
+    table = f"renumbered_{flag.split()[1]}"
+    owner.run_sql(f"CREATE TABLE {table} ({columns})")
+    error = owner.run_command("load", table, "-", stdin=rows, expected_code=2).stderr
+    assert f"with {flag}, add 1 " in error and error.endswith("--skip-rows 1\n")
+    owner.run_command("load", *flag.split(), "--skip-rows=2", table, "-", stdin=rows)
+    assert owner.query_rows(f"SELECT count(id) FROM {table}") == [[2]]

@@ -32,6 +32,32 @@ pub(crate) fn mark_nans(array: &ArrayRef) -> Option<BooleanArray> {
     (is_nan.true_count() > 0).then_some(is_nan)
 }
 
+/// Returns which numbers of `array` equal one of the `null_texts` of `options`, if any does.
+pub(crate) fn mark_null_numbers(array: &ArrayRef, options: &ReadOptions) -> Option<BooleanArray> {
+    let parse_value = |text: &str| {
+        Decimal::parse(text)
+            .ok()
+            .map(Decimal::remove_trailing_zeros)
+    };
+    let numbers = Vec::from_iter(
+        options
+            .null_texts
+            .iter()
+            .filter_map(|text| parse_value(text)),
+    );
+    if numbers.is_empty()
+        || !array.data_type().is_numeric()
+        || options.version != ReaderVersion::Current
+    {
+        return None;
+    }
+    let texts = cast(array, &ArrowType::Utf8View).ok()?;
+    let is_null = BooleanArray::from_unary(texts.as_string_view(), |text| {
+        parse_value(text).is_some_and(|number| numbers.contains(&number))
+    });
+    (is_null.true_count() > 0).then_some(is_null)
+}
+
 impl ColumnConverter<'_> {
     pub fn convert_array(&self, array: &ArrayRef) -> Result<Vec<Value>, InputError> {
         let (source, target) = (array.data_type(), self.parser.column.data_type);

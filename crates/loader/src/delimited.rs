@@ -320,6 +320,12 @@ impl CsvParser {
                             _ => return rows.finish(Some(locate_error(error))),
                         }
                     }
+                    Ok(false)
+                        if self.pass == Pass::Resume
+                            && let Some(flag) = self.find_row_flag(&fields) =>
+                    {
+                        rows.record_optional_row(flag)
+                    }
                     Ok(_) => {}
                 }
             }
@@ -355,6 +361,22 @@ impl CsvParser {
             )));
         }
         Ok(is_valid_row)
+    }
+
+    /// Returns the flag that makes a row of the skipped `fields`, if a later error may advise it.
+    fn find_row_flag(&self, fields: &[Field<'_>]) -> Option<&'static str> {
+        let fields = (fields.get(..self.min_field_count))
+            .filter(|fields| fields.iter().all(Field::is_blank))?;
+        if self.targets.len() == 1 {
+            return self
+                .options
+                .empty_rows
+                .is_none()
+                .then_some("--empty-rows null");
+        }
+        let is_quoted_text = |index: usize| fields[index].is_quoted && !self.is_typed_field(index);
+        (self.options.quoted_empty.is_none() && (0..fields.len()).all(is_quoted_text))
+            .then_some("--quoted-empty text")
     }
 
     fn find_repeated_header(&self, fields: &[Field<'_>]) -> Option<&Record> {

@@ -145,6 +145,13 @@ impl Profile {
             Ok(_) if matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..] | [b'+', ..]) => {
                 return Kind::Text;
             }
+            // A code such as `12E3`. Programs write a number as `1.2E4` or `12E+3`.
+            Ok(_)
+                if text.contains(['e', 'E'])
+                    && text.bytes().all(|byte| byte.is_ascii_alphanumeric()) =>
+            {
+                return Kind::Text;
+            }
             Ok(Decimal { digits, scale }) => {
                 let digit_count = digits.unsigned_abs().checked_ilog10().unwrap_or(0) as i32 + 1;
                 let is_whole = scale <= 0 || scale == 1 && digits % 10 == 0;
@@ -286,9 +293,23 @@ fn convert_arrow_type(arrow_type: &ArrowType) -> Option<DataType> {
     })
 }
 
+/// Returns the characters of `key`, such as `$` or `%`, that are neither in a word nor separate words.
+fn list_symbols(key: &str) -> String {
+    key.replace(
+        |character: char| {
+            character.is_alphanumeric()
+                || character.is_whitespace()
+                || "_-.,:;/'\"?!()[]".contains(character)
+        },
+        "",
+    )
+}
+
 /// Returns the normalized keys of all objects, in order of first appearance.
 fn list_json_keys(mut reader: BlockReader) -> Result<Vec<String>, InputError> {
     let (mut names, mut keys) = (Vec::new(), HashSet::new());
+    // The first key with each of `names`.
+    let mut first_keys = Vec::<String>::new();
     while let Some(block) = reader.read_block(None, usize::MAX)? {
         for (offset, line) in split_lines(block.decode_text().0) {
             for (key, _) in parse_members(line)
@@ -299,9 +320,22 @@ fn list_json_keys(mut reader: BlockReader) -> Result<Vec<String>, InputError> {
                     continue;
                 }
                 let name = normalize_name(&key.0);
-                if !names.contains(&name) {
-                    names.push(name);
-                    keys.insert(key.0.into_owned());
+                match names.iter().position(|other| *other == name) {
+                    None => {
+                        names.push(name);
+                        first_keys.push(key.0.to_string());
+                        keys.insert(key.0.into_owned());
+                    }
+                    Some(index) if list_symbols(&first_keys[index]) != list_symbols(&key.0) => {
+                        let cause = format!(
+                            "the keys {} and {} would both become the column {}; rename one, or create the table first",
+                            quote_text(&first_keys[index]),
+                            quote_text(&key.0),
+                            quote_text(&name)
+                        );
+                        return Err(InputError::new(cause).at_line(block.find_line(offset)));
+                    }
+                    Some(_) => {}
                 }
                 if names.len() > MAX_COLUMNS {
                     let cause = format!(

@@ -10,11 +10,11 @@ use serde_json::value::RawValue;
 use tallyhouse_schema::{TableSchema, Value};
 
 use crate::{
-    InputError, ReadOptions,
+    InputError, ReadOptions, ReaderVersion,
     blocks::{Block, LineCounter},
     columns::{find_column, report_extra_column},
-    number::convert_json_number,
-    pipeline::ParsedRows,
+    number::{convert_json_number, format_written_number},
+    pipeline::{ParsedRows, RowNotes},
     records::MAX_FIELDS,
     source::Pass,
     text::ValueParser,
@@ -123,7 +123,9 @@ impl JsonParser {
                     return Err(InputError::new("the object has this key twice").in_column(&key));
                 }
                 Some(target) => {
-                    rows.push_value(target, self.parse_value(json.get(), &self.parsers[target])?)
+                    let value =
+                        self.parse_value(json.get(), &self.parsers[target], &mut rows.notes)?;
+                    rows.push_value(target, value)
                 }
                 None if self.options.ignores_extra_columns => {
                     if json.get().starts_with('"') {
@@ -136,7 +138,12 @@ impl JsonParser {
         rows.end_row(&self.parsers)
     }
 
-    fn parse_value(&self, json: &str, parser: &ValueParser) -> Result<Value, InputError> {
+    fn parse_value(
+        &self,
+        json: &str,
+        parser: &ValueParser,
+        notes: &mut RowNotes,
+    ) -> Result<Value, InputError> {
         match json.as_bytes() {
             b"null" => parser.validate_value(Value::Null),
             [b'"', ..] => {
@@ -148,9 +155,21 @@ impl JsonParser {
                 Err(parser.build_error("the value is an object or an array"))
             }
             [b'-' | b'0'..=b'9', ..] if parser.column.data_type.is_numeric() => {
+                if self.options.version == ReaderVersion::Current
+                    && self.options.null_texts.iter().any(|text| text == json)
+                {
+                    notes.depends_on_version = true;
+                    return parser.validate_value(Value::Null);
+                }
                 let integer = convert_json_number(json, parser.scale, self.options.rounds_numbers);
                 let report = |error| parser.build_error(format!("{json:.60} {error}"));
                 parser.validate_value(Value::Integer(integer.map_err(report)?))
+            }
+            [b'-' | b'0'..=b'9', ..] if self.pass == Pass::Inference => {
+                Ok(match parser.parse_text(json, &self.options)? {
+                    Value::Text(text) => Value::Text(format_written_number(&text, &self.options)),
+                    value => value,
+                })
             }
             _ => parser.parse_text(json, &self.options),
         }

@@ -63,6 +63,17 @@ impl Decimal {
         })
     }
 
+    /// Returns the representation without trailing zeros, which equal values share.
+    pub fn remove_trailing_zeros(mut self) -> Self {
+        while self.digits != 0 && self.digits % 10 == 0 {
+            (self.digits, self.scale) = (self.digits / 10, self.scale - 1);
+        }
+        Self {
+            scale: if self.digits == 0 { 0 } else { self.scale },
+            ..self
+        }
+    }
+
     /// Returns the value times `10^scale`. Ties round away from zero, as in PostgreSQL.
     pub fn rescale(self, scale: u8, rounds: bool) -> Result<i128, NumberError> {
         let shift = i32::from(scale) - self.scale;
@@ -145,6 +156,21 @@ fn parse_grouped_number(
         // With three fractional digits, the same file's "1.234" would be read as a fraction.
         (None, Err(_), Ok(with_comma)) if scale < 3 => Ok(with_comma),
         (None, ..) => Err(NumberError::Ambiguous),
+    }
+}
+
+/// Returns a number of JSON or Parquet, `text`, in the spelling that the inference of types expects:
+/// with the decimal separator of `options`, and with a sign in its exponent.
+pub(crate) fn format_written_number(text: &str, options: &ReadOptions) -> String {
+    let text = match options.decimal_separator {
+        Some(b',') => text.replace('.', ","),
+        _ => text.to_owned(),
+    };
+    match text.split_once(['e', 'E']) {
+        Some((mantissa, exponent)) if !exponent.starts_with(['+', '-']) => {
+            format!("{mantissa}e+{exponent}")
+        }
+        _ => text,
     }
 }
 

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, fs::File, ops::Range, sync::Arc};
 
 use arrow::{
     array::{Array, AsArray, RecordBatch},
-    compute::cast,
+    compute::{cast, nullif},
     datatypes::{DataType as ArrowType, Schema},
 };
 use parquet::{
@@ -20,8 +20,9 @@ use tallyhouse_schema::{MAX_TEXT_BYTES, RowBatch, TableSchema, Value};
 
 use crate::{
     InputError, ReadOptions, ReaderVersion,
-    columnar::{ColumnConverter, mark_nans},
+    columnar::{ColumnConverter, mark_nans, mark_null_numbers},
     columns::{map_columns, report_extra_column},
+    number::format_written_number,
     parquet_footer::check_schema_depth,
     parquet_pages::measure_row_bytes,
     parquet_types::ParquetColumn,
@@ -192,6 +193,7 @@ impl ParquetFile {
             columns: selection.into_iter().map(get_column).collect(),
             parsers: ValueParser::build_for_schema(schema),
             options: options.clone(),
+            pass,
         });
         let (mut slices, mut row_count) = (VecDeque::new(), 0);
         Ok(Box::new(move || {
@@ -226,7 +228,7 @@ impl ParquetFile {
                         }
                         result => ParsedRows::from_result(result),
                     };
-                    rows.notes.depends_on_version = converter.has_nan_text(&batch);
+                    rows.notes.depends_on_version = converter.depends_on_version(&batch);
                     rows.notes.total_labels = total_labels;
                     rows
                 }),
@@ -275,12 +277,14 @@ struct BatchConverter {
     columns: Vec<(ParquetColumn, usize)>,
     parsers: Vec<ValueParser>,
     options: ReadOptions,
+    pass: Pass,
 }
 
 impl BatchConverter {
-    fn has_nan_text(&self, batch: &RecordBatch) -> bool {
+    fn depends_on_version(&self, batch: &RecordBatch) -> bool {
         (self.columns.iter().zip(batch.columns())).any(|((_, target), array)| {
             self.parsers[*target].is_text() && mark_nans(array).is_some()
+                || mark_null_numbers(array, &self.options).is_some()
         })
     }
 
@@ -315,7 +319,18 @@ impl BatchConverter {
                 options: &self.options,
                 first_row,
             };
-            columns[*target] = converter.convert_array(&column.decode_array(array)?)?;
+            let mut array = column.decode_array(array)?;
+            if let Some(is_null) = mark_null_numbers(&array, &self.options) {
+                array = nullif(&array, &is_null).map_err(InputError::new)?;
+            }
+            columns[*target] = converter.convert_array(&array)?;
+            if self.pass == Pass::Inference && array.data_type().is_numeric() {
+                for value in &mut columns[*target] {
+                    if let Value::Text(text) = value {
+                        *text = format_written_number(text, &self.options);
+                    }
+                }
+            }
         }
         for values in &mut columns {
             values.resize(batch.num_rows(), Value::Null);

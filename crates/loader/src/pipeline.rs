@@ -37,6 +37,8 @@ pub(crate) struct RowNotes {
     pub depends_on_version: bool,
     /// The index and the error of each invalid row, which has only NULLs.
     pub invalid_rows: Vec<(usize, InputError)>,
+    /// For each blank record that a flag would make a row: the index of the next row, and that flag.
+    pub optional_rows: Vec<(usize, &'static str)>,
 }
 
 impl ParsedRows {
@@ -80,6 +82,11 @@ impl ParsedRows {
                 .total_labels
                 .push((self.row_count, text.to_owned()));
         }
+    }
+
+    /// Records a blank record that `flag` would make a row.
+    pub fn record_optional_row(&mut self, flag: &'static str) {
+        self.notes.optional_rows.push((self.row_count, flag));
     }
 
     /// Completes the current row with NULLs.
@@ -141,7 +148,7 @@ pub struct Batch<T = RowBatch> {
 
 type TaskOutput<T> = (Option<Batch<T>>, Option<InputError>);
 
-/// The non-empty batches of an input. All rows before an error in text come before that error.
+/// The batches of an input that have rows or notes. All rows before an error in text come before it.
 ///
 /// Asynchronous code calls [`Batches::read_batch`] instead of iterating.
 pub struct Batches<T = RowBatch> {
@@ -182,7 +189,7 @@ impl<T: Send + 'static> Batches<T> {
                     error,
                     notes,
                 } = parsed.unwrap_or_else(|error| ParsedRows::from_result(Err(error)));
-                let batch = (row_count > 0).then(|| Batch {
+                let batch = (row_count > 0 || !notes.optional_rows.is_empty()).then(|| Batch {
                     content: map(rows),
                     row_count,
                     progress,

@@ -32,6 +32,8 @@ struct RowCollector<'a> {
     first_row: u64,
     flush_time: Option<Instant>,
     totals: ColumnTotals,
+    /// A flag, and the number of blank records so far that it would make rows.
+    optional_rows: Option<(&'static str, u64)>,
     skipped_rows: &'a [Range<u64>],
 }
 
@@ -47,7 +49,12 @@ impl RowCollector<'_> {
             };
             let mut batch = match batch {
                 Ok(Some(batch)) => batch,
-                end => return Some(end.map(drop)),
+                end => {
+                    return Some(
+                        end.map(drop)
+                            .map_err(|error| self.explain_renumbering(error)),
+                    );
+                }
             };
             let first_row = self.first_row + self.rows.row_count() as u64;
             let invalid_row = (batch.notes.invalid_rows.iter())
@@ -55,6 +62,11 @@ impl RowCollector<'_> {
                 .cloned();
             if let Some((row, _)) = &invalid_row {
                 (batch.content.columns.iter_mut()).for_each(|values| values.truncate(*row));
+            }
+            for (row, flag) in &batch.notes.optional_rows {
+                if *row <= batch.content.row_count() {
+                    self.optional_rows.get_or_insert((flag, 0)).1 += 1;
+                }
             }
             self.totals
                 .append_totals(ColumnTotals::from_rows(&batch.content), &batch.notes);
@@ -68,10 +80,22 @@ impl RowCollector<'_> {
                 error.cause += &format!(
                     "; correct this row, or add its number, {number}, to the rows to skip"
                 );
-                return Some(Err(error));
+                return Some(Err(self.explain_renumbering(error)));
             }
         }
         None
+    }
+
+    /// Extends `error` if it advises a flag that changes the numbers of earlier rows.
+    fn explain_renumbering(&self, mut error: InputError) -> InputError {
+        if let Some((flag, count)) = self.optional_rows
+            && error.cause.contains(flag)
+        {
+            error.cause += &format!(
+                "; with {flag}, add {count} to the count to skip, because blank lines above, which were not saved, then count as rows"
+            );
+        }
+        error
     }
 
     /// Returns the rows to send, and sets `end` if the next one is invalid. What may be the last
@@ -170,6 +194,7 @@ impl Loader {
             first_row: 0,
             flush_time: None,
             totals: ColumnTotals::default(),
+            optional_rows: None,
             skipped_rows: &skipped_rows,
         };
         let (mut writes, mut end, mut report) =

@@ -1,0 +1,50 @@
+"""Type inference and the flags for text keep the values of every format."""
+
+import json
+from pathlib import Path
+
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from network import User
+
+
+def write_numbers(path: Path, numbers: list[float]) -> Path:
+    if path.suffix == ".parquet":
+        pq.write_table(pa.table({"x": numbers}), path)
+    else:
+        path.write_text("".join(json.dumps({"x": x}).replace("e+", "e") + "\n" for x in numbers))
+    return path
+
+
+def test_code_with_the_letter_e_stays_text(owner: User) -> None:
+    rows = "code,a,b\n12E3,1.2e3,1e+03\n4711,1,1e-1\n"
+    owner.run_command("load", "--create", "codes", "-", stdin=rows)
+    expected = [["12E3", 1200, "1000.0"], ["4711", 1, "0.1"]]
+    assert owner.query_rows("SELECT * FROM codes ORDER BY 1") == expected
+
+
+def test_json_keys_with_other_symbols_are_not_merged(owner: User) -> None:
+    command = ["load", "--create", "--dry-run", "prices", "-"]
+    result = owner.run_command(*command, stdin='{"price $":1}\n{"price €":2}\n', expected_code=2)
+    assert '"price $" and "price €"' in result.stderr
+    owner.run_command(*command, stdin='{"Weight (kg)":1}\n{"weight_kg":2}\n')
+
+
+@pytest.mark.parametrize("suffix", ["jsonl", "parquet"])
+def test_decimal_comma_does_not_apply_to_numbers(owner: User, tmp_path: Path, suffix: str) -> None:
+    path, table = write_numbers(tmp_path / f"rows.{suffix}", [1.234, 1e16]), f"comma_{suffix}"
+    owner.run_command("load", "--create", "--decimal-separator=,", "--round", table, path)
+    assert owner.query_rows(f"SELECT x FROM {table} ORDER BY 1") == [["1.234"], [f"{10**16}.000"]]
+
+
+@pytest.mark.parametrize("suffix", ["jsonl", "parquet"])
+def test_null_flag_applies_to_numbers(owner: User, tmp_path: Path, suffix: str) -> None:
+    path, table = write_numbers(tmp_path / f"rows.{suffix}", [-999, 1.5]), f"null_{suffix}"
+    owner.run_command("load", "--create", "--null=-999", table, path)
+    assert owner.query_rows(f"SELECT x FROM {table} ORDER BY 1") == [["1.5"], [None]]
+    # Release 0.2 ignored the flag, so this is its load of the file.
+    owner.run_command("load", table, write_numbers(path, [-999, 2]))
+    result = owner.run_command("load", "--null=-999", table, path, expected_code=2)
+    assert "release 0.2" in result.stderr
