@@ -8,6 +8,6 @@
 
 **Fix.** `tallyhouse genesis` refuses such parameters. Existing genesis files stay readable, because they cannot be changed.
 
-**Test.** `crates/cli/tests/operator_commands.rs`: `ceremony_and_public_keys_give_a_genesis_file`.
+**Test.** `crates/cli/tests/operator_commands.rs`: `ceremony_and_public_keys_give_a_genesis_file`. With the check disabled, it failed because `genesis` exited with 0.
 
 **Cost.** A new network cannot have a release interval above 10 s.

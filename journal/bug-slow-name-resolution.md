@@ -12,6 +12,8 @@ commonware's `Hostname` refuses a final dot and underscores.
 lookups are slow or fail. The mesh is given a resolved address for a name that is slow or refused.
 
 **Tests.** The unit tests of `rpc/src/resolver.rs` and `consensus/src/validator/addresses.rs`.
+With each fix disabled in turn, they failed with `Elapsed(())`, with `EmptyLabel` and by a timeout, and the
+dialer's test below with `TimedOut`.
 
 **Cost.** A validator looks up each peer's name every 10 s. After an address changes and while lookups take
 over 100 ms, one attempt goes to the old address.

@@ -3,6 +3,7 @@
 import errno
 import json
 import os
+import random
 import re
 import shutil
 import signal
@@ -13,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from network import EXECUTABLE, run_network, wait_until
+from network import EXECUTABLE, TIMEOUT_SECONDS, run_network, wait_until
 from test_operations import read_status
 
 
@@ -101,3 +102,31 @@ def test_load_that_exceeds_all_disks_leaves_the_chain_running(tmp_path: Path) ->
         network.owner.run_command("load", "--timeout=10", "large", rows_path, expected_code=4)
         assert min(shutil.disk_usage(path).free for path in mount_paths) > 1 << 20
         network.owner.run_sql("DROP TABLE large")
+
+
+def test_status_reports_a_disk_that_is_too_full_for_a_large_object(tmp_path: Path) -> None:
+    """The table's only object exceeds 32 MiB, so its download goes through a temporary file."""
+    columns, rows_path = [f"c{index}" for index in range(48)], tmp_path / "rows.csv"
+    generator = random.Random(0)
+    rows = [[str(generator.getrandbits(63))] * len(columns) for _ in range(65_536)]
+    rows_path.write_text("".join(",".join(row) + "\n" for row in [columns, *rows]))
+    data_directory, log_path = tmp_path / "data", tmp_path / "log"
+    with (
+        mount_small_file_system(data_directory) as namespace_pid,
+        run_network(tmp_path / "network", "--nodes-per-cluster=1") as network,
+    ):
+        definitions = ", ".join(f"{name} BIGINT NOT NULL" for name in columns)
+        network.owner.run_sql(f"CREATE TABLE wide ({definitions})")
+        network.owner.run_command("load", "--timeout", TIMEOUT_SECONDS, "wide", rows_path)
+        unit_paths = network.directory.glob("nodes/*/data/units/" + "?" * 64)
+        unit_path = max(unit_paths, key=lambda path: path.stat().st_size)
+        assert unit_path.stat().st_size > 32 << 20
+        node_directory = unit_path.parents[2]
+        network.kill_clusters([int(node_directory.stem)])
+        # The remaining 2.5 MiB are within the reserve of a third.
+        Path(f"/proc/{namespace_pid}/root{data_directory}/filler").write_bytes(bytes(11 << 19))
+        arguments: list[object] = ["--config", node_directory / "node.toml"]
+        with run_node(namespace_pid, [*arguments, "--data-dir", data_directory], log_path):
+            wait_until(lambda: re.search("cannot repair.*No space left", log_path.read_text()))
+            note = f"node {node_directory.name}: it cannot store rows: the disk is full"
+            wait_until(lambda: note in read_status(network).stdout)

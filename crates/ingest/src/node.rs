@@ -212,13 +212,16 @@ impl Node {
             .executor
             .run_blocking(move || store.write_objects(&objects, durability))
             .await;
-        result.map_err(|error| {
-            tracing::error!(%error, "cannot store rows");
-            self.metrics.set_write_error(Some(&error));
-            let error = RpcError::unavailable(format!("node {}: {error}", self.context.node));
-            *self.write_failure.lock() = Some((Instant::now(), error.clone()));
-            error
-        })
+        result.map_err(|error| self.record_write_failure(error))
+    }
+
+    /// Reports `error` in the node's health, and makes [`Self::check_writable`] fail with the result.
+    pub fn record_write_failure(&self, error: StorageError) -> RpcError {
+        tracing::error!(%error, "cannot store rows");
+        self.metrics.set_write_error(Some(&error));
+        let error = RpcError::unavailable(format!("node {}: {error}", self.context.node));
+        *self.write_failure.lock() = Some((Instant::now(), error.clone()));
+        error
     }
 
     /// Fails with the cause of a recent failed write, such as a full disk.

@@ -10,7 +10,7 @@ use tallyhouse_rpc::{
 };
 use tallyhouse_runtime::Consumer;
 use tallyhouse_schema::{DayBounder, Layout, MICROSECONDS_PER_DAY};
-use tallyhouse_storage::{Append, BuiltUnits, Durability, build_units};
+use tallyhouse_storage::{Append, BuiltUnits, Durability, StorageError, build_units};
 use tokio::{sync::oneshot, time::Instant};
 
 use super::{
@@ -362,5 +362,9 @@ fn build_chunk(
         batches: &batches,
         block_hints: &proposal.block_hints,
     };
-    build_units(&node.context.prover_key, &node.store, &append).map_err(convert_storage_error)
+    build_units(&node.context.prover_key, &node.store, &append).map_err(|error| match error {
+        // A large block is built in a temporary file.
+        StorageError::DiskFull(_) => node.record_write_failure(error),
+        _ => convert_storage_error(error),
+    })
 }

@@ -201,7 +201,8 @@ async fn fetch_object(
         drop(reservation);
         reservation = reserve_memory(node, byte_count.min(Spool::MAX_HEAP_BYTES)).await?;
         let mut spool = node.store.create_spool();
-        spool.write_all(&bytes).map_err(RpcError::internal)?;
+        let record_failure = |error: std::io::Error| node.record_write_failure(error.into());
+        spool.write_all(&bytes).map_err(record_failure)?;
         for offset in (bytes.len()..byte_count).step_by(MAX_FETCH_BYTES) {
             let length = (byte_count - offset).min(MAX_FETCH_BYTES);
             let part = fetch_bytes(node, peer, digest, offset, length).await?;
@@ -210,7 +211,7 @@ async fn fetch_object(
                 .executor
                 .run_blocking(append_part)
                 .await
-                .map_err(RpcError::internal)?;
+                .map_err(record_failure)?;
         }
         spool.into_content().map_err(RpcError::internal)?
     } else {
@@ -254,9 +255,11 @@ async fn download_object(
     }
     // A refusal may come from a lagging source, so it must not end the search.
     let fetch = async |source| {
-        fetch_object(node, source, digest)
-            .await
-            .map_err(RpcError::unavailable)
+        match fetch_object(node, source, digest).await {
+            // The source is not at fault, and another would not help.
+            Err(error) if node.check_writable().is_err() => Ok(Err(RpcError::unavailable(error))),
+            result => result.map(Ok).map_err(RpcError::unavailable),
+        }
     };
     let sources = list_sources(node, segment);
     let result = node
@@ -271,7 +274,7 @@ async fn download_object(
         RpcError::unavailable(format!(
             "no node serves object {digest:?} of segment {segment}: {cause}"
         ))
-    })?;
+    })??;
     node.metrics
         .downloaded_bytes
         .inc_by(object.bytes().len() as u64);
