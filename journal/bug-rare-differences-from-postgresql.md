@@ -18,3 +18,5 @@
 - **N72.** It also changed `ROLLUP` of an outer query's column, because `... ORDER BY 1 NULLS FIRST LIMIT 1` gave NULL, and in PostgreSQL 1. But PostgreSQL has the same two rows, and returns them unsorted. That change is undone.
 
 A later tester (a model) found that window functions of constants are such items too. Two cases of `rewrites.txt` gave true for PostgreSQL's false without that fix.
+
+Another found that `to_date('11', 'YYYYMM')` gave the year 11, where PostgreSQL fails. A number that another follows now needs all its digits. Five cases of `time.txt` returned a date without that fix.

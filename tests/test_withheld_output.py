@@ -26,6 +26,11 @@ def test_saved_answer_keeps_its_window_scope(network: Network, tmp_path: Path) -
         verified["rows"],
         "shown",
     ]
+    # An average has no total, so its scope cannot be inferred.
+    sql = "SELECT (avg(sum(n)) OVER ())::int FROM scoped GROUP BY port"
+    buyer.run_sql(sql, "--window-scope=shown", "--save-answer", path)
+    verified = json.loads(buyer.run_command("verify", "--format=json", path).stdout)
+    assert (verified["rows"], verified["window_scope"]) == ([[3], [3]], "shown")
 
     totals = buyer.query_json("SELECT NULL, sum(n) FROM scoped GROUP BY port ORDER BY port")
     assert (totals["rows"], totals["withheld_cells"]) == ([[None, 3], [None, None]], [[1, 1]])

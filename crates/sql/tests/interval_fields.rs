@@ -139,3 +139,23 @@ fn a_negated_interval_has_the_plan_of_a_product_in_format_1() {
     });
     assert_eq!(negation, product);
 }
+
+#[test]
+fn the_text_of_an_old_view_is_checked_by_a_plan_without_a_day_sum() {
+    let definition = "SELECT avg(b - a) FROM calls WHERE ship = 'O''Hare'";
+    let [old_database, mut database] = [2, 3].map(|format_version| {
+        let mut database = ReferenceDatabase::default();
+        database.format_version = Some(format_version);
+        for sql in [
+            "CREATE TABLE calls (ship VARCHAR, a TIMESTAMP, b TIMESTAMP)",
+            &format!("CREATE MATERIALIZED VIEW dwell AS {definition}"),
+        ] {
+            database.run_statement(User::Owner, sql).expect(sql);
+        }
+        database
+    });
+    database.views = old_database.views;
+    database.views.get_mut("dwell").unwrap().sql = definition.into();
+    let value = query_value(&mut database, User::Owner, "SELECT * FROM dwell");
+    assert_eq!(value, "NULL");
+}

@@ -99,13 +99,23 @@ impl<'a> Template<'a> {
     /// separators, though it may end early.
     pub fn parse_time(&self, text: &str) -> Result<i64> {
         let (mut fields, mut rest) = (ParsedFields::default(), text.trim_ascii_end());
-        for item in &self.0 {
+        for (index, item) in self.0.iter().enumerate() {
             let remainder = match item {
                 _ if rest.is_empty() => break,
                 Item::Pattern(pattern) => fields.parse_field(pattern, rest)?,
                 Item::Literal(character) => rest.strip_prefix(*character),
             };
             let Some(remainder) = remainder else { break };
+            // A number that another one follows must have all its digits.
+            if self
+                .0
+                .get(index + 1)
+                .and_then(Item::count_input_digits)
+                .is_some()
+                && Some(rest.len() - remainder.len()) < item.count_input_digits()
+            {
+                break;
+            }
             rest = remainder;
         }
         if !rest.is_empty() {
@@ -120,6 +130,15 @@ impl<'a> Template<'a> {
                 InvalidDatetime,
                 "a date or time field of {text:?} is out of range"
             ),
+        }
+    }
+}
+
+impl Item<'_> {
+    fn count_input_digits(&self) -> Option<usize> {
+        match self {
+            Self::Pattern(pattern) => pattern.count_input_digits(),
+            Self::Literal(_) => None,
         }
     }
 }
@@ -196,6 +215,15 @@ impl<'a> Pattern<'a> {
         ))
     }
 
+    /// Returns the width of a number that is supported for input.
+    fn count_input_digits(&self) -> Option<usize> {
+        match self.keyword {
+            "YYYY" => Some(4),
+            "MM" | "DD" | "HH24" | "HH12" | "HH" | "MI" | "SS" => Some(2),
+            _ => self.count_fraction_digits(),
+        }
+    }
+
     fn count_fraction_digits(&self) -> Option<usize> {
         match self.keyword {
             "MS" => Some(3),
@@ -222,10 +250,10 @@ struct ParsedFields {
 impl ParsedFields {
     /// Reads one field from the start of `text`, and returns the rest unless it is invalid.
     fn parse_field<'t>(&mut self, pattern: &Pattern, text: &'t str) -> Result<Option<&'t str>> {
-        let parse_digits = |max_count: usize| {
+        let parse_digits = || {
             let count = text
                 .bytes()
-                .take(max_count)
+                .take(pattern.count_input_digits()?)
                 .take_while(u8::is_ascii_digit)
                 .count();
             Some((text[..count].parse::<u32>().ok()?, count))
@@ -245,22 +273,21 @@ impl ParsedFields {
             _ if !pattern.is_padded => {
                 bail!(Unsupported, "the modifier FM is not supported for input")
             }
-            "YYYY" => (&mut self.year, parse_digits(4)),
-            "MM" => (&mut self.month, parse_digits(2)),
+            "YYYY" => (&mut self.year, parse_digits()),
+            "MM" => (&mut self.month, parse_digits()),
             "MONTH" => (&mut self.month, parse_name(&MONTH_NAMES)),
             "MON" => (
                 &mut self.month,
                 parse_name(&MONTH_NAMES.map(|name| &name[..3])),
             ),
-            "DD" => (&mut self.day, parse_digits(2)),
-            "HH24" | "HH12" | "HH" => (&mut self.hour, parse_digits(2)),
-            "MI" => (&mut self.minute, parse_digits(2)),
-            "SS" => (&mut self.second, parse_digits(2)),
+            "DD" => (&mut self.day, parse_digits()),
+            "HH24" | "HH12" | "HH" => (&mut self.hour, parse_digits()),
+            "MI" => (&mut self.minute, parse_digits()),
+            "SS" => (&mut self.second, parse_digits()),
             "AM" | "PM" => (&mut self.meridiem, parse_name(&["AM", "PM"])),
-            _ if let Some(max_count) = pattern.count_fraction_digits() => (
+            _ if pattern.count_fraction_digits().is_some() => (
                 &mut self.microsecond,
-                parse_digits(max_count)
-                    .map(|(digits, count)| (digits * 10u32.pow(6 - count as u32), count)),
+                parse_digits().map(|(digits, count)| (digits * 10u32.pow(6 - count as u32), count)),
             ),
             keyword => bail!(
                 Unsupported,
