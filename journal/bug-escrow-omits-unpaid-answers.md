@@ -1,4 +1,4 @@
-# N89: Unpaid answers locked out a buyer that had enough credits
+# N89, N106: Unpaid answers locked out a buyer that had enough credits
 
 **Found by** an independent tester of the core (a model).
 

@@ -67,8 +67,8 @@ pub(crate) trait AnswerSource: Sync {
 #[derive(Default)]
 pub(crate) struct QueryRecord {
     pub tables: BTreeMap<TableName, (Arc<TableSnapshot>, Arc<TableInfo>)>,
-    /// The proofs of the views that the query names.
-    pub views: BTreeMap<TableName, StateProof>,
+    /// The views that the query names.
+    pub views: BTreeMap<TableName, (ViewDefinition, StateProof)>,
     /// By [`compute_plan_id`].
     pub answers: BTreeMap<Digest, PlanAnswer>,
     pub notice: Option<String>,
@@ -244,7 +244,10 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
         };
         let name = resolve_name(name, self.default_namespace);
         let (definition, proof) = self.source.read_view(&name).await?.ok_or(error)?;
-        self.record.lock().views.insert(name, proof);
+        self.record
+            .lock()
+            .views
+            .insert(name, (definition.clone(), proof));
         Ok(NamedRelation::View(definition))
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tallyhouse_sql::{Bindings, Query, QueryOutput, TableName};
+use tallyhouse_sql::{Bindings, Catalog, NamedRelation, Query, QueryOutput, TableName};
 use tallyhouse_verifier::check_freshness;
 use tokio::time::Instant;
 
@@ -52,16 +52,19 @@ async fn has_equal_tables(
     catalog: &RemoteCatalog<'_>,
     record: &QueryRecord,
 ) -> Result<bool, ClientError> {
-    if !record.views.is_empty() {
-        return Ok(false);
-    }
+    let qualify_name = |name: &tallyhouse_ledger::TableName| TableName {
+        namespace: Some(name.namespace),
+        name: name.name.clone(),
+    };
     for (name, (old, _)) in &record.tables {
-        let name = TableName {
-            namespace: Some(name.namespace),
-            name: name.name.clone(),
-        };
-        let (new, _) = catalog.open_table(&name).await?;
+        let (new, _) = catalog.open_table(&qualify_name(name)).await?;
         if (&new.table.head, &new.access) != (&old.table.head, &old.access) {
+            return Ok(false);
+        }
+    }
+    for (name, (old, _)) in &record.views {
+        let new = catalog.get_relation(&qualify_name(name)).await?;
+        if !matches!(new, NamedRelation::View(new) if new == *old) {
             return Ok(false);
         }
     }

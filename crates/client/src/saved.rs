@@ -107,7 +107,9 @@ impl SavedAnswer {
                     )
                 })
                 .collect(),
-            views: record.views.clone(),
+            views: (record.views.iter())
+                .map(|(name, (_, proof))| (name.clone(), proof.clone()))
+                .collect(),
             answers: record
                 .answers
                 .iter()

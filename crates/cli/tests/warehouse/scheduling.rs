@@ -12,10 +12,13 @@ use tallyhouse_client::{Client, Session};
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{BodyObserver, Pool, Rpc, RpcError, Transport, messages::query::AnswerQuery};
 
-use crate::fixture::*;
+use crate::{
+    fixture::*,
+    views::{create_views, wait_for_views},
+};
 
-/// Makes every query take 3 s, however much of it is cached.
-struct SlowAnswers(Pool);
+/// Makes every query take this long, however much of it is cached.
+struct SlowAnswers(Pool, Duration);
 
 impl Transport for SlowAnswers {
     fn send_request(
@@ -32,26 +35,30 @@ impl Transport for SlowAnswers {
         Box::pin(async move {
             let response = exchange.await;
             if method == AnswerQuery::METHOD {
-                tokio::time::sleep(Duration::from_secs(3)).await;
+                tokio::time::sleep(self.1).await;
             }
             response
         })
     }
 }
 
-/// The two clients share only their key and state directory, as two processes would.
-#[tokio::test(flavor = "multi_thread")]
-async fn a_slow_query_finishes_beside_fast_queries_and_inserts_of_its_key() {
-    let fixture = Fixture::start_with_rows().await;
+fn open_slow_client(fixture: &Fixture, delay: Duration) -> Client {
     let (owner, profile) = (fixture.owner.session(), fixture.load_profile("owner"));
-    let pool = Pool::from_transport(Arc::new(SlowAnswers(owner.pool().clone())));
+    let pool = Pool::from_transport(Arc::new(SlowAnswers(owner.pool().clone(), delay)));
     let session = Session::new(
         owner.genesis().clone(),
         pool,
         owner.key().clone(),
         &profile.state_dir,
     );
-    let slow_client = Client::new(Arc::new(session), fixture.owner.namespace()).unwrap();
+    Client::new(Arc::new(session), fixture.owner.namespace()).unwrap()
+}
+
+/// The two clients share only their key and state directory, as two processes would.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_slow_query_finishes_beside_fast_queries_and_inserts_of_its_key() {
+    let fixture = Fixture::start_with_rows().await;
+    let slow_client = open_slow_client(&fixture, Duration::from_secs(3));
     let write_and_query = async {
         for row_count in ROW_COUNT + 1.. {
             fixture.append_rows(row_count - 1..row_count).await;
@@ -163,6 +170,25 @@ async fn a_query_under_a_stream_leaves_a_coordinator_with_a_slow_uplink() {
         () = write_rows => unreachable!(),
     };
     assert_eq!(lines, ["7"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stale_result_of_an_unchanged_view_is_not_evaluated_again() {
+    let fixture = Fixture::start_with_rows().await;
+    create_views(&fixture).await;
+    wait_for_views(&fixture).await;
+    let client = open_slow_client(&fixture, Duration::from_secs(10));
+    let response = run_sql(&client, "SELECT sum(total) FROM daily")
+        .await
+        .unwrap();
+    // A second evaluation would take the answer from the client's cache, and receive nothing.
+    assert!(
+        response.proof_bytes > 0,
+        "the statement was evaluated again"
+    );
+    let saved_answer = response.saved_answer.as_ref().unwrap();
+    let verified = saved_answer.verify(fixture.network.genesis()).await;
+    assert_eq!(format_rows(&verified.unwrap()), format_rows(&response));
 }
 
 #[cfg(feature = "byzantine")]
