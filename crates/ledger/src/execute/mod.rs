@@ -11,7 +11,7 @@ mod reservation;
 mod runs;
 mod selection;
 mod session_cleanup;
-mod state_memory;
+pub(crate) mod state_memory;
 mod transaction;
 mod upgrade;
 mod value_reservations;

@@ -110,8 +110,13 @@ impl Executor {
         recipient: Identity,
         amount: u64,
     ) -> Result<(), Rejection> {
+        let is_new = self.state.get::<Accounts>(&(), &recipient).is_none();
         self.send_credits(sender, amount)?;
         self.credit_account(recipient, amount, |account| &mut account.received);
+        self.prune_account(sender);
+        if is_new {
+            self.check_payment_capacity()?;
+        }
         Ok(())
     }
 
@@ -148,7 +153,11 @@ impl Executor {
             self.update_account(buyer, |account| account.escrowed += amount);
             escrow.balance += amount;
             escrow.withdrawable_at_ms = None;
+            let is_new = (self.state.get::<Escrows>(&(table, buyer), &cluster)).is_none();
             self.state.put::<Escrows>((table, buyer), cluster, escrow);
+            if is_new {
+                self.check_payment_capacity()?;
+            }
         }
         Ok(())
     }

@@ -1,21 +1,29 @@
 //! The limit on the memory of the whole state, of which every node has a copy.
 //!
-//! The sizes are constants because all nodes must agree. Rows are never refused here, and entries
-//! that expire have their own limits.
+//! The sizes are constants because all nodes must agree. Rows are never refused here. The limits
+//! count only what locks credits and can be released, so keys without credits cannot fill them.
 
 use std::sync::{Arc, OnceLock};
 
+use tallyhouse_primitives::Identity;
+
 use super::Executor;
 use crate::{
-    MAX_TRANSACTION_VALUES, Operation, Rejection, State, StateReader, TableId,
+    Account, MAX_TRANSACTION_VALUES, Operation, Rejection, State, StateReader, TableId,
     internal::check_limit,
-    state::entry::{NodeVersions, TableDefinitions},
+    state::entry::{Accounts, Entry, NodeVersions, TableDefinitions},
 };
 
-/// The share of the memory budget up to which tables, views, grants and values may be added.
-const CATALOG_LIMIT_PERCENT: u64 = 30;
-/// The same for accounts and escrows, so that a full catalog does not exclude new buyers.
-const PAYMENT_LIMIT_PERCENT: u64 = 40;
+/// The bounds on the share of the memory budget up to which tables may grow.
+const MIN_CATALOG_PERCENT: u64 = 30;
+const MAX_CATALOG_PERCENT: u64 = 70;
+/// What tables above their minimum share leave for blocks, messages and proofs.
+const WORKING_MEMORY_BYTES: u64 = 1 << 30;
+/// The bounds on the share of accounts and escrows that hold credits.
+const MIN_PAYMENT_PERCENT: u64 = 10;
+const MAX_PAYMENT_PERCENT: u64 = 40;
+/// The share up to which accounts without credits keep their cumulative totals.
+const EMPTY_ACCOUNT_PERCENT: u64 = 10;
 /// A leaf and a branch of the state tree.
 const ENTRY_BYTES: usize = 768;
 const COLUMN_BYTES: usize = 192;
@@ -23,7 +31,8 @@ const COLUMN_BYTES: usize = 192;
 const VECTOR_LAYOUT_BYTES: usize = 96;
 /// A commitment, and its digests in a leaf and a branch of the manifest.
 const UNIT_VECTOR_BYTES: usize = 128;
-const UNIT_BYTES: usize = 2_048;
+/// Includes the entries of its holders and its lane.
+const UNIT_BYTES: usize = 3_072;
 const DICTIONARY_BYTES: usize = 4_096;
 /// What a dictionary value takes besides its encoded size.
 const VALUE_BYTES: usize = 64;
@@ -37,13 +46,51 @@ fn estimate_dictionary_bytes(length: usize) -> usize {
         + length.min(MAX_TRANSACTION_VALUES) * INDEXED_VALUE_BYTES
 }
 
+#[derive(Clone, Copy)]
+pub(crate) enum EntryCategory {
+    /// Deleted with its table.
+    Catalog,
+    /// An account or an escrow that holds credits.
+    Payment,
+    EmptyAccount,
+}
+
+fn is_account_empty(account: &Account) -> bool {
+    account.balance + account.deposited + account.escrowed == 0 && account.table_count == 0
+}
+
+/// Lanes and holders count through their units instead, since one faulty node can add empty ones.
+pub(crate) fn classify_entry(entry: &Entry) -> Option<EntryCategory> {
+    match entry {
+        Entry::Accounts(.., account) if is_account_empty(account) => {
+            Some(EntryCategory::EmptyAccount)
+        }
+        Entry::Accounts(..) => Some(EntryCategory::Payment),
+        Entry::Escrows(.., escrow) if escrow.balance > 0 => Some(EntryCategory::Payment),
+        Entry::TableNames(..)
+        | Entry::ViewNames(..)
+        | Entry::TableDefinitions(..)
+        | Entry::TableHeads(..)
+        | Entry::TableUsages(..)
+        | Entry::Views(..)
+        | Entry::Grants(..)
+        | Entry::DictionaryUsages(..)
+        | Entry::Allowances(..)
+        | Entry::RunAllocators(..)
+        | Entry::Replications(..)
+        | Entry::ValueFingerprints(..)
+        | Entry::ValueReservations(..) => Some(EntryCategory::Catalog),
+        _ => None,
+    }
+}
+
 /// The estimated memory of a block in progress.
 #[derive(Clone)]
 pub(super) struct MemoryUsage {
     parent: State,
-    /// The parent's estimate and its memory budget. Most blocks do not need them.
+    /// The bytes of the parent's tables, and its memory budget. Most blocks do not need them.
     parent_totals: Arc<OnceLock<(u64, u64)>>,
-    added_bytes: i64,
+    added_catalog_bytes: i64,
 }
 
 impl MemoryUsage {
@@ -51,11 +98,12 @@ impl MemoryUsage {
         Self {
             parent: parent.clone(),
             parent_totals: Arc::default(),
-            added_bytes: 0,
+            added_catalog_bytes: 0,
         }
     }
 
-    fn check_capacity(&self, planned_bytes: u64, limit_percent: u64) -> Result<(), Rejection> {
+    /// Returns the bytes of all tables, and the memory budget.
+    fn get_totals(&self) -> (u64, u64) {
         let parent = &self.parent;
         let (parent_bytes, budget_bytes) = *self.parent_totals.get_or_init(|| {
             (
@@ -63,26 +111,39 @@ impl MemoryUsage {
                 parent.compute_memory_budget(),
             )
         });
+        (
+            parent_bytes.saturating_add_signed(self.added_catalog_bytes),
+            budget_bytes,
+        )
+    }
+
+    fn compute_share(&self, percent: u64) -> u64 {
+        self.get_totals().1 / 100 * percent
+    }
+
+    fn check_capacity(&self, subject: &str, byte_count: u64, limit: u64) -> Result<(), Rejection> {
+        let percent = limit / self.compute_share(1).max(1);
         check_limit(
             &format!(
-                "the bytes of memory of the network's state, of which {limit_percent}% of the nodes' memory_budget_mib are allowed,"
+                "the bytes of memory of the network's {subject}, for which {percent}% of the nodes' memory_budget_mib are allowed,"
             ),
-            parent_bytes
-                .saturating_add_signed(self.added_bytes)
-                .saturating_add(planned_bytes),
-            budget_bytes / 100 * limit_percent,
+            byte_count,
+            limit,
         )
     }
 }
 
 impl State {
-    /// Returns the bytes of all entries that do not expire, and of the content of `tables`.
+    fn estimate_entry_bytes(&self, category: EntryCategory) -> u64 {
+        (self.entries.count_items(category as usize) * ENTRY_BYTES) as u64
+    }
+
+    /// Returns the bytes of the entries of all tables, and of the content of `tables`.
     fn estimate_memory(&self, tables: impl IntoIterator<Item = TableId>) -> u64 {
-        let entry_count = self.entries.count_permanent_items();
         let table_sizes = tables
             .into_iter()
             .filter_map(|id| self.estimate_table_memory(id));
-        (entry_count * ENTRY_BYTES) as u64 + table_sizes.sum::<u64>()
+        self.estimate_entry_bytes(EntryCategory::Catalog) + table_sizes.sum::<u64>()
     }
 
     fn estimate_table_memory(&self, table: TableId) -> Option<u64> {
@@ -102,12 +163,14 @@ impl State {
         Some(byte_count as u64 + self.get_table_usage(table)?.metadata_bytes)
     }
 
-    /// Returns the bytes that every node has, except in `f` clusters, which may lie. A node without
-    /// a report has no limit.
+    /// Returns the bytes that every active node has, except in `f` clusters, which may lie. A node
+    /// without a report has no limit.
     fn compute_memory_budget(&self) -> u64 {
         let mut budgets_mib = vec![u64::MAX; self.genesis.cluster_count()];
         for (node, report) in self.list::<NodeVersions>(&()) {
-            if let Some(budget_mib) = budgets_mib.get_mut(usize::from(node.cluster.0)) {
+            if let Some(budget_mib) = budgets_mib.get_mut(usize::from(node.cluster.0))
+                && !self.is_node_inactive(node)
+            {
                 *budget_mib = report
                     .memory_budget_mib
                     .unwrap_or(u64::MAX)
@@ -120,7 +183,43 @@ impl State {
 }
 
 impl Executor {
-    /// Runs `apply_operation`, and fails if it grows the state beyond the limit of `operation`.
+    fn check_catalog_capacity(&self, planned_bytes: u64) -> Result<(), Rejection> {
+        let memory = &self.memory;
+        let (catalog_bytes, budget_bytes) = memory.get_totals();
+        let limit = (budget_bytes.saturating_sub(WORKING_MEMORY_BYTES))
+            .min(memory.compute_share(MAX_CATALOG_PERCENT))
+            .saturating_sub(self.state.estimate_entry_bytes(EntryCategory::Payment))
+            .max(memory.compute_share(MIN_CATALOG_PERCENT));
+        memory.check_capacity("tables", catalog_bytes.saturating_add(planned_bytes), limit)
+    }
+
+    /// Follows the creation of an account or an escrow. Existing ones can always be refilled.
+    pub(super) fn check_payment_capacity(&self) -> Result<(), Rejection> {
+        if self.version < 3 {
+            return Ok(());
+        }
+        let payment_bytes = self.state.estimate_entry_bytes(EntryCategory::Payment);
+        let memory = &self.memory;
+        let (catalog_bytes, _) = memory.get_totals();
+        let limit = (memory.compute_share(MAX_PAYMENT_PERCENT))
+            .saturating_sub(catalog_bytes)
+            .max(memory.compute_share(MIN_PAYMENT_PERCENT));
+        memory.check_capacity("accounts and escrows with credits", payment_bytes, limit)
+    }
+
+    /// Deletes the account of `key` if it is empty and too many are, so that one credit cannot leave
+    /// an account behind at each of any number of keys.
+    pub(super) fn prune_account(&mut self, key: Identity) {
+        if self.version >= 3
+            && is_account_empty(&self.state.get_account(key))
+            && self.state.estimate_entry_bytes(EntryCategory::EmptyAccount)
+                > self.memory.compute_share(EMPTY_ACCOUNT_PERCENT)
+        {
+            self.state.remove::<Accounts>(&(), &key);
+        }
+    }
+
+    /// Runs `apply_operation`, and fails if it grows the tables beyond their limit.
     pub(super) fn run_within_memory_limit(
         &mut self,
         operation: &Operation,
@@ -129,14 +228,13 @@ impl Executor {
         let table = match operation {
             _ if self.version < 3 => return apply_operation(self),
             Operation::CreateTable { .. } | Operation::CreateIndexedTable { .. } => {
-                Some(TableId(self.state.get_totals().created_table_count))
+                TableId(self.state.get_totals().created_table_count)
             }
             Operation::CreateView { table, .. }
             | Operation::Grant { table, .. }
             | Operation::PublishFingerprints { table, .. }
-            | Operation::RegisterValues { table, .. } => Some(*table),
-            Operation::UpdateGrant(update) => Some(update.table),
-            Operation::Transfer { .. } | Operation::FundEscrows { .. } => None,
+            | Operation::RegisterValues { table, .. } => *table,
+            Operation::UpdateGrant(update) => update.table,
             // A write whose values cannot all fit fails before it registers any.
             Operation::ReserveValues { table, usage, .. } if !usage.value_counts.is_empty() => {
                 apply_operation(self)?;
@@ -147,20 +245,17 @@ impl Executor {
                         - estimate_dictionary_bytes(length)
                 });
                 let planned_bytes = usage.byte_count + sizes.sum::<usize>() as u64;
-                return self
-                    .memory
-                    .check_capacity(planned_bytes, CATALOG_LIMIT_PERCENT);
+                return self.check_catalog_capacity(planned_bytes);
             }
             _ => return apply_operation(self),
         };
-        let old_bytes = self.state.estimate_memory(table) as i64;
+        let old_bytes = self.state.estimate_memory([table]) as i64;
         apply_operation(self)?;
-        let added_bytes = self.state.estimate_memory(table) as i64 - old_bytes;
-        self.memory.added_bytes += added_bytes;
-        match table {
-            _ if added_bytes <= 0 => Ok(()),
-            Some(_) => self.memory.check_capacity(0, CATALOG_LIMIT_PERCENT),
-            None => self.memory.check_capacity(0, PAYMENT_LIMIT_PERCENT),
+        let added_bytes = self.state.estimate_memory([table]) as i64 - old_bytes;
+        self.memory.added_catalog_bytes += added_bytes;
+        match added_bytes {
+            ..=0 => Ok(()),
+            _ => self.check_catalog_capacity(0),
         }
     }
 }

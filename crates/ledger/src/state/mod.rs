@@ -19,7 +19,7 @@ pub(crate) use crate::internal::{accounts, entry, manifest, reader, runs};
 use crate::{
     BatchInfo, Block, Genesis, Header, Lane, LaneId, MAX_SESSION_LIFETIME_MS, Privilege, Rejection,
     SegmentHolders, SegmentId, SessionId, StateReader, TableId, Unit, UnitId,
-    internal::check_limit,
+    execute::state_memory::classify_entry, internal::check_limit,
 };
 
 /// The state after one block. It is immutable, and cloning takes constant time.
@@ -46,8 +46,8 @@ impl Item for Leaf {
         &self.path
     }
 
-    fn is_permanent(&self) -> bool {
-        self.entry.get_deletion_time_ms().is_none()
+    fn get_category(&self) -> Option<usize> {
+        classify_entry(&self.entry).map(|category| category as usize)
     }
 
     fn summarize_leaf(&self) -> Digest {

@@ -7,14 +7,16 @@ use std::sync::{Arc, OnceLock};
 
 use super::entry::get_bit;
 
+const CATEGORY_COUNT: usize = 3;
+
 pub(crate) trait Item: Sized {
     type Summary;
 
     /// The key of the item. All paths have the same length.
     fn path(&self) -> &[u8];
-    /// Whether the item remains until a record removes it.
-    fn is_permanent(&self) -> bool {
-        true
+    /// Returns the category in which [`Trie::count_items`] counts the item, below `CATEGORY_COUNT`.
+    fn get_category(&self) -> Option<usize> {
+        None
     }
     fn summarize_leaf(&self) -> Self::Summary;
     fn summarize_branch(bit: u16, children: [&Self::Summary; 2]) -> Self::Summary;
@@ -32,21 +34,21 @@ pub(crate) enum Content<T: Item> {
 pub(crate) struct Node<T: Item> {
     pub content: Content<T>,
     summary: OnceLock<T::Summary>,
-    permanent_count: usize,
+    item_counts: [u32; CATEGORY_COUNT],
 }
 
 pub(crate) struct Trie<T: Item>(Option<Arc<Node<T>>>);
 
 impl<T: Item> Node<T> {
     fn new(content: Content<T>) -> Arc<Self> {
-        let permanent_count = match &content {
-            Content::Leaf(item) => item.is_permanent().into(),
+        let item_counts = std::array::from_fn(|category| match &content {
+            Content::Leaf(item) => (item.get_category() == Some(category)).into(),
             Content::Branch { children, .. } => {
-                children[0].permanent_count + children[1].permanent_count
+                children[0].item_counts[category] + children[1].item_counts[category]
             }
-        };
+        });
         Arc::new(Self {
-            permanent_count,
+            item_counts,
             content,
             summary: OnceLock::new(),
         })
@@ -125,8 +127,9 @@ impl<T: Item> Trie<T> {
         self.0.as_deref()
     }
 
-    pub fn count_permanent_items(&self) -> usize {
-        self.root().map_or(0, |root| root.permanent_count)
+    pub fn count_items(&self, category: usize) -> usize {
+        self.root()
+            .map_or(0, |root| root.item_counts[category] as usize)
     }
 
     fn find_subtree(&self, prefix: &[u8]) -> Option<&Node<T>> {
