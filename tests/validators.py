@@ -38,6 +38,7 @@ class ValidatorNetwork:
         self.bytes_per_second = float("inf")
         # The most bytes that one proxied connection has had in transit, by port.
         self.peak_queued_bytes: dict[int, int] = {}
+        self.forwarded_byte_count = 0
         hosts_path = directory / "hosts.txt"
         hosts_path.write_text(f"{self.host}\n")
         run_command(
@@ -174,6 +175,7 @@ class ValidatorNetwork:
         with suppress(OSError):
             while chunk := await reader.read(1 << 16):
                 chunks.append(chunk)
+                self.forwarded_byte_count += len(chunk)
                 peak_bytes = self.peak_queued_bytes.get(port, 0)
                 self.peak_queued_bytes[port] = max(peak_bytes, sum(map(len, chunks)))
                 idle_time = max(idle_time, loop.time()) + len(chunk) / self.bytes_per_second

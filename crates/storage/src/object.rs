@@ -285,6 +285,12 @@ pub struct ObjectMap {
 }
 
 impl ObjectMap {
+    /// Returns the unverified offset of the end of the header of an object that starts with `prefix`.
+    pub fn read_header_end(prefix: &[u8]) -> Option<usize> {
+        let length = prefix.strip_prefix(MAGIC)?.first_chunk()?;
+        Some(HEADER_START + u32::from_le_bytes(*length) as usize)
+    }
+
     /// Fails unless `prefix` holds the whole header of the object `digest`.
     pub fn parse(digest: Digest, prefix: &[u8]) -> Result<Self, StorageError> {
         let (metadata, sections, byte_count) = parse_header(digest, prefix)?;
@@ -317,14 +323,13 @@ fn parse_header(
         digest,
         reason: reason.into(),
     };
-    let (length, rest) = (bytes.strip_prefix(MAGIC))
-        .and_then(<[u8]>::split_first_chunk)
+    let header_end = ObjectMap::read_header_end(bytes)
         .ok_or_else(|| reject("it does not start with the magic number of format 1"))?;
-    let encoded = (rest.get(..u32::from_le_bytes(*length) as usize))
+    let encoded = (bytes.get(HEADER_START..header_end))
         .filter(|encoded| Digest::hash_bytes(HEADER_NAMESPACE, encoded) == digest)
         .ok_or_else(|| reject("its header fails its checksum"))?;
     let header: Header = codec::decode(encoded).map_err(|error| reject(&error.to_string()))?;
-    let mut end = HEADER_START + encoded.len();
+    let mut end = header_end;
     let mut sections = Vec::with_capacity(header.sections.len());
     for (length, digest) in header.sections {
         let padding_start = end;

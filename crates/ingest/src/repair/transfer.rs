@@ -153,8 +153,8 @@ pub(super) async fn check_sampled_section(
     let mut digest = units[draw_index(units.len())].content;
     loop {
         let mut prefix = fetch_bytes(node, peer, digest, 0, HEADER_FETCH_BYTES).await?;
-        if ObjectMap::parse(digest, &prefix).is_err() {
-            prefix = fetch_bytes(node, peer, digest, 0, MAX_FETCH_BYTES).await?;
+        if let Some(end) = ObjectMap::read_header_end(&prefix).filter(|end| *end > prefix.len()) {
+            prefix = fetch_bytes(node, peer, digest, 0, end.min(MAX_FETCH_BYTES)).await?;
         }
         let map = ObjectMap::parse(digest, &prefix).map_err(RpcError::internal)?;
         let ranges = map.list_section_ranges();
