@@ -172,7 +172,7 @@ fn reserve_queue_memory(
 
 pub(crate) async fn handle_submission(
     node: Arc<Node>,
-    _: Option<NodeId>,
+    forwarder: Option<NodeId>,
     request: SubmitBatches,
 ) -> Result<(), RpcError> {
     let SubmitBatches {
@@ -193,7 +193,10 @@ pub(crate) async fn handle_submission(
         let key = get_session_key(batch);
         let saved_count = count_saved_batches(&state, table, key);
         let queue = &mut lane.shared.lock().queue;
-        queue.renew_session(key, node.get_progress_ms());
+        // Candidates forward their batches in every epoch, also after the writer has exited.
+        if forwarder.is_none() {
+            queue.renew_session(key, node.get_progress_ms());
+        }
         batch.info.sequence >= queue.get_next_sequence(key, saved_count)
     });
     let mut reserved = Vec::new();

@@ -14,7 +14,7 @@ use tokio::{sync::mpsc, time::Instant};
 use super::{
     ActiveLane,
     certificate::{Reply, certify_chunk, request_signatures},
-    queue::PendingSequences,
+    queue::{BatchQueue, PendingSequences},
     replica::{SLOW_DELAY, SignedChunk, sign_chunk},
 };
 use crate::{batch::ChunkCapacity, node::Node};
@@ -133,6 +133,11 @@ impl Sequencer {
                 self.add_chunk(node, active, chunk, &proposal, signatures);
             }
             Err(error) => {
+                // Writers resend in the next epoch. If every disk is full, forwarded batches would
+                // start one epoch after another, whose complaints fill the chain's disk reserve.
+                if node.check_writable().is_err() {
+                    active.shared.lock().queue = BatchQueue::default();
+                }
                 active.complain(node, lane.epoch, &error.message);
                 self.next_chunk_time = Some(Instant::now() + 5 * CHUNK_INTERVAL);
             }

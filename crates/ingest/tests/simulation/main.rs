@@ -2,6 +2,7 @@
 
 mod candidates;
 mod fixture;
+mod full_disks;
 mod growth;
 mod old_loads;
 mod random;
