@@ -2,7 +2,8 @@
 //! slower than they allow would finalize no view, so the engine restarts with longer ones.
 
 use std::{
-    collections::HashSet,
+    collections::{HashSet, VecDeque},
+    iter::successors,
     sync::Arc,
     time::{Duration, Instant},
 };
@@ -29,6 +30,12 @@ const DECAY_MARGIN: f64 = 0.8;
 const MAX_FACTOR: u32 = 8;
 /// Random, so that validators restart one at a time.
 const DECAY_SECONDS: std::ops::Range<u64> = 120..240;
+/// A slowdown counts as recurring if the timeouts grow this soon after the view timeout fell.
+const RECURRENCE_PERIOD: Duration = Duration::from_secs(240);
+
+fn draw_decay_time(now: Instant) -> Instant {
+    now + Duration::from_secs(rand::random_range(DECAY_SECONDS))
+}
 
 /// The factors on the timeouts, which are powers of two.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -68,17 +75,26 @@ impl TimeoutScale {
             leader_factor: 2 * self.leader_factor,
             ..self
         };
-        match next.get_leader_timeout(genesis) < next.get_view_timeout(genesis) {
+        match next.has_voting_time(genesis) {
             true => Some(next),
             false => self.double_timeouts(),
         }
     }
 
-    fn halve_timeouts(self) -> Self {
-        Self {
-            leader_factor: self.leader_factor.div_ceil(2),
+    /// Keeps the proposal timeout if possible.
+    fn halve_timeouts(self, genesis: &Genesis) -> Self {
+        let mut next = Self {
             view_factor: self.view_factor.div_ceil(2),
+            ..self
+        };
+        if next == self || !next.has_voting_time(genesis) {
+            next.leader_factor = self.leader_factor.div_ceil(2);
         }
+        next
+    }
+
+    fn has_voting_time(self, genesis: &Genesis) -> bool {
+        self.get_leader_timeout(genesis) < self.get_view_timeout(genesis)
     }
 
     /// Returns the largest share of its timeout that a step of `timing` takes.
@@ -94,10 +110,15 @@ impl TimeoutScale {
 }
 
 /// Times from the start of a view. `None` if the event did not occur during the view.
-#[derive(Default)]
 struct ViewTiming {
+    leader: ClusterId,
     proposal_delay: Option<Duration>,
     certification_delay: Option<Duration>,
+    duration: Duration,
+}
+
+fn count_leaders<'a>(views: impl Iterator<Item = &'a ViewTiming>) -> usize {
+    HashSet::<_>::from_iter(views.map(|view| view.leader)).len()
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -114,17 +135,22 @@ pub(super) struct ViewMonitor {
     /// Large enough that faulty clusters lead fewer than half of the views of a sample.
     sample_size: usize,
     decay_time: Instant,
+    /// When the view timeout last fell.
+    last_reduction_time: Option<Instant>,
+    is_slowdown_recurring: bool,
     /// The highest view that has ended, and when it did.
     last_view: u64,
     last_view_time: Instant,
-    /// The timing of the view after `last_view`.
-    current_timing: ViewTiming,
+    /// That of the view after `last_view`.
+    proposal_delay: Option<Duration>,
     finalized_view: u64,
     /// The time spent in views since the last finalization.
     stall_duration: Duration,
-    /// The leaders whose proposal or certification came after its timeout in those views.
+    /// The leaders whose proposal or certification came after its timeout in those views, and those
+    /// whose late proposal was nullified in the sample before them.
     late_leaders: HashSet<ClusterId>,
-    sample: Vec<ViewTiming>,
+    /// The last `sample_size` views, newest first.
+    sample: VecDeque<ViewTiming>,
 }
 
 impl ViewMonitor {
@@ -133,26 +159,41 @@ impl ViewMonitor {
             scale,
             genesis: genesis.clone(),
             sample_size: MIN_SAMPLE_VIEWS.max(6 * genesis.max_faulty_clusters() + 2),
-            decay_time: now + Duration::from_secs(rand::random_range(DECAY_SECONDS)),
+            decay_time: draw_decay_time(now),
+            last_reduction_time: None,
+            is_slowdown_recurring: false,
             last_view: 0,
             last_view_time: now,
-            current_timing: ViewTiming::default(),
+            proposal_delay: None,
             finalized_view: 0,
             stall_duration: Duration::ZERO,
             late_leaders: HashSet::new(),
-            sample: Vec::new(),
+            sample: VecDeque::new(),
+        }
+    }
+
+    /// Returns the monitor of the engine that restarts with `scale`.
+    pub fn create_successor(&self, scale: TimeoutScale, now: Instant) -> Self {
+        let is_reduction = scale.view_factor < self.scale.view_factor;
+        let is_recent = |time| now < time + RECURRENCE_PERIOD;
+        Self {
+            last_reduction_time: is_reduction.then_some(now).or(self.last_reduction_time),
+            is_slowdown_recurring: !is_reduction && self.last_reduction_time.is_some_and(is_recent),
+            ..Self::new(scale, &self.genesis, now)
         }
     }
 
     /// Records the arrival of the leader's vote in `view`. Returns the scale with which the engine
     /// should restart, if it differs.
     pub fn record_proposal(&mut self, view: u64, now: Instant) -> Option<TimeoutScale> {
-        if view != self.last_view + 1 || self.current_timing.proposal_delay.is_some() {
+        if view != self.last_view + 1 || self.proposal_delay.is_some() {
             return None;
         }
         let delay = now - self.last_view_time;
-        self.current_timing.proposal_delay = Some(delay);
-        if delay > self.scale.get_leader_timeout(&self.genesis) && self.record_late_view(view) {
+        self.proposal_delay = Some(delay);
+        if delay > self.scale.get_leader_timeout(&self.genesis)
+            && (self.record_late_view(view) || self.is_leader_required(view))
+        {
             return self.scale.double_leader_timeout(&self.genesis);
         }
         None
@@ -174,10 +215,14 @@ impl ViewMonitor {
             let (duration, is_current) = (now - self.last_view_time, view == self.last_view + 1);
             (self.last_view, self.last_view_time) = (view, now);
             self.stall_duration += duration.min(stall_period / MIN_STALLED_VIEWS);
-            self.sample.push(ViewTiming {
+            tracing::debug!(view, ?outcome, ?duration, proposal_delay = ?self.proposal_delay, "a view ended");
+            self.sample.push_front(ViewTiming {
+                leader: elect_leader(&self.genesis, view),
+                proposal_delay: self.proposal_delay.take(),
                 certification_delay: (outcome != ViewOutcome::Nullified).then_some(duration),
-                ..std::mem::take(&mut self.current_timing)
+                duration,
             });
+            self.sample.truncate(self.sample_size);
             is_honest_view_late = is_current
                 && outcome == ViewOutcome::Certified
                 && duration > scale.get_view_timeout(&self.genesis)
@@ -185,28 +230,81 @@ impl ViewMonitor {
         }
         if outcome == ViewOutcome::Finalized && view > self.finalized_view {
             (self.finalized_view, self.stall_duration) = (view, Duration::ZERO);
-            self.late_leaders.clear();
+            // In a bare quorum, views whose proposal one validator misses alternate with timely ones.
+            let leader_timeout = Some(scale.get_leader_timeout(&self.genesis));
+            let missed = (self.sample.iter())
+                .filter(|x| x.certification_delay.is_none() && x.proposal_delay > leader_timeout);
+            self.late_leaders = missed.map(|timing| timing.leader).collect();
         }
-        let halved = scale.halve_timeouts();
+        let halved = scale.halve_timeouts(&self.genesis);
         let is_slow =
             self.is_typical(|timing| scale.compute_utilization(&self.genesis, timing) > 1.0);
         let is_fast = self.is_typical(|timing| {
             timing.certification_delay.is_some()
                 && halved.compute_utilization(&self.genesis, timing) < DECAY_MARGIN
         });
-        if self.sample.len() == self.sample_size {
-            self.sample.clear();
-        }
         if is_honest_view_late || is_slow || self.stall_duration >= stall_period {
             return scale.double_timeouts();
         }
-        (is_fast && halved != scale && now > self.decay_time).then_some(halved)
+        if self.is_honest_leader_late(halved) {
+            self.decay_time = draw_decay_time(now);
+        }
+        (self.find_recovered_scale())
+            .or((is_fast && halved != scale && now > self.decay_time).then_some(halved))
     }
 
-    /// Returns whether the late views since the last finalization must include an honest leader's.
+    /// Returns whether `scale` is too short for a certified view of the sample, and more than `f`
+    /// leaders would then fail.
+    fn is_honest_leader_late(&self, scale: TimeoutScale) -> bool {
+        let failed = self.sample.iter().filter(|timing| {
+            timing.certification_delay.is_none()
+                || scale.compute_utilization(&self.genesis, timing) > 1.0
+        });
+        failed.clone().any(|x| x.certification_delay.is_some())
+            && count_leaders(failed) > self.genesis.max_faulty_clusters()
+    }
+
+    /// Returns the lowest scale with a shorter view timeout, if a slowdown has ended. Waiting for
+    /// `decay_time` would let a faulty leader stop the chain for the long timeout in each rotation.
+    fn find_recovered_scale(&self) -> Option<TimeoutScale> {
+        let (genesis, max_faulty) = (&*self.genesis, self.genesis.max_faulty_clusters());
+        let is_sufficient = |scale: &TimeoutScale| {
+            let leader_timeout = scale.get_leader_timeout(genesis);
+            let fast = (self.sample.iter().take(3 * max_faulty + 1))
+                .filter(|timing| timing.proposal_delay.is_some())
+                .filter(|timing| {
+                    timing
+                        .certification_delay
+                        .is_some_and(|x| x < leader_timeout)
+                });
+            let slow =
+                (self.sample.iter()).filter(|x| x.duration > scale.get_view_timeout(genesis));
+            // Each growth of the timeouts causes a gap, so they outlast a recurring slowdown unless
+            // the same few leaders repeatedly use them up.
+            let is_exploited = (1..=max_faulty).contains(&count_leaders(slow.clone()))
+                && slow.clone().count() > count_leaders(slow);
+            count_leaders(fast) > 2 * max_faulty && (!self.is_slowdown_recurring || is_exploited)
+        };
+        let halve =
+            |x: &TimeoutScale| (*x != TimeoutScale::INITIAL).then(|| x.halve_timeouts(genesis));
+        successors(Some(self.scale), halve)
+            .filter(|scale| scale.view_factor < self.scale.view_factor)
+            .filter(is_sufficient)
+            .last()
+    }
+
+    /// Returns whether an honest leader must have been late.
     fn record_late_view(&mut self, view: u64) -> bool {
         self.late_leaders.insert(elect_leader(&self.genesis, view));
         self.late_leaders.len() > self.genesis.max_faulty_clusters()
+    }
+
+    /// Returns whether so many other leaders are absent that every quorum includes that of `view`.
+    fn is_leader_required(&self, view: u64) -> bool {
+        let (genesis, leader) = (&self.genesis, elect_leader(&self.genesis, view));
+        let absent = (self.sample.iter())
+            .filter(|x| x.leader != leader && x.proposal_delay.or(x.certification_delay).is_none());
+        count_leaders(absent) + genesis.validator_quorum() >= genesis.cluster_count()
     }
 
     /// Returns whether the sample is complete, and most of its views satisfy `predicate`.
@@ -315,12 +413,147 @@ mod tests {
         assert_eq!(simulate_proposals(initial, get_view), None);
     }
 
+    /// A validator with `f` = 1 that restarts its engine whenever its monitor asks.
+    struct SimulatedValidator {
+        monitor: ViewMonitor,
+        now: Instant,
+        view: u64,
+    }
+
+    impl SimulatedValidator {
+        fn new() -> Self {
+            let (genesis, now) = (TestChain::new(4, 1).genesis, Instant::now());
+            Self {
+                monitor: ViewMonitor::new(TimeoutScale::INITIAL, &genesis, now),
+                now,
+                view: 0,
+            }
+        }
+
+        /// `get_delays_ms` maps the previous and the current leader to the delays of the proposal and
+        /// of the certification. A late view is nullified. Returns the new scales.
+        fn run_views(
+            &mut self,
+            seconds: u64,
+            get_delays_ms: impl Fn([u16; 2]) -> (Option<u64>, u64),
+        ) -> Vec<TimeoutScale> {
+            let (end_time, mut scales) = (self.now + Duration::from_secs(seconds), Vec::new());
+            while self.now < end_time {
+                self.view += 1;
+                let (monitor, view) = (&mut self.monitor, self.view);
+                let (genesis, scale) = (monitor.genesis.clone(), monitor.scale);
+                let (proposal_ms, certification_ms) =
+                    get_delays_ms([view - 1, view].map(|x| elect_leader(&genesis, x).0));
+                let (leader_timeout, view_timeout) = (
+                    scale.get_leader_timeout(&genesis),
+                    scale.get_view_timeout(&genesis),
+                );
+                let proposal = proposal_ms.map(Duration::from_millis);
+                let (duration, outcome) = match (proposal, Duration::from_millis(certification_ms))
+                {
+                    (None, _) => (leader_timeout, Nullified),
+                    (Some(x), y) if x > leader_timeout || y > view_timeout => {
+                        (view_timeout, Nullified)
+                    }
+                    (_, certification) => (certification, Finalized),
+                };
+                let next = proposal.and_then(|x| monitor.record_proposal(view, self.now + x));
+                self.now += duration.max(proposal.unwrap_or_default());
+                if let Some(next) = next.or(monitor.record_outcome(view, outcome, self.now)) {
+                    *monitor = monitor.create_successor(next, self.now);
+                    scales.push(next);
+                }
+            }
+            scales
+        }
+
+        fn run_latency_spike(&mut self) {
+            self.run_views(60, |_| (Some(2_600), 2_600));
+            assert_eq!(self.monitor.scale, build_scale(8, 4));
+        }
+    }
+
+    fn get_delays_with_withholding_leader([_, leader]: [u16; 2]) -> (Option<u64>, u64) {
+        (Some(200), if leader == 0 { 60_000 } else { 220 })
+    }
+
+    #[test]
+    fn distant_member_of_a_bare_quorum_keeps_the_scale_that_it_needs() {
+        for (round_trip_ms, expected) in [
+            (800, vec![build_scale(2, 1)]),
+            (1_400, vec![build_scale(2, 1), build_scale(4, 2)]),
+        ] {
+            // This is cluster 2, and cluster 3 is down.
+            let scales = SimulatedValidator::new().run_views(3_600, |leaders| match leaders {
+                [_, 3] => (None, 0),
+                [_, 2] => (Some(10), round_trip_ms),
+                [0 | 1, _] => (Some(round_trip_ms), round_trip_ms),
+                _ => (Some(10), 20),
+            });
+            assert_eq!(scales, expected);
+        }
+    }
+
+    #[test]
+    fn near_member_of_a_bare_quorum_waits_for_the_distant_leader() {
+        for scale in [TimeoutScale::INITIAL, build_scale(2, 2)] {
+            let mut validator = SimulatedValidator::new();
+            validator.monitor.scale = scale;
+            // This is cluster 0. Cluster 2 is distant, and cluster 3 is down.
+            let scales = validator.run_views(300, |leaders| match leaders {
+                [_, 3] => (None, 0),
+                [2, 2] => (Some(800), 820),
+                [_, 2] => (Some(10), 20),
+                _ => (Some(10), 820),
+            });
+            assert_eq!(scales.first(), Some(&build_scale(2, 1)));
+        }
+    }
+
+    #[test]
+    fn view_timeout_falls_as_soon_as_a_latency_spike_ends() {
+        let mut validator = SimulatedValidator::new();
+        validator.run_latency_spike();
+        assert_eq!(
+            validator.run_views(1, |_| (Some(200), 220)),
+            [TimeoutScale::INITIAL]
+        );
+        assert_eq!(
+            validator.run_views(600, get_delays_with_withholding_leader),
+            []
+        );
+        validator.run_latency_spike();
+        let scales = validator.run_views(18, get_delays_with_withholding_leader);
+        assert_eq!(scales, [TimeoutScale::INITIAL]);
+    }
+
+    #[test]
+    fn recurring_spikes_keep_the_scale_until_a_leader_exploits_it() {
+        let mut validator = SimulatedValidator::new();
+        for expected_change_count in [1, 0] {
+            validator.run_latency_spike();
+            let scales = validator.run_views(30, |_| (Some(200), 220));
+            assert_eq!(scales.len(), expected_change_count);
+        }
+        let scales = validator.run_views(26, get_delays_with_withholding_leader);
+        assert_eq!(scales, [TimeoutScale::INITIAL]);
+    }
+
+    #[test]
+    fn slow_leader_does_not_keep_the_scale() {
+        let get_view = |leader| match leader {
+            ClusterId(0) => (900, Finalized),
+            _ => (100, Finalized),
+        };
+        let (next, _) = simulate_proposals(build_scale(2, 1), get_view).unwrap();
+        assert_eq!(next, TimeoutScale::INITIAL);
+    }
+
     #[test]
     fn scale_halves_only_if_proposals_would_still_fit() {
-        assert_eq!(
-            simulate_proposals(build_scale(2, 2), |_| (650, Finalized)),
-            None
-        );
+        let (next, _) = simulate_proposals(build_scale(2, 2), |_| (650, Finalized)).unwrap();
+        assert_eq!(next, build_scale(2, 1));
+        assert_eq!(simulate_proposals(next, |_| (650, Finalized)), None);
         let (next, _) = simulate_proposals(build_scale(2, 1), |_| (400, Finalized)).unwrap();
         assert_eq!(next, TimeoutScale::INITIAL);
     }
