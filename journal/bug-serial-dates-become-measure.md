@@ -6,8 +6,8 @@
 
 **Cause.** A column's type followed from its values alone.
 
-**Fix.** Unless the name says that the column has quantities or identifiers, if every sampled value is a plausible serial number, the error asks for formatted dates or `--keep-serial-numbers`. The numbers are not converted, because the file does not say whether they count from 1900 or from 1904. A first fix listed the names of dates, and missed `end` and `cutoff`. Outside the years 2000 to 2039 the name must still have a word such as `date`.
+**Fix.** If the name suggests a date and every sampled value is a plausible serial number, the error asks for formatted dates or `--keep-serial-numbers`. The numbers are not converted, because the file does not say whether they count from 1900 or from 1904. The words now include `end` and `cutoff`. Under a name without such a word they still load unchanged, as numbers.
 
 **Tests.** `serial_dates_are_not_proposed_as_numbers` and `test_serial_dates_do_not_become_a_measure`.
 
-**Cost.** A true measure with only such values needs the flag.
+**Cost.** A true measure with such a name and range needs the flag.

@@ -11,7 +11,7 @@ use crate::{
         MAX_SAMPLE_BYTES, Position, Record, count_matches, find_row_delimiter, list_delimiters,
         read_header,
     },
-    inference::is_typed_value,
+    inference::{is_date_or_year, is_typed_value},
     pipeline::{ParsedRows, RowNotes},
     records::{Dialect, Field, RecordError},
     source::Pass,
@@ -40,6 +40,20 @@ pub(crate) struct CsvParser {
     parsers: Vec<ValueParser>,
     options: ReadOptions,
     pass: Pass,
+}
+
+/// Returns whether `text` is like `$1,200.50`, or like `12,5` if its column `has_fraction`.
+fn is_number_with_comma(text: &str, has_fraction: bool) -> bool {
+    let is_digits = |text: &str| text.bytes().all(|byte| byte.is_ascii_digit());
+    let unsigned = text.trim_start_matches(['-', '+', '$', '€', '£', '¥']);
+    unsigned.split_once(',').is_some_and(|(whole, rest)| {
+        let group = rest.split_once('.').map_or(rest, |(group, _)| group);
+        let is_grouped = (1..=3).contains(&whole.len())
+            && !whole.starts_with('0')
+            && group.len() == 3
+            && is_digits(group);
+        is_digits(whole) && (is_grouped || has_fraction && is_digits(rest))
+    })
 }
 
 impl CsvParser {
@@ -162,7 +176,8 @@ impl CsvParser {
             .map_or(Ok(self), Err)
     }
 
-    /// Finds two adjacent `fields` without quotes that are one value of a valid row if they are joined.
+    /// Finds two adjacent `fields` without quotes that read as one value, and give a valid row if
+    /// they are joined.
     fn find_split_value(&self, fields: &[Field<'_>]) -> Option<String> {
         let get_parser = |index: usize| self.targets[index].map(|target| &self.parsers[target]);
         let fits_previous_column = |index: usize| {
@@ -187,17 +202,15 @@ impl CsvParser {
             let delimiter = char::from(self.dialect.delimiter);
             let space = if right.has_leading_space { " " } else { "" };
             let value = format!("{}{delimiter}{space}{}", left.text, right.text);
-            let is_valid = get_parser(index).is_none_or(|parser| {
-                b".,".iter().any(|separator| {
-                    let options = ReadOptions {
-                        decimal_separator: Some(*separator),
-                        rounds_numbers: parser.scale > 0,
-                        ..ReadOptions::default()
-                    };
-                    parser.parse_text(&value, &options).is_ok()
-                })
-            });
-            is_valid.then_some(value)
+            let parser = get_parser(index);
+            let is_split_text = parser.is_none_or(ValueParser::is_text)
+                && match is_typed_value(&right.text, &self.options) {
+                    // A space before a number may align it.
+                    true => is_date_or_year(&value, &self.options),
+                    false => right.has_leading_space && !self.dialect.is_padded,
+                };
+            let has_fraction = parser.is_some_and(|parser| parser.scale > 0);
+            (is_split_text || is_number_with_comma(&value, has_fraction)).then_some(value)
         })
     }
 

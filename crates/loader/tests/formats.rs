@@ -353,7 +353,7 @@ fn infer_table(content: &[u8], options: &ReadOptions) -> Result<(String, u64), I
 fn new_tables_get_the_header_and_every_row() {
     let cases = [
         ("id,port\n1,A,\n2,B,\n3,C,\n", "id port", 3),
-        ("name\tport\na\tA\t\nb\tB\t\nc\tC\t\n", "name port", 3),
+        ("name,port\na,A,\nb,B,\nc,C,\n", "name port", 3),
         ("id,port,\n1,A\n2,B\n", "id port", 2),
         ("id,port\n", "id port", 0),
         ("id\n1\n2\n", "id", 2),

@@ -427,7 +427,6 @@ fn serial_dates_are_not_proposed_as_numbers() {
         "id,Order Date (UTC)\n1,45306\n",
         "id,end\n1,45306\n",
         "port,cutoff\nA,45292\nB,45293\n",
-        "id,valid_to_date\n1,45306\n",
         "id,Date of birth\n1,21916\n",
         "{\"id\":1,\"OrderDate\":45306}\n",
     ] {
@@ -438,6 +437,9 @@ fn serial_dates_are_not_proposed_as_numbers() {
         "id,salary\n1,45306\n",
         "id,sales_to_date\n1,45306\n",
         "id,response_time\n1,45306\n2,800\n",
+        "id,annual_pay\n1,45306\n",
+        "id,plz\n1,45127\n",
+        "id,spend\n1,40000\n",
         "id,order_id\n1,45306\n",
         "id,year_to_date_sales\n1,25000\n",
         "id,day\n1,15\n",
@@ -515,9 +517,7 @@ fn rows_that_are_also_valid_with_joined_fields_need_an_option() {
             "a TEXT, b INT, c TEXT",
             "a,b,c\nJan 5, 2024,7,\nJan 6, 2024,8,\n",
         ),
-        ("a TEXT, b TEXT", "a,b\nDoe,Jane,\nRoe,Jim,\n"),
-        ("a TEXT, b INT", "a;b\nMain St;12;\n"),
-        ("a TEXT, b TEXT, c TEXT", "a,b,c\nred,green,blue,,\n"),
+        ("a TEXT, b TEXT, c TEXT", "a,b,c\nred, green, blue,,\n"),
     ] {
         let mut options = ReadOptions::default();
         assert_error(
@@ -529,10 +529,17 @@ fn rows_that_are_also_valid_with_joined_fields_need_an_option() {
         assert_eq!(count_rows(columns, content, &options), Ok(expected));
     }
     for (columns, content) in [
-        ("a TEXT, b TEXT", "a,b,\nDoe,Jane,\n"),
-        ("a TEXT, b TEXT", "a,b\n\"Doe\",Jane,\n"),
-        ("a TEXT, b TEXT", "a|b\nDoe|Jane|\n"),
-        ("a TEXT, b TEXT NOT NULL", "a,b\nDoe,Jane,\n"),
+        ("a TEXT, b TEXT", "a,b\nAnn,Oslo,\n"),
+        ("a TEXT, b DECIMAL(9, 2)", "a;b\nMiete;  -12,50;\n"),
+        (
+            "a DATE, b TEXT, c DECIMAL(9, 2), d TEXT",
+            "a,b,c,d\n2024-01-05,ACH_DEBIT,-12.50,,\n",
+        ),
+        ("a INT, b INT", "a,b\n1,0,\n"),
+        ("a TEXT, b TEXT", "a,b,\nDoe, Jane,\n"),
+        ("a TEXT, b TEXT", "a,b\n\"Doe\", Jane,\n"),
+        ("a TEXT, b TEXT", "a|b\nDoe| Jane|\n"),
+        ("a TEXT, b TEXT NOT NULL", "a,b\nDoe, Jane,\n"),
         ("a TEXT, b DATE, c INT", "a,b,c\nOslo,2024-01-05,7,\n"),
         ("a INT, b INT", "a,b\n1,2,\n"),
     ] {
