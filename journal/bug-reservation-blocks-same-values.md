@@ -9,7 +9,7 @@ Found by an independent tester of the write path (a model). [J37's fix](bug-inte
 **Fix.**
 
 - A load that needs over a quarter of its free capacity first publishes 64-bit fingerprints of its new values. When any writer registers one, the ledger deducts it from that reservation.
-- A blocked write that needs several transactions reads the fingerprints, publishes its own, and declares its overlap with one other reservation. The overlap counts once while that one exists, and in full afterwards, so an abort leaves the other write its capacity.
+- A blocked write that needs several transactions reads the fingerprints, publishes its own, and declares its overlap with one other reservation. The overlap counts once while that one exists, and in full afterwards, so an abort leaves the other write its capacity. That caused [N105](bug-overlapping-loads-deadlock.md).
 - The ledger cannot check an overlap. It therefore counts at most a grantee's unused share for all of its reservations, and ignores an overlap that would close a cycle.
 
 A shorter lifetime was rejected: a paused load would lose its capacity sooner, and then fail halfway.

@@ -809,6 +809,81 @@ async fn a_load_keeps_shared_capacity_after_the_other_load_is_aborted() {
     fixture.network.run_until(run_loads).await.unwrap();
 }
 
+async fn send_rows(load: &mut Load, ids: Range<i128>) -> Result<(), WriteError> {
+    load.write_rows(build_distinct_rows(ids)).await?;
+    Ok(load.flush_batches().await?)
+}
+
+#[tokio::test(start_paused = true)]
+async fn loads_with_stale_counts_finish_after_the_load_that_they_overlap() {
+    let (mut fixture, session) = start_with_limited_writer().await;
+    let run_loads = async {
+        let mut first = start_paused_load(&session, &fixture.name, 0, 0..5_000).await?;
+        // Sends a segment whose only new value is `own_id`.
+        let send_own_value = async |load: &mut Load, own_id| {
+            load.write_rows(build_distinct_rows(0..1_023)).await?;
+            send_rows(load, own_id..own_id + 1).await
+        };
+        let mut others = Vec::new();
+        for (id, own_id) in [(1, 6_000), (2, 7_000)] {
+            let mut rows = build_distinct_rows(0..5_000);
+            rows.columns[2][..3]
+                .clone_from_slice(&build_distinct_rows(own_id..own_id + 3).columns[2]);
+            let mut load = start_checked_load(&session, &fixture.name, id, &rows).await;
+            send_own_value(&mut load, own_id).await?;
+            others.push((load, own_id));
+        }
+        send_rows(&mut first, 1_024..4_096).await?;
+        for (load, own_id) in &mut others {
+            send_own_value(load, *own_id + 1).await?;
+        }
+        send_rows(&mut first, 4_096..5_000).await?;
+        first.finish().await?;
+        for (load, own_id) in &mut others {
+            send_own_value(load, *own_id + 2).await?;
+        }
+        Ok::<_, WriteError>(())
+    };
+    fixture.network.run_until(run_loads).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn loads_finish_their_last_batch_after_the_load_that_they_overlap_is_aborted() {
+    let (mut fixture, session) = start_with_limited_writer().await;
+    let run_loads = async {
+        let mut loads = Vec::new();
+        for id in 0..4 {
+            let ids = 1_024 * i128::from(id)..5_242;
+            loads.push(start_paused_load(&session, &fixture.name, id, ids).await?);
+        }
+        send_rows(&mut loads[0], 4_096..5_120).await?;
+        loads
+            .remove(0)
+            .abort(ClientError::unavailable("interrupted"))
+            .await;
+        for mut load in loads {
+            send_rows(&mut load, 5_120..5_130).await?;
+        }
+        Ok::<_, WriteError>(())
+    };
+    fixture.network.run_until(run_loads).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_paused_load_with_an_overlap_shares_its_other_values() {
+    let (mut fixture, session) = start_with_limited_writer().await;
+    let writer = fixture.open_writer(1).await.unwrap();
+    let write_rows = async {
+        let _first = start_paused_load(&session, &fixture.name, 0, 0..3_000).await?;
+        let _second = start_paused_load(&session, &fixture.name, 1, 1_024..5_242).await?;
+        writer.write_rows(build_distinct_rows(3_000..3_100)).await?;
+        start_paused_load(&session, &fixture.name, 2, 3_100..5_242)
+            .await
+            .map(drop)
+    };
+    fixture.network.run_until(write_rows).await.unwrap();
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_repeated_write_takes_over_the_reservation_of_an_interrupted_one() {
     let mut config = build_genesis_config(4, 1);

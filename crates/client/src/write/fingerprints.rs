@@ -118,9 +118,9 @@ impl TableEncoder {
                     (reservations, state.list_value_fingerprints(table))
                 });
         let (reservations, mut pages) = read.await?.value;
-        pages.remove(&(self.client.identity(), nonce));
+        let own_id = (self.client.identity(), nonce);
         let candidates = (reservations.iter())
-            .filter(|reservation| reservation.find_shared_usage(&reservations).is_none())
+            .filter(|reservation| !reservation.would_close_cycle(own_id, &reservations))
             .filter_map(|reservation| {
                 let (id, pages) = pages.remove_entry(&reservation.id)?;
                 let candidate = PublishedReservation { id, pages };

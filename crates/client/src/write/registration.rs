@@ -49,6 +49,8 @@ pub(super) struct Registration {
     is_near_limit: bool,
     /// Whether the reservation `nonce` has those fingerprints.
     is_published: bool,
+    /// Whether the ledger has accepted its usage, and not only its fingerprints.
+    has_capacity: bool,
     /// The reservation with which this one shares the capacity for their common values.
     overlapping_reservation: Option<PublishedReservation>,
 }
@@ -63,6 +65,7 @@ impl Registration {
             reserved_at: None,
             is_near_limit: false,
             is_published: false,
+            has_capacity: false,
             overlapping_reservation: None,
             planned_usage: DictionaryUsage::default(),
             counted_at: Instant::now(),
@@ -72,6 +75,7 @@ impl Registration {
     fn clear_reservation(&mut self) {
         self.reserved_at = None;
         self.is_published = false;
+        self.has_capacity = false;
         self.overlapping_reservation = None;
     }
 
@@ -219,10 +223,6 @@ impl TableEncoder {
             self.release_reservation(registration).await;
         }
         let lifetime = Duration::from_millis(VALUE_RESERVATION_LIFETIME_MS);
-        registration.is_published &= registration.is_load
-            && registration
-                .reserved_at
-                .is_some_and(|x| x.elapsed() < lifetime);
         let mut next_search_time = Instant::now();
         let (mut is_renewal, mut can_reserve) = (values.0.is_empty(), true);
         let (mut snapshot, mut is_blocked, mut missing_count) = (self.get_snapshot(), false, None);
@@ -230,6 +230,12 @@ impl TableEncoder {
             values.remove_registered(&snapshot.dictionaries);
             if values.0.is_empty() && !is_renewal {
                 return Ok(());
+            }
+            if registration
+                .reserved_at
+                .is_some_and(|x| x.elapsed() >= lifetime)
+            {
+                registration.clear_reservation();
             }
             if is_blocked
                 || registration.counted_at.elapsed() >= RECOUNT_INTERVAL
@@ -268,7 +274,11 @@ impl TableEncoder {
                 if Instant::now() + 3 * RETRY_DELAY >= deadline {
                     return Err(ClientError::unavailable(Rejection::ValuesReserved));
                 }
-                if later_count > 0 && Instant::now() >= next_search_time {
+                // An accepted reservation is known to fit only with its current overlap.
+                if later_count > 0
+                    && !registration.has_capacity
+                    && Instant::now() >= next_search_time
+                {
                     let search = self.find_overlapping_reservation(
                         registration.nonce,
                         &all_values,
@@ -313,7 +323,10 @@ impl TableEncoder {
                 Ok(()) => {
                     registration.progress_time = Instant::now();
                     match is_reserving && later_count > 0 {
-                        true => registration.reserved_at = Some(Instant::now()),
+                        true => {
+                            registration.reserved_at = Some(Instant::now());
+                            registration.has_capacity = true;
+                        }
                         false => registration.clear_reservation(),
                     }
                     is_renewal = false;

@@ -125,7 +125,8 @@ pub trait StateReader: EntrySource {
         })
     }
 
-    /// Returns the reservations of dictionary capacity that have not expired at `timestamp_ms`.
+    /// Returns the reservations of dictionary capacity that have not expired at `timestamp_ms`, and
+    /// those that they overlap.
     fn list_value_reservations(
         &self,
         table: TableId,
@@ -133,7 +134,7 @@ pub trait StateReader: EntrySource {
     ) -> Vec<Arc<ValueReservation>> {
         let stored = self.get::<ValueReservations>(&(), &table);
         let mut reservations = stored.cloned().unwrap_or_default();
-        reservations.retain(|reservation| reservation.expires_at_ms > timestamp_ms);
+        ValueReservation::remove_unneeded(&mut reservations, timestamp_ms);
         reservations
     }
 

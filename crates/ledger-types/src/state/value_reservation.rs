@@ -1,6 +1,6 @@
 //! Dictionary capacity that is kept for the values which a write has yet to register.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{Digest, Identity};
@@ -24,6 +24,7 @@ pub struct ValueReservation {
     pub grantee: Option<Grantee>,
     pub usage: DictionaryUsage,
     pub overlap: Option<ReservationOverlap>,
+    /// 0 once it is released.
     pub expires_at_ms: u64,
 }
 
@@ -35,6 +36,45 @@ pub struct ReservationOverlap {
 }
 
 impl ValueReservation {
+    /// Returns this reservation, the one of `reservations` that it overlaps, and so on.
+    fn iter_overlap_chain<'a>(
+        &'a self,
+        reservations: &'a [Arc<Self>],
+    ) -> impl Iterator<Item = &'a Self> {
+        let find_next = |reservation: &&Self| {
+            let id = reservation.overlap.as_ref()?.other;
+            reservations.iter().map(Arc::as_ref).find(|x| x.id == id)
+        };
+        std::iter::successors(Some(self), find_next).take(reservations.len())
+    }
+
+    /// Returns whether the reservation `id` would close a cycle by overlapping this one. In a cycle,
+    /// no reservation would keep the capacity.
+    pub fn would_close_cycle(&self, id: ValueReservationId, reservations: &[Arc<Self>]) -> bool {
+        self.iter_overlap_chain(reservations)
+            .any(|x| x.id == id || x.overlap.as_ref().is_some_and(|x| x.other == id))
+    }
+
+    /// Removes the reservations that have ended at `timestamp_ms`, unless a remaining one overlaps
+    /// them. The values of such a one would otherwise count once for each overlap.
+    pub fn remove_unneeded(reservations: &mut Vec<Arc<Self>>, timestamp_ms: u64) {
+        if reservations.iter().all(|x| x.expires_at_ms > timestamp_ms) {
+            return;
+        }
+        let mut needed_ids = BTreeSet::new();
+        for reservation in reservations
+            .iter()
+            .filter(|x| x.expires_at_ms > timestamp_ms)
+        {
+            for other in reservation.iter_overlap_chain(reservations) {
+                if !needed_ids.insert(other.id) {
+                    break;
+                }
+            }
+        }
+        reservations.retain(|x| needed_ids.contains(&x.id));
+    }
+
     /// Returns the part of `usage` for which another of `reservations` keeps the capacity.
     pub fn find_shared_usage(&self, reservations: &[Arc<Self>]) -> Option<&DictionaryUsage> {
         let overlap = self.overlap.as_ref()?;

@@ -394,9 +394,7 @@ impl Executor {
         if dictionary.len() == old_length {
             return Ok(());
         }
-        let new_values = dictionary.iter_values().skip(old_length as usize);
-        let reservations = self.deduct_registered_values(table, index, new_values);
-        self.check_value_reservations(table, &quota, [(index, dictionary.len())], &reservations)?;
+        self.consume_dictionary_capacity(table, &quota, (index, &dictionary), old_length)?;
         self.state.put::<TableUsages>((), table, quota.table_usage);
         if let Some((grantee, usage)) = quota.grantee_usage {
             self.state.put::<DictionaryUsages>(table, grantee, usage);

@@ -1,10 +1,13 @@
 //! Dictionary capacity for writes that register their values in several transactions, so that no
 //! concurrent write makes them fail halfway.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tallyhouse_primitives::codec;
-use tallyhouse_schema::{ColumnIndex, Value};
+use tallyhouse_schema::{ColumnIndex, Dictionary, Value};
 
 use super::Executor;
 use crate::{
@@ -48,21 +51,25 @@ impl Executor {
             )));
         }
         let mut reservations = self.state.list_value_reservations(table, self.timestamp_ms);
-        reservations.retain(|other| other.id != id);
-        if !usage.value_counts.is_empty() {
+        if usage.value_counts.is_empty() {
+            if let Some(reservation) = reservations.iter_mut().find(|x| x.id == id) {
+                Arc::make_mut(reservation).expires_at_ms = 0;
+            }
+            ValueReservation::remove_unneeded(&mut reservations, self.timestamp_ms);
+        } else {
+            let overlap = overlap.filter(|overlap| {
+                (reservations.iter())
+                    .any(|x| x.id == overlap.other && !x.would_close_cycle(id, &reservations))
+            });
+            reservations.retain(|other| other.id != id);
             let index = self.add_empty_reservation(table, id, &mut reservations)?;
             Arc::make_mut(&mut reservations[index]).usage = usage.clone();
-            // In a cycle of overlaps, no reservation would keep the capacity.
-            let overlap = overlap.filter(|overlap| {
-                (reservations[..index].iter())
-                    .any(|x| x.id == overlap.other && x.find_shared_usage(&reservations).is_none())
-            });
             Arc::make_mut(&mut reservations[index]).overlap = overlap.cloned();
             let dictionaries = &self.state.get_content(table)?.dictionaries;
             let columns = (usage.value_counts.keys())
                 .map(|x| (*x, dictionaries.get(x).map_or(0, |x| x.len())));
             let quota = self.state.get_dictionary_quota(table, writer)?;
-            self.check_value_reservations(table, &quota, columns, &reservations)?;
+            self.check_value_reservations(table, &quota, columns, &mut reservations)?;
         }
         self.store_value_reservations(table, reservations);
         Ok(())
@@ -109,10 +116,34 @@ impl Executor {
         )
     }
 
+    /// Updates the reservations for the values of `dictionary` after `old_length`, which `quota`
+    /// includes. Fails if those take capacity that is reserved for other values.
+    pub(super) fn consume_dictionary_capacity(
+        &mut self,
+        table: TableId,
+        quota: &DictionaryQuota,
+        (column, dictionary): (ColumnIndex, &Dictionary),
+        old_length: u32,
+    ) -> Result<(), Rejection> {
+        let new_values =
+            (old_length + 1..=dictionary.len()).filter_map(|code| dictionary.get_value(code));
+        let mut reservations = self.deduct_registered_values(table, column, new_values);
+        if !reservations.is_empty() {
+            self.check_value_reservations(
+                table,
+                quota,
+                [(column, dictionary.len())],
+                &mut reservations,
+            )?;
+            self.store_value_reservations(table, reservations);
+        }
+        Ok(())
+    }
+
     /// Deducts `values`, which are new in `column`, from the reservations that have published them.
     /// Returns all of the table's reservations.
-    pub(super) fn deduct_registered_values<'a>(
-        &mut self,
+    fn deduct_registered_values<'a>(
+        &self,
         table: TableId,
         column: ColumnIndex,
         values: impl Iterator<Item = &'a Value>,
@@ -130,45 +161,62 @@ impl Executor {
         }));
         // Ascending lookups stay in the CPU cache.
         values.sort_unstable();
-        for reservation in &mut reservations {
-            let Some(pages) = pages.get(&reservation.id) else {
-                continue;
+        let matches = BTreeMap::from_iter(pages.iter().map(|(id, pages)| {
+            let is_published =
+                |(fingerprint, _): &_| pages.iter().any(|x| x.binary_search(fingerprint).is_ok());
+            (*id, Vec::from_iter(values.iter().map(is_published)))
+        }));
+        // Deducts the values that both of `ids` have published.
+        let deduct_values = |usage: &mut DictionaryUsage, ids: [ValueReservationId; 2]| {
+            let [Some(left), Some(right)] = ids.map(|id| matches.get(&id)) else {
+                return;
             };
-            let (mut value_count, mut byte_count) = (0, 0);
-            for (fingerprint, size) in &values {
-                if pages.iter().any(|x| x.binary_search(fingerprint).is_ok()) {
-                    value_count += 1;
-                    byte_count += size;
-                }
-            }
-            let ValueReservation { usage, overlap, .. } = Arc::make_mut(reservation);
-            for usage in overlap.iter_mut().map(|x| &mut x.usage).chain([usage]) {
-                usage.byte_count = usage.byte_count.saturating_sub(byte_count);
-                (usage.value_counts.entry(column))
-                    .and_modify(|x| *x = x.saturating_sub(value_count));
+            let indexes = (0..values.len()).filter(|index| left[*index] && right[*index]);
+            let byte_count = indexes.clone().map(|index| values[index].1).sum();
+            usage.byte_count = usage.byte_count.saturating_sub(byte_count);
+            (usage.value_counts.entry(column))
+                .and_modify(|x| *x = x.saturating_sub(indexes.count() as u32));
+        };
+        for reservation in reservations
+            .iter_mut()
+            .filter(|x| matches.contains_key(&x.id))
+        {
+            let ValueReservation {
+                id, usage, overlap, ..
+            } = Arc::make_mut(reservation);
+            deduct_values(usage, [*id, *id]);
+            if let Some(overlap) = overlap {
+                deduct_values(&mut overlap.usage, [*id, overlap.other]);
             }
         }
-        (self.state).put::<ValueReservations>((), table, reservations.clone());
         reservations
     }
 
-    /// See [`DictionaryQuota::check_reservations`].
-    pub(super) fn check_value_reservations(
+    /// See [`DictionaryQuota::check_reservations`]. Either with or without the reservations that have
+    /// ended, the total bounds what the others need. Removes the former if only that makes it fit.
+    fn check_value_reservations(
         &self,
         table: TableId,
         quota: &DictionaryQuota,
-        columns: impl IntoIterator<Item = (ColumnIndex, u32)>,
-        reservations: &[Arc<ValueReservation>],
+        columns: impl IntoIterator<Item = (ColumnIndex, u32)> + Clone,
+        reservations: &mut Vec<Arc<ValueReservation>>,
     ) -> Result<(), Rejection> {
         let grantees = BTreeSet::from_iter(reservations.iter().filter_map(|x| x.grantee));
         let usages = (grantees.into_iter())
-            .filter_map(|x| Some((x, self.state.get::<DictionaryUsages>(&table, &x)?)));
-        quota.check_reservations(
-            self.genesis.parameters(),
-            columns,
-            reservations,
-            &usages.collect(),
-        )
+            .filter_map(|x| Some((x, self.state.get::<DictionaryUsages>(&table, &x)?)))
+            .collect();
+        let check_capacity = |reservations: &[_]| {
+            quota.check_reservations(
+                self.genesis.parameters(),
+                columns.clone(),
+                reservations,
+                &usages,
+            )
+        };
+        check_capacity(reservations).or_else(|_| {
+            reservations.retain(|x| x.expires_at_ms > self.timestamp_ms);
+            check_capacity(reservations)
+        })
     }
 
     /// Appends the reservation `id` to `reservations`, and returns its index.

@@ -166,11 +166,17 @@ fn false_overlaps_reserve_no_more_than_the_grantees_share() {
     }
     fixture.release_values(WRITER);
     let free_count = MAX_DICTIONARY_VALUES - WRITER_SHARE;
+    fixture.reserve_values(OWNER, 0, free_count, None).unwrap();
+    fixture.reserve_values(OWNER, 1, 1, Some(0)).unwrap();
+    fixture.release_values(OWNER);
+    // These fit only without the released reservations, so the false overlaps no longer apply.
     assert_eq!(
-        fixture.reserve_values(OWNER, 0, free_count + 1, None),
+        fixture.reserve_values(OWNER, 2, free_count, None),
         Err(Rejection::ValuesReserved)
     );
-    fixture.reserve_values(OWNER, 0, free_count, None).unwrap();
+    fixture
+        .reserve_values(OWNER, 2, free_count - 1, None)
+        .unwrap();
 }
 
 #[test]
