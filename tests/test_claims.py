@@ -1,11 +1,13 @@
 """A statement that returns no rows leaves the grant's claims as they were."""
 
+import threading
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from known_issues import check_promise, mark_open_bug, run_small_network
-from network import Network, wait_until
+from network import Network, User, wait_until
 
 
 @pytest.fixture(scope="module")
@@ -68,6 +70,33 @@ def test_failed_breakdown_of_unreplicated_segments_can_be_retried(network: Netwo
     sql = "SELECT count(*) FROM unreplicated"
     wait_until(lambda: network.buyer.query_rows(sql) == [[12_001]])
     assert network.buyer.query_rows(f"{sql} GROUP BY firm ORDER BY firm") == [[6001], [6000]]
+
+
+def test_own_writes_to_a_joined_table_do_not_use_up_a_breakdown(network: Network) -> None:
+    buyer, owner, stop = network.buyer, network.owner, threading.Event()
+    create_table(network, "market", "dimension_sets = 'port', price = 5")
+    owner.run_sql(f"""
+        CREATE TABLE own (port INT, firm INT, day DATE);
+        GRANT SELECT, INSERT ON own TO '{buyer.get_identity()}'""")
+
+    def stream_rows(user: User, table: str) -> None:
+        with user.start_command("load", table, "-", "--no-header") as stream:
+            while not stop.wait(0.05):
+                print("0,0,2026-03-01", file=stream.stdin, flush=True)
+            stream.communicate()
+
+    subquery = "(SELECT firm, count(*) FROM {0} GROUP BY 1) {0}".format
+    with ThreadPoolExecutor() as executor:
+        streams = executor.map(stream_rows, (owner, buyer), ("market", "own"))
+        try:
+            wait_until(lambda: owner.query_rows("SELECT count(*) FROM own") != [[0]])
+            sql = f"SELECT firm FROM {subquery('market')} JOIN {subquery('own')} USING (firm)"
+            for _ in range(3):
+                assert buyer.query_rows(sql) == [[0]]
+                owner.run_sql(f"GRANT AGGREGATE ON market TO '{buyer.get_identity()}'")
+        finally:
+            stop.set()
+        list(streams)
 
 
 @mark_open_bug("failed-query-uses-claim")

@@ -156,10 +156,18 @@ impl Delivery {
         self.add_hold(&self.holds, table, strength).await
     }
 
-    /// As [`Self::hold_table`], for an answer that is about to cost credits.
+    /// As [`Self::hold_table`], for an answer from `table` that is about to cost credits or a claim. It
+    /// holds every table of the attempt, since a newer version of any would discard that answer.
     pub async fn reserve_table(&self, table: &TableSnapshot) -> Result<Option<u64>, ClientError> {
-        self.add_hold(&self.reservations, table, HoldStrength::Strong)
-            .await
+        let mut snapshots = self.snapshots.lock().clone();
+        snapshots.retain(|shared| shared.snapshot.header().height == table.header().height);
+        for shared in snapshots {
+            let hold = self.add_hold(&self.reservations, &shared.snapshot, HoldStrength::Strong);
+            if let Some(newer_height) = hold.await? {
+                return Ok(Some(newer_height));
+            }
+        }
+        Ok(None)
     }
 
     async fn add_hold(
