@@ -20,6 +20,8 @@
 | Workers require a funded escrow | Only a voucher moves credits, so the operator gets it back |
 | Workers limit unpaid requests | Hedges and cancelled queries are free, so honest buyers would be locked out |
 
+No rule at the workers can exist. Compare an honest buyer whose other coordinators are slow, and who cancels before the delivery, with the operator's second key. The workers receive the same messages in both cases. In the first, the manual promises that this coordinator can answer, so it must get the subtotals, and that the cancelled query is free.
+
 A fix needs a final step that several nodes prove over secret shares, which is a new proof system.
 
 **Tests.** `crates/cli/tests/warehouse/partial_results.rs`. The test in `known_issues.rs` uses a second key, and is expected to panic.

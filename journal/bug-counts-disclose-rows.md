@@ -16,6 +16,8 @@ One case remains, within what the manual allows for a breakdown: if a column is 
 | Withhold it in groups without NULLs too | An exact average gives its count, so a nullable column without NULLs would have no averages |
 | Deny the breakdown if the whole column has 1 to `k - 1` NULLs | It closes the case, but denies `avg` of an ordinary column, which the default grant promises. No node knows that count without a further scan |
 
+No rule about NULLs can close the leak, because counts are not its cause. If all weights are even but one, the one odd sum locates that row in each dimension, and the table has no NULL. So does the only non-zero value, or the only amount with cents. Which residue singles out a row depends on what the buyer knows, so a sound rule would withhold every sum of every breakdown, which the manual promises. The test has that case too.
+
 **Test.** `tests/test_grants.py::test_counts_reveal_no_pattern_of_nulls_and_no_hidden_value`.
 
 **Cost.** Such queries take the unlimited dimension, or are denied.

@@ -5,7 +5,7 @@ from zlib import crc32
 
 import pytest
 
-from known_issues import check_promise, is_query_allowed
+from known_issues import check_promise, is_query_allowed, mark_open_bug
 from network import User, wait_until
 
 
@@ -195,22 +195,26 @@ def test_time_grains_of_superset_follow_the_granularity(owner: User, buyer: User
     assert buyer.query_rows(sql) == owner.query_rows(sql)
 
 
-@pytest.mark.xfail(strict=True, reason="the counts of a breakdown locate a column's only NULL")
+@mark_open_bug("counts-disclose-rows")
+@pytest.mark.parametrize(
+    ("weight", "indicator"), [("NULL", "count(*) - count(weight)"), ("3", "sum(weight) % 2")]
+)
 def test_breakdowns_do_not_give_every_dimension_of_the_only_row_with_a_null(
-    owner: User, buyer: User
+    owner: User, buyer: User, weight: str, indicator: str
 ) -> None:
-    rows = ", ".join(f"({index % 2}, {index % 3}, 1)" for index in range(60))
+    table = f"one_{weight}"
+    rows = ", ".join(f"({index % 2}, {index % 3}, {2 * index})" for index in range(60))
     owner.run_sql(f"""
-        CREATE TABLE one_null (port INT, firm INT, weight INT)
+        CREATE TABLE {table} (port INT, firm INT, weight INT)
           WITH (dimensions = 'port, firm', measures = 'weight');
-        INSERT INTO one_null VALUES {rows}, (1, 2, NULL);
-        GRANT AGGREGATE ON one_null TO '{buyer.get_identity()}'""")
+        INSERT INTO {table} VALUES {rows}, (1, 2, {weight});
+        GRANT AGGREGATE ON {table} TO '{buyer.get_identity()}'""")
     located = [
         value
         for dimension in ("port", "firm")
-        for value, null_count in buyer.query_rows(
-            f"SELECT {dimension}, count(*) - count(weight) FROM one_null GROUP BY 1"
+        for value, row_count in buyer.query_rows(
+            f"SELECT {dimension}, {indicator} FROM {table} GROUP BY 1"
         )
-        if null_count == 1
+        if row_count == 1
     ]
-    assert located != [1, 2]
+    check_promise(located != [1, 2], "the breakdowns give both dimensions of the row")

@@ -438,6 +438,7 @@ fn compare_answers(
         })
     }));
     let suppression = Suppression {
+        sign_column: None,
         min_group_size: history.run.min_group_size,
         contributors: None,
     };

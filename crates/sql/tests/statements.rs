@@ -72,7 +72,11 @@ fn names_grants_and_catalog_statements_are_parsed() {
         panic!()
     };
     let grants = statement
-        .to_grants(&get_table_info(&create_database()).schema, None)
+        .to_grants(
+            &get_table_info(&create_database()).schema,
+            None,
+            tallyhouse_ledger::FORMAT_VERSION,
+        )
         .unwrap();
     let [Grant::Aggregate(terms)] = grants.as_slice() else {
         panic!()
