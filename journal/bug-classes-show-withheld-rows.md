@@ -8,6 +8,10 @@
 
 **Fix.** From format 3 on, the test includes that option. Plans that need an opt-in keep their classes, as `docs/circuits.md` lists, including the magnitudes under `arithmetic`.
 
-**Test.** `inclusive_bounds_and_other_times_have_one_shape_for_any_number_of_hidden_groups` in `crates/circuit/src/tests/format3.rs`.
+Key ranges show how many groups each piece has in each range, so these plans lost them, and a query with about a million possible groups was refused for memory. If their groups exceed the first limit, pieces, merges and the final step are now proved again with the compact storage, under the second limit that this allows. Both limits follow from the node's memory. The proof shows only that the first was exceeded, as the refusal did.
 
-**Cost.** Such plans lose range classes and key ranges under every aggregate grant, and their tables are sized by public bounds. On 1.2 million rows, in single runs on a loaded machine, six such queries took 0.5 to 2.1 times the CPU time of before. One with about a million groups (two days and 800 ports) used to be answered, and is now refused where a job may have 819 MiB.
+**What remains open.** Release 0.2.0 answered such a query with any number of groups. One with more than the second limit is still refused: 1,048,576 actual groups for an average where a job may have 819 MiB. Cuts at public keys do not help. A piece's groups are sorted, so the pages that a range reads count the groups before it, and a range that hides this must read all pages. Pieces that spread their groups over public buckets by a hash could keep both promises. That needs another table layout, and was not built.
+
+**Tests.** `inclusive_bounds_and_other_times_have_one_shape_for_any_number_of_hidden_groups` in `crates/circuit/src/tests/format3.rs`. The first test of `tests/test_withheld_group_limits.py` failed with "more than the 65536 groups" without the second limit. Its other test is expected to fail.
+
+**Cost.** Such plans lose range classes and key ranges under every aggregate grant, and their tables are sized by public bounds. On 1.2 million rows, in single runs on a loaded machine, six such queries took 0.5 to 2.1 times the CPU time of before. With 980,000 possible groups (two days and 800 ports), counts and averages of 1.2 and 4.2 million rows took 21 to 34 s. Release 0.2.0 took 7 to 10 s for 1.1 million groups.

@@ -256,6 +256,14 @@ impl QueryCircuit {
         self.has_fixed_classes && self.version >= FormatVersion::V3
     }
 
+    /// Returns whether a prover whose groups exceed that limit may use a second one, which also depends
+    /// on no row. The proof then shows that excess, as a refusal would. Plans that need no option at
+    /// all are promised one shape, so they are refused.
+    pub fn allows_second_group_limit(&self) -> bool {
+        self.allows_public_group_limit()
+            && !is_allowed_by_default(&self.plan, &self.schema, FormatVersion::V2)
+    }
+
     /// Returns whether a prover may divide the final step into key ranges. Their cuts depend on the
     /// hidden groups, and need tables that are sorted by the result's keys.
     pub fn allows_key_ranges(&self) -> bool {

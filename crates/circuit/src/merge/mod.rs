@@ -17,12 +17,12 @@ pub use splitting::{KeyRanges, exceeds_row_count};
 pub use statement::{MergeSecret, MergeStatement};
 use tallyhouse_commit::{BatchVerifier, Commitment, ProverKey};
 use tallyhouse_plan::{QueryResult, Suppression};
-use tallyhouse_primitives::{Digest, IntVector, Level};
+use tallyhouse_primitives::{Digest, I256, IntVector, Level};
 
 use self::{inputs::PageReader, reveal::build_final};
 use crate::{
     CircuitError, Cost, InputData, PieceProof, PieceSecret, PieceStatement, QueryCircuit,
-    VerifiedPiece,
+    TreeStorage, VerifiedPiece,
     builder::{Builder, CircuitProof, Role},
     cost::estimate_bounded_cost,
     gadgets::GroupShape,
@@ -222,7 +222,15 @@ impl FinalStatement<'_> {
                 ..slice.table.shape.clone()
             }));
         }
-        GroupShape::merge(shapes.iter()).count_possible_groups()
+        let shape = GroupShape::merge(shapes.iter());
+        // Each shown group has `min_group_size` rows. Only a compact proof counts on that, since the
+        // first limit on groups must be the same for all plans that share their pieces.
+        let rule = self.query.plan.suppression;
+        let rule = rule.filter(|_| TreeStorage::get_current() == TreeStorage::Compact);
+        let shown_count = rule.zip(shape.sum_bounds.first()).and_then(|(rule, rows)| {
+            usize::try_from(rows.max / I256::from(rule.min_group_size.max(1))).ok()
+        });
+        (shape.count_possible_groups()).min(shown_count.unwrap_or(usize::MAX))
     }
 
     fn bind_context(self) -> Vec<u8> {

@@ -83,9 +83,10 @@ impl TreeProver {
         mut roots: Vec<Subtree>,
         mut scan: PieceUnits,
     ) -> Result<(Vec<Subtree>, ProvedStep), RpcError> {
-        // Under fixed classes, a second attempt would show that the groups exceeded the first limit.
-        let mut fallback =
-            (!self.query.compiled.circuit().has_fixed_classes()).then_some(TreeStorage::Compact);
+        let circuit = self.query.compiled.circuit();
+        // Under fixed classes, a second attempt shows that the groups exceeded the first limit.
+        let mut fallback = (!circuit.has_fixed_classes() || circuit.allows_second_group_limit())
+            .then_some(TreeStorage::Compact);
         let mut storage = TreeStorage::Default;
         let step = loop {
             roots.sort_by_key(|root| !root.is_leaf());
@@ -128,7 +129,7 @@ impl TreeProver {
                 Strategy::TooLarge(_) if !scan.units.is_empty() => {
                     roots.extend(self.obtain_scan(std::mem::take(&mut scan)).await?);
                 }
-                Strategy::TooLarge(cost) => match self.merge_level(&roots).await? {
+                Strategy::TooLarge(cost) => match self.merge_level(&roots, storage).await? {
                     Some(merged) => roots = merged,
                     None => storage = fallback.take().ok_or_else(|| self.refuse_step(cost))?,
                 },
@@ -216,6 +217,20 @@ impl TreeProver {
         }
         // The worst case is that no two pieces share a key. Merges help only if the inputs fill the job.
         let mut limits = GROUP_LIMIT_BITS.map(|bits| (estimate_whole(1 << bits).0, 1 << bits));
+        if storage == TreeStorage::Compact && circuit.has_fixed_classes() {
+            // There is no third attempt, so the inputs are merged until the second limit fits.
+            let group_count = whole
+                .count_input_groups()
+                .saturating_add(sources.statement.count_possible_groups());
+            let min_limit = query.find_public_group_limit(group_count, max_bytes);
+            let largest = limits.take_while(|x| x.0.memory_bytes <= max_bytes).last();
+            return Ok(
+                match largest.filter(|x| x.1 >= min_limit.unwrap_or(group_count)) {
+                    Some((cost, limit)) => Strategy::Whole(sources, cost, limit),
+                    None => Strategy::TooLarge(cost),
+                },
+            );
+        }
         let least = limits.next().filter(|x| x.0.memory_bytes <= max_bytes / 2);
         let limits = limits.take_while(|(cost, _)| cost.memory_bytes <= max_bytes);
         Ok(match least.map(|least| limits.last().unwrap_or(least)) {

@@ -7,10 +7,10 @@ use futures::{
     future::{BoxFuture, try_join_all},
 };
 use parking_lot::Mutex;
-use tallyhouse_circuit::{MergeStatement, PieceSecret, VerifiedPiece};
+use tallyhouse_circuit::{MergeStatement, PieceSecret, TreeStorage, VerifiedPiece};
 use tallyhouse_ledger::{Unit, UnitId};
 use tallyhouse_primitives::{Digest, Level, NodeId};
-use tallyhouse_rpc::RpcError;
+use tallyhouse_rpc::{ErrorKind, RpcError};
 use tallyhouse_runtime::{Consumer, Reservation};
 
 use super::{
@@ -120,7 +120,7 @@ impl QueryService {
         )?;
         roots.extend(pieces);
         while roots.len() > MAX_FAN_IN
-            && let Some(merged) = prover.merge_level(&roots).await?
+            && let Some(merged) = prover.merge_level(&roots, TreeStorage::Default).await?
         {
             roots = merged;
         }
@@ -321,7 +321,7 @@ impl TreeProver {
         let missed_gain: Duration = times.iter().map(|(time, count)| *time * *count).sum();
         let merged = match gain >= MIN_MERGE_GAIN {
             true if missed_gain >= FIXED_PROOF_TIME + gain + 2 * output_time => {
-                self.merge_level(&stable).await?
+                self.merge_level(&stable, TreeStorage::Default).await?
             }
             _ => None,
         };
@@ -333,14 +333,28 @@ impl TreeProver {
     pub async fn merge_level(
         self: &Arc<Self>,
         trees: &[Subtree],
+        final_storage: TreeStorage,
     ) -> Result<Option<Vec<Subtree>>, RpcError> {
+        // Workers prove a compact merge only for the second limit on groups.
+        let has_second_limit = self.query.compiled.circuit().allows_second_group_limit();
+        let storage = match has_second_limit {
+            true => final_storage,
+            false => TreeStorage::Default,
+        };
         let (tree_count, trees) = (trees.len(), trees.to_vec());
-        let batches = self.run_planning(move |prover| Ok(prover.plan_merges(&trees)));
-        let merges = batches
-            .await?
-            .into_iter()
-            .map(|(x, cost)| self.obtain_merge(x, cost));
-        let merged = try_join_all(merges).await?;
+        let batches =
+            self.run_planning(move |prover| Ok(storage.run_scope(|| prover.plan_merges(&trees))));
+        let merge_batch = |(children, cost): (Arc<[Subtree]>, JobCost)| async move {
+            match self.obtain_merge(children.clone(), cost).await {
+                // The final step may fit without a merge that exceeds that limit.
+                Err(error) if has_second_limit && error.kind == ErrorKind::Invalid => {
+                    Ok(children.to_vec())
+                }
+                result => result.map(|merged| vec![merged]),
+            }
+        };
+        let merges = Vec::from_iter(batches.await?.into_iter().map(merge_batch));
+        let merged = try_join_all(merges).await?.concat();
         Ok((merged.len() < tree_count).then_some(merged))
     }
 

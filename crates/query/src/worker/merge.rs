@@ -3,10 +3,10 @@
 
 use std::{sync::Arc, time::Duration};
 
-use tallyhouse_circuit::{CircuitError, FinalProof, MergeStatement};
+use tallyhouse_circuit::{CircuitError, FinalProof, MergeStatement, TreeStorage};
 use tallyhouse_commit::BatchVerifier;
 use tallyhouse_primitives::{Digest, NodeId};
-use tallyhouse_rpc::RpcError;
+use tallyhouse_rpc::{ErrorKind, RpcError};
 
 use super::{CheckError, CheckedPiece};
 use crate::{
@@ -173,6 +173,33 @@ impl<O> PartialTableJob<O> {
     }
 }
 
+impl<O: Step> PartialTableJob<O> {
+    async fn prove_output(
+        self: &Arc<Self>,
+        service: &Arc<QueryService>,
+        storage: TreeStorage,
+        cost: JobCost,
+    ) -> Result<Arc<O>, RpcError> {
+        let (job, prover) = (self.clone(), service.clone());
+        let prove = move || storage.run_scope(|| O::prove_step(&job, &prover).map(Arc::new));
+        let proved = (service.scheduler).run_task(&self.query.ticket, Self::KIND, cost, prove);
+        proved.await?.map_err(RpcError::invalid)
+    }
+
+    async fn estimate_and_prove(
+        self: &Arc<Self>,
+        service: &Arc<QueryService>,
+        storage: TreeStorage,
+    ) -> Result<Arc<O>, RpcError> {
+        let (job, estimator, ticket) = (self.clone(), service.clone(), &self.query.ticket);
+        let estimate =
+            move || storage.run_scope(|| O::estimate_cost(&job.query, &job.input, &estimator));
+        let cost = (service.scheduler).run_task(ticket, TaskKind::Plan, JobCost::SHORT, estimate);
+        let cost = cost.await?.map_err(RpcError::invalid)?;
+        self.prove_output(service, storage, cost).await
+    }
+}
+
 impl<O: Step> Job for PartialTableJob<O> {
     const KIND: TaskKind = TaskKind::Merge;
     type Service = QueryService;
@@ -220,10 +247,16 @@ impl<O: Step> Job for PartialTableJob<O> {
     }
 
     async fn run(self: Arc<Self>, service: &Arc<QueryService>) -> Result<Arc<O>, RpcError> {
-        let (job, prover) = (self.clone(), service.clone());
-        let prove = move || O::prove_step(&job, &prover).map(Arc::new);
-        let proved = (service.scheduler).run_task(&self.query.ticket, Self::KIND, self.cost, prove);
-        proved.await?.map_err(RpcError::invalid)
+        if !self.query.compiled.circuit().allows_second_group_limit() {
+            return (self.prove_output(service, TreeStorage::Default, self.cost)).await;
+        }
+        // The limit on groups follows from the memory, so the compact storage has a higher one.
+        match self.estimate_and_prove(service, TreeStorage::Default).await {
+            Err(error) if error.kind == ErrorKind::Invalid => {
+                self.estimate_and_prove(service, TreeStorage::Compact).await
+            }
+            result => result,
+        }
     }
 
     async fn check(

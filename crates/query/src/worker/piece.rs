@@ -107,9 +107,14 @@ impl PieceTask {
     ) -> Result<(usize, TreeStorage, JobCost), RpcError> {
         let max_bytes = (service.scheduler.get_job_limit(Duration::ZERO, 1)).memory_bytes;
         let group_count = sources.statement.count_possible_groups();
+        let circuit = self.query.compiled.circuit();
         let (worst_case_bytes, first_count) = match exceeded_count {
+            // Several units become smaller pieces instead.
+            Some(_) if circuit.allows_second_group_limit() && self.piece.units.len() == 1 => {
+                (max_bytes, group_count.next_power_of_two())
+            }
             // A second attempt with a higher limit would show that the first one was exceeded.
-            _ if self.query.compiled.circuit().allows_public_group_limit() => {
+            _ if circuit.allows_public_group_limit() => {
                 match self.query.find_public_group_limit(group_count, max_bytes) {
                     Some(limit) => (0, limit),
                     None => (max_bytes, group_count.next_power_of_two()),
