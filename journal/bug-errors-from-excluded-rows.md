@@ -41,4 +41,5 @@
 - **Fix:** A query that ends with a data error runs once more, with its conditions copied as far down as they commute (`logical/early_filters.rs`). Doing that at once could have made a grant deny queries that work.
 - **Test:** `rewrites.txt` and `rewrites.slt`. Queries of these forms printed "division by zero" without the fix.
 - **Cost:** Such a query pays for the answers of both runs, and `EXPLAIN` lists only those of the first.
+- **N121:** An independent tester of the fix (a model) found that it skipped conditions with subqueries, and those on the nullable side of a left join. Both are now copied, the second if it rejects NULLs. Three more cases of `rewrites.txt` failed without that.
 - **What remains:** PostgreSQL can also infer `s.teu = 1` from `s.teu = k.teu AND k.teu = 1`. We do not, and raise the errors of the other groups of `s`.

@@ -19,4 +19,8 @@
 **What remains.** Without the sum of days, the exact mean is rounded once, and can be a microsecond from PostgreSQL's:
 
 - Under a grant that does not allow that sum, such as `arithmetic` alone, and even under `all_options` for `least(b - a, interval '2 days')` or a constant minus a timestamp. No fix is possible within such a grant: seven durations that total a day and 4 s average `.428572` in PostgreSQL if one has a whole day, and otherwise `.428571`. `a_grant_without_rounding_gives_the_rounding_of_postgresql` is expected to fail.
-- If the further sums would exceed the limits of a plan.
+- If the further columns would exceed the limits of a plan, or could exceed the grant's `max_cells`, given the table's dictionaries, days and row count.
+
+## N117: The further columns exceeded `max_cells`
+
+An independent tester of the fix (a model) found that a buyer's averages and medians were denied under a `max_cells` that had allowed them. Such a plan now omits those columns. `rounding_adds_no_column_that_could_exceed_max_cells` printed "an answer of more than 2 cells" without that.

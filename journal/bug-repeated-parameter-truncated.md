@@ -10,4 +10,8 @@
 
 **Test.** `crates/sql/tests/parameters.rs`, against prepared statements of PostgreSQL. Without the fix it printed "NULL, expected 2", and no error for `42P08`.
 
-**Cost.** Such an `INSERT` now fails. Queries change from format 3. Like any `timestamptz`, `date($1)` is refused on a connection with a local time zone.
+**Cost.** Such an `INSERT` now fails. Queries change from format 3.
+
+## N119: `date($1)` was refused on a connection with a local time zone
+
+An independent tester of the fix (a model) found this regression. A parameter of which only the date is used now depends on the zone only if its value has an offset. `test_date_of_a_parameter_needs_the_time_zone_only_for_an_instant` printed "the statement depends on the time zone" without that.

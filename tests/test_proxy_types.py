@@ -92,3 +92,12 @@ def test_statements_that_need_no_time_zone_run(uri: str) -> None:
         assert connection.execute(sql).fetchall() == [(True, True)]
         connection.execute("SET TIME ZONE 'UTC'")
         connection.execute("SELECT current_date")
+
+
+def test_date_of_a_parameter_needs_the_time_zone_only_for_an_instant(uri: str) -> None:
+    with psycopg.connect(uri, options=AMSTERDAM, autocommit=True) as connection:
+        sql = "SELECT date(%(time)s)::text"
+        assert connection.execute(sql, {"time": "2024-01-05 23:30"}).fetchall() == [("2024-01-05",)]
+        for suffix, time in ("", "2024-01-05 23:30Z"), (", %(time)s < now()", "2024-01-05"):
+            with pytest.raises(psycopg.NotSupportedError, match="Europe/Amsterdam"):
+                connection.execute(sql + suffix, {"time": time})

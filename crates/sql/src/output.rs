@@ -33,14 +33,20 @@ pub struct Description {
     pub columns: Vec<OutputColumn>,
     /// Whether an expression or a literal is evaluated in the session's time zone, which is UTC.
     pub uses_time_zone: bool,
+    /// The indexes of the `timestamptz` parameters of which only the date is used.
+    pub date_parameters: Vec<usize>,
 }
 
 impl Description {
     /// Returns whether the statement can have another result for `parameters` in another time zone.
     pub fn depends_on_time_zone(&self, parameters: &[Datum]) -> bool {
+        let uses_zone = |(index, (value, target)): (usize, (&Datum, &SqlType))| {
+            // A local time has the same date in every zone, and an instant does not.
+            let is_local = crate::value::calendar::lacks_zone(value, *target);
+            !value.is_null() && is_local != self.date_parameters.contains(&index)
+        };
         self.uses_time_zone
-            || (parameters.iter().zip(&self.parameter_types))
-                .any(|(value, target)| crate::value::calendar::lacks_zone(value, *target))
+            || (parameters.iter().zip(&self.parameter_types).enumerate()).any(uses_zone)
     }
 }
 

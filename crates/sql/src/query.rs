@@ -196,17 +196,14 @@ impl Query {
         let is_inferred = !parameter_types.is_empty();
         let Some(name) = binder
             .missing_table
+            .take()
             .or(inference.missing_table.filter(|_| is_inferred))
         else {
             let (relation, columns) = bound?;
             if is_inferred {
                 types?;
             }
-            let description = Description {
-                parameter_types,
-                columns,
-                uses_time_zone: binder.has_local_literal || relation_uses_zone(&relation),
-            };
+            let description = binder.build_description(columns, relation_uses_zone(&relation));
             return Ok(Binding::Complete(Box::new(Execution {
                 relation,
                 description,

@@ -159,3 +159,15 @@ fn the_text_of_an_old_view_is_checked_by_a_plan_without_a_day_sum() {
     let value = query_value(&mut database, User::Owner, "SELECT * FROM dwell");
     assert_eq!(value, "NULL");
 }
+
+#[test]
+fn rounding_adds_no_column_that_could_exceed_max_cells() {
+    let mut database = create_database("max_cells = 2, all_options");
+    for aggregate in [
+        "avg(b - a)",
+        "percentile_cont(0.5) WITHIN GROUP (ORDER BY b - a)",
+    ] {
+        let sql = format!("SELECT {aggregate} FROM calls");
+        assert_eq!(query_value(&mut database, User::Buyer, &sql), "23:55:00");
+    }
+}

@@ -130,7 +130,7 @@ impl CatalogQuery {
             description: Description {
                 parameter_types: vec![SqlType::Text; parameter_numbers.max().unwrap_or(0).into()],
                 columns: infer_columns(&syntax)?,
-                uses_time_zone: false,
+                ..Description::default()
             },
             reads_tables: words
                 .iter()

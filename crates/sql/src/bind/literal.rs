@@ -40,6 +40,10 @@ impl<'a> Binder<'a> {
                 };
                 self.parameter_types
                     .resize(self.parameter_types.len().max(number), SqlType::Unknown);
+                self.parameter_uses
+                    .entry(number - 1)
+                    .or_default()
+                    .total_count += 1;
                 Ok(Scalar::new(
                     Operator::Parameter(number - 1),
                     [],

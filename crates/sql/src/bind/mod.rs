@@ -62,8 +62,9 @@ pub struct Binder<'a> {
     namespace_error: Option<SqlError>,
     pub allocator: ColumnId,
     /// Set when a literal without a zone becomes a `timestamptz`.
-    pub has_local_literal: bool,
+    has_local_literal: bool,
     parameter_types: Vec<SqlType>,
+    parameter_uses: BTreeMap<usize, parameters::ParameterUses>,
     /// The enclosing `SELECT`s, innermost last.
     scopes: Vec<Scope<'a>>,
     /// The visible common table expressions, each with the number of scopes that enclose it.
@@ -138,6 +139,7 @@ impl<'a> Binder<'a> {
             missing_table: None,
             namespace_error: None,
             has_local_literal: false,
+            parameter_uses: BTreeMap::new(),
             allocator: ColumnId::default(),
             parameter_types: declared_types
                 .iter()
@@ -302,6 +304,11 @@ impl<'a> Binder<'a> {
                 }
                 _ => {}
             }
+        }
+        if let (Operator::Parameter(index), SqlType::TimestampTz, SqlType::Date) =
+            (&value.operator, value.sql_type, target)
+        {
+            self.parameter_uses.entry(*index).or_default().date_count += 1;
         }
         if !value.sql_type.can_cast_to(target) {
             bail!(

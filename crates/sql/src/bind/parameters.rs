@@ -7,7 +7,7 @@
 use sqlparser::ast::{self, Distinct, NamedWindowExpr, WindowType};
 
 use super::{Binder, ScopeColumn, Table};
-use crate::{SqlType, error::Result, logical::Relation};
+use crate::{Description, OutputColumn, SqlType, error::Result, logical::Relation};
 
 /// The state of the pass that infers the types.
 #[derive(Default)]
@@ -16,7 +16,31 @@ pub(super) struct Inference {
     pub common_columns: Vec<Vec<ScopeColumn>>,
 }
 
+#[derive(Default)]
+pub(super) struct ParameterUses {
+    pub total_count: usize,
+    /// The casts from `timestamptz` to `date`.
+    pub date_count: usize,
+}
+
 impl<'a> Binder<'a> {
+    /// Describes the bound statement. `uses_time_zone` is whether one of its expressions does.
+    pub fn build_description(
+        &self,
+        columns: Vec<OutputColumn>,
+        uses_time_zone: bool,
+    ) -> Description {
+        let mut date_uses = self.parameter_uses.iter().filter(|(_, x)| x.date_count > 0);
+        Description {
+            parameter_types: self.list_parameter_types(),
+            columns,
+            date_parameters: date_uses.clone().map(|(index, _)| *index).collect(),
+            uses_time_zone: uses_time_zone
+                || self.has_local_literal
+                || date_uses.any(|(_, uses)| uses.date_count != uses.total_count),
+        }
+    }
+
     /// Returns the type of each parameter that is declared or that `query` constrains.
     pub fn infer_parameter_types(&mut self, query: &'a ast::Query) -> Result<Vec<Option<SqlType>>> {
         self.inference = Some(Inference::default());

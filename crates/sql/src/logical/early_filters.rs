@@ -3,6 +3,7 @@
 //! A grant may deny the resulting plans, so this is only for a query that has failed without it.
 
 use super::{ColumnSet, JoinKind, Node, Relation, Scalar};
+use crate::{Datum, local::Evaluator};
 
 /// Copies the conjuncts of each filter below the operators that they commute with. Returns whether
 /// there was any such conjunct.
@@ -15,7 +16,7 @@ pub fn add_early_filters(relation: &mut Relation) -> bool {
     if let Node::Filter(conjuncts) = &relation.node {
         let input = &mut relation.inputs[0];
         for conjunct in Scalar::all(conjuncts.clone()).into_conjuncts() {
-            if !conjunct.has_subquery() && has_columns(input, &conjunct) {
+            if has_columns(input, &conjunct) {
                 is_changed |= filter_inputs(input, conjunct);
             }
         }
@@ -36,7 +37,7 @@ fn filter_inputs(relation: &mut Relation, mut condition: Scalar) -> bool {
         | Node::SetOperation { .. }
         | Node::Join(JoinKind::Inner, _) => true,
         Node::Join(JoinKind::Left, _) => {
-            input_count = 1;
+            input_count = 1 + usize::from(rejects_nulls(&condition));
             true
         }
         Node::DistinctOn(keys) => is_on_keys(keys),
@@ -65,6 +66,24 @@ fn add_filter(relation: &mut Relation, condition: Scalar) {
     } else if !filter_inputs(relation, condition.clone()) {
         *relation = relation.take().apply(Node::Filter(vec![condition]));
     }
+}
+
+/// Returns whether `condition` excludes a row in which all its columns are NULL.
+fn rejects_nulls(condition: &Scalar) -> bool {
+    let mut constant = condition.clone();
+    erase_columns(&mut constant);
+    !constant.has_subquery()
+        && matches!(
+            Evaluator::default().evaluate_constant(&constant),
+            Ok(Datum::Null | Datum::Boolean(false))
+        )
+}
+
+fn erase_columns(scalar: &mut Scalar) {
+    if scalar.as_column().is_some() {
+        *scalar = Scalar::from_datum(Datum::Null, scalar.sql_type);
+    }
+    scalar.operands.iter_mut().for_each(erase_columns);
 }
 
 fn has_columns(relation: &Relation, condition: &Scalar) -> bool {

@@ -27,6 +27,13 @@ pub fn scalar_uses_zone(scalar: &Scalar) -> bool {
     let has_fixed_length = |interval: &Scalar| matches!(interval.as_literal(), Some(Datum::Interval(interval)) if interval.months == 0 && interval.days == 0);
     match scalar.as_call() {
         Some((Cast, [time])) if is_instant(time) && is_instant(scalar) => scalar_uses_zone(time),
+        // That depends on the value. See `Description::date_parameters`.
+        Some((Cast, [time]))
+            if scalar.sql_type == SqlType::Date
+                && matches!(time.operator, Operator::Parameter(_)) =>
+        {
+            false
+        }
         Some((Cast, [time])) if is_instant(time) => {
             scalar.sql_type != SqlType::Date || local_time_uses_zone(time)
         }

@@ -9,7 +9,7 @@ use super::{
     source::Source,
 };
 use crate::{
-    Access, SqlError, SqlState,
+    Access, SqlError, SqlState, SqlType,
     error::{Result, bail},
     local::Evaluator,
     logical::{AggregateCall, AggregateKind, ColumnId, Grouping, JoinKind, Node, Relation, Scalar},
@@ -42,12 +42,29 @@ pub struct SourcePlanner<'a> {
     pub consumer: &'static str,
     /// The number of rows that is enough for it, if any of the table's will do.
     pub sample_size: Option<u32>,
+    /// See [`Lowerer::uses_interval_rounding`].
+    pub uses_interval_rounding: bool,
 }
 
 impl SourcePlanner<'_> {
     /// Returns the request, and a relation over its result that equals `node` over `source`.
     /// `node` is an aggregation or a projection.
     pub fn plan_node(&mut self, source: Source, node: &Node) -> Result<(Request, Relation)> {
+        let (request, remainder) = self.plan_with_fallbacks(source.clone(), node)?;
+        // The columns that only rounding needs must not take an answer past `max_cells`.
+        if let (Access::Aggregate(policy), Node::Aggregate(grouping)) =
+            (&source.scan.table.access, node)
+            && (grouping.calls.iter()).any(|(_, call)| call.argument.sql_type == SqlType::Interval)
+            && let max_count = request.max_group_count.unwrap_or(usize::MAX)
+            && policy.check_result_size(&request.plan, max_count).is_err()
+        {
+            self.uses_interval_rounding = false;
+            return self.plan_with_fallbacks(source, node);
+        }
+        Ok((request, remainder))
+    }
+
+    fn plan_with_fallbacks(&mut self, source: Source, node: &Node) -> Result<(Request, Relation)> {
         let can_join_locally =
             !source.sides.is_empty() && source.scan.table.access == Access::Select;
         let is_too_large = |result: &Result<_>| {
@@ -78,7 +95,8 @@ impl SourcePlanner<'_> {
         let mut lowerer = Lowerer::new(&scan.table, &scan.columns, self.evaluator, !self.is_view);
         lowerer.uses_truth_codes = strategy == Strategy::TruthCodes;
         lowerer.uses_month_tables = strategy != Strategy::TruthCodes;
-        lowerer.uses_interval_rounding = strategy != Strategy::TruthCodes;
+        lowerer.uses_interval_rounding =
+            self.uses_interval_rounding && strategy != Strategy::TruthCodes;
         let key_failures = match (strategy, node) {
             (Strategy::GuardedLookUp, Node::Aggregate(_)) => lowerer.guard_join_keys(&mut source),
             _ => Vec::new(),

@@ -273,6 +273,7 @@ impl<'a> Planner<'a> {
             is_view: self.is_view,
             consumer,
             sample_size,
+            uses_interval_rounding: true,
         };
         let (request, remainder) = planner.plan_node(source, &relation.node)?;
         self.requests.push(request);

@@ -69,11 +69,7 @@ impl Insert {
             uses_time_zone |= scalar_uses_zone(&value);
             Ok(())
         })?;
-        Ok(Description {
-            parameter_types: binder.list_parameter_types(),
-            columns: Vec::new(),
-            uses_time_zone: uses_time_zone || binder.has_local_literal,
-        })
+        Ok(binder.build_description(Vec::new(), uses_time_zone))
     }
 
     /// Evaluates the rows, and validates them against `schema`. Omitted columns are NULL.

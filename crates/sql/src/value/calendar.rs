@@ -151,7 +151,8 @@ pub fn parse_timestamp(text: &str, target: SqlType) -> Option<i64> {
     let offset = (get_number("zone_hour", 15)? * 60 + get_number("zone_minute", 59)?)
         * Field::Minute.get_resolution();
     let utc = match (get_text("sign"), get_text("zone")) {
-        (Some("-"), _) if get_text("hour").is_none() => return None,
+        // Without a space, this is a fourth field of the date.
+        (Some("-"), _) if fields.name("day")?.end() == fields.name("sign")?.start() => return None,
         (Some("-"), _) => local + offset,
         (_, None | Some("Z" | "z")) => local - offset,
         (_, Some(name)) => zone::convert_to_utc(
