@@ -30,6 +30,8 @@ use crate::{
 };
 
 const MAX_STATEMENT_NAMES: usize = 10_000;
+pub(crate) const CHANGED_COLUMNS_ERROR: &str =
+    "the result's columns changed since the statement was prepared";
 
 #[derive(Clone)]
 pub(crate) enum Request {
@@ -166,6 +168,16 @@ pub(crate) fn get_token_text(token: &Token) -> String {
         | Token::NationalStringLiteral(text) => text.clone(),
         Token::DollarQuotedString(text) => text.value.clone(),
         _ => token.to_string(),
+    }
+}
+
+pub(crate) fn check_prepared_columns(
+    prepared: Option<&Description>,
+    output: &QueryOutput,
+) -> Result<(), ClientError> {
+    match prepared.is_some_and(|description| description.columns != output.columns) {
+        true => Err(ClientError::invalid(CHANGED_COLUMNS_ERROR).with_sqlstate("0A000")),
+        false => Ok(()),
     }
 }
 
@@ -348,6 +360,10 @@ impl Connection {
             state.transaction.record_writes(1);
             info.message += "; the write may or may not be saved";
         }
+        if state.saved_row_count > 0 {
+            // With a routine, JDBC can repeat the pipeline and so duplicate its rows.
+            info.routine = None;
+        }
         if state.saved_row_count + state.earlier_row_count > 0 {
             let rows = match state.saved_row_count {
                 0 => "0 rows".to_owned(),
@@ -385,8 +401,9 @@ impl Connection {
         &self,
         request: &Request,
         parameters: Vec<Datum>,
-        types: &[SqlType],
+        prepared: Option<&Description>,
     ) -> Result<(Outcome, Option<String>), ClientError> {
+        let types = prepared.map_or(&[][..], |description| &description.parameter_types);
         let settings = self.get_settings();
         let options = StatementOptions {
             timeout: settings.get_timeout(),
@@ -403,7 +420,9 @@ impl Connection {
                     self.state.lock().transaction.check_writable()?;
                 }
                 if !self.is_buffered(request) {
-                    return self.execute_statement(sql, effect, &options).await;
+                    return self
+                        .execute_statement(sql, effect, &options, prepared)
+                        .await;
                 }
                 let mut buffer = self.buffer.lock().await;
                 self.client
@@ -415,7 +434,7 @@ impl Connection {
                 Outcome::Rows(self.execute_catalog_query(query.clone(), options).await?)
             }
             Request::Copy(query, _) => {
-                return Box::pin(self.execute_request(query, options.parameters, types)).await;
+                return Box::pin(self.execute_request(query, options.parameters, None)).await;
             }
             Request::Begin { is_read_only } => {
                 self.state.lock().transaction.begin_block(*is_read_only)?;
@@ -511,10 +530,14 @@ impl Connection {
         sql: &str,
         effect: &Effect,
         options: &StatementOptions,
+        prepared: Option<&Description>,
     ) -> Result<(Outcome, Option<String>), ClientError> {
         self.state.lock().is_writing = *effect != Effect::Nothing;
         let settings = self.state.lock().transaction.get_settings().clone();
-        let check_output = |output: &QueryOutput| settings.check_partial_result(output);
+        let check_output = |output: &QueryOutput| {
+            check_prepared_columns(prepared, output)?;
+            settings.check_partial_result(output)
+        };
         let result = self
             .client
             .execute_with_check(sql, options, &check_output)

@@ -6,7 +6,7 @@ use async_trait::async_trait;
 use futures::{Sink, SinkExt, stream};
 use pgwire::{
     api::{
-        ClientInfo, ClientPortalStore, ConnectionHandle, Type,
+        ClientInfo, ClientPortalStore, ConnectionHandle, DEFAULT_NAME, Type,
         copy::send_copy_out_response,
         portal::{Format, Portal},
         query::{
@@ -20,7 +20,8 @@ use pgwire::{
     error::{ErrorInfo, PgWireError, PgWireResult},
     messages::{
         PgWireBackendMessage,
-        extendedquery::{Execute, Sync as SyncMessage},
+        data::{NoData, ParameterDescription},
+        extendedquery::{Describe, Execute, Sync as SyncMessage, TARGET_TYPE_BYTE_STATEMENT},
     },
 };
 use tallyhouse_client::{
@@ -29,7 +30,7 @@ use tallyhouse_client::{
 };
 
 use crate::{
-    connection::{Connection, Outcome, Request},
+    connection::{CHANGED_COLUMNS_ERROR, Connection, Outcome, Request, check_prepared_columns},
     values::{decode_parameter, encode_row, to_sql_type, to_wire_type},
 };
 
@@ -54,11 +55,11 @@ fn build_error_info(severity: &str, sqlstate: &str, message: &str) -> ErrorInfo 
 
 pub(crate) fn convert_error(error: impl Into<ClientError>) -> PgWireError {
     let error = error.into();
-    PgWireError::UserError(Box::new(build_error_info(
-        "ERROR",
-        error.sqlstate,
-        &error.message,
-    )))
+    let mut info = build_error_info("ERROR", error.sqlstate, &error.message);
+    // Drivers prepare a cached statement again if its error names this routine of PostgreSQL.
+    info.routine =
+        (error.message == CHANGED_COLUMNS_ERROR).then(|| "RevalidateCachedQuery".to_owned());
+    PgWireError::UserError(Box::new(info))
 }
 
 /// Completes at the first cancel request for `socket` after it is polled. The library listens only
@@ -159,7 +160,6 @@ impl QueryHandler {
         C::PortalStore: PortalStore,
         PgWireError: From<C::Error>,
     {
-        let types = prepared.map_or(&[][..], |description| &description.parameter_types);
         self.0.set_process_id(socket.pid_and_secret_key().0);
         self.0
             .check_time_zone(request, prepared, &parameters)
@@ -167,7 +167,7 @@ impl QueryHandler {
             .map_err(convert_error)?;
         let (outcome, warning) = self
             .0
-            .execute_request(request, parameters, types)
+            .execute_request(request, parameters, prepared)
             .await
             .map_err(convert_error)?;
         if let Some(warning) = warning {
@@ -182,17 +182,8 @@ impl QueryHandler {
                 let fields = describe_columns(&output.columns, &Format::UnifiedBinary)?;
                 Response::CopyOut(format.clone().build_response(fields, output.rows))
             }
-            Outcome::Rows(output)
-                if prepared.is_some_and(|description| description.columns != output.columns) =>
-            {
-                return Err(convert_error(
-                    ClientError::invalid(
-                        "the result's columns changed since the statement was prepared",
-                    )
-                    .with_sqlstate("0A000"),
-                ));
-            }
             Outcome::Rows(output) => {
+                check_prepared_columns(prepared, &output).map_err(convert_error)?;
                 let fields = Arc::new(describe_columns(&output.columns, format)?);
                 let row_fields = fields.clone();
                 let rows = output
@@ -322,6 +313,33 @@ impl ExtendedQueryHandler for QueryHandler {
 
     fn query_parser(&self) -> Arc<Connection> {
         self.0.clone()
+    }
+
+    /// For a statement with parameters but no columns, the library sends an empty RowDescription
+    /// instead of NoData. JDBC takes that for a result.
+    async fn on_describe<C>(&self, socket: &mut C, message: Describe) -> PgWireResult<()>
+    where
+        C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
+        C::PortalStore: PortalStore<Statement = PreparedStatement>,
+        C::Error: Debug,
+        PgWireError: From<C::Error>,
+    {
+        let name = message.name.as_deref().unwrap_or(DEFAULT_NAME);
+        if message.target_type == TARGET_TYPE_BYTE_STATEMENT
+            && let Some(entry) = socket.portal_store().get_statement(name)
+            && let Some(stored) = entry.value()
+            && stored.statement.description.columns.is_empty()
+        {
+            let types = self.do_describe_statement(socket, stored).await?.parameters;
+            let description = ParameterDescription::new(types.iter().map(Type::oid).collect());
+            socket
+                .feed(PgWireBackendMessage::ParameterDescription(description))
+                .await?;
+            return Ok(socket
+                .send(PgWireBackendMessage::NoData(NoData::new()))
+                .await?);
+        }
+        self._on_describe(socket, message).await
     }
 
     async fn on_sync<C>(&self, socket: &mut C, _: SyncMessage) -> PgWireResult<()>

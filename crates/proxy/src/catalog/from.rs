@@ -242,8 +242,9 @@ impl Interpreter<'_> {
                         )));
                     }
                 }
-                key = key.filter(|_| !self.is_sample);
             }
+            // The sample rows must join whatever their values, or the result has no types.
+            let key = key.filter(|_| !self.is_sample);
             joined = self.join_frames(joined, frame, source, key, scope)?;
         }
         let mut rows = Vec::new();
