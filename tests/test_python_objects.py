@@ -55,6 +55,7 @@ def test_containers_give_the_same_values(connection: tallyhouse.Connection) -> N
     containers = [
         tuple(values),
         deque(values),
+        [expected[0], np.datetime64(TIMESTAMP), None],
         iter(values),
         dict(enumerate(values)).values(),
         dict.fromkeys(values).keys(),

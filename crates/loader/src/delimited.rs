@@ -114,8 +114,8 @@ impl CsvParser {
         self.pass != Pass::Inference && self.options.version == ReaderVersion::Current
     }
 
-    /// Sets `extra_field_count`. Fails if a delimiter in a value explains it in most sampled rows.
-    /// A few rows cannot rule that out, because they may have invalid values.
+    /// Sets `extra_field_count`. Fails if a delimiter in a value explains it in 90% of the sampled
+    /// rows. A few rows cannot rule that out, because they may have invalid values.
     fn measure_first_rows(mut self, reader: &mut BlockReader) -> Result<Self, InputError> {
         if self.options.version != ReaderVersion::Current {
             return Ok(self);
@@ -172,7 +172,7 @@ impl CsvParser {
             }
         }
         shift_error
-            .filter(|_| 2 * shifted_count > row_count)
+            .filter(|_| 10 * shifted_count >= 9 * row_count)
             .map_or(Ok(self), Err)
     }
 

@@ -167,7 +167,7 @@ impl TitleClassifier<'_> {
             return match values.len() {
                 1 => LineClass::Title,
                 _ if !may_be_row => LineClass::Title,
-                _ if self.fits_first_columns(&fields) => LineClass::Row,
+                _ if !is_separated && self.fits_first_columns(&fields) => LineClass::Row,
                 _ if is_label => LineClass::LabeledValues,
                 _ => LineClass::UncertainTitle,
             };
@@ -237,13 +237,16 @@ impl TitleClassifier<'_> {
         splits.max_by_key(Vec::len).unwrap_or_default()
     }
 
-    /// Returns whether each of `fields` is valid in its position, one of them in a typed column.
+    /// Returns whether each of `fields` is valid in its position, one of them in a typed column,
+    /// and the columns after them are nullable.
     fn fits_first_columns(&self, fields: &[Field<'_>]) -> bool {
         let mut typed_fields = (fields.iter().zip(self.targets))
             .filter_map(|(field, target)| Some((field, &self.parsers[(*target)?])))
             .filter(|(field, parser)| !field.is_blank() && !parser.is_text())
             .peekable();
         typed_fields.peek().is_some()
+            && (self.targets.iter().skip(fields.len()).flatten())
+                .all(|target| self.parsers[*target].column.is_nullable)
             && typed_fields.all(|(field, parser)| self.accepts_typed_value(parser, &field.text))
     }
 

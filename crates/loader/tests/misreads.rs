@@ -367,11 +367,7 @@ fn a_delimiter_in_a_value_of_every_row_is_no_trailing_delimiter() {
         count("a,1,200,\nb,3,400,\nc,5,\n", false),
         "line 2: the row has 4 fields",
     );
-    assert_error(
-        count("a,1,200,\nb,3,400,\nc,5,x,\n", false),
-        "--trailing-delimiter",
-    );
-    assert_eq!(count("a,1,200,\nb,3,400,\nc,5,x,\nd,6,y,\n", false), Ok(4));
+    assert_eq!(count("a,1,200,\nb,3,400,\nc,5,x,\n", false), Ok(3));
     let result = count_rows(
         "name TEXT, note TEXT",
         "name,note\nDoe, Jane,\n",
@@ -509,7 +505,7 @@ fn rows_that_are_also_valid_with_joined_fields_need_an_option() {
     let prices = format!(
         "a,b,c,d\n{}{}",
         "13,5,tbd,b,\n".repeat(2),
-        "12,5,3,a,\n".repeat(9)
+        "12,5,3,a,\n".repeat(20)
     );
     for (columns, content) in [
         ("a DECIMAL(9, 2), b INT, c TEXT, d TEXT", prices.as_str()),
@@ -576,6 +572,7 @@ fn rows_that_resemble_labels_comments_or_headings_are_not_titles() {
     for titles in [
         "Report Name,Calls\nReport Type,Daily\nAccount Number,123\nAccount Holder,Ann\n\n",
         "Created:,2024-01-04\nUpdated:,2024-01-05\n",
+        "Report date,2024-02-01\n\n",
         "Filter:,Oslo\nFilter:,Kiel\n",
         "Account: 1,Currency: EUR\nFrom: Oslo,To: Kiel\n",
         "# Oslo,Kiel\n# Riga,Gent\n",

@@ -67,14 +67,12 @@ def _describe_kind(value_type: type) -> str | None:
     kinds: dict[str, Any] = {
         "a text": _TEXT_TYPES,
         "a boolean": (bool, get_loaded_types("numpy", "bool_")),
-        "a numpy.datetime64": get_loaded_types("numpy", "datetime64"),
-        # This is a subclass of numpy.integer.
-        "a numpy.timedelta64": get_loaded_types("numpy", "timedelta64"),
+        # numpy.timedelta64 is a subclass of numpy.integer.
+        "a timedelta": (timedelta, get_loaded_types("numpy", "timedelta64")),
         "a numpy.float16": get_loaded_types("numpy", "float16"),
         "a number": (int, float, Decimal, get_loaded_types("numpy", "integer", "float32")),
-        "a date or datetime": date,
+        "a date or datetime": (date, get_loaded_types("numpy", "datetime64")),
         "a time": time,
-        "a timedelta": timedelta,
         "an interval": pa.MonthDayNano,
         "a UUID": UUID,
         "an Arrow scalar": pa.Scalar,
@@ -125,7 +123,7 @@ def _is_nan(value: object) -> bool:
 
 
 def _check_kinds(name: str, values: list[Any]) -> None:
-    expected_kind = None
+    expected_kind, numpy_time_types = None, get_loaded_types("numpy", "datetime64", "timedelta64")
     for row, value in enumerate(values, 1):
         if value is None:
             continue
@@ -139,7 +137,7 @@ def _check_kinds(name: str, values: list[Any]) -> None:
         elif isinstance(value, time) and value.tzinfo is not None:
             cause = "has a time zone but no date"
         else:
-            if kind in ("a numpy.datetime64", "a numpy.timedelta64"):
+            if isinstance(value, numpy_time_types):
                 _check_time_unit(name, value)
             continue
         raise ValueError(f"row {row}, column {name!r}: {value!s:.60} {cause}")
