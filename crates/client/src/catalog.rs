@@ -56,6 +56,14 @@ pub(crate) trait AnswerSource: Sync {
         true
     }
 
+    /// Returns the key's access to `table` after the claims that this source has submitted, if known.
+    fn read_claimed_access(
+        &self,
+        _table: &TableSnapshot,
+    ) -> impl Future<Output = Option<tallyhouse_ledger::Access>> + Send {
+        async { None }
+    }
+
     fn answer_plan(
         &self,
         table: &TableSnapshot,
@@ -130,15 +138,25 @@ impl PlanAnswer {
 }
 
 impl TableSnapshot {
-    /// Returns a notice if answering `plan` makes a dimension the grant's only unlimited one.
-    fn describe_dimension_choice(&self, plan: &QueryPlan) -> Option<String> {
+    /// Returns a notice if answering `plan` has made a dimension the grant's only unlimited one.
+    async fn describe_dimension_choice(
+        &self,
+        plan: &QueryPlan,
+        source: &impl AnswerSource,
+    ) -> Option<String> {
         self.access
             .allowances
             .iter()
             .find(|(_, allowance)| allowance.unlimited.is_empty())?;
         let schema = &self.table.definition.schema;
         let requested = self.access.find_missing_use(&self.table, plan).ok()??;
-        let extended = self.access.extend_allowances(requested, schema).ok()?;
+        let mut extended = self.access.extend_allowances(requested, schema).ok()?;
+        // A breakdown of other rows may have been claimed since this header, making this one the second.
+        if requested.breakdown_row_count.is_some()
+            && let Some(claimed) = source.read_claimed_access(self).await
+        {
+            extended.extend(claimed.allowances);
+        }
         let name = &schema.get_column(requested.column)?.name;
         extended.iter().any(|(_, allowance)| allowance.unlimited.contains(&requested.column)).then(|| {
 format!("this query used up the grant's choice of a dimension: {name:?} is now unlimited, and each other dimension allows only one breakdown of the whole table")
@@ -209,7 +227,7 @@ impl<S: AnswerSource> RecordingCatalog<S> {
         }
         let answer = self.source.answer_plan(table, plan).await?;
         if !S::IS_SAVED
-            && let Some(notice) = table.describe_dimension_choice(plan)
+            && let Some(notice) = table.describe_dimension_choice(plan, &self.source).await
         {
             self.record.lock().notice = Some(notice);
         }

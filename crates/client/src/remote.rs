@@ -7,7 +7,7 @@ use std::{
     collections::BTreeMap,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering},
+        atomic::{AtomicU64, AtomicUsize, Ordering},
     },
     time::Duration,
 };
@@ -29,7 +29,7 @@ use tokio::{
     time::Instant,
 };
 
-use self::claim::Claim;
+use self::claim::{CLAIM_MARGIN, Claim};
 use crate::{
     Client, ClientError, Session, TableSnapshot,
     caches::{PlanRequest, QueryCaches},
@@ -86,6 +86,8 @@ pub(crate) struct RemoteSource<'a> {
     plans: parking_lot::Mutex<Vec<(TableId, QueryPlan)>>,
     /// The key's access to each table, after the claims of those plans.
     claimed_access: parking_lot::Mutex<BTreeMap<TableId, Access>>,
+    /// The height of the block that recorded the last of those claims.
+    claim_height: AtomicU64,
 }
 
 fn check_not_overtaken(newer_height: Option<u64>) -> Result<(), ClientError> {
@@ -122,6 +124,7 @@ impl<'a> RemoteSource<'a> {
             pending_replies: RwLock::default(),
             plans: Default::default(),
             claimed_access: Default::default(),
+            claim_height: AtomicU64::new(0),
         }
     }
 
@@ -457,6 +460,22 @@ impl AnswerSource for RemoteSource<'_> {
         Ok(read
             .value
             .map(|(_, definition)| (definition, read.evidence.proof)))
+    }
+
+    async fn read_claimed_access(&self, table: &TableSnapshot) -> Option<Access> {
+        // The answer must not go stale meanwhile, since its claim is used up.
+        self.check_remaining_time(table, CLAIM_MARGIN).ok()?;
+        let choice = HeaderChoice::from_min_height(self.claim_height.load(Ordering::Relaxed));
+        let read = self
+            .session
+            .read_table(&table.table.definition.name, choice);
+        Some(
+            tokio::time::timeout(CLAIM_MARGIN, read)
+                .await
+                .ok()?
+                .ok()?
+                .access,
+        )
     }
 
     async fn answer_plan(

@@ -3,7 +3,7 @@
 //! A claim cannot be released, and that of a breakdown holds for one row count. So the plan is sent
 //! without it first, and again at the same header after it.
 
-use std::time::Duration;
+use std::{sync::atomic::Ordering, time::Duration};
 
 use tallyhouse_ledger::Operation;
 use tallyhouse_plan::{DimensionUse, QueryPlan};
@@ -14,7 +14,7 @@ use super::{OVERTAKEN_SQLSTATE, RemoteSource, Reply, check_not_overtaken};
 use crate::{ClientError, ErrorKind, TableSnapshot};
 
 /// The time that must remain for a breakdown's claim to be finalized and its answer to be fetched.
-const CLAIM_MARGIN: Duration = Duration::from_secs(1);
+pub(super) const CLAIM_MARGIN: Duration = Duration::from_secs(1);
 
 /// The claim that one plan needs.
 pub(super) struct Claim {
@@ -107,6 +107,7 @@ impl RemoteSource<'_> {
         let operations = claim.uses.iter().map(to_operation).collect();
         let header = self.session.execute_transaction(operations, self.deadline);
         claim.height = header.await?.height;
+        self.claim_height.fetch_max(claim.height, Ordering::Relaxed);
         Ok(())
     }
 }
