@@ -1,5 +1,6 @@
 """What grants and their denials tell the owner and the buyer."""
 
+import json
 from pathlib import Path
 from zlib import crc32
 
@@ -162,8 +163,14 @@ def test_any_bound_in_the_last_second_is_answered_unless_it_locates_a_row(
     ]:
         assert buyer.query_rows(sql) == owner.query_rows(sql), sql
     buyer.run_sql(f"EXPLAIN {sql}")
-    buyer.run_command("sql", "--save-answer", str(tmp_path / "answer"), sql)
-    buyer.run_command("verify", str(tmp_path / "answer"))
+    # Port 3 is withheld, so the window needs the proof of a total.
+    owner.run_sql("INSERT INTO fractions VALUES (3, '2026-03-01 10:00', 5)")
+    sql = f"""SELECT sum(count(*)) OVER ()::int FROM fractions
+        WHERE port <> 2 AND at <= {bound} GROUP BY port"""
+    wait_until(lambda: buyer.query_rows(sql) == [[5]])
+    buyer.run_sql(sql, "--save-answer", tmp_path / "answer")
+    verified = buyer.run_command("verify", "--format=json", tmp_path / "answer")
+    assert json.loads(verified.stdout)["rows"] == [[5]]
     # The denial is the same on both sides of the row.
     for fraction in (".2", ".5"):
         sql = f"{total} at <= '2026-03-01 23:59:59{fraction}'"

@@ -56,6 +56,9 @@ pub(crate) trait AnswerSource: Sync {
         true
     }
 
+    /// Called when the query does without a total, because the source cannot answer its plan.
+    fn record_missing_total(&self) {}
+
     /// Returns the key's access to `table` after the claims that this source has submitted, if known.
     fn read_claimed_access(
         &self,
@@ -310,7 +313,12 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
             .get(&resolve_name(name, self.default_namespace));
         table.is_some_and(|(table, _)| {
             let rounded = self.round_time_bounds(table, plan);
-            (self.source).can_answer_plan(&compute_plan_id(table, rounded.as_ref().unwrap_or(plan)))
+            let plan_id = compute_plan_id(table, rounded.as_ref().unwrap_or(plan));
+            let has_answer = self.source.can_answer_plan(&plan_id);
+            if !has_answer {
+                self.source.record_missing_total();
+            }
+            has_answer
         })
     }
 

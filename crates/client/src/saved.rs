@@ -293,9 +293,11 @@ impl AnswerSource for SavedSource<'_> {
     }
 
     fn can_answer_plan(&self, plan_id: &Digest) -> bool {
-        let has_answer = self.saved.answers.contains_key(plan_id);
-        self.lacks_total.fetch_or(!has_answer, Ordering::Relaxed);
-        has_answer
+        self.saved.answers.contains_key(plan_id)
+    }
+
+    fn record_missing_total(&self) {
+        self.lacks_total.store(true, Ordering::Relaxed);
     }
 
     async fn answer_plan(
