@@ -150,12 +150,11 @@ async fn a_change_of_price_or_a_narrowing_keeps_claims() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_grant_that_widens_or_repeats_an_opt_in_resets_claims() {
+async fn a_grant_that_widens_an_option_resets_claims() {
     let fixture = &mut Fixture::start().await;
     let strict_options = "min_contributors = 3, contributor_column = 'firm'";
     fixture.run_as_owner(&format_grant(strict_options)).await;
-    for (options, is_reset) in [
-        ("min_max = true", true),
+    let statements = [
         ("min_max = true", true),
         ("min_max = true, price = 4", false),
         ("query_budget = 9", false),
@@ -168,7 +167,9 @@ async fn a_grant_that_widens_or_repeats_an_opt_in_resets_claims() {
         ("max_cells = 200000", true),
         ("expressions = 'weight + 1'", true),
         ("all_options = false", false),
-    ] {
+    ];
+    let repeat_statement = |(options, is_reset)| [(options, is_reset), (options, false)];
+    for (options, is_reset) in statements.into_iter().flat_map(repeat_statement) {
         assert!(claim_dimension(fixture, 1, PORT, None).await);
         fixture.run_as_owner(&format_grant(options)).await;
         let access = (fixture.network.ledger.state).get_access(TABLE, get_identity(1));

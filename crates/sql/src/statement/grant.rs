@@ -115,17 +115,14 @@ impl GrantStatement {
         self.privileges.iter().map(to_grant).collect()
     }
 
-    /// Returns whether the statement resets the claims of a grantee with the terms `current`. Every
-    /// statement does, unless it only sets the price or the budget, or narrows the grant.
+    /// Returns whether the statement resets the claims of a grantee with the terms `current`: it has
+    /// no options, or widens one. A statement that changes nothing may be a repeated narrowing.
     pub fn resets_claims(&self, schema: &TableSchema, current: Option<&AggregateTerms>) -> bool {
-        let apply_to = |terms: &AggregateTerms| apply_options(terms.clone(), &self.options, schema);
-        // A repeated statement changes nothing, so it is compared with the default grant.
-        let current = current.filter(|terms| apply_to(terms).is_ok_and(|x| x != **terms));
-        let previous = current
-            .cloned()
-            .unwrap_or_else(|| create_default_terms(schema));
-        self.options.is_empty()
-            || apply_to(&previous).is_ok_and(|x| x.policy.has_wider_option(&previous.policy))
+        let is_widened = |previous: &AggregateTerms| {
+            apply_options(previous.clone(), &self.options, schema)
+                .is_ok_and(|terms| terms.policy.has_wider_option(&previous.policy))
+        };
+        self.options.is_empty() || current.is_some_and(is_widened)
     }
 }
 
