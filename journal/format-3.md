@@ -8,7 +8,7 @@ Release 0.3.0 fixes bugs whose causes are in the ledger's rules, in plans and in
 |---|---|
 | `UpdateGrant`, `Rejection::GrantChanged` and `StateQuery::AggregateTerms`: a grant is replaced only if it is the one that was read | The block's version |
 | `DimensionAllowance::claimable`; a key keeps its own claims under a later `PUBLIC` grant | The block's or the head's version |
-| The metadata quota counts the memory of grants and views, and one grant has limits. The migration recounts each table | The block's version |
+| The metadata quota counts the memory of grants and views, and one grant has limits. The first blocks recount a few tables each (`MetadataRecounts`) | The block's version |
 | Empty transactions may fill only half of `max_unfunded_outcomes` | The block's version |
 | `DroppedTables` and its `StateQuery`. The migration adds the tables that are already dropped | The block's version |
 | Heartbeats (repeated `VersionReport`s) and `NodeLiveness`: the ledger replaces inactive candidates in every lane | The block's version |

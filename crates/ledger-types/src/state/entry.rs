@@ -132,6 +132,8 @@ define_collections! {
     SessionCleanups: (), TableId => ();
     /// Keyed by reservation and page index, and deleted with the reservation. From format 3 on.
     ValueFingerprints: TableId, (ValueReservationId, u16) => FingerprintPage;
+    /// The tables whose metadata still has its size of format 2. From format 3 on.
+    MetadataRecounts: (), TableId => ();
 }
 
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]

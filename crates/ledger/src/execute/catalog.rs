@@ -29,6 +29,7 @@ impl Executor {
         removed_bytes: u64,
         added_bytes: u64,
     ) -> Result<(), Rejection> {
+        self.recount_metadata(table);
         let mut usage = self.state.get_table_usage(table).unwrap_or_default();
         usage.metadata_bytes = usage.metadata_bytes - removed_bytes + added_bytes;
         self.state.put::<TableUsages>((), table, usage);
@@ -37,19 +38,6 @@ impl Executor {
             return Ok(());
         }
         usage.check_metadata_bytes(self.genesis.parameters())
-    }
-
-    /// Converts the size of a table's metadata from the previous format's rules to this block's.
-    pub(super) fn recount_metadata(&mut self, table: TableId) {
-        let (grants, views) = (self.state.list_grants(table), self.state.list_views(table));
-        let [old_bytes, new_bytes] = [self.version - 1, self.version].map(|version| {
-            let grants = grants.iter().map(|(_, x)| count_grant_bytes(x, version));
-            let views = views.iter().map(|view| count_view_bytes(view, version));
-            grants.chain(views).sum::<u64>()
-        });
-        self.state.update::<TableUsages>((), table, |usage| {
-            usage.metadata_bytes = usage.metadata_bytes - old_bytes + new_bytes;
-        });
     }
 
     pub(super) fn load_definition(

@@ -37,7 +37,7 @@ fn count_expression_nodes(grant: &Grant) -> usize {
     node_count
 }
 
-fn estimate_policy_bytes(grant: &Grant) -> u64 {
+pub(super) fn estimate_policy_bytes(grant: &Grant) -> u64 {
     let Grant::Aggregate(terms) = grant else {
         return 0;
     };

@@ -4,6 +4,7 @@ mod append;
 mod catalog;
 mod isolated_rows;
 mod liveness;
+mod metadata_recount;
 mod metadata_size;
 mod payments;
 mod repair;
@@ -186,6 +187,7 @@ impl Executor {
         if version >= 3 {
             executor.update_liveness();
             executor.continue_session_cleanups();
+            executor.continue_metadata_recounts();
         }
         Ok(executor)
     }

@@ -8,7 +8,9 @@ use super::Executor;
 use crate::{
     ChunkHeader, Rejection, Replication, State, StateReader, Unit, VersionReport,
     internal::check_limit,
-    state::entry::{DroppedTables, NodeVersions, Replications, Revenues, Upgrades},
+    state::entry::{
+        DroppedTables, MetadataRecounts, NodeVersions, Replications, Revenues, Upgrades,
+    },
 };
 
 /// The delay of an upgrade that every node supports: about 10 seconds.
@@ -115,7 +117,7 @@ impl Executor {
                 }
             }
             if self.version == 3 {
-                self.recount_metadata(table);
+                self.state.put::<MetadataRecounts>((), table, ());
             }
             self.state.tables.insert(table, content);
             self.changed_tables.insert(table);
