@@ -189,6 +189,9 @@ impl Store {
         let (number, file) = match logs.open_log.take() {
             Some(log) => log,
             None => {
+                for number in logs.max_heights.keys() {
+                    sync_closed_log(&build_log_path(&self.directory, *number))?;
+                }
                 let number = logs.next_number;
                 logs.next_number += 1;
                 let file = File::create_new(build_log_path(&self.directory, number))?;
@@ -397,6 +400,17 @@ fn read_log(directory: &Path, number: u64) -> io::Result<(Vec<u8>, bool)> {
         return Ok((bytes, false));
     }
     Ok((bytes, true))
+}
+
+/// A new log's blocks replay only after those of the earlier logs, whose ends may be unsynced.
+/// A log with an I/O error counts as damaged, and must not prevent later writes.
+fn sync_closed_log(path: &Path) -> io::Result<()> {
+    if let Some(file) = open_stored_file(path)?
+        && let Err(error) = file.and_then(|file| file.sync_data())
+    {
+        tracing::warn!(path = %path.display(), %error, "cannot sync an earlier log");
+    }
+    Ok(())
 }
 
 /// Returns whether `path` exists, and cannot be read to its end.
