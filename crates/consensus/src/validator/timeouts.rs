@@ -510,6 +510,19 @@ mod tests {
         }
     }
 
+    /// See `journal/bug-distant-validator-recurring-gaps.md`.
+    #[test]
+    #[should_panic = "the gap between headers"]
+    fn one_late_proposal_beside_a_distant_validator_causes_no_long_gap() {
+        let mut validator = SimulatedValidator::new();
+        validator.run_views(60, |_| (Some(1_400), 1_400));
+        let start_time = validator.now;
+        validator.run_views(1, |_| (Some(2_800), 2_800));
+        validator.run_views(1, |_| (Some(1_400), 1_400));
+        let gap = validator.now - start_time;
+        assert!(gap.as_secs() < 5, "the gap between headers is {gap:?}");
+    }
+
     #[test]
     fn view_timeout_falls_as_soon_as_a_latency_spike_ends() {
         let mut validator = SimulatedValidator::new();
