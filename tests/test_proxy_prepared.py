@@ -59,8 +59,10 @@ def test_result_with_changed_columns_is_not_paid_for(network: Network) -> None:
     with connect_to_proxy(network.buyer) as connection:
         connection.execute("SELECT sum(x) FROM sold", prepare=True)
         create_table("BIGINT", 50)
-        with pytest.raises(psycopg.NotSupportedError, match="columns changed"):
-            connection.execute("SELECT sum(x) FROM sold", prepare=True)
+        # This exceeds the 16 answers that a key may discard for free.
+        for _ in range(18):
+            with pytest.raises(psycopg.NotSupportedError, match="columns changed"):
+                connection.execute("SELECT sum(x) FROM sold", prepare=True)
         create_table("INT", 10)
         connection.execute("SELECT sum(x) FROM sold", prepare=True)
     check_spent_credits(network.buyer, 110)

@@ -94,6 +94,9 @@ struct State {
     is_buffering: bool,
     /// Set while a write runs. A cancellation leaves it set.
     is_writing: bool,
+    /// Whether a prepared query has returned other columns than its description. Later ones are then
+    /// described again before they run, because only a few discarded answers are free.
+    has_stale_statement: bool,
     /// The rows that the current pipeline or script has saved.
     saved_row_count: u64,
     /// The rows of the pipelines directly before it that had only successful `INSERT`s, since the last
@@ -197,6 +200,7 @@ impl Connection {
             last_answer: QueryResponse::default(),
             is_buffering: false,
             is_writing: false,
+            has_stale_statement: false,
             saved_row_count: 0,
             earlier_row_count: 0,
             statement_names: BTreeSet::new(),
@@ -420,9 +424,7 @@ impl Connection {
                     self.state.lock().transaction.check_writable()?;
                 }
                 if !self.is_buffered(request) {
-                    return self
-                        .execute_statement(sql, effect, &options, prepared)
-                        .await;
+                    return self.execute_statement(sql, effect, options, prepared).await;
                 }
                 let mut buffer = self.buffer.lock().await;
                 self.client
@@ -529,18 +531,32 @@ impl Connection {
         &self,
         sql: &str,
         effect: &Effect,
-        options: &StatementOptions,
+        mut options: StatementOptions,
         prepared: Option<&Description>,
     ) -> Result<(Outcome, Option<String>), ClientError> {
+        if let Some(description) = prepared.filter(|description| {
+            !description.columns.is_empty() && self.state.lock().has_stale_statement
+        }) {
+            let start_time = Instant::now();
+            let request = Request::Statement(sql.to_owned(), effect.clone());
+            let types = Vec::from_iter(description.parameter_types.iter().copied().map(Some));
+            let output = QueryOutput {
+                columns: self.describe_request(&request, types).await?.columns,
+                ..QueryOutput::default()
+            };
+            check_prepared_columns(prepared, &output)?;
+            options.timeout = options.timeout.saturating_sub(start_time.elapsed());
+        }
         self.state.lock().is_writing = *effect != Effect::Nothing;
         let settings = self.state.lock().transaction.get_settings().clone();
         let check_output = |output: &QueryOutput| {
-            check_prepared_columns(prepared, output)?;
+            check_prepared_columns(prepared, output)
+                .inspect_err(|_| self.state.lock().has_stale_statement = true)?;
             settings.check_partial_result(output)
         };
         let result = self
             .client
-            .execute_with_check(sql, options, &check_output)
+            .execute_with_check(sql, &options, &check_output)
             .await;
         let mut state = self.state.lock();
         state.is_writing = false;
