@@ -19,11 +19,11 @@ from test_operations import read_status
 
 
 @contextmanager
-def mount_small_file_system(path: Path) -> Iterator[int]:
-    """Yield the id of a process in whose private mount namespace `path` holds 8 MiB."""
+def mount_small_file_system(path: Path, options: str = "size=8m") -> Iterator[int]:
+    """Yield the id of a process in whose private mount namespace `path` is a tmpfs."""
     path.mkdir()
-    script = 'mount -t tmpfs -o size=8m tmpfs "$0" && echo mounted && exec cat'
-    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, str(path)]
+    script = 'mount -t tmpfs -o "$1" tmpfs "$0" && echo mounted && exec cat'
+    command = ["unshare", "--map-root-user", "--mount", "sh", "-c", script, str(path), options]
     with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE) as process:
         assert process.stdout is not None
         if not process.stdout.readline():
@@ -83,9 +83,15 @@ def test_validator_survives_a_full_disk_and_votes_once_space_is_free(tmp_path: P
             assert network.owner.query_rows("SELECT id FROM a ORDER BY id") == [[1], [2], [3]]
 
 
-def test_load_that_exceeds_all_disks_leaves_the_chain_running(tmp_path: Path) -> None:
+@pytest.mark.parametrize(
+    ("options", "row_count", "width"),
+    [("size=8m", 30_000, 400), ("size=200m,nr_inodes=240", 200_000, 1)],
+)
+def test_load_that_exceeds_all_disks_leaves_the_chain_running(
+    tmp_path: Path, options: str, row_count: int, width: int
+) -> None:
     rows_path = tmp_path / "rows.csv"
-    rows_path.write_text("id,note\n" + "".join(f"{x},n{x:0400}\n" for x in range(30_000)))
+    rows_path.write_text("id,note\n" + "".join(f"{x},n{x:0{width}}\n" for x in range(row_count)))
     with (
         run_network(tmp_path / "network", "--small-geometry", "--nodes-per-cluster=1") as network,
         ExitStack() as stack,
@@ -94,7 +100,7 @@ def test_load_that_exceeds_all_disks_leaves_the_chain_running(tmp_path: Path) ->
         mount_paths = []
         for config_path in network.directory.glob("nodes/*/node.toml"):
             directory = config_path.with_name("small")
-            namespace_pid = stack.enter_context(mount_small_file_system(directory))
+            namespace_pid = stack.enter_context(mount_small_file_system(directory, options))
             mount_paths.append(f"/proc/{namespace_pid}/root{directory}")
             arguments: list[object] = ["--config", config_path, "--data-dir", directory]
             stack.enter_context(run_node(namespace_pid, arguments, directory.with_suffix(".log")))
