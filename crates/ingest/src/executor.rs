@@ -23,6 +23,8 @@ pub(crate) struct InlineExecutor {
     pub rng: parking_lot::Mutex<rand::rngs::StdRng>,
     /// Each job first waits for a random time up to this, as on a saturated machine.
     pub max_delay: std::sync::Arc<parking_lot::Mutex<std::time::Duration>>,
+    /// Each job that uses the disk also waits for this long.
+    pub disk_delay: std::sync::Arc<parking_lot::Mutex<std::time::Duration>>,
 }
 
 #[cfg(feature = "testing")]
@@ -90,7 +92,13 @@ impl Executor {
                 Err(_) => std::future::pending().await,
             },
             #[cfg(feature = "testing")]
-            Self::Inline(inline) => inline.run_job(work).await,
+            Self::Inline(inline) => {
+                let delay = *inline.disk_delay.lock();
+                if !delay.is_zero() {
+                    tokio::time::sleep(delay).await;
+                }
+                inline.run_job(work).await
+            }
         }
     }
 }

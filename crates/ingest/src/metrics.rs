@@ -2,7 +2,11 @@
 
 use std::{
     collections::BTreeSet,
-    sync::atomic::{AtomicBool, Ordering},
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, Ordering},
+    },
+    time::Duration,
 };
 
 use parking_lot::Mutex;
@@ -13,6 +17,7 @@ use prometheus_client::{
 use tallyhouse_primitives::NodeId;
 use tallyhouse_rpc::{RpcError, messages::health::StorageHealth};
 use tallyhouse_storage::StorageError;
+use tokio::time::Instant;
 
 #[derive(Default)]
 pub(crate) struct Metrics {
@@ -27,6 +32,8 @@ pub(crate) struct Metrics {
     cannot_store: Gauge,
     /// The cause of the latest failed write, until the disk accepts one again.
     write_error: Mutex<Option<RpcError>>,
+    /// When each write in progress counts as stalled.
+    write_deadlines: Mutex<Vec<Weak<Instant>>>,
     /// Whether the gauges have been computed.
     pub has_scanned: AtomicBool,
     /// The peers that are failing audits of some segment.
@@ -40,6 +47,30 @@ impl Metrics {
         self.cannot_store.set(error.is_some().into());
     }
 
+    /// Makes [`Self::check_write_progress`] fail after `timeout`, until the result is dropped.
+    pub fn track_write(&self, timeout: Duration) -> Arc<Instant> {
+        let (deadline, mut deadlines) = (
+            Arc::new(Instant::now() + timeout),
+            self.write_deadlines.lock(),
+        );
+        deadlines.retain(|deadline| deadline.strong_count() > 0);
+        deadlines.push(Arc::downgrade(&deadline));
+        deadline
+    }
+
+    /// Fails while a write is overdue, as on a disk that hangs.
+    pub fn check_write_progress(&self) -> Result<(), &'static str> {
+        let deadlines = self.write_deadlines.lock();
+        match deadlines
+            .iter()
+            .filter_map(Weak::upgrade)
+            .any(|x| *x <= Instant::now())
+        {
+            true => Err("it cannot store rows: a write to its disk has not returned"),
+            false => Ok(()),
+        }
+    }
+
     pub fn has_write_error(&self) -> bool {
         self.write_error.lock().is_some()
     }
@@ -49,6 +80,7 @@ impl Metrics {
         if let Some(error) = self.write_error.lock().clone() {
             return Err(error);
         }
+        self.check_write_progress().map_err(RpcError::internal)?;
         if !self.has_scanned.load(Ordering::Acquire) {
             return Err(RpcError::unavailable(
                 "the node is still counting its segments",

@@ -33,6 +33,8 @@ use crate::{
 const MAX_PROGRESS_STEP_MS: u64 = 1_000;
 /// How long a request waits for the node to reach the caller's height.
 const HEIGHT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A write counts as stalled after this time, plus a second for each MiB.
+const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long the node refuses batches after a failed write.
 const WRITE_FAILURE_BACKOFF: Duration = Duration::from_secs(3);
 
@@ -208,10 +210,14 @@ impl Node {
         durability: Durability,
     ) -> Result<(), RpcError> {
         let store = self.store.clone();
-        let result = self
-            .executor
-            .run_blocking(move || store.write_objects(&objects, durability))
-            .await;
+        let byte_count: usize = objects.iter().map(|object| object.bytes().len()).sum();
+        let timeout = WRITE_STALL_TIMEOUT + Duration::from_secs(byte_count as u64 >> 20);
+        let deadline = self.metrics.track_write(timeout);
+        let write_objects = move || {
+            let _deadline = deadline;
+            store.write_objects(&objects, durability)
+        };
+        let result = self.executor.run_blocking(write_objects).await;
         result.map_err(|error| self.record_write_failure(error))
     }
 
@@ -224,8 +230,11 @@ impl Node {
         error
     }
 
-    /// Fails with the cause of a recent failed write, such as a full disk.
+    /// Fails with the cause of a stalled or recently failed write, such as a full disk.
     pub fn check_writable(&self) -> Result<(), RpcError> {
+        (self.metrics.check_write_progress()).map_err(|cause| {
+            RpcError::unavailable(format!("node {}: {cause}", self.context.node))
+        })?;
         match &*self.write_failure.lock() {
             Some((time, error)) if time.elapsed() < WRITE_FAILURE_BACKOFF => Err(error.clone()),
             _ => Ok(()),

@@ -51,6 +51,8 @@ static PROVER_KEY: LazyLock<Arc<ProverKey>> = LazyLock::new(|| {
 /// The machine of one node.
 pub struct TestNode {
     pub disk: MemoryDisk,
+    /// The time for which each job that uses the disk waits.
+    pub disk_delay: Arc<Mutex<Duration>>,
     /// Stays readable while the node is down.
     pub store: Arc<Store>,
     pub misbehavior: MisbehaviorSwitch,
@@ -107,6 +109,7 @@ impl TestNetwork {
                 id,
                 TestNode {
                     disk,
+                    disk_delay: Arc::default(),
                     store,
                     misbehavior,
                     process: None,
@@ -197,6 +200,7 @@ impl TestNetwork {
             .insert(id, (self.run_count, context.router.clone()));
         let executor = Executor::Inline(Box::new(InlineExecutor {
             rng: Mutex::new(StdRng::from_rng(&mut links.rng)),
+            disk_delay: node.disk_delay.clone(),
             max_delay: self.max_job_delay.clone(),
         }));
         node.process = Some((

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tallyhouse_ledger::LaneId;
+use tallyhouse_rpc::messages::health::GetStorageHealth;
 
 use crate::fixture::*;
 
@@ -32,4 +33,34 @@ fn a_bulk_chunk_goes_to_other_replicas_in_place_of_stalled_ones() {
             assert_eq!(fixture.read_ids(), Vec::from_iter(0..30));
         });
     }
+}
+
+#[test]
+fn a_node_with_a_stalled_write_reports_it_and_refuses_batches() {
+    run_simulated(async {
+        let mut fixture = Fixture::start(4, 1, 1, 0).await;
+        let writer = Writer::new(0, LaneId::Bulk(0), 0);
+        let node = fixture.get_lane(writer.lane).get_sequencer();
+        let (batches, pool) = (
+            [fixture.sign_batch(&writer, 0, 0..10)],
+            fixture.network.create_pool(None),
+        );
+        *fixture.network.nodes[&node].disk_delay.lock() = Duration::from_secs(40);
+        let submission = fixture.submit_batches(node, writer.lane, &batches);
+        fixture.network.run_until(submission).await.unwrap();
+        for is_stalled in [true, false] {
+            fixture.wait_for_seconds(25).await;
+            *fixture.network.nodes[&node].disk_delay.lock() = Duration::ZERO;
+            let health = pool
+                .call(node, &GetStorageHealth, Duration::from_secs(1))
+                .await;
+            let submission = fixture.submit_batches(node, writer.lane, &batches);
+            let result = fixture.network.run_until(submission).await;
+            assert_eq!(
+                [health.is_err(), result.is_err()],
+                [is_stalled; 2],
+                "{result:?}"
+            );
+        }
+    });
 }
