@@ -338,14 +338,12 @@ impl Client {
                 return Err(report_wrong_kind(view, get_kind_name(actual.kind)));
             }
             Some((table, _)) => {
-                self.execute_operations(
-                    vec![Operation::DropView {
-                        table,
-                        name: name.name,
-                    }],
-                    deadline,
-                )
-                .await?
+                let operation = Operation::DropView {
+                    table,
+                    name: name.name,
+                };
+                let result = self.execute_operations(vec![operation], deadline).await;
+                ignore_error(result, UNKNOWN_TABLE_SQLSTATE, if_exists)?
             }
             None if if_exists => {}
             None => {

@@ -6,7 +6,7 @@ use tallyhouse_ledger::{CertificateError, ProofError, Rejection};
 use tallyhouse_rpc::{AttemptError, ErrorClass, RpcError, state_file::StateFileError};
 use tallyhouse_sql::{SqlError, SqlState};
 
-pub(crate) const DUPLICATE_TABLE_SQLSTATE: &str = "42P07";
+pub const DUPLICATE_TABLE_SQLSTATE: &str = "42P07";
 /// A queue of one node is full.
 pub(crate) const NODE_OVERLOADED_SQLSTATE: &str = "53300";
 /// The network lacks the capacity for a query, which is not retried.
@@ -140,11 +140,13 @@ impl From<RpcError> for ClientError {
 
 impl From<Rejection> for ClientError {
     fn from(rejection: Rejection) -> Self {
-        let sqlstate = matches!(
-            rejection,
-            Rejection::TableExists(_) | Rejection::ViewExists(_)
-        )
-        .then_some(DUPLICATE_TABLE_SQLSTATE);
+        let sqlstate = match rejection {
+            Rejection::TableExists(_) | Rejection::ViewExists(_) => Some(DUPLICATE_TABLE_SQLSTATE),
+            Rejection::UnknownTable(_) | Rejection::UnknownView(_) => {
+                Some(crate::UNKNOWN_TABLE_SQLSTATE)
+            }
+            _ => None,
+        };
         let error = Self::from(RpcError::from(rejection));
         Self {
             sqlstate: sqlstate.unwrap_or(error.sqlstate),

@@ -29,7 +29,7 @@ mod write;
 
 pub use catalog::resolve_name;
 pub use client::{Client, DEFAULT_TIMEOUT, StatementOptions, parse_table_name};
-pub use error::{ClientError, ErrorKind};
+pub use error::{ClientError, DUPLICATE_TABLE_SQLSTATE, ErrorKind};
 pub use high_water::Advance;
 pub use insert_buffer::InsertBuffer;
 pub use response::{QueryResponse, Response, TableCommitment};

@@ -173,7 +173,13 @@ impl Session {
                 min_height,
             };
             match self.pool().call(node, &request, CALL_TIMEOUT).await? {
-                page if page.is_empty() => break,
+                // A node answers from its latest state, in which the table may have been dropped.
+                page if page.is_empty() => {
+                    return Err(ClientError::unavailable(format!(
+                        "node {node} lacks dictionary values of table {}",
+                        head.table
+                    )));
+                }
                 page => values.extend(page),
             }
         }

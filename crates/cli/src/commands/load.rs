@@ -12,8 +12,8 @@ use std::{
 use anyhow::{Context, ensure};
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tallyhouse_client::{
-    Client, ClientError, DimensionValues, LoadReport, StatementOptions, UNKNOWN_TABLE_SQLSTATE,
-    WriteError, parse_table_name, resolve_name,
+    Client, ClientError, DUPLICATE_TABLE_SQLSTATE, DimensionValues, LoadReport, StatementOptions,
+    UNKNOWN_TABLE_SQLSTATE, WriteError, parse_table_name, resolve_name,
 };
 use tallyhouse_loader::{CheckedFile, Loader, ReadOptions, Source};
 use tallyhouse_schema::TableSchema;
@@ -182,15 +182,19 @@ impl Arguments {
             return Ok(());
         }
         if is_new_table {
-            client
-                .execute(
-                    &create_statement,
-                    &StatementOptions {
-                        timeout: self.timeout,
-                        ..StatementOptions::default()
-                    },
-                )
-                .await?;
+            let options = StatementOptions {
+                timeout: self.timeout,
+                ..StatementOptions::default()
+            };
+            if let Err(error) = client.execute(&create_statement, &options).await {
+                // A concurrent load may have created the table that the inputs were checked against.
+                let find_table = client.find_table(&name, Instant::now() + self.timeout);
+                if error.sqlstate != DUPLICATE_TABLE_SQLSTATE
+                    || find_table.await?.definition.schema != schema
+                {
+                    return Err(error.into());
+                }
+            }
         }
         let interrupt = handle_interrupts()?;
         early_exit.abort();
