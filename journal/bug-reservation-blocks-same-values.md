@@ -8,8 +8,8 @@ Found by an independent tester of the write path (a model). [J37's fix](bug-inte
 
 **Fix.**
 
-- A load that needs over a quarter of its free capacity first publishes 64-bit fingerprints of its new values. When any writer registers one, the ledger deducts it from that reservation.
-- A blocked write that needs several transactions reads the fingerprints, publishes its own, and declares its overlap with one other reservation. The overlap counts once while that one exists, and in full afterwards, so an abort leaves the other write its capacity. That caused [N105](bug-overlapping-loads-deadlock.md).
+- A load that needs over a quarter of its free capacity publishes 64-bit fingerprints of its later values, once the ledger has accepted its reservation. A refused load thus publishes none (`a_load_without_capacity_publishes_no_fingerprints`). When any writer registers one, the ledger deducts it from that reservation.
+- A blocked write that needs several transactions reads the fingerprints, declares its overlap with one other reservation, and then publishes its own. The overlap counts once while that one exists, and in full afterwards, so an abort leaves the other write its capacity. That caused [N105](bug-overlapping-loads-deadlock.md).
 - The ledger cannot check an overlap. It therefore counts at most a grantee's unused share for all of its reservations, and ignores an overlap that would close a cycle.
 
 A shorter lifetime was rejected: a paused load would lose its capacity sooner, and then fail halfway.
@@ -23,7 +23,7 @@ A shorter lifetime was rejected: a paused load would lose its capacity sooner, a
 - Anyone can test a guess against the fingerprints, also of values that an aborted load never adds.
 - With the most reservations and pages that a table may have, transactions took up to 3.5 times their estimated work, on a busy machine.
 
-**What remains.** These follow from the design, and were not run:
+**What remains.** The first has the expected failure `a_small_paused_load_does_not_block_a_large_write_of_its_values`. The second was not run.
 
-- Common values still count twice if the paused write published none: an `INSERT`, a load below that quarter, or one beyond the table's 8 sets and 524,288 fingerprints. The blocked write proceeds within 120 s.
+- Common values still count twice if the paused write published none: an `INSERT`, a load below that quarter, one that stops while it publishes, or one beyond the table's 8 sets and 524,288 fingerprints. The blocked write proceeds within 120 s.
 - A writer with a modified client can shrink a reservation with which another has declared an overlap. A third write can then take that capacity.

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use tallyhouse_client::{
-    Client, ClientError, DimensionValues, ErrorKind, Load, LoadOptions, LoadReport, Session,
-    StatementOptions, TableWriter, WriteError,
+    Client, ClientError, DimensionValues, ErrorKind, HeaderChoice, Load, LoadOptions, LoadReport,
+    Session, StatementOptions, TableWriter, WriteError,
 };
 use tallyhouse_commit::ProverKey;
 use tallyhouse_ingest::testing::TestNetwork;
@@ -791,6 +791,58 @@ async fn a_load_that_shares_too_few_values_with_a_paused_load_adds_none() {
     };
     assert!(fixture.network.run_until(run_loads).await.is_err());
     assert_eq!(list_registered_ids(&fixture).len(), 1_024);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_load_without_capacity_publishes_no_fingerprints() {
+    let (mut fixture, session) = start_with_limited_writer().await;
+    let run_loads = async {
+        let _load = start_paused_load(&session, &fixture.name, 0, 0..5_000).await;
+        let blocked_load = start_paused_load(&session, &fixture.name, 1, 6_000..9_000);
+        assert!(
+            tokio::time::timeout(TIMEOUT / 4, blocked_load)
+                .await
+                .is_err()
+        );
+    };
+    fixture.network.run_until(run_loads).await;
+    let state = &fixture.network.ledger.state;
+    assert_eq!(
+        tallyhouse_ledger::StateReader::list_value_fingerprints(state, fixture.table).len(),
+        1
+    );
+}
+
+/// A known issue: a load of under a quarter of the free capacity publishes no fingerprints.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "have reserved the dictionary capacity")]
+async fn a_small_paused_load_does_not_block_a_large_write_of_its_values() {
+    let (mut fixture, session) = start_with_limited_writer().await;
+    let writer = fixture.open_writer(1).await.unwrap();
+    let write_rows = async {
+        let _load = start_paused_load(&session, &fixture.name, 0, 0..1_300).await?;
+        writer.write_rows(build_distinct_rows(0..5_242)).await
+    };
+    fixture.network.run_until(write_rows).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_missing_dictionary_of_a_dropped_table_is_not_a_forgery() {
+    let mut fixture = Fixture::start().await;
+    fixture.load_rows(0, vec![build_rows(0..10)]).await.unwrap();
+    let header = HeaderChoice::AtHeight(fixture.network.ledger.state.header().height);
+    let (session, table) = (fixture.open_session(0), fixture.table);
+    let read_table = async {
+        let deadline = tokio::time::Instant::now() + TIMEOUT;
+        session
+            .execute_transaction(vec![Operation::DropTable { table }], deadline)
+            .await
+            .unwrap();
+        session.read_table(&fixture.name, header).await
+    };
+    let error = fixture.network.run_until(read_table).await.err().unwrap();
+    assert_eq!(error.kind, ErrorKind::Unavailable);
+    assert!(error.message.contains("dictionary"), "{error}");
 }
 
 #[tokio::test(start_paused = true)]

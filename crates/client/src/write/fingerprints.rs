@@ -125,7 +125,7 @@ impl TableEncoder {
                 let (id, pages) = pages.remove_entry(&reservation.id)?;
                 let candidate = PublishedReservation { id, pages };
                 let overlap = candidate.compute_overlap(values.iter_values());
-                // A write publishes its values before it has reserved anything.
+                // The ledger does not check that a reservation covers its fingerprints.
                 let [shared_count, reserved_count] =
                     [&overlap.usage, &reservation.usage].map(|usage| {
                         usage

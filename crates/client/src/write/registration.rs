@@ -45,12 +45,10 @@ pub(super) struct Registration {
     is_load: bool,
     /// Set while the ledger may hold the reservation `nonce`.
     reserved_at: Option<Instant>,
-    /// Whether the load publishes the fingerprints of its values before it reserves capacity.
+    /// Whether the load publishes the fingerprints of its values once it has reserved capacity.
     is_near_limit: bool,
     /// Whether the reservation `nonce` has those fingerprints.
     is_published: bool,
-    /// Whether the ledger has accepted its usage, and not only its fingerprints.
-    has_capacity: bool,
     /// The reservation with which this one shares the capacity for their common values.
     overlapping_reservation: Option<PublishedReservation>,
 }
@@ -65,7 +63,6 @@ impl Registration {
             reserved_at: None,
             is_near_limit: false,
             is_published: false,
-            has_capacity: false,
             overlapping_reservation: None,
             planned_usage: DictionaryUsage::default(),
             counted_at: Instant::now(),
@@ -75,7 +72,6 @@ impl Registration {
     fn clear_reservation(&mut self) {
         self.reserved_at = None;
         self.is_published = false;
-        self.has_capacity = false;
         self.overlapping_reservation = None;
     }
 
@@ -276,7 +272,7 @@ impl TableEncoder {
                 }
                 // An accepted reservation is known to fit only with its current overlap.
                 if later_count > 0
-                    && !registration.has_capacity
+                    && registration.reserved_at.is_none()
                     && Instant::now() >= next_search_time
                 {
                     let search = self.find_overlapping_reservation(
@@ -297,18 +293,6 @@ impl TableEncoder {
                 && operations.len() < MAX_OPERATIONS
                 && (later_count > 0 || registration.reserved_at.is_some() || is_blocked);
             if is_reserving {
-                let is_shared =
-                    registration.is_near_limit || registration.overlapping_reservation.is_some();
-                if is_shared && later_count > 0 && !registration.is_published {
-                    registration.reserved_at.get_or_insert_with(Instant::now);
-                    let all_values = values
-                        .iter_values()
-                        .chain(registration.planned_values.iter_values());
-                    self.publish_fingerprints(registration.nonce, compute_fingerprints(all_values))
-                        .await?;
-                    registration.is_published = true;
-                    deadline = Instant::now() + self.timeout;
-                }
                 let overlap = registration.overlapping_reservation.as_ref().map(|other| {
                     let later_values = values.iter_values().skip(value_count);
                     other.compute_overlap(
@@ -321,14 +305,15 @@ impl TableEncoder {
             is_blocked = result == Err(Rejection::ValuesReserved);
             match result {
                 Ok(()) => {
-                    registration.progress_time = Instant::now();
-                    match is_reserving && later_count > 0 {
-                        true => {
-                            registration.reserved_at = Some(Instant::now());
-                            registration.has_capacity = true;
-                        }
-                        false => registration.clear_reservation(),
+                    if is_reserving && later_count > 0 {
+                        let reserved_at = *registration.reserved_at.insert(Instant::now());
+                        self.share_reservation(registration, &values, value_count)
+                            .await;
+                        deadline += reserved_at.elapsed();
+                    } else {
+                        registration.clear_reservation();
                     }
+                    registration.progress_time = Instant::now();
                     is_renewal = false;
                 }
                 Err(Rejection::ValuesReserved) => {}
@@ -337,6 +322,28 @@ impl TableEncoder {
             }
             let header = self.client.choose_recent_header(false, header.height);
             snapshot = self.refresh_snapshot(header, deadline).await?;
+        }
+    }
+
+    /// Near a limit, publishes the planned values and `values` after the first `registered_count`.
+    /// The reservation must have been accepted, so that a refused write discloses nothing.
+    async fn share_reservation(
+        &self,
+        registration: &mut Registration,
+        values: &DimensionValues,
+        registered_count: usize,
+    ) {
+        let is_needed =
+            registration.is_near_limit || registration.overlapping_reservation.is_some();
+        if is_needed && !registration.is_published {
+            registration.is_published = true;
+            let later_values = values.iter_values().skip(registered_count);
+            let fingerprints =
+                compute_fingerprints(later_values.chain(registration.planned_values.iter_values()));
+            // After a failure, writes of the same values wait for this one.
+            _ = self
+                .publish_fingerprints(registration.nonce, fingerprints)
+                .await;
         }
     }
 

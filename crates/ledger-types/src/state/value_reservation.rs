@@ -79,7 +79,7 @@ impl ValueReservation {
     pub fn find_shared_usage(&self, reservations: &[Arc<Self>]) -> Option<&DictionaryUsage> {
         let overlap = self.overlap.as_ref()?;
         let other = reservations.iter().find(|x| x.id == overlap.other)?;
-        // A resumed load publishes its fingerprints before it reserves again.
+        // Fingerprints alone keep no capacity.
         (!other.usage.value_counts.is_empty()).then_some(&overlap.usage)
     }
 }
