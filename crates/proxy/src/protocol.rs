@@ -3,7 +3,7 @@
 use std::{fmt::Debug, sync::Arc};
 
 use async_trait::async_trait;
-use futures::{Sink, SinkExt, stream};
+use futures::{Sink, SinkExt, StreamExt, stream};
 use pgwire::{
     api::{
         ClientInfo, ClientPortalStore, ConnectionHandle, DEFAULT_NAME, Type,
@@ -371,7 +371,7 @@ impl ExtendedQueryHandler for QueryHandler {
         &self,
         socket: &mut C,
         portal: &Portal<PreparedStatement>,
-        _max_rows: usize,
+        max_rows: usize,
     ) -> PgWireResult<Response>
     where
         C: ClientInfo + ClientPortalStore + Sink<PgWireBackendMessage> + Unpin + Send + Sync,
@@ -388,13 +388,24 @@ impl ExtendedQueryHandler for QueryHandler {
             // The library would run a portal without rows again at each Execute.
             socket.portal_store().rm_portal(&portal.name);
         }
-        self.run_request(
-            socket,
-            request,
-            decode_parameters(portal)?,
-            Some(description),
-            &portal.result_column_format,
-        )
-        .await
+        let parameters = decode_parameters(portal)?;
+        let format = &portal.result_column_format;
+        let response = self.run_request(socket, request, parameters, Some(description), format);
+        let mut result = match response.await? {
+            Response::Query(result) if max_rows == 0 => result,
+            other => return Ok(other),
+        };
+        // The library would encode all rows before it sends the first.
+        portal
+            .start(QueryResponse::new(result.row_schema(), stream::empty()))
+            .await;
+        let mut row_count = 0;
+        while let Some(row) = result.data_rows().next().await {
+            socket.feed(PgWireBackendMessage::DataRow(row?)).await?;
+            row_count += 1;
+        }
+        Ok(Response::Execution(
+            Tag::new(result.command_tag()).with_rows(row_count),
+        ))
     }
 }
