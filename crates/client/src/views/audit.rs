@@ -12,7 +12,7 @@ use tallyhouse_rpc::{
     RpcError,
     messages::{
         audit::{AuditView, ViewAuditRequest},
-        state::ReadManifest,
+        state::{HeaderChoice, ReadManifest},
     },
 };
 use tallyhouse_verifier::{UnitAudit, check_freshness, count_auditable_keys};
@@ -112,10 +112,7 @@ impl Client {
                     (state.list_views(table.id).into_iter()).find(|x| x.name == name.name)?;
                 Some((table.definition.name.clone(), view))
             });
-        let (table, view) = read.await?.ok_or_else(|| {
-            let message = format!("index or materialized view {:?} does not exist", name.name);
-            ClientError::invalid(message).with_sqlstate(UNKNOWN_TABLE_SQLSTATE)
-        })?;
+        let (table, view) = read.await?.ok_or_else(|| report_unknown_view(&name.name))?;
         let unanswered_nodes = Mutex::default();
         let (mut proved_units, delivery) = (
             BTreeSet::new(),
@@ -211,6 +208,12 @@ impl Client {
                 table.definition.name.name
             );
             return Err(ClientError::denied(message));
+        }
+        let header = HeaderChoice::AtHeight(snapshot.header().height);
+        let queries = vec![StateQuery::Views(table.id)];
+        let views = session.read_state(header, queries, |state| state.list_views(table.id));
+        if !views.await?.value.iter().any(|other| **other == *view) {
+            return Err(report_unknown_view(&view.name));
         }
         let request = ReadManifest {
             query: ManifestQuery {
@@ -309,6 +312,13 @@ impl Client {
         }
         Ok(state.clone())
     }
+}
+
+fn report_unknown_view(name: &str) -> ClientError {
+    let message = format!(
+        "index or materialized view {name:?} does not exist, or was dropped during the audit"
+    );
+    ClientError::invalid(message).with_sqlstate(UNKNOWN_TABLE_SQLSTATE)
 }
 
 /// Like a busy node, one that lacks the unit gets no penalty.
