@@ -99,3 +99,12 @@ def test_shell_runs_every_line_that_arrives_together(owner: User) -> None:
         assert terminal.wait_for_text("]]").endswith(b"[[321")
         terminal.wait_for_text(PROMPT)
         terminal.type_text(CONTROL_D)
+
+
+def test_shell_keeps_tabs(owner: User) -> None:
+    with run_on_terminal(owner, "sql", "--format", "json") as terminal:
+        terminal.wait_for_text(PROMPT)
+        terminal.type_text("SELECT\t'a\t\tb';\r")
+        assert terminal.wait_for_text("]]").split(b"[[")[-1] == rb'"a\t\tb"'
+        terminal.wait_for_text(PROMPT)
+        terminal.type_text(CONTROL_D)

@@ -4,7 +4,10 @@ use std::path::Path;
 
 use anyhow::{anyhow, bail};
 use clap::ValueEnum;
-use rustyline::{Config, DefaultEditor, error::ReadlineError};
+use rustyline::{
+    CompletionType, Config, Context, Editor, Helper, completion::Completer, error::ReadlineError,
+    highlight::Highlighter, hint::Hinter, validate::Validator,
+};
 use tallyhouse_client::sql::{SqlState, parse_statement, split_statements};
 use tokio::task::block_in_place;
 
@@ -13,6 +16,30 @@ use crate::output::{Format, print_error, print_note};
 
 const MAX_HISTORY_ENTRIES: usize = 2_000;
 const HELP: &str = r"End a statement with a semicolon. \dt lists tables, \d TABLE describes one, \dp lists grants, \format table|csv|json sets the output, \q quits.";
+
+/// Completes any text with a tab, because the editor would otherwise drop a pasted one.
+struct TabInserter;
+
+impl Completer for TabInserter {
+    type Candidate = String;
+
+    fn complete(
+        &self,
+        _: &str,
+        position: usize,
+        _: &Context<'_>,
+    ) -> rustyline::Result<(usize, Vec<String>)> {
+        Ok((position, vec!["\t".to_owned()]))
+    }
+}
+
+impl Hinter for TabInserter {
+    type Hint = String;
+}
+
+impl Highlighter for TabInserter {}
+impl Validator for TabInserter {}
+impl Helper for TabInserter {}
 
 /// Returns whether `script` ends with a semicolon that is outside strings and comments.
 fn is_complete(script: &str) -> bool {
@@ -59,11 +86,13 @@ async fn run_entry(runner: &mut StatementRunner, entry: &str) -> anyhow::Result<
 }
 
 pub async fn run_shell(runner: &mut StatementRunner, history_path: &Path) -> anyhow::Result<()> {
-    let mut editor = DefaultEditor::with_config(
+    let mut editor = Editor::with_config(
         Config::builder()
             .max_history_size(MAX_HISTORY_ENTRIES)?
+            .completion_type(CompletionType::List)
             .build(),
     )?;
+    editor.set_helper(Some(TabInserter));
     if history_path.exists() {
         editor.load_history(history_path)?;
     }
