@@ -60,3 +60,10 @@ def test_parameter_takes_the_type_timestamptz(connection: psycopg.Connection, ou
         pytest.raises(psycopg.NotSupportedError, match="Asia/Tokyo"),
     ):
         local_connection.execute(sql, parameters)
+
+
+@pytest.mark.parametrize("name", ["pg_catalog.pg_trigger", "information_schema.views"])
+def test_misspelled_relation_is_an_error(connection: psycopg.Connection, name: str) -> None:
+    assert connection.execute(f"SELECT 1 FROM {name}").fetchall() == []
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        connection.execute(f"SELECT 1 FROM {name}x")

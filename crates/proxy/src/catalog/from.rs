@@ -3,12 +3,16 @@
 use std::{cell::Cell, collections::HashMap, rc::Rc};
 
 use sqlparser::ast::{self, BinaryOperator, Expr, JoinConstraint, JoinOperator, TableFactor};
-use tallyhouse_client::sql::{Datum, normalize_identifier};
+use tallyhouse_client::{
+    ClientError,
+    sql::{Datum, normalize_identifier},
+};
 
 use super::{
     Interpreter, Result, SYSTEM_SCHEMAS,
     array::parse_array,
     expression::{get_last_name, split_column_name},
+    relation_names::is_system_relation,
     relations::build_relation,
     report_unsupported,
 };
@@ -384,7 +388,11 @@ impl Interpreter<'_> {
                 .or_insert(frame)
                 .clone()),
             None if schema == "tallyhouse" => Err(report_unsupported(syntax)),
-            None => Ok(self.build_empty_relation()),
+            None if is_system_relation(&name) => Ok(self.build_empty_relation()),
+            None => Err(
+                ClientError::invalid(format!("relation {syntax} does not exist"))
+                    .with_sqlstate("42P01"),
+            ),
         }
     }
 

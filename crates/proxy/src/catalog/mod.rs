@@ -8,6 +8,7 @@ mod array;
 mod expression;
 mod from;
 mod functions;
+mod relation_names;
 mod relations;
 mod select;
 mod table_references;
