@@ -18,4 +18,4 @@ Any other bound in that second lies in a gap between two of those. The client in
 
 `test_any_bound_in_the_last_second_is_answered_unless_it_locates_a_row` failed with "does not allow using "at" at a resolution finer than 86400 s" while the client did not round.
 
-**Cost.** A bound such as `23:59:59.5` needs `time_granularity = 'second'` if a shown group has a row between `23:59:59.000001` and `23:59:59.9`, or if it is in a group key. Its plan has two more counts, and a denial follows the delivery, so it counts as a discarded answer and keeps its claim. An independent tester (a model) paid for 8 of 24 such denials. They cannot be free, since the buyer has received the whole answer for the wider bound.
+**Cost.** A bound such as `23:59:59.5` needs `time_granularity = 'second'` if a shown group has a row between `23:59:59.000001` and `23:59:59.9`, or if it is in a group key. Its plan has two more counts, and a denial follows the delivery, so it [counts as a discarded answer and keeps its claim](bug-denied-time-bound-is-paid.md).

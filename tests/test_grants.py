@@ -177,6 +177,20 @@ def test_any_bound_in_the_last_second_is_answered_unless_it_locates_a_row(
         assert "depends on the exact time" in buyer.run_sql(sql, expected_code=3).stderr
 
 
+@mark_open_bug("denied-time-bound-is-paid")
+def test_denial_of_a_rounded_time_bound_claims_no_dimension(owner: User, buyer: User) -> None:
+    rows = ", ".join(["(1, 1, '2026-03-01 10:00')"] * 10)
+    owner.run_sql(f"""
+        CREATE TABLE gap (port INT, firm INT, at TIMESTAMP)
+          WITH (dimensions = 'port, firm', time_column = 'at');
+        INSERT INTO gap VALUES {rows}, (1, 1, '2026-03-01 23:59:59.993');
+        GRANT AGGREGATE ON gap TO '{buyer.get_identity()}'""")
+    sql = "SELECT count(*) FROM gap WHERE at <= '2026-03-01 23:59:59.997' GROUP BY port"
+    assert "depends on the exact time" in buyer.run_sql(sql, expected_code=3).stderr
+    [grant] = owner.query_rows("SHOW GRANTS ON gap")
+    check_promise("port" not in grant, "a denied query took the unlimited dimension")
+
+
 def test_time_grains_of_superset_follow_the_granularity(owner: User, buyer: User) -> None:
     times = [f"'{year}-03-01 10:{x}:{x}.5'" for year in (1969, 2026) for x in (0, 14, 15, 44, 59)]
     rows = ", ".join(f"({time}, {time})" for time in [*times, "NULL"] * 2)
