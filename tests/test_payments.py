@@ -231,10 +231,17 @@ def test_repeated_query_uses_the_budget_of_every_coordinator(network: Network) -
     assert "query_budget" in buyer.run_sql(COUNT_ROWS, expected_code=3).stderr
 
 
-def test_balance_that_equals_the_budget_buys_every_answer(network: Network) -> None:
-    buyer = create_buyer(network, "price = 10, query_budget = 5", balance=10 * 4 * 5)
-    for _ in range(4 * 5):
-        assert buyer.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
+@pytest.mark.parametrize(
+    ("budget", "machine_count", "discard_count"), [(5, 1, 0), (8, 2, 0), (2, 1, 4)]
+)
+def test_balance_that_equals_the_budget_buys_every_answer(
+    network: Network, budget: int, machine_count: int, discard_count: int
+) -> None:
+    buyer = create_buyer(network, f"price = 10, query_budget = {budget}", balance=10 * 4 * budget)
+    machines = [buyer, copy_profile(buyer)]
+    discard_answers([buyer], discard_count)
+    for index in range(discard_count, 4 * budget):
+        assert machines[index % machine_count].query_rows(COUNT_ROWS) == [[ROW_COUNT]]
     assert "query_budget" in buyer.run_sql(COUNT_ROWS, expected_code=3).stderr
 
 

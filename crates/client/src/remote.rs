@@ -31,7 +31,7 @@ use tokio::{
 
 use self::claim::{CLAIM_MARGIN, Claim};
 use crate::{
-    Client, ClientError, Session, TableSnapshot,
+    Client, ClientError, ErrorKind, Session, TableSnapshot,
     caches::{PlanRequest, QueryCaches},
     catalog::{AnswerSource, PlanAnswer, compile_query, compute_plan_id},
     charge::Charge,
@@ -45,6 +45,8 @@ use crate::{
 };
 
 const REFUSAL_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Bounds the time by which a faulty coordinator can delay a denial for the budget.
+const MAX_BUDGET_RETRY_TIME: Duration = Duration::from_secs(60);
 /// The wait for coordinators that may all be faulty, before a statement is repeated at a new header.
 const MAX_FIRST_STALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// PostgreSQL's serialization failure. The statement is repeated at once, at a newer header.
@@ -221,6 +223,7 @@ impl<'a> RemoteSource<'a> {
     ) -> Result<PlanAnswer, ClientError> {
         let (table_id, plan_id) = (table.table.id, query.plan_id);
         let mut coordinators = rank_coordinators(self.session, self.caches, table, plan_id).await?;
+        let coordinator_count = coordinators.len();
         if let Some(terms) = table.get_aggregate_terms() {
             self.price_limit
                 .check_price(&table.table.definition.name, terms.price)?;
@@ -342,7 +345,18 @@ impl<'a> RemoteSource<'a> {
             .count();
         let mut window_refusals = errors.clone();
         window_refusals.retain(|error| is_window_refusal(&error.message));
-        let error = ClientError::from_attempts(errors, max_faulty);
+        let mut error = ClientError::from_attempts(errors, max_faulty);
+        // Each coordinator has its own budget, and the next attempt funds or pays those that need it.
+        let can_fund = (funded_coordinators.len() < coordinator_count || escrow_refusal_count > 0)
+            && (table.get_aggregate_terms())
+                .is_some_and(|x| x.price <= self.wallet.get_balance(table_id));
+        if error.kind == ErrorKind::Denied
+            && error.message.contains("query_budget")
+            && (can_fund || !window_refusals.is_empty())
+            && self.start.elapsed() < MAX_BUDGET_RETRY_TIME.min((self.deadline - self.start) / 2)
+        {
+            error = ClientError::unavailable(error.message);
+        }
         if error.get_class() == ErrorClass::Failure {
             self.caches.coordinators.invalidate(&table_id);
         }

@@ -617,19 +617,19 @@ async fn a_slow_delivery_is_not_paid_beside_its_replacement() {
         fixture.load_profile("buyer").state_dir,
         read_spent_credits(&fixture.buyer).await,
     );
-    for frame_bytes in [16 << 10, 0] {
+    for (frame_count, frame_bytes) in [(100, 16 << 10), (100, 0), (0, 0)] {
         let client = SlowUplink::open_client(
             &fixture.buyer,
             &directory,
             FetchAnswer::METHOD,
-            100,
+            frame_count,
             frame_bytes,
         );
         expected += run_sql(&client, COUNT_ROWS).await.unwrap().price;
         assert_eq!(
             read_spent_credits(&client).await,
             expected,
-            "{frame_bytes} bytes a frame"
+            "{frame_count} frames of {frame_bytes} bytes"
         );
     }
 }

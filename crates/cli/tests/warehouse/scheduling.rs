@@ -2,7 +2,10 @@
 
 use std::{
     path::Path,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicUsize, Ordering},
+    },
     time::Duration,
 };
 
@@ -82,7 +85,9 @@ pub struct SlowUplink {
     pool: Pool,
     slow_node: OnceLock<NodeId>,
     method: &'static str,
+    /// With 0, the first two responses are lost instead.
     frame_count: usize,
+    response_count: AtomicUsize,
     /// With 0, the node is silent until its response is complete.
     frame_bytes: usize,
 }
@@ -100,6 +105,7 @@ impl SlowUplink {
         let pool = Pool::from_transport(Arc::new(Self {
             pool: session.pool().clone(),
             slow_node: OnceLock::new(),
+            response_count: AtomicUsize::new(0),
             method,
             frame_count,
             frame_bytes,
@@ -136,6 +142,10 @@ impl Transport for SlowUplink {
         Box::pin(async move {
             let response = (self.send_request(node, method, body, max_response_bytes)).await?;
             if method == self.method && *self.slow_node.get_or_init(|| node) == node {
+                if self.frame_count == 0 && self.response_count.fetch_add(1, Ordering::Relaxed) < 2
+                {
+                    return Err(RpcError::unavailable("the connection was reset"));
+                }
                 let mut frames = tokio::time::interval(Duration::from_millis(50));
                 for _ in 0..=self.frame_count {
                     frames.tick().await;

@@ -246,15 +246,14 @@ impl RemoteSource<'_> {
         let purchase = async move {
             let max_time = pool.get_download_time(coordinator) + max_age;
             let get_time = || pool.get_download_time(coordinator).min(max_time);
-            let Some(fetch) =
-                run_with_transfer_timeout(fetch_timeout, get_time, fetches.recv()).await
-            else {
+            let fetch = run_with_transfer_timeout(fetch_timeout, get_time, fetches.recv()).await;
+            let timeout_error = || Some(Err(ClientError::unavailable("FetchAnswer timed out")));
+            if let Some(Err(error)) = fetch.unwrap_or_else(timeout_error) {
                 if let Some(charge) = pending_charge.upgrade() {
                     charge.record_late_delivery();
                 }
-                return Err(ClientError::unavailable("FetchAnswer timed out"));
-            };
-            fetch.transpose()?;
+                return Err(error);
+            }
             purchase.await
         };
         let purchase = purchase.boxed().shared();

@@ -27,6 +27,8 @@ pub(crate) fn compute_minimum_totals(subtotals: &[Subtotal]) -> Totals {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 struct SubtotalState {
     value: Subtotal,
+    /// The low bits of the inode of the payer lock under which the debt was recorded.
+    debt_inode: [u8; 3],
     is_reported: bool,
     is_expired: bool,
 }
@@ -94,6 +96,22 @@ impl Account {
             state.is_reported = false;
         }
         self.signed.add_totals(debt);
+    }
+
+    pub fn set_debt_inode(&mut self, inode: [u8; 3]) {
+        if let Some(state) = &mut self.subtotal {
+            state.debt_inode = inode;
+        }
+    }
+
+    /// Takes over a debt whose process is gone. It may come from a backup or a power loss, so that newer
+    /// totals include it, and therefore extends only the totals that were stored with it. A copy of the
+    /// directory leaves it to the original, whose process may still run.
+    pub fn recover_debt(&mut self, inode: [u8; 3]) {
+        match (self.subtotal).take_if(|state| state.debt_inode != inode) {
+            Some(_) => self.debt = Totals::default(),
+            None => self.sign_debt(),
+        }
     }
 
     pub fn get_subtotal(&self) -> Option<Subtotal> {
@@ -196,6 +214,12 @@ impl Account {
         self.record_payment(payment);
     }
 
+    /// Returns the paid answers of the key, and this account's verified ones that are unpaid.
+    pub fn count_verified_answers(&self) -> u64 {
+        let counts = [self.signed, self.debt, self.payable].map(|totals| totals.answer_count);
+        counts.into_iter().fold(0, u64::saturating_add)
+    }
+
     pub fn get_lost_amount(&self, price: u64) -> u64 {
         price.saturating_mul(self.lost_count.into())
     }
@@ -271,15 +295,10 @@ mod tests {
                 compute_minimum_totals(&Vec::from_iter(subtotals))
             };
             for step in 0..200 {
-                let action = rng.random_range(0..7 + seed % 2);
-                if action == 7 {
-                    // A backup is restored after the payments that it interrupted have ended.
-                    accounts.iter_mut().for_each(Account::sign_debt);
-                }
                 let account = &mut accounts[rng.random_range(0..3)];
                 let earlier = *history.choose(&mut rng).unwrap();
                 account.start_day(seed % 2 * step / 20);
-                match action {
+                match rng.random_range(0..7 + seed % 2) {
                     0..2 => {
                         let price = rng.random_range(0..9);
                         account.pay_answer(price, 32);
@@ -294,7 +313,7 @@ mod tests {
                     }
                     _ => {
                         *account = earlier;
-                        account.sign_debt();
+                        account.recover_debt([1; 3]);
                     }
                 }
                 let maximum = account.signed.combine_fields(owed, u64::max);

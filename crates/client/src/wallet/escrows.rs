@@ -86,8 +86,7 @@ impl Wallet {
             return Ok(u64::MAX);
         };
         let account = self.read_account(table, cluster)?;
-        let paid_counts = [account.signed.answer_count, account.debt.answer_count];
-        Ok(paid_counts.into_iter().fold(budget, u64::saturating_sub))
+        Ok(budget.saturating_sub(account.count_verified_answers()))
     }
 
     /// Returns those `coordinators` at which `budget` may allow another answer.
@@ -187,11 +186,7 @@ impl Wallet {
                 .map(|(node, _)| node),
         );
         if funded.is_empty() {
-            let balance = self
-                .funds
-                .lock()
-                .get(&table)
-                .map_or(0, |funds| funds.balance);
+            let balance = self.get_balance(table);
             // With a sufficient balance, concurrent statements have spent the refill.
             let kind = if balance < price {
                 ErrorKind::Denied
@@ -371,17 +366,18 @@ impl Wallet {
                 true => full_count,
                 false => self.count_remaining_answers(table, node.cluster, budget)?,
             };
-            let target = price * answer_count.min(max_count).max(1);
             let taken = if is_taken(node.cluster, credits) {
                 credits
             } else {
                 0
             };
+            let target = price * answer_count.min(max_count.saturating_sub(taken / price));
             let required = paid
                 .saturating_sub(escrow.settled_amount)
                 .saturating_add(taken)
                 .saturating_add(target);
-            if credits - taken < price.max(target / 2)
+            if target > 0
+                && credits - taken < price.max(target / 2)
                 && let Some(rest) = balance.checked_sub(required.saturating_sub(escrow.balance))
             {
                 balance = rest;

@@ -112,6 +112,11 @@ impl Wallet {
             .map_or(0, |funds| funds.height)
     }
 
+    /// Returns the free credits when the escrows of `table` were last read.
+    pub fn get_balance(&self, table: TableId) -> u64 {
+        (self.funds.lock().get(&table)).map_or(0, |funds| funds.balance)
+    }
+
     fn get_escrow(&self, table: TableId, cluster: ClusterId) -> Escrow {
         self.funds
             .lock()

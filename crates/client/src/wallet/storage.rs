@@ -1,6 +1,9 @@
 //! Keeping each [`Account`] in the `state_dir`.
 
-use std::fs::{self, File};
+use std::{
+    fs::{self, File},
+    os::unix::fs::MetadataExt,
+};
 
 use tallyhouse_ledger::{Parameters, TableId, Voucher};
 use tallyhouse_primitives::ClusterId;
@@ -11,6 +14,11 @@ use super::{
     account::{Account, Totals},
 };
 use crate::{ClientError, state_cell::StateCell};
+
+fn read_inode(payer_lock: &File) -> Result<[u8; 3], ClientError> {
+    let inode = payer_lock.metadata().map_err(ClientError::invalid)?.ino();
+    Ok(std::array::from_fn(|index| inode.to_le_bytes()[index]))
+}
 
 impl Wallet {
     fn build_file_name(&self, table: TableId, cluster: ClusterId, extension: &str) -> String {
@@ -82,12 +90,11 @@ impl Wallet {
         let name = self.build_file_name(table, cluster, "account");
         StateCell::new(&self.session.state_directory, name).update_value(|stored| {
             let mut account = stored.map_or_else(|| self.read_account_files(table, cluster), Ok)?;
-            // A debt whose process is gone may come from a backup or a power loss, so that newer totals
-            // include it. It therefore extends only the totals that were stored with it.
-            if account.debt != Totals::default()
-                && self.open_payer_lock(table, cluster)?.try_lock().is_ok()
-            {
-                account.sign_debt();
+            if account.debt != Totals::default() {
+                let payer_lock = self.open_payer_lock(table, cluster)?;
+                if payer_lock.try_lock().is_ok() {
+                    account.recover_debt(read_inode(&payer_lock)?);
+                }
             }
             let escrow = self.get_escrow(table, cluster);
             account.merge_signed(Totals::new(
@@ -95,7 +102,11 @@ impl Wallet {
                 escrow.settled_amount,
             ));
             account.start_day(Parameters::get_credit_day(self.session.clock().now_ms()));
+            let earlier_debt = account.debt;
             update(&mut account);
+            if ![earlier_debt, Totals::default()].contains(&account.debt) {
+                account.set_debt_inode(read_inode(&self.open_payer_lock(table, cluster)?)?);
+            }
             Ok(*stored.insert(account))
         })
     }
@@ -165,6 +176,21 @@ pub(super) mod tests {
             .unwrap();
         drop(wallet);
         assert_eq!(buy_answer(directory.path(), 20), build_voucher(21));
+    }
+
+    #[test]
+    fn a_copy_of_the_state_directory_leaves_a_debt_to_the_original() {
+        let directory = tempfile::tempdir().unwrap();
+        let [original, copy] = ["original", "copy"].map(|name| directory.path().join(name));
+        let wallet = open_wallet(&original);
+        (wallet.update_and_pay(TABLE, NODE, |x| x.pay_answer(5, 32))).unwrap();
+        let mut command = std::process::Command::new("cp");
+        assert!((command.arg("-a").args([&original, &copy]).status().unwrap()).success());
+        assert_eq!(buy_answer(&copy, 0), build_voucher(1));
+        assert_eq!(
+            wallet.read_account(TABLE, NODE.cluster).unwrap().debt,
+            Totals::new(1, 5)
+        );
     }
 
     #[test]

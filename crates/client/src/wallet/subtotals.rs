@@ -84,7 +84,7 @@ mod tests {
             table: TableId(table),
             cluster: ClusterId(cluster),
             subtotal: Subtotal {
-                id: [id; 8],
+                id: [id; 5],
                 start: Totals::new(7, 35),
                 paid: Totals::new(1, 5),
             },
@@ -95,7 +95,7 @@ mod tests {
         };
         let mut second = session.sign(build_report(2, 0, 0));
         assert_eq!(verify_with(second.clone()), Some(Totals::new(9, 45)));
-        second.message.subtotal.id = [3; 8];
+        second.message.subtotal.id = [3; 5];
         for report in [
             derive_user_key(1).sign(session.genesis().network_id(), second.message),
             second,

@@ -120,7 +120,8 @@ impl Totals {
 /// The payments of one machine since some moment. No payment counts under two ids.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Subtotal {
-    pub id: [u8; 8],
+    /// Random. A collision can hide a missing payment, but cannot add one.
+    pub id: [u8; 5],
     /// The totals of the voucher that the first of these payments extended.
     pub start: Totals,
     pub paid: Totals,
