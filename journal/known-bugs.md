@@ -19,12 +19,12 @@ Reading the journal and the manual of 0940dcd gave 62 suspected bugs, J1 to J62,
 | J1, J2, J3 | Differences of answers give rows | [Open](bug-differencing.md) | No fix keeps answers exact and fresh, and an attempt by withholding failed. [Whole rows of a small table](bug-whole-rows-of-slow-tables.md) no longer come out of breakdowns |
 | J4 | A coordinator with a grant gets unsuppressed, unpaid pieces | [Partly fixed](bug-coordinator-reads-partial-results.md) | Open for an operator's second key |
 | J5 | Any `GRANT` resets the claims | Fixed as X6 | Buyers can still pool their dimensions, which is part of J1 and was not tried |
-| J6 | Known or cancelling rows fill a group | [Open](bug-padded-groups.md) | Shown for thresholds and corrections |
+| J6 | Known or cancelling rows fill a group | [Open](bug-padded-groups.md) | Shown for thresholds and corrections. A fix for corrections was built, and undone because it withheld promised sums |
 | J7 | Sequencer changes and a write p99 of 44 s after a stall at 50,000 rows/s | Not reproduced | Four nodes were paused for 12 s at 50,000 rows/s. No sequencer changed, the slowest write took 16.7 s, and none failed |
-| J8 | Long gaps between headers on 60 clusters | [Partly fixed](bug-long-gaps-under-pressure.md) | One run with six faulty validators of 60 had no gap above 2.8 s. Open after a sudden slowdown, and [beside a distant validator](bug-distant-validator-recurring-gaps.md), which has no test |
+| J8 | Long gaps between headers on 60 clusters | [Partly fixed](bug-long-gaps-under-pressure.md) | One run with six faulty validators of 60 had no gap above 2.8 s. Open after a sudden slowdown, and [beside a distant validator](bug-distant-validator-recurring-gaps.md) |
 | J9 | A busy disk stalls the chain through `syncfs` | [Fixed](bug-engine-restart-syncs-file-system.md) | |
 | J10 | Nodes exceed their memory budget | [Fixed](bug-resident-size-exceeds-budget.md) | Also for [the chain's state](bug-chain-state-exceeds-budget.md) and [unfetched answers](bug-unfetched-answers-outside-pool.md) |
-| J11 | New keys renew the limits of a `PUBLIC` grant | [Open](bug-new-keys-renew-public-limits.md) | Shown for the budget |
+| J11 | New keys renew the limits of a `PUBLIC` grant | [Open](bug-new-keys-renew-public-limits.md) | Shown for the budget. No fix keeps the promises to buyers |
 | J12 | 2^20 keys fill a coordinator's table of buyers | [Fixed](bug-idle-buyers-accumulate.md) | |
 | J13 | One user exhausts a node's limits | [Partly fixed](bug-stalled-upload-holds-memory.md) | The rest is a limit: the fault model says that floods are not priced |
 | J14 | Free accounts grow the state without bound | [Fixed](bug-chain-state-exceeds-budget.md) | One user can still fill the shared limit |
@@ -38,19 +38,19 @@ Reading the journal and the manual of 0940dcd gave 62 suspected bugs, J1 to J62,
 | J22 | A section is hashed only on its first read | [Fixed](bug-damage-after-first-read.md) | |
 | J23 | The checker passed runs with panics | [Fixed](bug-bench-ignores-panics.md) | |
 | J24 | The upgrade from 0.1.0 needs a full stop | Limit | It is promised as one coordinated, irreversible restart |
-| J25 | Two machines with one key underpay | [Open](bug-shared-key-underpays.md) | Shown |
+| J25 | Two machines with one key underpay | [Fixed](bug-shared-key-underpays.md) | The difference is paid once the machines pay again or close their escrows |
 | J26 | A power loss forgets vouchers and unpaid counts | Limit | A deleted account file and a killed coordinator were tried. The next answer or `credits close` pays. They are promised only barring power or disk loss, and with a second machine it causes J25 |
 | J27 | Discarded answers are paid after 16 a day | [Open](bug-discarded-answers-are-paid.md) | Shown. No fix keeps an operator's loss bounded |
 | J28 | A budget applies at each of `2f + 2` clusters | Limit | Seen, and promised so. [More](bug-replaced-coordinator-adds-budget.md) and [less](bug-budget-is-denied-early.md) than that are fixed |
 | J29 | Undelivered work is free | Limit; not tried | That is promised to buyers |
-| J30 | A failed query uses up a claim | [Partly fixed](bug-failed-query-uses-claim.md) | Open after the proof, and for segments that coordinators do not copy |
+| J30 | A failed query uses up a claim | [Partly fixed](bug-failed-query-uses-claim.md) | Open after the claim, as the manual has always said |
 | J31 | A write that timed out may be saved, and a retry duplicates it | [Limit](bug-unconfirmed-rows-saved-after-query.md) | Shown. The error lists those rows, and files and `allow_duplicates=False` are deduplicated |
 | J32 | The proxy ignores transactions and the time zone | Fixed | [Transactions](bug-proxy-ignores-transaction-state.md), [time zone](bug-connection-time-zone-is-ignored.md). `ROLLBACK` cannot undo a write, and now fails |
 | J33 | Fields of a sum of intervals differ from PostgreSQL's | [Fixed](bug-interval-sum-fields.md) | Digits past the 16th and integer overflow remain listed differences |
 | J34 | `load` misreads headers, empty texts and serial dates | Partly fixed | [Headers](bug-all-text-header.md), [empty texts](bug-files-are-misread.md) and [most serial dates](bug-serial-dates-become-measure.md) are. [Open](bug-ambiguous-files.md) under a name that suggests no date |
 | J35 | Withheld data looks like NULL, and ranks ignore it | [Fixed](bug-withheld-cells-in-json.md) | The proxy and Python give NULL and a warning. Ranks are a limit: they are flagged as partial |
 | J36 | A tzdata update breaks saved answers | [Fixed](bug-time-zone-rules.md) | |
-| J37 | Failed writes leave dictionary values | [Fixed](bug-interrupted-load-keeps-values.md) | A killed load leaves some until it is resumed, which was not tried. The fix causes N70, which is open |
+| J37 | Failed writes leave dictionary values | [Partly fixed](bug-interrupted-load-keeps-values.md) | A killed load leaves some until it is resumed. The fix caused [N70](bug-reservation-blocks-same-values.md), which is partly fixed |
 | J38 | Loads use up sessions, and leave a segment open | Limit | After a killed load, queries and other loads worked, and resuming gave every row once. The number of sessions is documented |
 | J39 | Admitted queries time out, and refusals are late | [Partly fixed](bug-admitted-query-starves.md) | A few queries still time out |
 | J40 | With six faulty clusters of 60, 19 of 20,025 queries missed | Not tried | It needs 60 machines. The [replay below](#tests-that-were-eased), with two of 20, missed none of 454 |
@@ -60,7 +60,7 @@ Reading the journal and the manual of 0940dcd gave 62 suspected bugs, J1 to J62,
 | J44 | A lying coordinator costs a client 2 GiB | Partly fixed; limit | A decoded result is bounded by the ranges of its keys. A query that may have millions of groups keeps the documented bound |
 | J45 | Operators read rows | Limit | The threat model says so, and the brief hides rows only from buyers |
 | J46 | Dictionaries, row counts and days are public | Limit | They are listed as public, and [a rounding of the days](refused-work.md#not-ported) was not ported. What they add to a derived row is J2 |
-| J47 | Proof classes depend on withheld rows | [Fixed](bug-classes-show-withheld-rows.md) | Options such as `arithmetic` still show classes, as documented |
+| J47 | Proof classes depend on withheld rows | [Fixed](bug-classes-show-withheld-rows.md) | The fix refuses some queries with very many groups, which is open. Options such as `arithmetic` still show classes, as documented |
 | J48 | The default grant shows times in a day's last second | [Partly fixed](bug-exact-times-in-last-second.md) | Open: two bounds show that a row is in that second |
 | J49 | Separators ignore `min_contributors` and minimums above 256 | [Fixed](bug-separators-ignore-suppression.md) | |
 | J50 | The suppression flag and timing leak | Limit | The flag was seen to tell one row's port and day. It is promised whenever a group is withheld. Timing is outside the threat model, and was not tried |
@@ -104,35 +104,35 @@ A model that had written none of these tests compared each with its earlier form
 | | The advice to load again is unsafe for pipes and growing files | Fixed with [D16](bug-create-from-pipe-duplicates-rows.md) |
 | Queries | `HAVING count(*) >= k` with another condition or `ROLLUP` is partial | Fixed with [A4](bug-unreached-limit-not-partial.md) |
 | | Variances of doubles round each value | Fixed with [A9](bug-variance-of-quotient.md) |
-| | `AUDIT VIEW` of a full segment is refused for memory | [Partly fixed](bug-audit-refused-for-memory.md) |
+| | `AUDIT VIEW` of a full segment is refused for memory | [Fixed](bug-audit-refused-for-memory.md) |
 | | A view over a view cannot be read | Fixed with [A6](bug-view-text-changed.md): `CREATE` refuses it |
 | | An answer may name another source plan, or circuit version 1 | [Fixed](bug-unchecked-answer-fields.md) |
 | | Failover hides rejected answers | Fixed with [A7](bug-piece-cache-collision.md) |
-| Grants and payment | One key with several `state_dir`s underpays | Open, as J25 |
+| Grants and payment | One key with several `state_dir`s underpays | Fixed as J25 |
 | | Catalog reads are as stale as that of X1 | Fixed with [X1](bug-grant-merges-stale-terms.md) |
 | | `count(DISTINCT timestamp)` has full precision | [Fixed](bug-counts-disclose-rows.md) |
 | | `all_options = false` widens grants of 0.1.0 | Its cause is fixed, as X5. Not tried on such a grant |
 | | `query_budget` counts answers from before a `REVOKE` | Limit. It was seen once, and no reset is promised |
 | | X10 needs only a suspended client | Its cause is [fixed](bug-executed-transaction-reported-as-refused.md). That trigger was not tried |
-| | `credits close` and `withdraw` leave local debts; the payment flush is shorter than the lock call; a denial's `GRANT` allows only the first plan | [Fixed](bug-closing-escrows-leaves-debts.md); [fixed](bug-command-exits-before-paying.md); [partly fixed](bug-remedy-covers-first-plan.md) |
+| | `credits close` and `withdraw` leave local debts; the payment flush is shorter than the lock call; a denial's `GRANT` allows only the first plan | [Fixed](bug-closing-escrows-leaves-debts.md); [fixed](bug-command-exits-before-paying.md); [fixed](bug-remedy-covers-first-plan.md) |
 | Clients | psycopg is unusable after a failed `executemany` | Fixed with [D7](bug-pipeline-completes-unsaved-inserts.md) |
 | | Read-only transactions accept writes | Fixed with J32 |
 | | `2024-01-001` is read as a date | Fixed with [D20](bug-files-are-misread.md) |
 | | `sql` dies by SIGINT | Fixed: `test_interrupted_commands_exit_with_4` |
 | | With a damaged `catalog.mark`, failed definitions take effect | Not tried since [H7](bug-paused-client-blocks-key.md) replaced that file |
 | | An empty line of a one-column CSV file is skipped | [Fixed](bug-empty-line-is-skipped.md) |
-| | Clients and nodes grow over an hour; results have no byte limit; each statement downloads all dictionaries | Nodes grow by 4.5 KiB for each created and dropped table, for a cause that was not confirmed. The limit is [added](bug-result-has-no-byte-limit.md). The rest was not tried |
+| | Clients and nodes grow over an hour; results have no byte limit; each statement downloads all dictionaries | Nodes grow by 4.5 KiB for each created and dropped table, mostly for the revenue and contributions that must outlive it. Large results are [streamed or refused](bug-result-has-no-byte-limit.md). The rest was not tried |
 | Operations | A wiped older node does not exit after a format change; a 0.1.0 client times out | Both still show with the released programs. [This release exits](bug-newer-format-taken-for-damage.md) |
 
 ## Leads from the tests of 0.3.0
 
 Independent testers (models) saw each of these once, or found it by reading. None has a fix or a test.
 
-- After two successive outages on five clusters of two nodes, 24 of 91 objects kept a fourth copy.
-- After a 20 s spike of latency, one leader that withheld blocks caused gaps of 8 to 16 s for at least 150 s.
-- With every disk full, sequencers keep rotating, which uses the chain's reserve at 9 kB/s.
-- A breakdown whose uncached proof takes over 8.5 s may never be claimed.
-- Under a `query_budget`, an escrow with many lost answers may never be refilled.
-- `to_regclass` does not find a table of another namespace.
-- Unnamed indexes on the hour and the day of a column get the same name. `CREATE INDEX` on one's own table is denied if the profile has another namespace.
-- Superset's 15-minute grain is denied under `all_options`.
+- An unsettled voucher of a free grant may be submitted every 3 s without end after `REVOKE` or `DROP`.
+- On saturated links a buyer paid for answers that became stale just after they arrived. Late deliveries also use up the free discards.
+- A `CASE` with 60 to 70 branches of two conditions exceeds 8,192 plan nodes, while 30 and 100 branches work.
+- An outer aggregate in a subquery's `WHERE` gets `42803`. Four ungrouped sums with `abs`, `%` and `round` over a full segment are refused for memory.
+- JSON `--null=-999` keeps `-999.0`.
+- In the shell, a line of 5,000 bytes that is typed during a statement, a paste that mixes backslash commands with SQL, and a byte that is not UTF-8 each fail.
+- JDBC's `getSQLKeywords` fails, and time offsets with seconds are refused.
+- A node that restarts on a full disk maps the original prover key.
