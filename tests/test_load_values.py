@@ -48,3 +48,10 @@ def test_null_flag_applies_to_numbers(owner: User, tmp_path: Path, suffix: str) 
     owner.run_command("load", table, write_numbers(path, [-999, 2]))
     result = owner.run_command("load", "--null=-999", table, path, expected_code=2)
     assert "release 0.2" in result.stderr
+
+
+def test_null_code_does_not_match_a_number(owner: User, tmp_path: Path) -> None:
+    path = write_numbers(tmp_path / "rows.parquet", [0, 99, 1000])
+    flags = [f"--null={text}" for text in ("00000000", "0.0", "-0", "099", "+99", "1E3")]
+    owner.run_command("load", "--create", *flags, "null_codes", path)
+    assert owner.query_rows("SELECT x FROM null_codes ORDER BY 1") == [[0], [99], [1000]]

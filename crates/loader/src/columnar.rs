@@ -39,11 +39,17 @@ pub(crate) fn mark_null_numbers(array: &ArrayRef, options: &ReadOptions) -> Opti
             .ok()
             .map(Decimal::remove_trailing_zeros)
     };
+    // A code such as `00000` or `1E3` is no spelling of a number, and `0.0` none of an integer.
+    let is_spelling = |text: &&String| match text.parse::<i128>() {
+        Ok(integer) => integer.to_string() == **text,
+        Err(_) => {
+            !array.data_type().is_integer()
+                && text.contains(['.', '+', '-'])
+                && text.parse::<serde_json::Number>().is_ok()
+        }
+    };
     let numbers = Vec::from_iter(
-        options
-            .null_texts
-            .iter()
-            .filter_map(|text| parse_value(text)),
+        (options.null_texts.iter().filter(is_spelling)).filter_map(|text| parse_value(text)),
     );
     if numbers.is_empty()
         || !array.data_type().is_numeric()
