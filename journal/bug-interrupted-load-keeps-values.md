@@ -26,6 +26,6 @@
 
 An independent tester of the write path (a model) found three faults of this fix:
 
-- **N69, fixed.** Each batch checked and counted all remaining values of the file again, so a load with 800,000 new ones took 2.5 times as long. The count is now kept, and repeated only every 10 s or when the write is blocked. `crates/client/tests/load_work.rs` counts the allocations of one batch.
+- **N69, fixed.** Each batch checked and counted all remaining values of the file again, so a load with 800,000 new ones took 2.5 times as long. The count is now kept, and repeated only every 10 s or when the write is blocked. `crates/client/tests/load_work.rs` counts the allocations of one batch. With either pass restored, they grew 2.4 or 3.9 times with the load.
 - **[N70](bug-reservation-blocks-same-values.md).** A paused load blocked writes of the same values.
 - **N71, fixed.** After Ctrl-C, the reservation of a large `INSERT` blocked its repetition. Its id now derives from the key and [the write's values](bug-inserts-share-reservation.md) (`a_repeated_write_takes_over_the_reservation_of_an_interrupted_one`).

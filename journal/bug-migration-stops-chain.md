@@ -8,6 +8,8 @@
 
 **Fix.** Each block recounts tables until it has read 16 MiB, without copies. A table whose grants or views change is recounted first.
 
+**Runs.** In the tester's script, the longest waits were 0.9 s with large grants and 0.7 s with small ones.
+
 **Test.** `crates/ledger/tests/migration_work.rs`. One block made 3.9 million allocations before the fix, and may now make 1 million.
 
 **Cost.** Format 3 has one more collection. Until its turn, a table's quota counts its smaller size of format 2. One table is still recounted at once, and the first block still gives every table a new version.

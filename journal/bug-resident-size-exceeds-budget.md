@@ -10,6 +10,6 @@
 
 **What remains.** Other work is not cancelled, so unfetched answers can still exceed the budget. The chain's state has [its own limit](bug-chain-state-exceeds-budget.md).
 
-**Tests.** `nodes_stay_within_a_small_memory_budget_and_answer_every_query`, and unit tests of each step.
+**Tests.** `nodes_stay_within_a_small_memory_budget_and_answer_every_query`, and unit tests of each step. With the fix disabled, that test failed at 197 of 160 MiB.
 
 **Cost.** Above 85% of the budget a node loses its caches. Above 88% a proof fails as in an overload.

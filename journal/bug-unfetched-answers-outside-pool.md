@@ -8,6 +8,6 @@
 
 **Fix.** They are reserved as partial results, and the oldest are dropped above 8% of the budget.
 
-**Test.** `a_retained_answer_counts_against_the_memory_budget`.
+**Test.** `a_retained_answer_counts_against_the_memory_budget`. Its first form compared `0.0` with `0` as texts, and passed without the fix.
 
 **Cost.** Below a budget of 2 GiB, a node drops an unfetched answer sooner.

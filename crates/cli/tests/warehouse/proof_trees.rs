@@ -366,8 +366,6 @@ async fn a_limit_reads_a_sample_of_a_table_without_a_time_column() {
 async fn a_retained_answer_counts_against_the_memory_budget() {
     let fixture = Fixture::start_with_rows().await;
     fixture.grant_aggregate("query_budget = 10").await;
-    query_lines(&fixture.buyer, "SELECT count(*) FROM calls").await;
-    // Its reply may have been lost, so the coordinator keeps it until the ticket expires.
     let has_reservation = |node| {
         let metrics = fixture.read_metrics(node);
         let prefix = "tallyhouse_memory_bytes{consumer=\"PartialResults\"} ";
@@ -375,13 +373,21 @@ async fn a_retained_answer_counts_against_the_memory_budget() {
             .lines()
             .find_map(|x| x.strip_prefix(prefix))
             .unwrap()
-            != "0"
+            .parse::<f64>()
+            .unwrap()
+            > 0.0
     };
-    assert!(
-        fixture
+    // The coordinator keeps an answer only until it is paid, which can precede the check.
+    for _ in 0..10 {
+        query_lines(&fixture.buyer, "SELECT count(*) FROM calls").await;
+        if fixture
             .network
             .list_nodes()
             .into_iter()
             .any(has_reservation)
-    );
+        {
+            return;
+        }
+    }
+    panic!("no node reserved memory for any of 10 answers");
 }
