@@ -1,6 +1,6 @@
 # J6: rows that add nothing count toward the minimum group size
 
-**Fixed for the documented recipe for corrections,** under grants that are made from format 3 on. The other cases are open.
+**Open.**
 
 **Found by** developers (models), by reading. The tests below first showed it on real nodes.
 
@@ -8,9 +8,11 @@
 
 **Cause.** Suppression counts rows. It cannot tell that a buyer knows some of them, or that they cancel. By the same cause a buyer that may also write can fill a group, and `weight_columns` and `expressions` are exempt by the owner's choice; those three cases were not run.
 
-**Fix.** A grant has a `sign_column`, which defaults to the recipe's `sign SMALLINT NOT NULL` measure. The proof then applies the rule for values a second time, to sums of signs in place of counts of rows. A sum over one row with five corrections has a net count of 1, and is withheld. The group still appears, with its counts and `sum(sign)`: the manual promises every group of `k` rows, and the recipe's `HAVING sum(sign) > 0` stays exact.
+**The attempt.** A fix for the documented recipe was built, tested on real nodes, and undone. A grant took a `SMALLINT NOT NULL` measure named `sign` for the recipe's, and the proof applied the rule for values a second time, to sums of signs in place of counts of rows. A sum over one row with five corrections was then withheld, while the group, its counts and `sum(sign)` were still shown.
 
-**Why the rest is open.**
+An independent tester (a model) then [showed](bug-sign-column-withholds-large-groups.md) that it withheld every sum of a table whose `sign` means debit or credit. Such a table can have the same schema and rows as one with corrections, and the manual promises its sums. So no default can serve both, and an option by which the owner tells them apart is a feature.
+
+**The other cases.**
 
 | Case | Why no rule closes it |
 |---|---|
@@ -19,8 +21,6 @@
 | Retractions without a sign column | The table equals one of ordinary signed amounts. Pairing opposite values needs a histogram of the measure, whose size would show withheld rows or have one entry for each row |
 | `weight_columns`, `expressions` | The owner lifts the rule, as documented |
 
-[Differencing](bug-differencing.md) gives the same rows with two answers, also with a sign column.
+[Differencing](bug-differencing.md) gives the same rows with two answers.
 
-**Tests.** `tests/test_corrections.py`, which failed with `['B', 1, 6] != ['B', 1, None]`, and `net_counts_withhold_the_values_that_the_reference_does` in `crates/circuit/src/tests/format3.rs`. `test_rows_with_a_zero_measure_do_not_disclose_another_row` and `test_corrections_do_not_disclose_a_group_of_one_row`, whose table has no sign column, are expected to fail.
-
-**Cost.** Format 3. Up to three more sums for each aggregate, which a materialized view must hold to serve the buyer. A table whose `sign` has that type and another meaning needs `sign_column = ''` in new grants. Earlier grants keep their rule until the owner sets the option.
+**Tests.** `test_rows_with_a_zero_measure_do_not_disclose_another_row` and `test_corrections_do_not_disclose_a_group_of_one_row`, which are expected to fail.

@@ -18,7 +18,6 @@ Release 0.3.0 fixes bugs whose causes are in the ledger's rules, in plans and in
 | Fixed classes also for plans that need only `all_time_columns`. Under `min_contributors` or a `min_group_size` above 256, holders check separators against those minimums | The head's version |
 | Workers prove a plan before its dimension is claimed, and send the pieces only to a coordinator that may fetch its rows | The version of the request's header |
 | `TableHead::isolated_row_count`, by which a small table allows only breakdowns of row counts | The block's version |
-| `Suppression::sign_column` | The version of the `GRANT`'s block |
 | Plans: Superset's time grains under an aggregate grant | The head's version |
 | Plans: `HAVING` below fallible aggregates, month tables for distant dates, a day sum for averages and quotients of intervals, and a discrete percentile and a count beside a `percentile_cont` of intervals. Text lists of over 40 constants use range checks | The head's version |
 | Validators announce large records on mesh channel 6, and fetch them with `GetPendingRecord` | The tip's version |

@@ -191,6 +191,14 @@ def test_denial_of_a_rounded_time_bound_claims_no_dimension(owner: User, buyer: 
     check_promise("port" not in grant, "a denied query took the unlimited dimension")
 
 
+def test_measure_named_sign_withholds_no_sum(owner: User, buyer: User) -> None:
+    owner.run_sql(f"""
+        CREATE TABLE postings (sign SMALLINT NOT NULL, amount INT) WITH (measures = 'sign, amount');
+        INSERT INTO postings VALUES {", ".join(["(1, 3), (-1, 4)"] * 10)};
+        GRANT AGGREGATE ON postings TO '{buyer.get_identity()}'""")
+    assert buyer.query_rows("SELECT sum(amount) FROM postings") == [[70]]
+
+
 def test_time_grains_of_superset_follow_the_granularity(owner: User, buyer: User) -> None:
     times = [f"'{year}-03-01 10:{x}:{x}.5'" for year in (1969, 2026) for x in (0, 14, 15, 44, 59)]
     rows = ", ".join(f"({time}, {time})" for time in [*times, "NULL"] * 2)

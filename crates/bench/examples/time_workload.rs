@@ -63,7 +63,6 @@ fn main() -> anyhow::Result<()> {
         row_count: row_count.saturating_sub(index),
     });
     let suppression = Suppression {
-        sign_column: None,
         min_group_size: MIN_GROUP_SIZE,
         contributors: None,
     };

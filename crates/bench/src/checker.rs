@@ -438,7 +438,6 @@ fn compare_answers(
         })
     }));
     let suppression = Suppression {
-        sign_column: None,
         min_group_size: history.run.min_group_size,
         contributors: None,
     };

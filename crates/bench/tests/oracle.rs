@@ -12,7 +12,6 @@ use tallyhouse_plan::Suppression;
 const FIRM: usize = 2;
 const DWELL_MINUTES: usize = 9;
 const SUPPRESSION: Suppression = Suppression {
-    sign_column: None,
     min_group_size: 3,
     contributors: None,
 };

@@ -59,8 +59,6 @@ pub(crate) struct AggregateParts {
     /// The index of the sum that counts the rows that pass the aggregate's filter.
     pub included_count: usize,
     pub contributing_count: usize,
-    /// The indexes of the sums of [`Requirement::signs`].
-    pub net_counts: Option<[usize; 3]>,
     /// The index of the sum, extreme or histogram, according to the function.
     pub source: usize,
 }
@@ -70,9 +68,6 @@ struct Requirement {
     function: AggregateFunction,
     included: Expr,
     contributing: Expr,
-    /// Set if the suppression rule applies to net counts: the sign of every row, of an included one and
-    /// of a contributing one. It is 0 in other rows.
-    signs: Option<[Expr; 3]>,
     /// The summand for a count or sum, and the argument otherwise.
     operand: Expr,
 }
@@ -100,26 +95,14 @@ impl QueryCircuit {
 
         let contributors = plan.suppression.and_then(|rule| rule.contributors);
         let contributors = contributors.map(|minimum| count_contributors(schema, minimum.column));
-        let build_requirement = |aggregate| {
-            let sign_column = plan
-                .suppression
-                .and_then(|rule| rule.find_sign_column(aggregate));
-            Requirement::new(aggregate, sign_column, schema)
-        };
         let requirements = Vec::from_iter(
-            (plan.aggregates.iter().map(build_requirement)).chain(
-                contributors
-                    .iter()
-                    .map(|x| Requirement::new(x, None, schema)),
-            ),
+            (plan.aggregates.iter().chain(&contributors))
+                .map(|aggregate| Requirement::new(aggregate, schema)),
         );
         let (additive, ordered): (Vec<_>, Vec<_>) =
             requirements.iter().partition(|x| x.is_additive());
         let counts = (requirements.iter()).flat_map(|x| [&x.included, &x.contributing]);
-        let signs = requirements.iter().flat_map(|x| x.signs.iter().flatten());
-        let summands = counts
-            .chain(signs)
-            .chain(additive.iter().map(|x| &x.operand));
+        let summands = counts.chain(additive.iter().map(|x| &x.operand));
         let mut sums = vec![Expr::TRUE];
         sums.extend(sort_expressions(summands.filter(|x| **x != Expr::TRUE)));
         let arguments = sort_expressions(ordered.iter().map(|x| &x.operand));
@@ -143,8 +126,6 @@ impl QueryCircuit {
         let to_parts = |requirement: &Requirement| AggregateParts {
             included_count: find_index(&sums, &requirement.included),
             contributing_count: find_index(&sums, &requirement.contributing),
-            net_counts: (requirement.signs.as_ref())
-                .map(|signs| signs.each_ref().map(|x| find_index(&sums, x))),
             source: match requirement.get_direction() {
                 _ if requirement.is_additive() => find_index(&sums, &requirement.operand),
                 Some(direction) => find_index(&extremes, &(direction, to_sample(requirement))),
@@ -222,7 +203,6 @@ impl QueryCircuit {
             let parts = AggregateParts {
                 included_count: 0,
                 contributing_count: if is_count { source } else { 0 },
-                net_counts: None,
                 source,
             };
             let aggregate = Aggregate {
@@ -306,7 +286,7 @@ impl Partials {
 }
 
 impl Requirement {
-    fn new(aggregate: &Aggregate, sign_column: Option<ColumnIndex>, schema: &TableSchema) -> Self {
+    fn new(aggregate: &Aggregate, schema: &TableSchema) -> Self {
         let included = fold_validity(&aggregate.filter, schema);
         let is_valid = fold_validity(&aggregate.is_valid, schema);
         let contributing = Expr::all([included.clone(), is_valid]);
@@ -323,12 +303,8 @@ impl Requirement {
             }
             _ => argument,
         };
-        let signs = sign_column.map(|column| {
-            [&Expr::TRUE, &included, &contributing].map(|x| x.clone() * Expr::Value(column))
-        });
         Self {
             function: aggregate.function,
-            signs,
             included,
             contributing,
             operand,

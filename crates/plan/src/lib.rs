@@ -15,9 +15,7 @@ pub use allowance::{DimensionAllowance, DimensionUse, SMALL_TABLE_ROW_LIMIT, all
 pub use bounds::{Interval, TableBounds};
 pub use expression::{Expr, MAX_EXPRESSION_DEPTH, Operand};
 pub use facts::{ColumnDays, FilterOutcome, RowFacts, RowSet};
-pub use policy::{
-    AggregatePolicy, PolicyExtensions, PolicyViolation, can_hold_signs, format_column_sets,
-};
+pub use policy::{AggregatePolicy, PolicyExtensions, PolicyViolation, format_column_sets};
 pub use query::{
     Aggregate, AggregateFunction, ContributorMinimum, Fraction, PlanError, QueryPlan, Suppression,
     ViewDefinition, ViewKind,

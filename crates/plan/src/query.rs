@@ -1,7 +1,7 @@
 //! The provable part of a query: one filtered GROUP BY over one table.
 
 use serde::{Deserialize, Serialize};
-use tallyhouse_primitives::{I256, codec::Extension};
+use tallyhouse_primitives::I256;
 use tallyhouse_schema::{ColumnIndex, DayRange, MAX_COLUMNS, TableSchema};
 
 use crate::{Expr, Interval, MAX_EXPRESSION_DEPTH, TableBounds, bounds::MAX_ARITHMETIC_BITS};
@@ -60,9 +60,6 @@ pub struct Fraction {
 /// The rule by which small groups and values are withheld.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Suppression {
-    /// The measure that is -1 in a row that retracts another, and 1 in every other row.
-    #[serde(with = "Extension::<3>")]
-    pub sign_column: Option<ColumnIndex>,
     pub min_group_size: u32,
     pub contributors: Option<ContributorMinimum>,
 }
@@ -139,16 +136,6 @@ impl Suppression {
         let minimum = self.min_group_size.into();
         contributing_count >= minimum && (excluded_count == 0 || excluded_count >= minimum)
     }
-
-    /// Returns the sign column if [`Self::shows_value`] must also hold for the *net counts* of
-    /// `aggregate`, which are the sums of its rows' signs. Counts and sums of signs show no measure.
-    pub fn find_sign_column(&self, aggregate: &Aggregate) -> Option<ColumnIndex> {
-        self.sign_column.filter(|sign| {
-            self.min_group_size > 1
-                && aggregate.function != AggregateFunction::Count
-                && aggregate.argument.list_columns().iter().any(|x| x != sign)
-        })
-    }
 }
 
 impl Aggregate {
@@ -214,15 +201,6 @@ impl QueryPlan {
             .and_then(|suppression| suppression.contributors)
         {
             bounds.bound_expression(&Expr::Value(minimum.column))?;
-        }
-        if let Some(column) = self.suppression.and_then(|rule| rule.sign_column)
-            && !bounds
-                .bound_expression(&Expr::Value(column))?
-                .fits_bits(i16::BITS)
-        {
-            return Err(PlanError::Malformed(
-                "the sign column is wider than a SMALLINT",
-            ));
         }
         self.aggregates
             .iter()

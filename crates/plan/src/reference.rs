@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{EncodedRows, Layout};
 
-use crate::{AggregateFunction, Cell, Expr, QueryPlan, QueryResult, ResultRow, Suppression};
+use crate::{AggregateFunction, Cell, Expr, QueryPlan, QueryResult, ResultRow};
 
 /// Executes a validated plan over `batches`.
 pub fn execute_plan(plan: &QueryPlan, layout: &Layout, batches: &[EncodedRows]) -> QueryResult {
@@ -48,25 +48,14 @@ pub fn execute_plan(plan: &QueryPlan, layout: &Layout, batches: &[EncodedRows]) 
             let (included, excluded): (Vec<_>, Vec<_>) = rows
                 .iter()
                 .partition(|row| evaluate(&aggregate.filter, **row) == 1);
-            let mut contributing = included;
-            contributing.retain(|row| evaluate(&aggregate.is_valid, *row) == 1);
-            let values = Vec::from_iter(
-                contributing
-                    .iter()
-                    .map(|row| evaluate(&aggregate.argument, *row)),
-            );
-            let is_shown = |rule: &Suppression| {
-                rule.shows_value(values.len() as u64, excluded.len() as u64)
-                    && rule.find_sign_column(aggregate).is_none_or(|sign| {
-                        let [contributing, excluded] = [&contributing, &excluded].map(|rows| {
-                            let signs = rows.iter().map(|row| evaluate(&Expr::Value(sign), *row));
-                            signs.sum::<I256>().max(I256::ZERO).as_u64()
-                        });
-                        rule.shows_value(contributing, excluded)
-                    })
-            };
+            let contributing = included
+                .into_iter()
+                .filter(|row| evaluate(&aggregate.is_valid, *row) == 1);
+            let values = Vec::from_iter(contributing.map(|row| evaluate(&aggregate.argument, row)));
             match &plan.suppression {
-                Some(rule) if !is_shown(rule) => Cell::Withheld,
+                Some(rule) if !rule.shows_value(values.len() as u64, excluded.len() as u64) => {
+                    Cell::Withheld
+                }
                 _ => aggregate_values(aggregate.function, values).map_or(Cell::Null, Cell::Value),
             }
         });

@@ -144,7 +144,6 @@ fn a_plan_must_use_the_grants_suppression() {
     for suppression in [
         None,
         Some(Suppression {
-            sign_column: None,
             min_group_size: 9,
             contributors: None,
         }),

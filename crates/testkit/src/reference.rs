@@ -129,11 +129,7 @@ impl ReferenceDatabase {
             }
             Statement::Grant(statement) => {
                 let table = self.get_table(&statement.table)?;
-                for grant in statement.to_grants(
-                    &table.info.schema,
-                    table.terms.as_ref(),
-                    table.info.format_version,
-                )? {
+                for grant in statement.to_grants(&table.info.schema, table.terms.as_ref())? {
                     let table = self
                         .tables
                         .get_mut(&statement.table.name)

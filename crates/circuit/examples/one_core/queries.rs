@@ -64,7 +64,6 @@ pub fn list_queries() -> Vec<(&'static str, QueryPlan)> {
     let moments = [&moments[..], &totals, std::slice::from_ref(&square)].concat();
     let suppress = |contributors, plan| QueryPlan {
         suppression: Some(Suppression {
-            sign_column: None,
             min_group_size: 10,
             contributors,
         }),

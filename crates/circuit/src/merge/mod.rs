@@ -195,7 +195,6 @@ impl FinalStatement<'_> {
         // Under suppression the table of groups is sized by capacity class, not by the result.
         let mut query = self.query.clone();
         query.plan.suppression.get_or_insert(Suppression {
-            sign_column: None,
             min_group_size: 1,
             contributors: None,
         });

@@ -131,17 +131,7 @@ pub(crate) fn build_final<'a>(
                 Some(rule) => {
                     let excluded_count = sums[0] - sums[parts.included_count];
                     let bounds = excluded_count.bounds.clamp_to(sums[0].bounds);
-                    let has_value =
-                        shows_value(rule, contributing_count, excluded_count.with_bounds(bounds));
-                    parts
-                        .net_counts
-                        .map_or(has_value, |[total, included, contributing]| {
-                            let excluded_count = match total == included {
-                                true => table.add_constant(0),
-                                false => sums[total] - sums[included],
-                            };
-                            has_value * shows_value(rule, sums[contributing], excluded_count)
-                        })
+                    shows_value(rule, contributing_count, excluded_count.with_bounds(bounds))
                 }
                 None if is_count(aggregate.function) => table.add_constant(1),
                 None => contributing_count.is_positive(),

@@ -170,7 +170,6 @@ fn a_value_is_withheld_exactly_by_the_rule() {
 fn contributors_cannot_be_miscounted() {
     let mut plan = build_plan(PORT_ID, &[]);
     plan.suppression = Some(Suppression {
-        sign_column: None,
         min_group_size: 1,
         contributors: Some(ContributorMinimum {
             column: DWELL,

@@ -1,7 +1,6 @@
 //! Sets of texts, the plans with fixed classes, and limits on their groups.
 
-use rand::{RngExt, SeedableRng, rngs::StdRng};
-use tallyhouse_plan::{Aggregate, AggregateFunction::*, Expr, QueryPlan, StepFunction};
+use tallyhouse_plan::{AggregateFunction::*, Expr, QueryPlan, StepFunction};
 use tallyhouse_schema::{
     Column, DataType, DayRange, MICROSECONDS_PER_DAY,
     Role::{Dimension, Measure, Plain, Time},
@@ -121,52 +120,4 @@ fn inclusive_bounds_and_other_times_have_one_shape_for_any_number_of_hidden_grou
         let query = tables[0].compile_query(&plan).unwrap();
         assert!(!query.with_format_version(2).has_fixed_classes());
     }
-}
-
-#[test]
-fn net_counts_withhold_the_values_that_the_reference_does() {
-    let (sign, amount, is_late) = (1, 2, 3);
-    let mut columns = [
-        ("port", DataType::Integer, Dimension),
-        ("sign", DataType::SmallInt, Measure),
-        ("amount", DataType::Integer, Measure),
-        ("is_late", DataType::Boolean, Dimension),
-    ]
-    .map(|(name, data_type, role)| Column::new(name, data_type, role));
-    columns[usize::from(sign)].is_nullable = false;
-    let mut rng = StdRng::seed_from_u64(1);
-    let batches = [(); 2].map(|()| {
-        let mut generate_value = |column| match column {
-            PORT => Value::Integer(rng.random_range(0..30)),
-            _ if column == sign => Value::Integer(if rng.random_ratio(1, 3) { -1 } else { 1 }),
-            _ if column == is_late => Value::Integer(rng.random_ratio(2, 3).into()),
-            _ if rng.random_ratio(1, 5) => Value::Null,
-            _ => Value::Integer(rng.random_range(-99..99)),
-        };
-        let generate_column = |column| Vec::from_iter((0..250).map(|_| generate_value(column)));
-        let columns = (0..=is_late).map(generate_column).collect();
-        RowBatch { columns }
-    });
-    let table = TestTable::new(TableSchema::new(columns.to_vec()).unwrap(), &batches);
-    let mut plan = require_size(build_plan(PORT, &[Count, Sum, Max]), 3);
-    plan.aggregates
-        .extend([amount, sign].map(|column| Aggregate {
-            filter: Expr::Value(is_late),
-            ..Aggregate::from_column(Sum, column)
-        }));
-    let unsigned = table.execute_reference(&plan);
-    plan.suppression.as_mut().unwrap().sign_column = Some(sign);
-    let mut answer = table.prove_query(&plan, 1);
-    answer.verify().unwrap();
-    assert_eq!(answer.result, table.execute_reference(&plan));
-    let is_changed = |index: usize| {
-        std::iter::zip(&answer.result.rows, &unsigned.rows)
-            .any(|(x, y)| x.cells[index] != y.cells[index])
-    };
-    assert_eq!(
-        [0, 1, 2, 3, 4].map(is_changed),
-        [false, true, true, true, false]
-    );
-    answer.result = unsigned;
-    assert!(answer.verify().is_err());
 }

@@ -125,7 +125,6 @@ impl Generator {
                     .map(|_| self.generate_aggregate())
                     .collect(),
                 suppression: self.rng.random::<bool>().then(|| Suppression {
-                    sign_column: None,
                     min_group_size: self.pick(&[0, 1, 2, 3, 10]),
                     contributors: self.rng.random_ratio(1, 3).then(|| ContributorMinimum {
                         column: self.pick(&[1, 1, 2]),

@@ -89,7 +89,6 @@ pub fn build_plan(key: ColumnIndex, functions: &[AggregateFunction]) -> QueryPla
 
 pub fn require_size(plan: QueryPlan, min_group_size: u32) -> QueryPlan {
     let suppression = Some(Suppression {
-        sign_column: None,
         min_group_size,
         contributors: None,
     });

@@ -22,12 +22,7 @@ fn simulate_grant(snapshot: &TableSnapshot, statement: &GrantStatement) -> Optio
         &snapshot.table.definition.schema,
         snapshot.get_aggregate_terms()?,
     );
-    let format_version = snapshot.header().version;
-    let terms = match statement
-        .to_grants(schema, Some(current), format_version)
-        .ok()?
-        .pop()?
-    {
+    let terms = match statement.to_grants(schema, Some(current)).ok()?.pop()? {
         Grant::Aggregate(terms) if terms != *current => terms,
         _ => return None,
     };

@@ -22,7 +22,7 @@ fn build_operations(
     let (schema, table) = (&table.definition.schema, table.id);
     let (mut operations, mut notice) = (Vec::new(), None);
     for (&grantee, current) in statement.grantees.iter().zip(current) {
-        for grant in statement.to_grants(schema, current.as_ref(), format_version)? {
+        for grant in statement.to_grants(schema, current.as_ref())? {
             if let Grant::Aggregate(terms) = &grant {
                 notice = notice.or(GrantStatement::describe_exposure(&terms.policy, schema));
             }

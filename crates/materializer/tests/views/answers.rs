@@ -82,7 +82,6 @@ fn generate_plan(rng: &mut StdRng) -> QueryPlan {
         min_count: 3,
     });
     plan.suppression = rng.random_bool(0.4).then_some(Suppression {
-        sign_column: None,
         min_group_size: 10,
         contributors,
     });

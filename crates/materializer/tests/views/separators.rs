@@ -132,7 +132,6 @@ fn separators_are_hidden_if_their_rows_could_be_a_withheld_group() {
         (10, require_firms(2), FIRM, false, false),
     ] {
         let suppression = Suppression {
-            sign_column: None,
             min_group_size,
             contributors,
         };

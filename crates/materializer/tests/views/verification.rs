@@ -168,7 +168,6 @@ fn a_sample_covers_enough_rows_and_under_suppression_all() {
         units.len()
     };
     let suppression = Suppression {
-        sign_column: None,
         min_group_size: 2,
         contributors: None,
     };

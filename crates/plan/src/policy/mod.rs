@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::codec::Extension;
-use tallyhouse_schema::{Column, ColumnIndex, DataType, Role, TableSchema};
+use tallyhouse_schema::{ColumnIndex, Role, TableSchema};
 
 use self::{checker::PlanChecker, time::TimeBounds};
 use crate::{AggregateFunction, Expr, QueryPlan, Suppression};
@@ -66,7 +66,6 @@ impl Default for AggregatePolicy {
     fn default() -> Self {
         Self {
             suppression: Suppression {
-                sign_column: None,
                 min_group_size: 10,
                 contributors: None,
             },
@@ -150,15 +149,6 @@ impl AggregatePolicy {
                 ));
             }
         }
-        if let Some(index) = self.suppression.sign_column
-            && let column = get_column(index)?
-            && !can_hold_signs(column)
-        {
-            return Err(format!(
-                "sign column {:?} is not a SMALLINT NOT NULL measure",
-                column.name
-            ));
-        }
         for index in &self.extensions.weight_columns {
             let column = get_column(*index)?;
             if column.role != Role::Dimension
@@ -206,8 +196,6 @@ impl AggregatePolicy {
                 .is_none_or(|x| x.column != previous.column || x.min_count < previous.min_count)
         });
         has_fewer_contributors
-            || (other.suppression.sign_column)
-                .is_some_and(|x| self.suppression.sign_column != Some(x))
             || self.suppression.min_group_size < other.suppression.min_group_size
             || self.max_cells > other.max_cells
             || !(self.time_granularity_seconds).is_multiple_of(other.time_granularity_seconds)
@@ -290,11 +278,6 @@ impl AggregatePolicy {
         }
         Ok(())
     }
-}
-
-/// Returns whether `column` can be a [`Suppression::sign_column`].
-pub fn can_hold_signs(column: &Column) -> bool {
-    column.role == Role::Measure && column.data_type == DataType::SmallInt && !column.is_nullable
 }
 
 /// Formats `sets` as the content of a string literal such as `'port, firm; origin'`.

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use sqlparser::{keywords::Keyword, parser::Parser, tokenizer::Token};
 use tallyhouse_ledger::{AggregateTerms, Grant, Grantee, Privilege};
-use tallyhouse_plan::{AggregatePolicy, ContributorMinimum, can_hold_signs, format_column_sets};
+use tallyhouse_plan::{AggregatePolicy, ContributorMinimum, format_column_sets};
 use tallyhouse_schema::{Role, TableSchema};
 
 use super::{
@@ -17,11 +17,10 @@ use crate::{
     explain::describe_expression,
 };
 
-const OPTION_NAMES: [&str; 19] = [
+const OPTION_NAMES: [&str; 18] = [
     "min_group_size",
     "min_contributors",
     "contributor_column",
-    "sign_column",
     "dimension_sets",
     "time_granularity",
     "max_cells",
@@ -95,18 +94,13 @@ impl GrantStatement {
         &self,
         schema: &TableSchema,
         current: Option<&AggregateTerms>,
-        format_version: u16,
     ) -> Result<Vec<Grant>> {
-        let mut default_terms = create_default_terms(schema);
-        if format_version < 3 {
-            default_terms.policy.suppression.sign_column = None;
-        }
         let to_grant = |privilege: &Privilege| {
             Ok(match privilege {
                 Privilege::Insert => Grant::Insert,
                 Privilege::Select => Grant::Select,
                 Privilege::Aggregate => Grant::Aggregate(apply_options(
-                    current.unwrap_or(&default_terms).clone(),
+                    current.cloned().unwrap_or_else(create_default_terms),
                     &self.options,
                     schema,
                 )?),
@@ -189,10 +183,8 @@ pub(super) fn parse_target(
     ))
 }
 
-fn create_default_terms(schema: &TableSchema) -> AggregateTerms {
+fn create_default_terms() -> AggregateTerms {
     let mut policy = AggregatePolicy::default();
-    let sign = (schema.iter_columns()).find(|(_, x)| x.name == "sign" && can_hold_signs(x));
-    policy.suppression.sign_column = sign.map(|(index, _)| index);
     policy.extensions.allows_all_time_columns = true;
     AggregateTerms {
         policy,
@@ -269,16 +261,6 @@ fn apply_options(
             "min_contributors and one contributor_column must be given together"
         ),
     };
-    if let Some(list) = options.get_text("sign_column") {
-        policy.suppression.sign_column = match find_columns(list)?[..] {
-            [] => None,
-            [column] => Some(column),
-            _ => bail!(
-                InvalidParameter,
-                "sign_column is {list:?}, expected at most one column"
-            ),
-        };
-    }
     if let Some(sets) = split_list("dimension_sets") {
         policy.dimension_sets = sets.map(find_set).collect::<Result<_>>()?;
     }
@@ -339,13 +321,6 @@ pub fn describe_options(policy: &AggregatePolicy, schema: &TableSchema) -> Strin
         format!("min_contributors = {count}, contributor_column = '{name}'")
     }));
     for (name, text) in [
-        (
-            "sign_column",
-            format_column_sets(
-                [&BTreeSet::from_iter(policy.suppression.sign_column)],
-                schema,
-            ),
-        ),
         (
             "dimension_sets",
             format_column_sets(&policy.dimension_sets, schema),
