@@ -25,6 +25,13 @@ def test_code_with_the_letter_e_stays_text(owner: User) -> None:
     assert owner.query_rows("SELECT * FROM codes ORDER BY 1") == expected
 
 
+def test_exponent_among_numbers_is_a_number(owner: User) -> None:
+    rows = "a,b\n1e5,1E5\n7,2.5\n"
+    owner.run_command("load", "--create", "exponents", "-", stdin=rows)
+    expected = [[7, "2.5"], [100_000, "100000.0"]]
+    assert owner.query_rows("SELECT * FROM exponents ORDER BY 1") == expected
+
+
 def test_json_keys_with_other_symbols_are_not_merged(owner: User) -> None:
     command = ["load", "--create", "--dry-run", "prices", "-"]
     result = owner.run_command(*command, stdin='{"price $":1}\n{"price €":2}\n', expected_code=2)

@@ -181,11 +181,10 @@ impl CsvParser {
     fn find_split_value(&self, fields: &[Field<'_>]) -> Option<String> {
         let get_parser = |index: usize| self.targets[index].map(|target| &self.parsers[target]);
         let fits_previous_column = |index: usize| {
-            get_parser(index - 1).is_none_or(|parser| match &*fields[index].text {
-                "" if !self.options.keeps_empty_text && !fields[index].is_quoted => {
-                    parser.column.is_nullable
-                }
-                text => parser.parse_text(text, &self.options).is_ok(),
+            get_parser(index - 1).is_none_or(|parser| {
+                parser
+                    .parse_text(&fields[index].text, &self.options)
+                    .is_ok()
             })
         };
         // With more extra fields, a later value may be split too.

@@ -61,6 +61,8 @@ struct Profile {
     /// Stops growing above [`MAX_DIMENSION_VALUES`].
     distinct_texts: HashSet<String>,
     has_long_text: bool,
+    /// Whether a value is like `12E3`. Programs write that number as `1.2E4` or `12E+3`.
+    has_exponent_code: bool,
 }
 
 impl Kind {
@@ -145,14 +147,9 @@ impl Profile {
             Ok(_) if matches!(text.as_bytes(), [b'0', b'0'..=b'9', ..] | [b'+', ..]) => {
                 return Kind::Text;
             }
-            // A code such as `12E3`. Programs write a number as `1.2E4` or `12E+3`.
-            Ok(_)
-                if text.contains(['e', 'E'])
-                    && text.bytes().all(|byte| byte.is_ascii_alphanumeric()) =>
-            {
-                return Kind::Text;
-            }
             Ok(Decimal { digits, scale }) => {
+                self.has_exponent_code |=
+                    text.contains('E') && text.bytes().all(|byte| byte.is_ascii_alphanumeric());
                 let digit_count = digits.unsigned_abs().checked_ilog10().unwrap_or(0) as i32 + 1;
                 let is_whole = scale <= 0 || scale == 1 && digits % 10 == 0;
                 return Kind::Number {
@@ -240,6 +237,7 @@ impl Profile {
     fn merge(&mut self, other: Self) {
         self.kind = self.kind.merge(other.kind);
         self.ambiguity = self.ambiguity.take().or(other.ambiguity);
+        self.has_exponent_code |= other.has_exponent_code;
         self.has_long_text |= other.has_long_text;
         if self.distinct_texts.len() <= MAX_DIMENSION_VALUES {
             self.distinct_texts.extend(other.distinct_texts);
@@ -411,9 +409,12 @@ pub fn propose_schema(
         dimension_candidates: Vec::new(),
     };
     let mut has_time_column = false;
-    for ((column, (_, declared_type)), profile) in
+    for ((column, (_, declared_type)), mut profile) in
         proposal.columns.iter_mut().zip(declared).zip(profiles)
     {
+        if profile.has_exponent_code && matches!(profile.kind, Kind::Number { scale: 0, .. }) {
+            profile.kind = Kind::Text;
+        }
         column.data_type = declared_type.unwrap_or(profile.kind.to_data_type());
         if declared_type.is_none() {
             profile.check_serial_dates(&column.name, options)?;

@@ -513,6 +513,7 @@ fn rows_that_are_also_valid_with_joined_fields_need_an_option() {
             "a TEXT, b INT, c TEXT",
             "a,b,c\nJan 5, 2024,7,\nJan 6, 2024,8,\n",
         ),
+        ("a TEXT, b TEXT NOT NULL", "a,b\nDoe, Jane,\n"),
         ("a TEXT, b TEXT, c TEXT", "a,b,c\nred, green, blue,,\n"),
     ] {
         let mut options = ReadOptions::default();
@@ -535,7 +536,6 @@ fn rows_that_are_also_valid_with_joined_fields_need_an_option() {
         ("a TEXT, b TEXT", "a,b,\nDoe, Jane,\n"),
         ("a TEXT, b TEXT", "a,b\n\"Doe\", Jane,\n"),
         ("a TEXT, b TEXT", "a|b\nDoe| Jane|\n"),
-        ("a TEXT, b TEXT NOT NULL", "a,b\nDoe, Jane,\n"),
         ("a TEXT, b DATE, c INT", "a,b,c\nOslo,2024-01-05,7,\n"),
         ("a INT, b INT", "a,b\n1,2,\n"),
     ] {
