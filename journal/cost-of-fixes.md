@@ -40,4 +40,17 @@ A third comparison, with the second's flags, includes the check of each scanned 
 
 The median of published queries is 20 to 40 ms worse in every pair, and misses its target of 250 ms twice. This time 0940dcd has the worse p99 of writes, so the earlier difference is within the variation.
 
+A fourth, with the same flags, adds the exchange of subtotals after each payment, and the later changes to timeouts and reservations. No query was missed, and no run had a violation.
+
+| Three runs each | 0940dcd | baa359f |
+|---|---|---|
+| CPU seconds, with the load | 1,064; 956; 958 | 977; 925; 955 |
+| Load, seconds | 9.7; 7.8; 8.1 | 9.2; 8.4; 8.4 |
+| Published queries, p50 ms | 262; 215; 216 | 226; 226; 229 |
+| All queries, p99 ms | 1,244; 1,072; 1,073 | 1,139; 1,048; 1,127 |
+| Writes, p50 ms | 223; 210; 205 | 220; 198; 212 |
+| Writes, p99 ms | 1,084; 753; 565 | 681; 546; 573 |
+
+The median is 11 and 13 ms worse in two pairs, and meets its target in all three.
+
 The fixes were measured together, not one by one. Each bug's own file has the costs that this workload does not show.

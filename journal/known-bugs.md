@@ -136,3 +136,6 @@ Independent testers (models) saw each of these once, or found it by reading. Non
 - In the shell, a line of 5,000 bytes that is typed during a statement, a paste that mixes backslash commands with SQL, and a byte that is not UTF-8 each fail.
 - JDBC's `getSQLKeywords` fails, and time offsets with seconds are refused.
 - A node that restarts on a full disk maps the original prover key.
+- A second spike of latency, with one validator down, gave gaps of 17 and 40 s, where it gave 5.8 s before [timeouts fell quickly](bug-timeouts-outlast-spike.md).
+- With a balance of 0 and discards on another machine, a query times out instead of being denied.
+- A buyer's `var_pop` of a `DECIMAL(38,5)` fails with `22003`.

@@ -245,6 +245,15 @@ def test_balance_that_equals_the_budget_buys_every_answer(
     assert "query_budget" in buyer.run_sql(COUNT_ROWS, expected_code=3).stderr
 
 
+def test_last_coordinator_with_a_budget_is_refilled(network: Network) -> None:
+    first = create_buyer(network, "price = 10, query_budget = 2", balance=10)
+    discard_answers([first], 1)
+    network.owner.run_command("credits", "transfer", first.get_identity(), 1_000)
+    second = copy_profile(first)
+    for _ in range(4 * 2 - 1):
+        assert second.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
+
+
 def test_price_increase_after_free_discards_locks_no_buyer_out(network: Network) -> None:
     buyer = create_buyer(network, "price = 1", balance=56)
     discard_answers([buyer], 32)

@@ -350,8 +350,10 @@ impl<'a> RemoteSource<'a> {
         let can_fund = (funded_coordinators.len() < coordinator_count || escrow_refusal_count > 0)
             && (table.get_aggregate_terms())
                 .is_some_and(|x| x.price <= self.wallet.get_balance(table_id));
-        if error.kind == ErrorKind::Denied
-            && error.message.contains("query_budget")
+        let is_budget_denial =
+            error.kind == ErrorKind::Denied && error.message.contains("query_budget");
+        let is_insufficient = escrow_refusal_count > if is_budget_denial { 0 } else { max_faulty };
+        if is_budget_denial
             && (can_fund || !window_refusals.is_empty())
             && self.start.elapsed() < MAX_BUDGET_RETRY_TIME.min((self.deadline - self.start) / 2)
         {
@@ -365,8 +367,7 @@ impl<'a> RemoteSource<'a> {
                 .get_aggregate_terms()
                 .is_some_and(|terms| terms.price > 0)
         {
-            self.wallet
-                .invalidate_funds(table_id, escrow_refusal_count > max_faulty);
+            self.wallet.invalidate_funds(table_id, is_insufficient);
             // Over `f` clusters have refused, so a liar alone gets nothing for discarded answers.
             let includes_discards = window_refusals.len() > max_faulty;
             if let Some(refusal) = window_refusals.first() {

@@ -1,12 +1,9 @@
 //! Keeping each [`Account`] in the `state_dir`.
 
-use std::{
-    fs::{self, File},
-    os::unix::fs::MetadataExt,
-};
+use std::fs::{self, File};
 
 use tallyhouse_ledger::{Parameters, TableId, Voucher};
-use tallyhouse_primitives::ClusterId;
+use tallyhouse_primitives::{ClusterId, Digest};
 use tallyhouse_rpc::state_file::StateFile;
 
 use super::{
@@ -15,12 +12,19 @@ use super::{
 };
 use crate::{ClientError, state_cell::StateCell};
 
-fn read_inode(payer_lock: &File) -> Result<[u8; 3], ClientError> {
-    let inode = payer_lock.metadata().map_err(ClientError::invalid)?.ino();
-    Ok(std::array::from_fn(|index| inode.to_le_bytes()[index]))
-}
-
 impl Wallet {
+    fn hash_directory_path(&self) -> Result<[u8; 3], ClientError> {
+        let directory = &self.session.state_directory;
+        let path = directory.canonicalize().map_err(|error| {
+            ClientError::invalid(format!("cannot resolve {}: {error}", directory.display()))
+        })?;
+        let digest = Digest::hash_value(
+            "tallyhouse/state-path/v1",
+            &path.as_os_str().as_encoded_bytes(),
+        );
+        Ok(std::array::from_fn(|index| digest.0[index]))
+    }
+
     fn build_file_name(&self, table: TableId, cluster: ClusterId, extension: &str) -> String {
         let identity = self.session.identity();
         format!("{identity}-table-{table}-cluster-{cluster}.{extension}")
@@ -90,11 +94,10 @@ impl Wallet {
         let name = self.build_file_name(table, cluster, "account");
         StateCell::new(&self.session.state_directory, name).update_value(|stored| {
             let mut account = stored.map_or_else(|| self.read_account_files(table, cluster), Ok)?;
-            if account.debt != Totals::default() {
-                let payer_lock = self.open_payer_lock(table, cluster)?;
-                if payer_lock.try_lock().is_ok() {
-                    account.recover_debt(read_inode(&payer_lock)?);
-                }
+            if account.debt != Totals::default()
+                && self.open_payer_lock(table, cluster)?.try_lock().is_ok()
+            {
+                account.recover_debt(self.hash_directory_path()?);
             }
             let escrow = self.get_escrow(table, cluster);
             account.merge_signed(Totals::new(
@@ -105,7 +108,7 @@ impl Wallet {
             let earlier_debt = account.debt;
             update(&mut account);
             if ![earlier_debt, Totals::default()].contains(&account.debt) {
-                account.set_debt_inode(read_inode(&self.open_payer_lock(table, cluster)?)?);
+                account.set_debt_directory(self.hash_directory_path()?);
             }
             Ok(*stored.insert(account))
         })
@@ -178,19 +181,55 @@ pub(super) mod tests {
         assert_eq!(buy_answer(directory.path(), 20), build_voucher(21));
     }
 
+    /// Copies the directory of a wallet that has an unsigned debt, and returns that wallet.
+    fn copy_pending_debt(original: &Path, copy: &Path) -> Arc<Wallet> {
+        let wallet = open_wallet(original);
+        (wallet.update_and_pay(TABLE, NODE, |x| x.pay_answer(5, 32))).unwrap();
+        let status = std::process::Command::new("cp")
+            .arg("-a")
+            .args([original, copy])
+            .status();
+        assert!(status.unwrap().success());
+        wallet
+    }
+
     #[test]
     fn a_copy_of_the_state_directory_leaves_a_debt_to_the_original() {
         let directory = tempfile::tempdir().unwrap();
         let [original, copy] = ["original", "copy"].map(|name| directory.path().join(name));
-        let wallet = open_wallet(&original);
-        (wallet.update_and_pay(TABLE, NODE, |x| x.pay_answer(5, 32))).unwrap();
-        let mut command = std::process::Command::new("cp");
-        assert!((command.arg("-a").args([&original, &copy]).status().unwrap()).success());
+        let wallet = copy_pending_debt(&original, &copy);
         assert_eq!(buy_answer(&copy, 0), build_voucher(1));
         assert_eq!(
             wallet.read_account(TABLE, NODE.cluster).unwrap().debt,
             Totals::new(1, 5)
         );
+    }
+
+    /// Restores a backup with the debt of a killed process from the directory `state` to `name`.
+    fn check_restored_debt(name: &str) {
+        let directory = tempfile::tempdir().unwrap();
+        let [original, backup, restored] =
+            ["state", "backup", name].map(|x| directory.path().join(x));
+        drop(copy_pending_debt(&original, &backup));
+        fs::remove_dir_all(original).unwrap();
+        fs::rename(backup, &restored).unwrap();
+        assert_eq!(
+            buy_answer(&restored, 0),
+            build_voucher(2),
+            "the debt was dropped"
+        );
+    }
+
+    #[test]
+    fn a_restored_state_directory_pays_its_debt() {
+        check_restored_debt("state");
+    }
+
+    /// An open bug: journal/bug-copied-state-pays-twice.md.
+    #[test]
+    #[should_panic(expected = "the debt was dropped")]
+    fn a_state_directory_that_is_restored_to_another_path_pays_its_debt() {
+        check_restored_debt("other");
     }
 
     #[test]

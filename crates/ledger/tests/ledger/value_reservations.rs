@@ -21,7 +21,11 @@ struct Fixture {
 impl Fixture {
     fn new() -> Self {
         let mut chain = TestChain::new(4, 1);
-        let schema = TableSchema::new(vec![Column::new("x", DataType::Integer, Role::Dimension)]);
+        let schema = TableSchema::new(
+            ["x", "y"]
+                .map(|name| Column::new(name, DataType::Integer, Role::Dimension))
+                .into(),
+        );
         let table = chain.create_table(&derive_user_key(OWNER), "t", schema.unwrap());
         let grant = Operation::Grant {
             table,
@@ -198,4 +202,33 @@ fn fingerprints_are_validated_bounded_and_deleted() {
             .list_value_fingerprints(fixture.table)
             .is_empty()
     );
+}
+
+/// An open bug: journal/bug-other-column-blocks-loads.md.
+#[test]
+#[should_panic(expected = "an accepted load is blocked")]
+fn a_write_to_another_column_does_not_block_overlapping_loads() {
+    let (mut fixture, count) = (Fixture::new(), MAX_DICTIONARY_VALUES);
+    let reserve_columns = |fixture: &mut Fixture, nonce, columns: Range<u16>| {
+        let operation = Operation::ReserveValues {
+            table: fixture.table,
+            nonce: [nonce; 16],
+            usage: DictionaryUsage {
+                value_counts: columns.map(|column| (column, count)).collect(),
+                byte_count: 0,
+            },
+            overlap: None,
+        };
+        (fixture.chain).execute_operation(&derive_user_key(OWNER), operation)
+    };
+    reserve_columns(&mut fixture, 0, 0..2).unwrap();
+    for nonce in [1, 2] {
+        fixture
+            .reserve_values(OWNER, nonce, count, Some(0))
+            .unwrap();
+    }
+    fixture.release_values(OWNER);
+    fixture.reserve_values(OWNER, 1, count, Some(0)).unwrap();
+    reserve_columns(&mut fixture, 3, 1..2).unwrap();
+    (fixture.reserve_values(OWNER, 1, count, Some(0))).expect("an accepted load is blocked");
 }
