@@ -139,3 +139,5 @@ Independent testers (models) saw each of these once, or found it by reading. Non
 - A second spike of latency, with one validator down, gave gaps of 17 and 40 s, where it gave 5.8 s before [timeouts fell quickly](bug-timeouts-outlast-spike.md).
 - With a balance of 0 and discards on another machine, a query times out instead of being denied.
 - A buyer's `var_pop` of a `DECIMAL(38,5)` fails with `22003`.
+- After the `GRANT` that a denial prints, an unusual `HAVING` in a subquery can give a second denial.
+- Entries that free keys add under a `PUBLIC` grant do not count toward the limit on the chain's state.
