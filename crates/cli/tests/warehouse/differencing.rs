@@ -1,13 +1,11 @@
 //! A buyer subtracts its answers about a table of three dimensions, while rows stream in.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use tallyhouse_client::{ClientError, ErrorKind, retry_until};
-use tallyhouse_deploy::NetworkOptions;
-use tallyhouse_ledger::Operation;
-use tallyhouse_plan::{DimensionUse, Expr, QueryPlan};
+use tallyhouse_plan::{Expr, QueryPlan};
 use tallyhouse_query::messages::ProvePiece;
-use tallyhouse_rpc::{Misbehavior, messages::query::CLAIM_REQUIRED_MESSAGE};
+use tallyhouse_rpc::messages::query::CLAIM_REQUIRED_MESSAGE;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -239,44 +237,56 @@ async fn workers_deny_an_unclaimed_plan_over_rows_that_the_coordinator_may_not_c
     assert_eq!(query_cells(&fixture, "firm", "").await.unwrap().len(), 4);
 }
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_breakdown_of_an_idle_table_is_claimed_although_every_reply_is_late() {
-    let mut options = NetworkOptions::default();
-    // A slow reply takes 3 s, after which too little of the header's 4 s remains for a claim.
-    options.parameters.max_header_age_ms = 4_000 + options.parameters.max_clock_skew_ms;
-    let fixture = recreate_with_three_dimensions(Fixture::start_network(options).await).await;
-    fixture.grant_aggregate("price = 0").await;
-    let table = fixture.read_table(&fixture.buyer).await;
-    fixture.set_misbehavior(&fixture.list_coordinators(&table), Misbehavior::Slow);
-    assert_eq!(query_cells(&fixture, "firm", "").await.unwrap().len(), 4);
-}
+#[cfg(feature = "byzantine")]
+mod slow_replies {
+    use std::time::Duration;
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_breakdown_that_becomes_the_second_during_its_proof_has_the_notice() {
-    let mut options = NetworkOptions::default();
-    options.parameters.max_header_age_ms = 60_000;
-    let fixture = recreate_with_three_dimensions(Fixture::start_network(options).await).await;
-    advance_buyer(&fixture).await;
-    let table = fixture.read_table(&fixture.buyer).await;
-    fixture.set_misbehavior(&fixture.list_coordinators(&table), Misbehavior::Slow);
-    let claim_earlier_breakdown = async {
-        // The query has read its header by now, and its reply takes 3 s.
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        let requested = DimensionUse {
-            column: 1,
-            breakdown_row_count: Some(HISTORY_ROW_COUNT as u64 - 1),
+    use tallyhouse_deploy::NetworkOptions;
+    use tallyhouse_ledger::Operation;
+    use tallyhouse_plan::DimensionUse;
+    use tallyhouse_rpc::Misbehavior;
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_breakdown_of_an_idle_table_is_claimed_although_every_reply_is_late() {
+        let mut options = NetworkOptions::default();
+        // A slow reply takes 3 s, after which too little of the header's 4 s remains for a claim.
+        options.parameters.max_header_age_ms = 4_000 + options.parameters.max_clock_skew_ms;
+        let fixture = recreate_with_three_dimensions(Fixture::start_network(options).await).await;
+        fixture.grant_aggregate("price = 0").await;
+        let table = fixture.read_table(&fixture.buyer).await;
+        fixture.set_misbehavior(&fixture.list_coordinators(&table), Misbehavior::Slow);
+        assert_eq!(query_cells(&fixture, "firm", "").await.unwrap().len(), 4);
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_breakdown_that_becomes_the_second_during_its_proof_has_the_notice() {
+        let mut options = NetworkOptions::default();
+        options.parameters.max_header_age_ms = 60_000;
+        let fixture = recreate_with_three_dimensions(Fixture::start_network(options).await).await;
+        advance_buyer(&fixture).await;
+        let table = fixture.read_table(&fixture.buyer).await;
+        fixture.set_misbehavior(&fixture.list_coordinators(&table), Misbehavior::Slow);
+        let claim_earlier_breakdown = async {
+            // The query has read its header by now, and its reply takes 3 s.
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            let requested = DimensionUse {
+                column: 1,
+                breakdown_row_count: Some(HISTORY_ROW_COUNT as u64 - 1),
+            };
+            let table = table.table.id;
+            let operations = vec![Operation::ClaimDimension { table, requested }];
+            (fixture.buyer.session())
+                .execute_transaction(operations, Instant::now() + TIMEOUT)
+                .await
         };
-        let table = table.table.id;
-        let operations = vec![Operation::ClaimDimension { table, requested }];
-        (fixture.buyer.session())
-            .execute_transaction(operations, Instant::now() + TIMEOUT)
-            .await
-    };
-    let query = run_sql(&fixture.buyer, "SELECT count(*) FROM calls GROUP BY firm");
-    let (response, _) = tokio::try_join!(query, claim_earlier_breakdown).unwrap();
-    let notice = response.notice.unwrap_or_default();
-    assert!(
-        notice.contains("is now unlimited"),
-        "the notice is {notice:?}"
-    );
+        let query = run_sql(&fixture.buyer, "SELECT count(*) FROM calls GROUP BY firm");
+        let (response, _) = tokio::try_join!(query, claim_earlier_breakdown).unwrap();
+        let notice = response.notice.unwrap_or_default();
+        assert!(
+            notice.contains("is now unlimited"),
+            "the notice is {notice:?}"
+        );
+    }
 }
