@@ -141,3 +141,4 @@ Independent testers (models) saw each of these once, or found it by reading. Non
 - A buyer's `var_pop` of a `DECIMAL(38,5)` fails with `22003`.
 - After the `GRANT` that a denial prints, an unusual `HAVING` in a subquery can give a second denial.
 - Entries that free keys add under a `PUBLIC` grant do not count toward the limit on the chain's state.
+- At that limit, narrowing a grant or raising its price is refused. A transfer to an empty account and the refill of an empty escrow skip it.
