@@ -14,4 +14,4 @@ The same tester found that a paused load with an overlap blocked writes of its o
 
 **Cost.** A ledger rule of format 3. A kept reservation counts toward the table's limits on reservations and fingerprints.
 
-**What remains.** [N132](bug-other-column-blocks-loads.md): a transaction that removes such a reservation checks only its own columns and grantee. The totals of others can then exceed their limit, for up to 120 s.
+That removal caused [N132](bug-other-column-blocks-loads.md).

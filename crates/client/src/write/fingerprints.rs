@@ -66,14 +66,14 @@ impl TableEncoder {
             grantee: quota.grantee_usage.as_ref().map(|(grantee, _)| *grantee),
             usage: DictionaryUsage::default(),
             overlap: None,
-            expires_at_ms: 0,
+            expires_at_ms: u64::MAX,
         };
         add_usage(&mut reservation.usage, values.iter_values());
         let columns =
             (values.0.keys()).map(|x| (*x, snapshot.dictionaries.get(x).map_or(0, |x| x.len())));
         let copies = [&reservation; NEAR_LIMIT_FACTOR].map(|x| Arc::new(x.clone()));
         let parameters = self.client.genesis().parameters();
-        Ok((quota.check_reservations(parameters, columns, &copies, &BTreeMap::new())).is_err())
+        Ok((quota.check_reservations(parameters, columns, &copies, 0, &BTreeMap::new())).is_err())
     }
 
     /// Publishes the sorted `fingerprints` for the reservation `nonce`, until the ledger rejects a page.

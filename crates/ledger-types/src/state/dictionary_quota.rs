@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use tallyhouse_primitives::codec;
 use tallyhouse_schema::{Column, ColumnIndex, Dictionary, Value};
 
-use super::tables::DictionaryUsage;
+use super::{tables::DictionaryUsage, value_reservation::OverlapGraph};
 use crate::{
     Grantee, MAX_DICTIONARY_VALUES, Parameters, Rejection, TableUsage, ValueReservation,
     rejection::check_limit,
@@ -51,46 +51,41 @@ impl DictionaryQuota {
         }
     }
 
-    /// Checks that `reservations` still fit the limits on bytes, and those of `columns`, each of which
-    /// comes with the length of its dictionary. `grantee_usages` has what their grantees registered.
+    /// Checks that at `timestamp_ms`, `reservations` fit the limits on bytes, and those of `columns`,
+    /// each with the length of its dictionary. `grantee_usages` has what their grantees registered.
     pub fn check_reservations(
         &self,
         parameters: &Parameters,
         columns: impl IntoIterator<Item = (ColumnIndex, u32)>,
         reservations: &[Arc<ValueReservation>],
+        timestamp_ms: u64,
         grantee_usages: &BTreeMap<Grantee, &DictionaryUsage>,
     ) -> Result<(), Rejection> {
         let own_grantee = self.grantee_usage.as_ref().map(|(grantee, _)| *grantee);
         let mut own_reservations = reservations.to_vec();
         own_reservations.retain(|x| x.grantee == own_grantee);
-        let [all_groups, own_groups] = [reservations, &own_reservations].map(|list| {
-            let mut groups = BTreeMap::<_, Vec<_>>::new();
-            for reservation in list {
-                let usages = (&reservation.usage, reservation.find_shared_usage(list));
-                groups.entry(reservation.grantee).or_default().push(usages);
-            }
-            groups
-        });
+        let [all_graph, own_graph] =
+            [reservations, &own_reservations].map(|list| OverlapGraph::new(list, timestamp_ms));
         let is_within_limit =
             |used: u64, limit: u64, get_amount: &dyn Fn(&DictionaryUsage) -> u64| {
-                let sum_group = |group: &Vec<(_, Option<_>)>| -> u128 {
-                    let amounts = group.iter().map(|&(usage, shared_usage)| {
-                        get_amount(usage).saturating_sub(shared_usage.map_or(0, get_amount))
-                    });
-                    amounts.map(u128::from).sum()
-                };
                 let share = compute_share(parameters, limit);
                 // Overlaps are not verified, so a grantee's total can exceed what it may register.
-                let totals = all_groups.iter().map(|(grantee, group)| {
-                    sum_group(group).min(grantee.map_or(u128::MAX, |grantee| {
-                        let registered = grantee_usages.get(&grantee).map_or(0, |x| get_amount(x));
-                        share.saturating_sub(registered.into())
-                    }))
-                });
+                let totals = all_graph.sum_by_grantee(used, get_amount).into_iter().map(
+                    |(grantee, total)| {
+                        total.min(grantee.map_or(u128::MAX, |grantee| {
+                            let registered =
+                                grantee_usages.get(&grantee).map_or(0, |x| get_amount(x));
+                            share.saturating_sub(registered.into())
+                        }))
+                    },
+                );
                 u128::from(used) + totals.sum::<u128>() <= u128::from(limit)
                     && self.grantee_usage.as_ref().is_none_or(|(_, usage)| {
                         u128::from(get_amount(usage))
-                            + own_groups.values().map(sum_group).sum::<u128>()
+                            + own_graph
+                                .sum_by_grantee(used, get_amount)
+                                .values()
+                                .sum::<u128>()
                             <= share
                     })
             };

@@ -1,6 +1,10 @@
 //! Dictionary capacity that is kept for the values which a write has yet to register.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use serde::{Deserialize, Serialize};
 use tallyhouse_primitives::{Digest, Identity};
@@ -75,12 +79,73 @@ impl ValueReservation {
         reservations.retain(|x| needed_ids.contains(&x.id));
     }
 
-    /// Returns the part of `usage` for which another of `reservations` keeps the capacity.
-    pub fn find_shared_usage(&self, reservations: &[Arc<Self>]) -> Option<&DictionaryUsage> {
-        let overlap = self.overlap.as_ref()?;
-        let other = reservations.iter().find(|x| x.id == overlap.other)?;
+    /// Returns the index of the one of `reservations` that keeps the capacity for the overlap.
+    fn find_overlapped_index(&self, reservations: &[Arc<Self>]) -> Option<usize> {
+        let id = self.overlap.as_ref()?.other;
         // Fingerprints alone keep no capacity.
-        (!other.usage.value_counts.is_empty()).then_some(&overlap.usage)
+        (reservations.iter()).position(|x| x.id == id && !x.usage.value_counts.is_empty())
+    }
+}
+
+/// Reservations with their overlaps resolved.
+pub(super) struct OverlapGraph<'a> {
+    timestamp_ms: u64,
+    /// Each reservation with its index, and the one that it overlaps, which comes later.
+    edges: Vec<(IndexedReservation<'a>, Option<IndexedReservation<'a>>)>,
+}
+
+type IndexedReservation<'a> = (usize, &'a Arc<ValueReservation>);
+
+impl<'a> OverlapGraph<'a> {
+    pub fn new(reservations: &'a [Arc<ValueReservation>], timestamp_ms: u64) -> Self {
+        let targets = Vec::from_iter(reservations.iter().map(|reservation| {
+            let index = reservation.find_overlapped_index(reservations)?;
+            Some((index, reservations.get(index)?))
+        }));
+        let mut edges = Vec::from_iter(reservations.iter().enumerate().zip(targets.clone()));
+        edges.sort_by_cached_key(|&(_, target)| {
+            let chain = std::iter::successors(target, |(index, _)| *targets.get(*index)?);
+            Reverse(chain.take(targets.len()).count())
+        });
+        Self {
+            timestamp_ms,
+            edges,
+        }
+    }
+
+    /// Returns each grantee's total of `get_amount`, of which the table has `registered_amount`. An
+    /// overlap counts once, and a reservation that has ended counts only as far as others overlap it.
+    pub fn sum_by_grantee(
+        &self,
+        registered_amount: u64,
+        get_amount: &dyn Fn(&DictionaryUsage) -> u64,
+    ) -> BTreeMap<Option<Grantee>, u128> {
+        let has_ended = |x: &ValueReservation| x.expires_at_ms <= self.timestamp_ms;
+        let (mut totals, mut overlapped_amounts) = (BTreeMap::new(), BTreeMap::<_, u64>::new());
+        for &((index, reservation), target) in &self.edges {
+            let max_amount = match has_ended(reservation) {
+                true => overlapped_amounts.remove(&index).unwrap_or(0),
+                false => u64::MAX,
+            };
+            let mut amount = get_amount(&reservation.usage);
+            if let Some(((target_index, target), overlap)) =
+                target.zip(reservation.overlap.as_ref())
+            {
+                let mut shared_amount = get_amount(&overlap.usage).min(amount);
+                if has_ended(target) {
+                    // Each value of a true overlap is still in the target, or is registered.
+                    let max_shared_amount =
+                        get_amount(&target.usage).saturating_add(registered_amount);
+                    shared_amount = shared_amount.min(max_shared_amount);
+                    let overlapped_amount = overlapped_amounts.entry(target_index).or_default();
+                    *overlapped_amount =
+                        overlapped_amount.saturating_add(shared_amount.min(max_amount));
+                }
+                amount -= shared_amount;
+            }
+            *totals.entry(reservation.grantee).or_default() += u128::from(amount.min(max_amount));
+        }
+        totals
     }
 }
 

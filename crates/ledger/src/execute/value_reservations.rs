@@ -26,6 +26,14 @@ const MAX_TABLE_PAGES: usize = 32;
 const MAX_PUBLISHED_RESERVATIONS: usize = 8;
 
 impl Executor {
+    /// Returns whether the reservation `id` keeps capacity and has not ended.
+    pub(super) fn has_reserved_values(&self, table: TableId, id: ValueReservationId) -> bool {
+        let reservations = self.state.list_value_reservations(table, self.timestamp_ms);
+        reservations.iter().any(|x| {
+            x.id == id && x.expires_at_ms > self.timestamp_ms && !x.usage.value_counts.is_empty()
+        })
+    }
+
     pub(super) fn reserve_values(
         &mut self,
         table: TableId,
@@ -210,6 +218,7 @@ impl Executor {
                 self.genesis.parameters(),
                 columns.clone(),
                 reservations,
+                self.timestamp_ms,
                 &usages,
             )
         };

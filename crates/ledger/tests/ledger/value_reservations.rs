@@ -204,9 +204,7 @@ fn fingerprints_are_validated_bounded_and_deleted() {
     );
 }
 
-/// An open bug: journal/bug-other-column-blocks-loads.md.
 #[test]
-#[should_panic(expected = "an accepted load is blocked")]
 fn a_write_to_another_column_does_not_block_overlapping_loads() {
     let (mut fixture, count) = (Fixture::new(), MAX_DICTIONARY_VALUES);
     let reserve_columns = |fixture: &mut Fixture, nonce, columns: Range<u16>| {
@@ -231,4 +229,38 @@ fn a_write_to_another_column_does_not_block_overlapping_loads() {
     fixture.reserve_values(OWNER, 1, count, Some(0)).unwrap();
     reserve_columns(&mut fixture, 3, 1..2).unwrap();
     (fixture.reserve_values(OWNER, 1, count, Some(0))).expect("an accepted load is blocked");
+}
+
+#[test]
+fn an_ended_reservation_keeps_only_what_others_overlap() {
+    let (mut fixture, count) = (Fixture::new(), MAX_DICTIONARY_VALUES);
+    let reserve_counts = |fixture: &mut Fixture, nonce, counts: [u32; 2], has_overlap: bool| {
+        let usage = DictionaryUsage {
+            value_counts: (0..).zip(counts).collect(),
+            byte_count: 0,
+        };
+        let operation = Operation::ReserveValues {
+            table: fixture.table,
+            nonce: [nonce; 16],
+            overlap: has_overlap.then(|| ReservationOverlap {
+                other: (derive_user_key(OWNER).identity(), [0; 16]),
+                usage: usage.clone(),
+            }),
+            usage,
+        };
+        (fixture.chain).execute_operation(&derive_user_key(OWNER), operation)
+    };
+    reserve_counts(&mut fixture, 0, [count; 2], false).unwrap();
+    for nonce in [1, 2] {
+        reserve_counts(&mut fixture, nonce, [count, 10], true).unwrap();
+    }
+    fixture.release_values(OWNER);
+    assert_eq!(
+        reserve_counts(&mut fixture, 3, [0, count - 9], false),
+        Err(Rejection::ValuesReserved)
+    );
+    reserve_counts(&mut fixture, 3, [0, count - 20], false).unwrap();
+    for nonce in [1, 2] {
+        reserve_counts(&mut fixture, nonce, [count, 10], true).unwrap();
+    }
 }
