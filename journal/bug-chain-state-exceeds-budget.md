@@ -26,4 +26,4 @@ The budgets come from heartbeats. A parameter in the genesis file could not foll
 
 **Cost.** Format 3. The first form of the limit [refused too much](bug-state-limit-refuses-valid-use.md). One user with credits can fill the state for all, until tables are dropped or budgets raised. A network that is already above the limit keeps its data, and adds no table or value until then.
 
-**What remains.** A single write is [usually](bug-state-limit-stops-load-halfway.md) refused before it saves anything, but concurrent writes that fit only one at a time fail after saving some rows, which their errors list. Rows are never refused for their commitments' memory. Outcomes and sessions that expire, and the last 60 s of blocks, have limits that do not depend on the budget.
+**What remains.** A single write is [usually](bug-state-limit-stops-load-halfway.md) refused before it saves anything, but concurrent writes that fit only one at a time fail after saving some rows, which their errors list. Rows are never refused for their commitments' memory. Outcomes, the sessions of owners and of keys with their own grants, and the last 60 s of blocks, have limits that do not depend on the budget.

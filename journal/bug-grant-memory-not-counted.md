@@ -6,7 +6,7 @@
 
 **Cause.** The metadata quota counted only encoded bytes, and one grant was limited only by the size of a transaction.
 
-**Fix.** The quota also counts the memory of the expressions and column sets of grants and views. One grant has at most 2,048 expression nodes and 1 MiB of them. A larger grant of an earlier format stays valid and changeable, and a table above its quota can still shrink. `GRANT` reads only the grants that it changes.
+**Fix.** The quota also counts the memory of the expressions and column sets of grants and views. One grant has at most [8,192 expression nodes](bug-grant-expressions-limit.md) and 1 MiB of them. A larger grant of an earlier format stays valid and changeable, and a table above its quota can still shrink. `GRANT` reads only the grants that it changes.
 
 **Test.** `crates/client/tests/statements/grants.rs`: `the_quota_counts_the_memory_of_a_grant`.
 

@@ -30,4 +30,4 @@ The last needs at least 40 bytes a value, or 1,290 MiB, so it cannot fit one thr
 
 **Cost.** Format 3. A state near 70% leaves little memory for large proofs. Beyond 140,000 empty accounts for each GiB, a key that transfers its last credit loses its cumulative totals.
 
-**What remains.** A user with credits can fill a limit for as long as they stay locked. As in 0.2.0, nothing bounds the sum of the entries that do not count. Free keys add them under a `PUBLIC` grant, and a faulty node in unused lanes. The earlier limit did not refuse those either.
+**What remains.** A user with credits can fill a limit for as long as they stay locked. As in 0.2.0, nothing bounds the sum of the entries that do not count. Those of free keys under a `PUBLIC` grant have [their own limit](bug-entries-skip-state-limit.md).

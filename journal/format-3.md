@@ -25,6 +25,7 @@ Release 0.3.0 fixes bugs whose causes are in the ledger's rules, in plans and in
 | The calls `ReportDiscard` and `ExchangeSubtotals`, and a coordinator's `discards-v1/` | Nothing: older coordinators refuse the calls |
 | Circuit version 3: a public limit on groups under fixed classes, and text `IN` lists. `RowSample(n)` delivers only `n` rows | The head's version |
 | Heartbeats have `memory_budget_mib`, and transactions cannot grow the state beyond a share of it | The block's version |
+| That limit spares small changes of a grant, as the metadata quota does, and bounds the entries that keys add under `PUBLIC` grants | The block's version |
 | `SessionCleanups`: a block deletes at most 1,024 sessions of dropped tables | The block's version |
 | `ReserveValues`, `ValueReservations` and their rejections: a write reserves dictionary capacity | The block's version |
 | `PublishFingerprints`, `ValueFingerprints` and the query `ValueReservations`: [writes of the same values share it](bug-reservation-blocks-same-values.md) | The block's version |

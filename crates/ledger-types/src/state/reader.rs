@@ -202,6 +202,20 @@ pub trait StateReader: EntrySource {
 
     /// Returns what `requester` may do with `table`, or `None` if the table does not exist.
     fn get_access(&self, table: TableId, requester: Identity) -> Option<Access> {
+        let (access, terms) = self.get_access_parts(table, requester)?;
+        Some(Access {
+            aggregate: terms.cloned(),
+            ..access
+        })
+    }
+
+    /// As [`Self::get_access`], but borrows `aggregate`, which can be large, and returns it separately.
+    #[doc(hidden)]
+    fn get_access_parts(
+        &self,
+        table: TableId,
+        requester: Identity,
+    ) -> Option<(Access, Option<&AggregateTerms>)> {
         let definition = self.get::<TableDefinitions>(&(), &table)?;
         let is_owner = definition.name.namespace == requester;
         let find_grant = |privilege| {
@@ -210,13 +224,13 @@ pub trait StateReader: EntrySource {
         };
         let can_select = is_owner || find_grant(Privilege::Select).is_some();
         let aggregate = match find_grant(Privilege::Aggregate) {
-            Some(Grant::Aggregate(terms)) => Some(terms.clone()),
+            Some(Grant::Aggregate(terms)) => Some(terms),
             _ => None,
         };
         let own = Grantee::Key(requester);
         let has_own_grant = (self.get::<Grants>(&table, &(own, Privilege::Aggregate))).is_some();
         let mut allowances = Vec::new();
-        if let Some(terms) = aggregate.as_ref().filter(|_| !can_select)
+        if let Some(terms) = aggregate.filter(|_| !can_select)
             && terms.policy.create_allowance(&definition.schema).is_some()
         {
             let is_bound_by_public = !has_own_grant || terms.policy.dimension_sets.is_empty();
@@ -225,14 +239,15 @@ pub trait StateReader: EntrySource {
                 .chain(is_bound_by_public.then_some(Grantee::Public));
             allowances.extend(grantees.filter_map(|x| Some((x, self.get_allowance(table, x)?))));
         }
-        Some(Access {
+        let access = Access {
             is_owner,
             can_insert: is_owner || find_grant(Privilege::Insert).is_some(),
             can_select,
-            aggregate,
+            aggregate: None,
             aggregate_grantee: if has_own_grant { own } else { Grantee::Public },
             allowances,
-        })
+        };
+        Some((access, aggregate))
     }
 
     /// Succeeds if `requester` owns `table` or has `privilege` on it. Reads what `get_access` does.
@@ -242,13 +257,13 @@ pub trait StateReader: EntrySource {
         requester: Identity,
         privilege: Privilege,
     ) -> Result<(), Rejection> {
-        let access = self
-            .get_access(table, requester)
+        let (access, terms) = self
+            .get_access_parts(table, requester)
             .ok_or(Rejection::UnknownTable(table))?;
         let is_allowed = match privilege {
             Privilege::Insert => access.can_insert,
             Privilege::Select => access.can_select,
-            Privilege::Aggregate => access.is_owner || access.aggregate.is_some(),
+            Privilege::Aggregate => access.is_owner || terms.is_some(),
         };
         match self.get::<TableDefinitions>(&(), &table) {
             Some(definition) if !is_allowed => Err(Rejection::MissingGrant {

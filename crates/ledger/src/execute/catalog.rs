@@ -256,7 +256,10 @@ impl Executor {
         }
         let old_bytes = replaced.map(|grant| count_grant_bytes(grant, self.version));
         let new_bytes = count_grant_bytes(grant, self.version);
-        self.resize_metadata(table, old_bytes.unwrap_or(0), new_bytes)?;
+        let quota_result = self.resize_metadata(table, old_bytes.unwrap_or(0), new_bytes);
+        if !matches!(grant, Grant::Aggregate(x) if self.is_exempt_grant_change(table, grantee, x)) {
+            quota_result?;
+        }
         if old_bytes.is_none() {
             let grant_count = u64::from(
                 self.state
@@ -343,8 +346,8 @@ impl Executor {
             requested.breakdown_row_count.unwrap_or(0),
             self.state.get_content(table)?.row_count,
         )?;
-        let access = self.state.get_access(table, buyer);
-        let access = access.ok_or(Rejection::UnknownTable(table))?;
+        let access = self.state.get_access_parts(table, buyer);
+        let (access, _) = access.ok_or(Rejection::UnknownTable(table))?;
         for (grantee, allowance) in
             access.extend_allowances_in_format(requested, schema, self.version)?
         {

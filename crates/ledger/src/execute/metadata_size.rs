@@ -3,18 +3,24 @@
 //! Two encoded bytes of an expression take a whole node in memory, so from format 3 on the quota
 //! counts an estimate of that memory too. The sizes are constants because all nodes must agree.
 
-use tallyhouse_plan::Expr;
+use tallyhouse_plan::{AggregatePolicy, Expr};
 use tallyhouse_primitives::codec;
 
-use crate::{Grant, Rejection, View, internal::check_limit};
+use super::Executor;
+use crate::{
+    AggregateTerms, Grant, Grantee, Rejection, StateReader, TableId, View, internal::check_limit,
+};
 
 const EXPRESSION_NODE_BYTES: usize = 64;
 const STEP_BYTES: usize = 48;
 const COLUMN_SET_BYTES: usize = 64;
 const COLUMN_SET_MEMBER_BYTES: usize = 8;
-/// Every query and claim under a grant copies it, so one grant has limits besides the quota.
-const MAX_GRANT_EXPRESSION_NODES: usize = 2_048;
+/// Every query under a grant copies it, so one grant has limits besides the quota. A plan has at
+/// most as many nodes.
+const MAX_GRANT_EXPRESSION_NODES: usize = 8_192;
 const MAX_GRANT_BYTES: u64 = 1 << 20;
+/// The size to which a grant's `dimension_sets` may grow whatever the quota and the state's limit.
+const MAX_EXEMPT_COLUMN_SET_BYTES: usize = 1_024;
 
 fn estimate_expression_bytes(expression: &Expr) -> usize {
     let mut byte_count = 0;
@@ -37,14 +43,42 @@ fn count_expression_nodes(grant: &Grant) -> usize {
     node_count
 }
 
+fn sum_expression_bytes(policy: &AggregatePolicy) -> usize {
+    (policy.expressions.iter())
+        .map(estimate_expression_bytes)
+        .sum()
+}
+
+fn sum_column_set_bytes(policy: &AggregatePolicy) -> usize {
+    (policy.dimension_sets.iter())
+        .map(|set| COLUMN_SET_BYTES + set.len() * COLUMN_SET_MEMBER_BYTES)
+        .sum()
+}
+
 pub(super) fn estimate_policy_bytes(grant: &Grant) -> u64 {
-    let Grant::Aggregate(terms) = grant else {
+    let Grant::Aggregate(AggregateTerms { policy, .. }) = grant else {
         return 0;
     };
-    let sets = (terms.policy.dimension_sets.iter())
-        .map(|set| COLUMN_SET_BYTES + set.len() * COLUMN_SET_MEMBER_BYTES);
-    let expressions = (terms.policy.expressions.iter()).map(estimate_expression_bytes);
-    sets.chain(expressions).sum::<usize>() as u64
+    (sum_column_set_bytes(policy) + sum_expression_bytes(policy)) as u64
+}
+
+impl Executor {
+    /// Returns whether `terms` replace a grant, and have at most a constant size more than it had at
+    /// first. No limit on size refuses that, because narrower terms can take more bytes.
+    pub(super) fn is_exempt_grant_change(
+        &self,
+        table: TableId,
+        grantee: Grantee,
+        terms: &AggregateTerms,
+    ) -> bool {
+        let current =
+            (self.state.get_aggregate_terms(table, grantee)).filter(|_| self.version >= 3);
+        current.is_some_and(|current| {
+            sum_expression_bytes(&terms.policy) <= sum_expression_bytes(&current.policy)
+                && sum_column_set_bytes(&terms.policy)
+                    <= sum_column_set_bytes(&current.policy).max(MAX_EXEMPT_COLUMN_SET_BYTES)
+        })
+    }
 }
 
 pub(super) fn count_grant_bytes(grant: &Grant, format_version: u16) -> u64 {

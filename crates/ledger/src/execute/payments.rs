@@ -4,7 +4,7 @@
 
 use tallyhouse_primitives::{ClusterId, Identity};
 
-use super::Executor;
+use super::{Executor, state_memory::is_account_empty};
 use crate::{
     Account, Escrow, EscrowId, Privilege, Rejection, Revenue, StateReader, TableId, Voucher,
     internal::check_limit,
@@ -110,11 +110,11 @@ impl Executor {
         recipient: Identity,
         amount: u64,
     ) -> Result<(), Rejection> {
-        let is_new = self.state.get::<Accounts>(&(), &recipient).is_none();
+        let was_empty = is_account_empty(&self.state.get_account(recipient));
         self.send_credits(sender, amount)?;
         self.credit_account(recipient, amount, |account| &mut account.received);
         self.prune_account(sender);
-        if is_new {
+        if was_empty {
             self.check_payment_capacity()?;
         }
         Ok(())
@@ -148,14 +148,19 @@ impl Executor {
                 buyer,
                 cluster,
             });
+            if (self.state.get::<Escrows>(&(table, buyer), &cluster)).is_none() {
+                self.check_activity_capacity(table, buyer, Privilege::Aggregate)?;
+            }
+            // The buyer may still owe credits to an open escrow that settlements have emptied.
+            let is_in_use = escrow.balance > 0
+                || escrow.settled_amount > 0 && escrow.withdrawable_at_ms.is_none();
             let amount = balance.saturating_sub(escrow.balance);
             self.debit_account(buyer, amount)?;
             self.update_account(buyer, |account| account.escrowed += amount);
             escrow.balance += amount;
             escrow.withdrawable_at_ms = None;
-            let is_new = (self.state.get::<Escrows>(&(table, buyer), &cluster)).is_none();
             self.state.put::<Escrows>((table, buyer), cluster, escrow);
-            if is_new {
+            if !is_in_use {
                 self.check_payment_capacity()?;
             }
         }
@@ -227,6 +232,7 @@ impl Executor {
             None => {
                 self.state
                     .check_privilege(table, buyer, Privilege::Aggregate)?;
+                self.check_activity_capacity(table, buyer, Privilege::Aggregate)?;
                 Escrow::default()
             }
         };

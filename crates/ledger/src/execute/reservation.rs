@@ -22,11 +22,12 @@ impl Executor {
             row_count,
             days,
         } = request;
-        let (genesis, state) = (&self.genesis, &mut self.state);
-        state.check_privilege(table, writer, Privilege::Insert)?;
-        if state.get_reservation(table, writer, id).is_some() {
+        (self.state).check_privilege(table, writer, Privilege::Insert)?;
+        if self.state.get_reservation(table, writer, id).is_some() {
             return Ok(());
         }
+        self.check_activity_capacity(table, writer, Privilege::Insert)?;
+        let (genesis, state) = (&self.genesis, &mut self.state);
         let capacity = genesis.geometry().row_capacity(Level::Segment);
         if !(1..=capacity).contains(&(row_count as usize)) {
             return Err(Rejection::InvalidInput(format!(

@@ -1,7 +1,8 @@
 //! The limit on the memory of the whole state, of which every node has a copy.
 //!
-//! The sizes are constants because all nodes must agree. Rows are never refused here. The limits
-//! count only what locks credits and can be released, so keys without credits cannot fill them.
+//! The sizes are constants because all nodes must agree. Certified rows and payments from an escrow
+//! are never refused here. The limits on tables and payments count only what locks credits and can
+//! be released, so keys without credits cannot fill them. Those keys have their own limit.
 
 use std::sync::{Arc, OnceLock};
 
@@ -9,9 +10,10 @@ use tallyhouse_primitives::Identity;
 
 use super::Executor;
 use crate::{
-    Account, MAX_TRANSACTION_VALUES, Operation, Rejection, State, StateReader, TableId,
+    Account, Grant, GrantUpdate, Grantee, MAX_TRANSACTION_VALUES, Operation, Privilege, Rejection,
+    State, StateReader, TableId,
     internal::check_limit,
-    state::entry::{Accounts, Entry, NodeVersions, TableDefinitions},
+    state::entry::{Accounts, Entry, Grants, NodeVersions, TableDefinitions},
 };
 
 /// The bounds on the share of the memory budget up to which tables may grow.
@@ -19,11 +21,18 @@ const MIN_CATALOG_PERCENT: u64 = 30;
 const MAX_CATALOG_PERCENT: u64 = 70;
 /// What tables above their minimum share leave for blocks, messages and proofs.
 const WORKING_MEMORY_BYTES: u64 = 1 << 30;
+/// The further share for a write whose reservation was accepted. Its rows and fingerprints, and
+/// concurrent writes, grow the tables while it registers its values.
+const RESERVED_WRITE_PERCENT: u64 = 5;
 /// The bounds on the share of accounts and escrows that hold credits.
 const MIN_PAYMENT_PERCENT: u64 = 10;
 const MAX_PAYMENT_PERCENT: u64 = 40;
 /// The share up to which accounts without credits keep their cumulative totals.
 const EMPTY_ACCOUNT_PERCENT: u64 = 10;
+/// The share of entries without credits up to which a PUBLIC grant lets a key add more, if that key
+/// has no credits or has some.
+const UNFUNDED_KEY_PERCENT: u64 = 20;
+const FUNDED_KEY_PERCENT: u64 = 30;
 /// A leaf and a branch of the state tree.
 const ENTRY_BYTES: usize = 768;
 const COLUMN_BYTES: usize = 192;
@@ -53,9 +62,11 @@ pub(crate) enum EntryCategory {
     /// An account or an escrow that holds credits.
     Payment,
     EmptyAccount,
+    /// A record of one key's writes or purchases, which locks no credits.
+    Activity,
 }
 
-fn is_account_empty(account: &Account) -> bool {
+pub(super) fn is_account_empty(account: &Account) -> bool {
     account.balance + account.deposited + account.escrowed == 0 && account.table_count == 0
 }
 
@@ -67,6 +78,11 @@ pub(crate) fn classify_entry(entry: &Entry) -> Option<EntryCategory> {
         }
         Entry::Accounts(..) => Some(EntryCategory::Payment),
         Entry::Escrows(.., escrow) if escrow.balance > 0 => Some(EntryCategory::Payment),
+        Entry::Escrows(..)
+        | Entry::BuyerPurchases(..)
+        | Entry::Contributions(..)
+        | Entry::Sessions(..)
+        | Entry::Reservations(..) => Some(EntryCategory::Activity),
         Entry::TableNames(..)
         | Entry::ViewNames(..)
         | Entry::TableDefinitions(..)
@@ -84,12 +100,33 @@ pub(crate) fn classify_entry(entry: &Entry) -> Option<EntryCategory> {
     }
 }
 
+fn compute_share(budget_bytes: u64, percent: u64) -> u64 {
+    budget_bytes / 100 * percent
+}
+
+fn check_capacity(
+    subject: &str,
+    byte_count: u64,
+    limit: u64,
+    budget_bytes: u64,
+) -> Result<(), Rejection> {
+    let percent = limit / compute_share(budget_bytes, 1).max(1);
+    check_limit(
+        &format!(
+            "the bytes of memory of the network's {subject}, for which {percent}% of the nodes' memory_budget_mib are allowed,"
+        ),
+        byte_count,
+        limit,
+    )
+}
+
 /// The estimated memory of a block in progress.
 #[derive(Clone)]
 pub(super) struct MemoryUsage {
     parent: State,
     /// The bytes of the parent's tables, and its memory budget. Most blocks do not need them.
-    parent_totals: Arc<OnceLock<(u64, u64)>>,
+    parent_catalog_bytes: Arc<OnceLock<u64>>,
+    budget_bytes: Arc<OnceLock<u64>>,
     added_catalog_bytes: i64,
 }
 
@@ -97,39 +134,28 @@ impl MemoryUsage {
     pub fn new(parent: &State) -> Self {
         Self {
             parent: parent.clone(),
-            parent_totals: Arc::default(),
+            parent_catalog_bytes: Arc::default(),
+            budget_bytes: Arc::default(),
             added_catalog_bytes: 0,
         }
     }
 
-    /// Returns the bytes of all tables, and the memory budget.
-    fn get_totals(&self) -> (u64, u64) {
-        let parent = &self.parent;
-        let (parent_bytes, budget_bytes) = *self.parent_totals.get_or_init(|| {
-            (
-                parent.estimate_memory(parent.list_table_ids()),
-                parent.compute_memory_budget(),
-            )
-        });
-        (
-            parent_bytes.saturating_add_signed(self.added_catalog_bytes),
-            budget_bytes,
-        )
+    fn get_catalog_bytes(&self) -> u64 {
+        let estimate_bytes = || self.parent.estimate_memory(self.parent.list_table_ids());
+        (self.parent_catalog_bytes.get_or_init(estimate_bytes))
+            .saturating_add_signed(self.added_catalog_bytes)
+    }
+
+    fn get_budget_bytes(&self) -> u64 {
+        *(self.budget_bytes).get_or_init(|| self.parent.compute_memory_budget())
     }
 
     fn compute_share(&self, percent: u64) -> u64 {
-        self.get_totals().1 / 100 * percent
+        compute_share(self.get_budget_bytes(), percent)
     }
 
     fn check_capacity(&self, subject: &str, byte_count: u64, limit: u64) -> Result<(), Rejection> {
-        let percent = limit / self.compute_share(1).max(1);
-        check_limit(
-            &format!(
-                "the bytes of memory of the network's {subject}, for which {percent}% of the nodes' memory_budget_mib are allowed,"
-            ),
-            byte_count,
-            limit,
-        )
+        check_capacity(subject, byte_count, limit, self.get_budget_bytes())
     }
 }
 
@@ -165,7 +191,7 @@ impl State {
 
     /// Returns the bytes that every active node has, except in `f` clusters, which may lie. A node
     /// without a report has no limit.
-    fn compute_memory_budget(&self) -> u64 {
+    pub(crate) fn compute_memory_budget(&self) -> u64 {
         let mut budgets_mib = vec![u64::MAX; self.genesis.cluster_count()];
         for (node, report) in self.list::<NodeVersions>(&()) {
             if let Some(budget_mib) = budgets_mib.get_mut(usize::from(node.cluster.0))
@@ -180,29 +206,80 @@ impl State {
         budgets_mib.sort_unstable();
         budgets_mib[self.genesis.max_faulty_clusters()].saturating_mul(1 << 20)
     }
+
+    /// Precedes a new session, reservation or escrow of `key`, which has `privilege` on `table`. Keys
+    /// are free, so no quota bounds these entries under a PUBLIC grant.
+    pub(crate) fn check_activity_capacity(
+        &self,
+        table: TableId,
+        key: Identity,
+        privilege: Privilege,
+        get_budget_bytes: impl FnOnce() -> u64,
+    ) -> Result<(), Rejection> {
+        let definition = self.get::<TableDefinitions>(&(), &table);
+        if definition.is_some_and(|x| x.name.namespace == key)
+            || (self.get::<Grants>(&table, &(Grantee::Key(key), privilege))).is_some()
+        {
+            return Ok(());
+        }
+        let percent = match is_account_empty(&self.get_account(key)) {
+            true => UNFUNDED_KEY_PERCENT,
+            false => FUNDED_KEY_PERCENT,
+        };
+        let budget_bytes = get_budget_bytes();
+        check_capacity(
+            "sessions and other entries without credits, which limit the use of PUBLIC grants and",
+            self.estimate_entry_bytes(EntryCategory::Activity)
+                + self.estimate_entry_bytes(EntryCategory::EmptyAccount),
+            compute_share(budget_bytes, percent),
+            budget_bytes,
+        )
+    }
 }
 
 impl Executor {
-    fn check_catalog_capacity(&self, planned_bytes: u64) -> Result<(), Rejection> {
-        let memory = &self.memory;
-        let (catalog_bytes, budget_bytes) = memory.get_totals();
-        let limit = (budget_bytes.saturating_sub(WORKING_MEMORY_BYTES))
-            .min(memory.compute_share(MAX_CATALOG_PERCENT))
-            .saturating_sub(self.state.estimate_entry_bytes(EntryCategory::Payment))
-            .max(memory.compute_share(MIN_CATALOG_PERCENT));
-        memory.check_capacity("tables", catalog_bytes.saturating_add(planned_bytes), limit)
+    /// See [`State::check_activity_capacity`].
+    pub(super) fn check_activity_capacity(
+        &self,
+        table: TableId,
+        key: Identity,
+        privilege: Privilege,
+    ) -> Result<(), Rejection> {
+        if self.version < 3 {
+            return Ok(());
+        }
+        let get_budget_bytes = || self.memory.get_budget_bytes();
+        (self.state).check_activity_capacity(table, key, privilege, get_budget_bytes)
     }
 
-    /// Follows the creation of an account or an escrow. Existing ones can always be refilled.
+    fn check_catalog_capacity(
+        &self,
+        planned_bytes: u64,
+        margin_percent: u64,
+    ) -> Result<(), Rejection> {
+        let memory = &self.memory;
+        let limit = (memory
+            .get_budget_bytes()
+            .saturating_sub(WORKING_MEMORY_BYTES))
+        .min(memory.compute_share(MAX_CATALOG_PERCENT))
+        .saturating_sub(self.state.estimate_entry_bytes(EntryCategory::Payment))
+        .max(memory.compute_share(MIN_CATALOG_PERCENT));
+        memory.check_capacity(
+            "tables",
+            memory.get_catalog_bytes().saturating_add(planned_bytes),
+            limit + memory.compute_share(margin_percent),
+        )
+    }
+
+    /// Follows the funding of an account or an escrow that held no credits.
     pub(super) fn check_payment_capacity(&self) -> Result<(), Rejection> {
         if self.version < 3 {
             return Ok(());
         }
         let payment_bytes = self.state.estimate_entry_bytes(EntryCategory::Payment);
         let memory = &self.memory;
-        let (catalog_bytes, _) = memory.get_totals();
         let limit = (memory.compute_share(MAX_PAYMENT_PERCENT))
-            .saturating_sub(catalog_bytes)
+            .saturating_sub(memory.get_catalog_bytes())
             .max(memory.compute_share(MIN_PAYMENT_PERCENT));
         memory.check_capacity("accounts and escrows with credits", payment_bytes, limit)
     }
@@ -219,43 +296,79 @@ impl Executor {
         }
     }
 
-    /// Runs `apply_operation`, and fails if it grows the tables beyond their limit.
-    pub(super) fn run_within_memory_limit(
+    /// Applies the operations of one transaction, and fails if they grow the tables beyond their limit.
+    pub(super) fn apply_within_memory_limit(
         &mut self,
-        operation: &Operation,
-        apply_operation: impl FnOnce(&mut Self) -> Result<(), Rejection>,
+        signer: Identity,
+        operations: &[Operation],
     ) -> Result<(), Rejection> {
-        let table = match operation {
-            _ if self.version < 3 => return apply_operation(self),
-            Operation::CreateTable { .. } | Operation::CreateIndexedTable { .. } => {
-                TableId(self.state.get_totals().created_table_count)
+        if self.version < 3 {
+            return (operations.iter()).try_for_each(|x| self.apply_operation(signer, x));
+        }
+        let margin_percent = match operations.first() {
+            Some(&Operation::ReserveValues { table, nonce, .. })
+                if self.has_reserved_values(table, (signer, nonce)) =>
+            {
+                RESERVED_WRITE_PERCENT
             }
-            Operation::CreateView { table, .. }
-            | Operation::Grant { table, .. }
-            | Operation::PublishFingerprints { table, .. }
-            | Operation::RegisterValues { table, .. } => *table,
-            Operation::UpdateGrant(update) => update.table,
-            // A write whose values cannot all fit fails before it registers any.
-            Operation::ReserveValues { table, usage, .. } if !usage.value_counts.is_empty() => {
-                apply_operation(self)?;
-                let dictionaries = &self.state.get_content(*table)?.dictionaries;
+            _ => 0,
+        };
+        for operation in operations {
+            self.apply_measured_operation(signer, operation, margin_percent)?;
+        }
+        // A write whose values cannot all fit fails before it registers any. Its reservation excludes
+        // the values of this transaction, so it is checked after those.
+        for operation in operations {
+            if let Operation::ReserveValues { table, usage, .. } = operation
+                && !usage.value_counts.is_empty()
+                && let Some(dictionaries) = self.state.get_dictionaries(*table)
+            {
                 let sizes = usage.value_counts.iter().map(|(column, count)| {
                     let length = dictionaries.get(column).map_or(0, |x| x.len() as usize);
                     estimate_dictionary_bytes(length + *count as usize)
                         - estimate_dictionary_bytes(length)
                 });
-                let planned_bytes = usage.byte_count + sizes.sum::<usize>() as u64;
-                return self.check_catalog_capacity(planned_bytes);
+                let planned_bytes = (usage.byte_count).saturating_add(sizes.sum::<usize>() as u64);
+                self.check_catalog_capacity(planned_bytes, margin_percent)?;
             }
-            _ => return apply_operation(self),
+        }
+        Ok(())
+    }
+
+    fn apply_measured_operation(
+        &mut self,
+        signer: Identity,
+        operation: &Operation,
+        margin_percent: u64,
+    ) -> Result<(), Rejection> {
+        let (table, is_exempt) = match *operation {
+            Operation::CreateTable { .. } | Operation::CreateIndexedTable { .. } => {
+                (TableId(self.state.get_totals().created_table_count), false)
+            }
+            Operation::Grant {
+                table,
+                grantee,
+                grant: Grant::Aggregate(ref terms),
+            }
+            | Operation::UpdateGrant(GrantUpdate {
+                table,
+                grantee,
+                ref terms,
+                ..
+            }) => (table, self.is_exempt_grant_change(table, grantee, terms)),
+            Operation::CreateView { table, .. }
+            | Operation::Grant { table, .. }
+            | Operation::PublishFingerprints { table, .. }
+            | Operation::RegisterValues { table, .. } => (table, false),
+            _ => return self.apply_operation(signer, operation),
         };
         let old_bytes = self.state.estimate_memory([table]) as i64;
-        apply_operation(self)?;
+        self.apply_operation(signer, operation)?;
         let added_bytes = self.state.estimate_memory([table]) as i64 - old_bytes;
         self.memory.added_catalog_bytes += added_bytes;
-        match added_bytes {
-            ..=0 => Ok(()),
-            _ => self.check_catalog_capacity(0),
+        match added_bytes > 0 && !is_exempt {
+            true => self.check_catalog_capacity(0, margin_percent),
+            false => Ok(()),
         }
     }
 }

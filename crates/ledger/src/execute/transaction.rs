@@ -36,11 +36,7 @@ impl Executor {
                     MAX_TRANSACTION_VALUES,
                 )?;
             }
-            operations.iter().try_for_each(|operation| {
-                executor.run_within_memory_limit(operation, |executor| {
-                    executor.apply_operation(signed.signer, operation)
-                })
-            })
+            executor.apply_within_memory_limit(signed.signer, operations)
         });
         self.state.put::<Outcomes>(
             (),
@@ -96,7 +92,7 @@ impl Executor {
         Ok(())
     }
 
-    fn apply_operation(
+    pub(super) fn apply_operation(
         &mut self,
         signer: Identity,
         operation: &Operation,

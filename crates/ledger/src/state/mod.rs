@@ -373,6 +373,8 @@ impl State {
                 session_count + 1,
                 max_session_count,
             )?;
+            let get_budget_bytes = || self.compute_memory_budget();
+            self.check_activity_capacity(table, batch.writer, Privilege::Insert, get_budget_bytes)?;
         }
         let deposit = self.get_table_usage(table).unwrap_or_default().deposit;
         check_limit(

@@ -1,12 +1,16 @@
 //! The limit that the nodes' memory budgets put on the whole state.
 
+use std::ops::Range;
+
 use tallyhouse_ledger::{
-    Complaint, DictionaryUsage, LaneId, Operation, Record, Rejection, State, StateReader, TableId,
-    VersionReport,
-    testing::{TestChain, derive_user_key},
+    AggregateTerms, BatchInfo, Complaint, DictionaryUsage, Grant, GrantUpdate, Grantee, LaneId,
+    Operation, Privilege, Record, Rejection, ReservationRequest, SessionId, State, StateReader,
+    TableId, TransactionId, VersionReport, Voucher,
+    testing::{TestChain, build_genesis_config, derive_user_key},
 };
-use tallyhouse_primitives::ClusterId;
-use tallyhouse_schema::{Column, DataType, Role, TableSchema, Value};
+use tallyhouse_plan::{AggregatePolicy, DimensionUse};
+use tallyhouse_primitives::{ClusterId, Digest};
+use tallyhouse_schema::{Column, DataType, DayRange, Role, TableSchema, Value};
 
 fn report_budgets(chain: &mut TestChain, budgets_mib: impl IntoIterator<Item = u64>) {
     for _ in 0..=chain.genesis.compute_heartbeat_interval() {
@@ -214,4 +218,333 @@ fn default_budgets_admit_the_metadata_quota() {
         report_budgets(&mut chain, [thread_count * 1_024; 4]);
         chain.execute_operation(&owner, operation).unwrap();
     }
+}
+
+fn execute_operations(
+    chain: &mut TestChain,
+    user: u32,
+    operations: Vec<Operation>,
+) -> Result<(), Rejection> {
+    let signed = chain.sign_transaction(&derive_user_key(user), operations);
+    let id = TransactionId::compute(&signed);
+    chain.commit_record(Record::Transaction(signed))?;
+    chain.state.get_outcome(id).unwrap().result
+}
+
+fn build_default_terms() -> AggregateTerms {
+    AggregateTerms {
+        policy: AggregatePolicy::default(),
+        price: 1,
+        query_budget: None,
+    }
+}
+
+/// Returns a table of two dimensions, with PUBLIC grants of INSERT and AGGREGATE.
+fn create_public_table(chain: &mut TestChain) -> TableId {
+    let columns = ["x", "y"].map(|name| Column::new(name, DataType::Integer, Role::Dimension));
+    let schema = TableSchema::new(columns.into()).unwrap();
+    let table = chain.create_table(&derive_user_key(0), "public", schema);
+    let grants = [Grant::Insert, Grant::Aggregate(build_default_terms())];
+    let operations = grants.map(|grant| Operation::Grant {
+        table,
+        grantee: Grantee::Public,
+        grant,
+    });
+    execute_operations(chain, 0, operations.into()).unwrap();
+    table
+}
+
+fn update_public_terms(
+    chain: &mut TestChain,
+    table: TableId,
+    update: fn(&mut AggregateTerms),
+) -> Result<(), Rejection> {
+    let grantee = Grantee::Public;
+    let current = chain.state.get_aggregate_terms(table, grantee).unwrap();
+    let mut terms = current.clone();
+    update(&mut terms);
+    let operation = Operation::UpdateGrant(GrantUpdate {
+        table,
+        grantee,
+        expected_digest: Some(current.compute_digest()),
+        terms,
+        resets_claims: false,
+    });
+    chain.execute_operation(&derive_user_key(0), operation)
+}
+
+/// Checks that the PUBLIC grant of `table` can be narrowed and revoked, but not enlarged.
+fn assert_grant_can_be_narrowed(chain: &mut TestChain, table: TableId) {
+    let updates: [fn(&mut AggregateTerms); 4] = [
+        |terms| terms.price = u64::MAX,
+        |terms| terms.query_budget = Some(5),
+        |terms| terms.policy.suppression.min_group_size = 1_000,
+        |terms| terms.policy.dimension_sets = vec![[0].into()],
+    ];
+    for update in updates {
+        update_public_terms(chain, table, update).unwrap();
+    }
+    let result = update_public_terms(chain, table, |terms| {
+        terms.policy.dimension_sets = vec![[0].into(); 100]
+    });
+    assert!(matches!(result, Err(Rejection::LimitExceeded { .. })));
+    let requested = DimensionUse {
+        column: 1,
+        breakdown_row_count: Some(0),
+    };
+    let claim = Operation::ClaimDimension { table, requested };
+    execute_operations(chain, 1, vec![claim]).unwrap();
+    let revocation = Operation::Revoke {
+        table,
+        grantee: Grantee::Public,
+        privilege: Privilege::Aggregate,
+    };
+    execute_operations(chain, 0, vec![revocation, Operation::DropTable { table }]).unwrap();
+}
+
+#[test]
+fn a_grant_can_be_narrowed_above_the_limit() {
+    let mut chain = TestChain::new(4, 1);
+    let table = create_public_table(&mut chain);
+    register_values(&mut chain, table, 10_000).unwrap();
+    report_budgets(&mut chain, [1; 4]);
+    assert_grant_can_be_narrowed(&mut chain, table);
+}
+
+#[test]
+fn a_grant_can_be_narrowed_at_the_metadata_quota() {
+    let mut config = build_genesis_config(4, 1);
+    config.parameters.table_deposit = 1;
+    config.parameters.metadata_bytes_per_deposit_credit = 64;
+    let mut chain = TestChain::from_config(config);
+    let table = create_public_table(&mut chain);
+    let result = (1..64).try_for_each(|count| register_values(&mut chain, table, count));
+    assert!(result.unwrap_err().to_string().contains("its deposit"));
+    assert_grant_can_be_narrowed(&mut chain, table);
+}
+
+fn fund_escrow(
+    chain: &mut TestChain,
+    table: TableId,
+    buyer: u32,
+    cluster: u16,
+) -> Result<(), Rejection> {
+    let operation = Operation::FundEscrows {
+        table,
+        clusters: vec![ClusterId(cluster)],
+        balance: 1,
+    };
+    execute_operations(chain, buyer, vec![operation])
+}
+
+/// Settles `count` answers of one credit each with cluster 0.
+fn settle_answers(
+    chain: &mut TestChain,
+    table: TableId,
+    buyer: u32,
+    count: u64,
+) -> Result<(), Rejection> {
+    let voucher = Voucher {
+        table,
+        cluster: ClusterId(0),
+        answer_count: count,
+        amount: count,
+    };
+    let signed = derive_user_key(buyer).sign(chain.genesis.network_id(), voucher);
+    chain.commit_record(Record::Settlement(signed))
+}
+
+/// Adds accounts with credits until they exceed their limit under budgets of 1 MiB.
+fn exceed_payment_limit(chain: &mut TestChain) {
+    for first_index in [1_000, 1_200, 1_400] {
+        let operations = (first_index..first_index + 200).map(|index| Operation::Transfer {
+            recipient: derive_user_key(index).identity(),
+            amount: 1,
+        });
+        execute_operations(chain, 0, operations.collect()).unwrap();
+    }
+    report_budgets(chain, [1; 4]);
+}
+
+#[test]
+fn a_transfer_to_an_empty_account_is_limited() {
+    let mut chain = TestChain::new(4, 1);
+    transfer_one_credit(&mut chain, 0, 11).unwrap();
+    transfer_one_credit(&mut chain, 11, 1).unwrap();
+    exceed_payment_limit(&mut chain);
+    assert_memory_limit(transfer_one_credit(&mut chain, 0, 11));
+}
+
+#[test]
+fn above_the_limit_only_open_escrows_that_have_paid_are_refilled() {
+    let mut chain = TestChain::new(4, 1);
+    let table = create_public_table(&mut chain);
+    let [paying_buyer, withdrawn_buyer, unfunded_buyer, closed_buyer] = [1, 2, 3, 4];
+    for buyer in [paying_buyer, withdrawn_buyer, closed_buyer] {
+        fund_escrow(&mut chain, table, buyer, 0).unwrap();
+    }
+    for buyer in [paying_buyer, unfunded_buyer] {
+        settle_answers(&mut chain, table, buyer, 2).unwrap();
+    }
+    for buyer in [withdrawn_buyer, closed_buyer] {
+        execute_operations(&mut chain, buyer, vec![Operation::CloseEscrows { table }]).unwrap();
+    }
+    chain.next_timestamp_ms += chain.genesis.parameters().escrow_withdrawal_delay_ms;
+    let withdrawal = vec![Operation::WithdrawEscrows { table }];
+    execute_operations(&mut chain, withdrawn_buyer, withdrawal.clone()).unwrap();
+    exceed_payment_limit(&mut chain);
+
+    assert_memory_limit(fund_escrow(&mut chain, table, withdrawn_buyer, 0));
+    assert_memory_limit(fund_escrow(&mut chain, table, unfunded_buyer, 0));
+    fund_escrow(&mut chain, table, paying_buyer, 0).unwrap();
+    settle_answers(&mut chain, table, paying_buyer, 2).unwrap();
+    assert_eq!(chain.state.get_revenue(table).unwrap().total, 2);
+    execute_operations(&mut chain, closed_buyer, withdrawal).unwrap();
+}
+
+fn build_first_batch(writer: u32, nonce: u8) -> BatchInfo {
+    BatchInfo {
+        writer: derive_user_key(writer).identity(),
+        session: SessionId {
+            expires_at_ms: SessionId::NEVER_EXPIRES,
+            nonce: [nonce; 16],
+        },
+        sequence: 0,
+        row_count: 1,
+        content_digest: Digest::default(),
+    }
+}
+
+fn save_batch(chain: &mut TestChain, table: TableId, batch: BatchInfo) {
+    let mut lane = chain.state.get_lane(table, LaneId::Stream(0)).unwrap();
+    let chunk = chain.build_synthetic_chunk(&mut lane, vec![batch], |_| DayRange::EMPTY);
+    chain.commit_record(chain.certify_chunk(chunk)).unwrap();
+}
+
+/// Runs `add_entries` for new keys without credits, with budgets of 1 MiB, until it is refused.
+fn fill_with_free_keys(
+    chain: &mut TestChain,
+    mut add_entries: impl FnMut(&mut TestChain, u32) -> Result<(), Rejection>,
+) {
+    assert_memory_limit((100u32..400).try_for_each(|user| {
+        if user.is_multiple_of(50) {
+            report_budgets(chain, [1; 4]);
+        }
+        add_entries(chain, user)
+    }));
+}
+
+#[test]
+fn settlements_of_free_keys_are_limited_and_payments_continue() {
+    let mut chain = TestChain::new(4, 1);
+    let table = create_public_table(&mut chain);
+    fill_with_free_keys(&mut chain, |chain, x| settle_answers(chain, table, x, 1));
+    settle_answers(&mut chain, table, 100, 2).unwrap();
+    save_batch(&mut chain, table, build_first_batch(500, 0));
+    fund_escrow(&mut chain, table, 1, 0).unwrap();
+    settle_answers(&mut chain, table, 1, 1).unwrap();
+    execute_operations(&mut chain, 500, vec![Operation::ClaimRevenue { table }]).unwrap();
+    let account = chain.state.get_account(derive_user_key(500).identity());
+    assert_eq!(account.balance, 1);
+    create_table(&mut chain, "t");
+}
+
+#[test]
+fn sessions_of_free_keys_are_limited_and_other_writes_continue() {
+    let mut chain = TestChain::new(4, 1);
+    let table = create_public_table(&mut chain);
+    fill_with_free_keys(&mut chain, |chain, writer| {
+        let batch = build_first_batch(writer, 0);
+        chain.state.check_batch(table, &batch)?;
+        save_batch(chain, table, batch);
+        Ok(())
+    });
+    let grant = Operation::Grant {
+        table,
+        grantee: Grantee::Key(derive_user_key(500).identity()),
+        grant: Grant::Insert,
+    };
+    execute_operations(&mut chain, 0, vec![grant]).unwrap();
+    // The owner, a key with credits, an existing session, and a key with its own grant.
+    for writer in [0, 1, 100, 500] {
+        (chain
+            .state
+            .check_batch(table, &build_first_batch(writer, 0)))
+        .unwrap();
+    }
+    assert_memory_limit(chain.state.check_batch(table, &build_first_batch(100, 1)));
+}
+
+#[test]
+fn row_reservations_of_free_keys_are_limited() {
+    let mut chain = TestChain::new(4, 1);
+    let table = create_public_table(&mut chain);
+    fill_with_free_keys(&mut chain, |chain, writer| {
+        let operation = Operation::ReserveRows(ReservationRequest {
+            table,
+            id: build_first_batch(writer, 0).session,
+            row_count: 1,
+            days: DayRange::EMPTY,
+        });
+        execute_operations(chain, writer, vec![operation])
+    });
+}
+
+#[test]
+fn escrows_that_one_credit_leaves_behind_are_limited() {
+    let mut chain = TestChain::new(4, 1);
+    let table = create_public_table(&mut chain);
+    fill_with_free_keys(&mut chain, |chain, buyer| {
+        transfer_one_credit(chain, 0, buyer).unwrap();
+        fund_escrow(chain, table, buyer, 0)?;
+        settle_answers(chain, table, buyer, 1).unwrap();
+        Ok(())
+    });
+}
+
+/// Registers `values`, and reserves capacity for the later ones below `end`, as a load does.
+fn register_load_batch(
+    chain: &mut TestChain,
+    table: TableId,
+    values: Range<u32>,
+    end: u32,
+) -> Result<(), Rejection> {
+    let later_count = end - values.end;
+    let reservation = Operation::ReserveValues {
+        table,
+        nonce: [0; 16],
+        usage: DictionaryUsage {
+            value_counts: (later_count > 0)
+                .then_some((0, later_count))
+                .into_iter()
+                .collect(),
+            byte_count: 3 * u64::from(later_count),
+        },
+        overlap: None,
+    };
+    let registration = Operation::RegisterValues {
+        table,
+        column: 0,
+        values: values.map(|x| Value::Integer(x.into())).collect(),
+    };
+    execute_operations(chain, 0, vec![reservation, registration])
+}
+
+#[test]
+fn a_load_near_the_limit_adds_all_of_its_values_or_none() {
+    let mut chain = TestChain::new(4, 1);
+    let table = create_table(&mut chain, "t");
+    report_budgets(&mut chain, [1; 4]);
+    let mut load_values = |end: &u32| {
+        if register_load_batch(&mut chain, table, 0..500, *end).is_err() {
+            return false;
+        }
+        // The load's own rows also grow the table.
+        save_batch(&mut chain, table, build_first_batch(0, 0));
+        register_load_batch(&mut chain, table, 500..1_000, *end).unwrap();
+        register_load_batch(&mut chain, table, 1_000..*end, *end).unwrap();
+        true
+    };
+    let accepted_count = (1_001..2_200).rev().step_by(10).find(&mut load_values);
+    assert!((1_500..1_600).contains(&accepted_count.unwrap()));
 }
