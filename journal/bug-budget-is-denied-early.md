@@ -8,6 +8,6 @@
 
 **Fix.** Under a budget the client goes on to the others. It funds no more answers than a coordinator's budget still allows, except in a large balance's first funding. A coordinator that has lost many answers is refilled once it is the last with a budget.
 
-**Test.** `test_repeated_query_uses_the_budget_of_every_coordinator` and `test_balance_that_equals_the_budget_buys_every_answer`, which was denied before its 20th answer. The refill after lost answers has no test.
+**Test.** `test_repeated_query_uses_the_budget_of_every_coordinator` and `test_balance_that_equals_the_budget_buys_every_answer`, which was denied before its 20th answer. `test_coordinator_that_lost_answers_is_refilled_once_only_it_has_a_budget` fails without the refill after lost answers.
 
 **Cost.** A denial under a budget asks every coordinator.

@@ -93,3 +93,35 @@ def test_two_machines_pay_for_every_answer_after_a_voucher_is_lost(
             first.run_sql(f"SELECT sum(weight) FROM {table}")
         wait_until(lambda: count_settled_answers(network, table) >= expected_count)
         assert count_settled_answers(network, table) == expected_count
+
+
+def test_coordinators_forget_free_vouchers_whose_grant_has_ended(tmp_path: Path) -> None:
+    with run_small_network(tmp_path) as network:
+        revocation = f"REVOKE AGGREGATE ON samples FROM '{network.buyer.get_identity()}'"
+        # Each statement usually precedes the settlement of the voucher.
+        for statement in [revocation, revocation, "DROP TABLE samples"]:
+            network.owner.run_sql("DROP TABLE IF EXISTS samples")
+            create_table(network, "samples", "price = 0")
+            network.buyer.run_sql("SELECT sum(weight) FROM samples")
+            network.owner.run_sql(statement)
+        # Without a restart, the accounts that were used today are kept.
+        network.kill_clusters(range(COORDINATOR_COUNT))
+        network.start_nodes()
+        wait_until(lambda: not any(network.directory.glob("nodes/*/data/**/buyers-v1/*")))
+
+
+def test_coordinator_that_lost_answers_is_refilled_once_only_it_has_a_budget(
+    tmp_path: Path,
+) -> None:
+    with run_small_network(tmp_path) as network:
+        buyer, budget = create_user(network, "small-buyer"), 3
+        # Each escrow is funded for one answer at a time.
+        network.owner.run_command("credits", "transfer", buyer.get_identity(), 10 * 4 * budget)
+        options = f"price = 10, query_budget = {budget}"
+        create_table(network, "losses", options, f"'{buyer.get_identity()}'")
+        network.set_misbehavior("wrong-result", [0])
+        outcomes = request_answers(buyer, "losses")
+        assert all(next(outcomes) for _ in range(3 * budget))
+        network.set_misbehavior("none", [0])
+        # One forged answer counts against the budget of cluster 0.
+        assert all(next(outcomes) for _ in range(budget - 1))

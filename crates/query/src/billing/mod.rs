@@ -505,10 +505,17 @@ impl Billing {
                 signed.message.answer_count > escrow.settled_answer_count
                     || signed.message.amount > escrow.settled_amount && escrow.balance > 0
             };
+            // Without an escrow, the ledger settles a voucher only while its grant lasts.
+            let can_settle = || {
+                escrow != Escrow::default()
+                    || (latest.state)
+                        .check_privilege(id.table, id.buyer, Privilege::Aggregate)
+                        .is_ok()
+            };
             let record = buyer
                 .voucher
                 .as_ref()
-                .filter(is_unsettled)
+                .filter(|signed| is_unsettled(signed) && can_settle())
                 .cloned()
                 .map(Record::Settlement);
             buyer.account.expire_unpaid(today);
