@@ -274,6 +274,16 @@ def test_escrow_is_refilled_beyond_the_discards_of_another_machine(network: Netw
             assert connection.execute(COUNT_ROWS).fetchall() == [(ROW_COUNT,)]
 
 
+def test_credits_that_another_machines_discards_hold_give_a_denial(network: Network) -> None:
+    first = create_buyer(network, "price = 10", balance=40)
+    discard_answers([first], 4)
+    second = copy_profile(first)
+    flags = "--timeout", TIMEOUT_SECONDS // 10
+    assert "balance is 0" in second.run_command("sql", *flags, COUNT_ROWS, expected_code=3).stderr
+    network.owner.run_command("credits", "transfer", first.get_identity(), 1_000)
+    assert second.query_rows(COUNT_ROWS) == [[ROW_COUNT]]
+
+
 def test_concurrent_first_queries_leave_credits_for_every_table(network: Network) -> None:
     buyer = create_buyer(network, "price = 1", balance=1_000)
     tables, identity = [f"cargo_{index}" for index in range(5)], buyer.get_identity()

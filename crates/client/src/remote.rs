@@ -359,6 +359,13 @@ impl<'a> RemoteSource<'a> {
         {
             error = ClientError::unavailable(error.message);
         }
+        // Only the coordinators know how much of the escrows other machines' unpaid answers hold.
+        let balance = self.wallet.get_balance(table_id);
+        if escrow_refusal_count >= funded_coordinators.len().max(max_faulty + 1)
+            && (table.get_aggregate_terms()).is_some_and(|x| x.price > balance)
+        {
+            error = ClientError::denied(format!("{}, and the balance is {balance}", error.message));
+        }
         if error.get_class() == ErrorClass::Failure {
             self.caches.coordinators.invalidate(&table_id);
         }
