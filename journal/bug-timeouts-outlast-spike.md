@@ -1,15 +1,19 @@
 # N97: After a latency spike, one faulty leader caused gaps of 8 to 16 s
 
+**Partly fixed.**
+
 **Found by** an independent tester of 0.3.0 (a model).
 
 **Symptom.** Four validators had 1.3 s of latency for 35 s. Afterwards one withheld its blocks, and each of its views stopped the chain for 8 s, throughout the 100 s that were measured.
 
 **Cause.** The timeouts had grown fourfold, and were halved only once every 2 to 4 minutes.
 
-**Fix.** The view timeout falls as soon as `2f + 1` leaders' views are fast again. If it must grow again within 4 minutes, it next falls only once a leader has used it up twice, since each growth causes a gap too.
+**Fix.** The view timeout falls once `2f + 1` leaders' views are fast again, and a leader has used it up twice since. The first version did not wait for that leader, which caused [N147](bug-second-latency-spike.md).
 
-**Runs.** In that set-up the longest gap after the spike was 4.5 s, as without a spike. After a second spike there was one gap of 8 s.
+**Runs.** In each of three runs of that set-up, the 90 s after the spike had one gap above 5 s, of 6.1 to 6.8 s. The view timeouts had grown twofold or fourfold.
 
-**Tests.** `view_timeout_falls_as_soon_as_a_latency_spike_ends` and `recurring_spikes_keep_the_scale_until_a_leader_exploits_it`. In both, the timeouts did not fall before the fix.
+**Test.** `view_timeout_falls_once_a_leader_has_used_it_up_twice`.
 
-**Cost.** The second of two spikes stalls the chain as the first did. A leader that is already faulty when a spike ends can still cause one long gap, or two after repeated spikes.
+**What remains.** Those two views each take the long timeout, which is at most 16 s, and they can be consecutive. The bound of 5 s is promised only while timeouts are not doubled.
+
+**Expected failure.** `withholding_leader_causes_no_long_gap_after_a_latency_spike`.

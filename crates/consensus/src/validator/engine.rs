@@ -202,7 +202,7 @@ async fn run_simplex(
         tracing::warn!(?next, "restarting the consensus engine with other timeouts");
         application.timeouts = next;
         wait_for_release(context, &validator).await?;
-        let view_monitor = (application.view_monitor.lock()).create_successor(next, Instant::now());
+        let view_monitor = ViewMonitor::new(next, &node.config.genesis, Instant::now());
         application.view_monitor = Arc::new(Mutex::new(view_monitor));
         application.next_timeouts = Arc::default();
     }

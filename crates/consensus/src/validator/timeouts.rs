@@ -30,8 +30,6 @@ const DECAY_MARGIN: f64 = 0.8;
 const MAX_FACTOR: u32 = 8;
 /// Random, so that validators restart one at a time.
 const DECAY_SECONDS: std::ops::Range<u64> = 120..240;
-/// A slowdown counts as recurring if the timeouts grow this soon after the view timeout fell.
-const RECURRENCE_PERIOD: Duration = Duration::from_secs(240);
 
 fn draw_decay_time(now: Instant) -> Instant {
     now + Duration::from_secs(rand::random_range(DECAY_SECONDS))
@@ -135,9 +133,6 @@ pub(super) struct ViewMonitor {
     /// Large enough that faulty clusters lead fewer than half of the views of a sample.
     sample_size: usize,
     decay_time: Instant,
-    /// When the view timeout last fell.
-    last_reduction_time: Option<Instant>,
-    is_slowdown_recurring: bool,
     /// The highest view that has ended, and when it did.
     last_view: u64,
     last_view_time: Instant,
@@ -160,8 +155,6 @@ impl ViewMonitor {
             genesis: genesis.clone(),
             sample_size: MIN_SAMPLE_VIEWS.max(6 * genesis.max_faulty_clusters() + 2),
             decay_time: draw_decay_time(now),
-            last_reduction_time: None,
-            is_slowdown_recurring: false,
             last_view: 0,
             last_view_time: now,
             proposal_delay: None,
@@ -169,17 +162,6 @@ impl ViewMonitor {
             stall_duration: Duration::ZERO,
             late_leaders: HashSet::new(),
             sample: VecDeque::new(),
-        }
-    }
-
-    /// Returns the monitor of the engine that restarts with `scale`.
-    pub fn create_successor(&self, scale: TimeoutScale, now: Instant) -> Self {
-        let is_reduction = scale.view_factor < self.scale.view_factor;
-        let is_recent = |time| now < time + RECURRENCE_PERIOD;
-        Self {
-            last_reduction_time: is_reduction.then_some(now).or(self.last_reduction_time),
-            is_slowdown_recurring: !is_reduction && self.last_reduction_time.is_some_and(is_recent),
-            ..Self::new(scale, &self.genesis, now)
         }
     }
 
@@ -264,26 +246,26 @@ impl ViewMonitor {
             && count_leaders(failed) > self.genesis.max_faulty_clusters()
     }
 
-    /// Returns the lowest scale with a shorter view timeout, if a slowdown has ended. Waiting for
-    /// `decay_time` would let a faulty leader stop the chain for the long timeout in each rotation.
+    /// Returns the lowest scale with a shorter view timeout, if a slowdown has ended and a few
+    /// leaders have repeatedly exceeded that timeout since. Waiting for `decay_time` would let them
+    /// stop the chain in each rotation. Without such leaders the scale stays, because growing again
+    /// in the next slowdown takes several failed views.
     fn find_recovered_scale(&self) -> Option<TimeoutScale> {
         let (genesis, max_faulty) = (&*self.genesis, self.genesis.max_faulty_clusters());
         let is_sufficient = |scale: &TimeoutScale| {
             let leader_timeout = scale.get_leader_timeout(genesis);
-            let fast = (self.sample.iter().take(3 * max_faulty + 1))
-                .filter(|timing| timing.proposal_delay.is_some())
-                .filter(|timing| {
-                    timing
-                        .certification_delay
-                        .is_some_and(|x| x < leader_timeout)
-                });
-            let slow =
-                (self.sample.iter()).filter(|x| x.duration > scale.get_view_timeout(genesis));
-            // Each growth of the timeouts causes a gap, so they outlast a recurring slowdown unless
-            // the same few leaders repeatedly use them up.
-            let is_exploited = (1..=max_faulty).contains(&count_leaders(slow.clone()))
-                && slow.clone().count() > count_leaders(slow);
-            count_leaders(fast) > 2 * max_faulty && (!self.is_slowdown_recurring || is_exploited)
+            let is_fast = |timing: &&ViewTiming| {
+                timing.proposal_delay.is_some()
+                    && (timing.certification_delay).is_some_and(|x| x < leader_timeout)
+            };
+            let fast = self.sample.iter().take(3 * max_faulty + 1).filter(is_fast);
+            // The views before the first fast one belong to the slowdown.
+            let slow = (self.sample.iter().rev().skip_while(|x| !is_fast(x)))
+                .filter(|x| x.duration > scale.get_view_timeout(genesis));
+            let slow_leader_count = count_leaders(slow.clone());
+            count_leaders(fast) > 2 * max_faulty
+                && slow_leader_count <= max_faulty
+                && slow.count() > slow_leader_count
         };
         let halve =
             |x: &TimeoutScale| (*x != TimeoutScale::INITIAL).then(|| x.halve_timeouts(genesis));
@@ -460,7 +442,7 @@ mod tests {
                 let next = proposal.and_then(|x| monitor.record_proposal(view, self.now + x));
                 self.now += duration.max(proposal.unwrap_or_default());
                 if let Some(next) = next.or(monitor.record_outcome(view, outcome, self.now)) {
-                    *monitor = monitor.create_successor(next, self.now);
+                    *monitor = ViewMonitor::new(next, &genesis, self.now);
                     scales.push(next);
                 }
             }
@@ -524,32 +506,44 @@ mod tests {
     }
 
     #[test]
-    fn view_timeout_falls_as_soon_as_a_latency_spike_ends() {
+    fn view_timeout_falls_once_a_leader_has_used_it_up_twice() {
+        for calm_seconds in [0, 1, 30] {
+            let mut validator = SimulatedValidator::new();
+            for _ in 0..2 {
+                validator.run_latency_spike();
+                validator.run_views(calm_seconds, |_| (Some(200), 220));
+                let scales = validator.run_views(26, get_delays_with_withholding_leader);
+                assert_eq!(scales, [TimeoutScale::INITIAL]);
+            }
+            let scales = validator.run_views(600, get_delays_with_withholding_leader);
+            assert_eq!(scales, []);
+        }
+    }
+
+    /// See `journal/bug-timeouts-outlast-spike.md`.
+    #[test]
+    #[should_panic = "the gap between headers"]
+    fn withholding_leader_causes_no_long_gap_after_a_latency_spike() {
         let mut validator = SimulatedValidator::new();
         validator.run_latency_spike();
-        assert_eq!(
-            validator.run_views(1, |_| (Some(200), 220)),
-            [TimeoutScale::INITIAL]
-        );
-        assert_eq!(
-            validator.run_views(600, get_delays_with_withholding_leader),
-            []
-        );
-        validator.run_latency_spike();
-        let scales = validator.run_views(18, get_delays_with_withholding_leader);
-        assert_eq!(scales, [TimeoutScale::INITIAL]);
+        validator.run_views(5, |_| (Some(200), 220));
+        let start_time = validator.now;
+        validator.run_views(2, get_delays_with_withholding_leader);
+        let gap = validator.now - start_time;
+        assert!(gap.as_secs() < 5, "the gap between headers is {gap:?}");
     }
 
     #[test]
-    fn recurring_spikes_keep_the_scale_until_a_leader_exploits_it() {
-        let mut validator = SimulatedValidator::new();
-        for expected_change_count in [1, 0] {
+    fn second_latency_spike_finds_the_scale_of_the_first() {
+        // Each length ends the first spike at another point of a rotation.
+        for extra_seconds in 0..120 {
+            let mut validator = SimulatedValidator::new();
             validator.run_latency_spike();
-            let scales = validator.run_views(30, |_| (Some(200), 220));
-            assert_eq!(scales.len(), expected_change_count);
+            for (seconds, delay_ms) in [(extra_seconds, 2_600), (30, 200), (20, 2_600)] {
+                let scales = validator.run_views(seconds, |_| (Some(delay_ms), delay_ms));
+                assert_eq!(scales, [], "after {extra_seconds} more seconds");
+            }
         }
-        let scales = validator.run_views(26, get_delays_with_withholding_leader);
-        assert_eq!(scales, [TimeoutScale::INITIAL]);
     }
 
     #[test]
