@@ -14,7 +14,7 @@ from pathlib import Path
 
 import pytest
 
-from network import EXECUTABLE, TIMEOUT_SECONDS, run_network, wait_until
+from network import EXECUTABLE, TIMEOUT_SECONDS, Network, run_network, wait_until
 from test_operations import read_status
 
 
@@ -41,6 +41,21 @@ def run_node(namespace_pid: int, arguments: list[object], log_path: Path) -> Ite
             assert process.poll() is None, log_path.read_text()
         finally:
             process.kill()
+
+
+@contextmanager
+def restart_on_small_disks(network: Network, options: str) -> Iterator[list[Path]]:
+    """Give each of the four nodes an empty tmpfs as its `data_dir`, and yield their paths."""
+    network.kill_clusters(range(4))
+    with ExitStack() as stack:
+        mount_paths = []
+        for config_path in network.directory.glob("nodes/*/node.toml"):
+            directory = config_path.with_name("small")
+            namespace_pid = stack.enter_context(mount_small_file_system(directory, options))
+            mount_paths.append(Path(f"/proc/{namespace_pid}/root{directory}"))
+            arguments: list[object] = ["--config", config_path, "--data-dir", directory]
+            stack.enter_context(run_node(namespace_pid, arguments, directory.with_suffix(".log")))
+        yield mount_paths
 
 
 def test_validator_survives_a_full_disk_and_votes_once_space_is_free(tmp_path: Path) -> None:
@@ -94,35 +109,32 @@ def test_load_that_exceeds_all_disks_leaves_the_chain_running(
     rows_path.write_text("id,note\n" + "".join(f"{x},n{x:0{width}}\n" for x in range(row_count)))
     with (
         run_network(tmp_path / "network", "--small-geometry", "--nodes-per-cluster=1") as network,
-        ExitStack() as stack,
+        restart_on_small_disks(network, options) as mount_paths,
     ):
-        network.kill_clusters(range(4))
-        mount_paths = []
-        for config_path in network.directory.glob("nodes/*/node.toml"):
-            directory = config_path.with_name("small")
-            namespace_pid = stack.enter_context(mount_small_file_system(directory, options))
-            mount_paths.append(f"/proc/{namespace_pid}/root{directory}")
-            arguments: list[object] = ["--config", config_path, "--data-dir", directory]
-            stack.enter_context(run_node(namespace_pid, arguments, directory.with_suffix(".log")))
         network.owner.run_sql("CREATE TABLE large (id INT, note TEXT)")
         network.owner.run_command("load", "--timeout=10", "large", rows_path, expected_code=4)
         assert min(shutil.disk_usage(path).free for path in mount_paths) > 1 << 20
         network.owner.run_sql("DROP TABLE large")
 
 
-def test_status_reports_a_disk_that_is_too_full_for_a_large_object(tmp_path: Path) -> None:
-    """The table's only object exceeds 32 MiB, so its download goes through a temporary file."""
-    columns, rows_path = [f"c{index}" for index in range(48)], tmp_path / "rows.csv"
+def create_wide_table(network: Network, rows_path: Path) -> None:
+    """Create the table `wide`, and write one block of rows for it, whose object exceeds 32 MiB."""
+    columns = [f"c{index}" for index in range(48)]
     generator = random.Random(0)
     rows = [[str(generator.getrandbits(63))] * len(columns) for _ in range(65_536)]
     rows_path.write_text("".join(",".join(row) + "\n" for row in [columns, *rows]))
-    data_directory, log_path = tmp_path / "data", tmp_path / "log"
+    definitions = ", ".join(f"{name} BIGINT NOT NULL" for name in columns)
+    network.owner.run_sql(f"CREATE TABLE wide ({definitions})")
+
+
+def test_status_reports_a_disk_that_is_too_full_for_a_large_object(tmp_path: Path) -> None:
+    """The table's only object exceeds 32 MiB, so its download goes through a temporary file."""
+    data_directory, log_path, rows_path = tmp_path / "data", tmp_path / "log", tmp_path / "rows.csv"
     with (
         mount_small_file_system(data_directory) as namespace_pid,
         run_network(tmp_path / "network", "--nodes-per-cluster=1") as network,
     ):
-        definitions = ", ".join(f"{name} BIGINT NOT NULL" for name in columns)
-        network.owner.run_sql(f"CREATE TABLE wide ({definitions})")
+        create_wide_table(network, rows_path)
         network.owner.run_command("load", "--timeout", TIMEOUT_SECONDS, "wide", rows_path)
         unit_paths = network.directory.glob("nodes/*/data/units/" + "?" * 64)
         unit_path = max(unit_paths, key=lambda path: path.stat().st_size)
@@ -136,3 +148,22 @@ def test_status_reports_a_disk_that_is_too_full_for_a_large_object(tmp_path: Pat
             wait_until(lambda: re.search("cannot repair.*No space left", log_path.read_text()))
             note = f"node {node_directory.name}: it cannot store rows: the disk is full"
             wait_until(lambda: note in read_status(network).stdout)
+
+
+def test_status_reports_a_replica_that_is_too_full_to_build_a_large_block(tmp_path: Path) -> None:
+    rows_path = tmp_path / "rows.csv"
+    with (
+        run_network(tmp_path / "network", "--nodes-per-cluster=1") as network,
+        restart_on_small_disks(network, "size=8m") as mount_paths,
+    ):
+        create_wide_table(network, rows_path)
+        for path in mount_paths:
+            # The remaining 2.5 MiB are within the reserve of a third.
+            (path / "filler").write_bytes(bytes(11 << 19))
+        arguments = "load", "--timeout", TIMEOUT_SECONDS, "wide", rows_path
+        with network.owner.start_command(*arguments) as load:
+            try:
+                note = "it cannot store rows: the disk is full"
+                wait_until(lambda: note in read_status(network).stdout)
+            finally:
+                load.kill()
