@@ -10,4 +10,4 @@ Found by an independent tester of operations (a model).
 
 **Test.** `test_nodes_keep_working_while_the_key_directory_is_restored`. On a392f11, a node exited with -7.
 
-**Cost.** A node writes 124 MB when it starts, unless another node of its user and machine is running. `du` does not show that space, and `df` does.
+**Cost.** A node writes 124 MB when it starts, unless another node of its user and machine is running. That copy has since [moved to memory](bug-prover-key-copy-ends-nodes.md).

@@ -2,13 +2,17 @@
 
 import json
 import os
-import signal
+import shutil
 import subprocess
 from contextlib import suppress
 from pathlib import Path
 
-from known_issues import check_promise, mark_open_bug
+import pytest
+
+from known_issues import run_small_network
 from network import TIMEOUT_SECONDS, run_network, wait_until
+from test_full_disk import mount_small_file_system, run_node
+from test_operations import read_status
 from validators import ValidatorNetwork, create_validators
 
 # Reads of the file LINK, under any of its names, fail with EIO, or with SIGBUS in a mapping.
@@ -106,7 +110,6 @@ def test_node_replaces_an_unreadable_key_copy_when_it_starts(tmp_path: Path) -> 
         assert network.owner.query_rows("SELECT sum(id) FROM a") == [[3]]
 
 
-@mark_open_bug("prover-key-copy-ends-nodes")
 def test_running_nodes_survive_a_read_error_in_their_key_copy(tmp_path: Path) -> None:
     with create_validators(tmp_path) as network:
         network.start_nodes(network.clusters)
@@ -114,7 +117,32 @@ def test_running_nodes_survive_a_read_error_in_their_key_copy(tmp_path: Path) ->
         network.owner.run_sql("CREATE TABLE a (id INT)")
         copy_path = find_key_copy(network.directory, network.processes[0].pid)
         # A mapped page beyond the end of its file faults like an unreadable sector.
-        os.truncate(copy_path, 0)
-        exit_codes = run_insert(network)
-        check_promise(-signal.SIGBUS not in exit_codes, f"the exit codes are {exit_codes}")
-        assert exit_codes[0] == 0
+        with suppress(PermissionError):
+            os.truncate(copy_path, 0)
+        assert run_insert(network) == [0, None, None, None, None]
+        # A copy that refuses the truncation must also have no sectors.
+        assert os.readlink(copy_path).startswith("/memfd:")
+
+
+def test_node_that_restarts_on_a_full_disk_survives_a_truncated_key(tmp_path: Path) -> None:
+    directory, log_path = tmp_path / "small", tmp_path / "log"
+    with mount_small_file_system(directory) as pid, run_small_network(tmp_path) as network:
+        network.kill_clusters([0])
+        mount_path = Path(f"/proc/{pid}/root{directory}")
+        shutil.copy(network.directory / "prover.key", mount_path)
+        arguments: list[object] = ["--config", network.directory / "nodes/0.0/node.toml"]
+        arguments += ["--data-dir", directory / "data", "--prover-key", directory / "prover.key"]
+        with run_node(pid, arguments, log_path):
+            wait_until(lambda: " starting " in log_path.read_text())
+        with pytest.raises(OSError, match="No space left"):
+            (mount_path / "filler").write_bytes(bytes(8 << 20))
+        with run_node(pid, arguments, log_path):
+            wait_until(lambda: " starting " in log_path.read_text())
+            assert "cannot copy prover_key" not in log_path.read_text()
+            (mount_path / "filler").unlink()
+            os.truncate(mount_path / "prover.key", 0)
+            network.owner.run_sql("CREATE TABLE a (id INT)")
+            wait_until(lambda: read_status(network).returncode == 0)
+            # The write needs three replicas.
+            network.kill_clusters([3])
+            network.owner.run_sql("INSERT INTO a VALUES (1)")

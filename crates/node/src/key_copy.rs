@@ -1,7 +1,7 @@
 //! The copy of the prover key that a node maps.
 //!
-//! `cp` and `scp` truncate their destination, which ends a process that maps it with `SIGBUS`.
-//! The copy therefore has no name, which also keeps it out of backups.
+//! A process that maps a file ends with `SIGBUS` if a sector is unreadable, or if `cp` or `scp`
+//! truncates the file. The copy is therefore a sealed file in memory, which also needs no disk space.
 
 use std::{
     fs::{self, File},
@@ -18,25 +18,21 @@ use tallyhouse_commit::ProverKey;
 
 use crate::NodeConfig;
 
-/// Returns `key` as a mapping of an unnamed copy. The nodes of one user and machine share a copy
-/// in the original's directory, if they can write there.
+/// Returns `key` as a mapping of a copy in memory. The nodes of one user and machine share a copy,
+/// if they can write in the original's directory.
 pub(crate) fn map_key_copy(config: &NodeConfig, key: ProverKey) -> ProverKey {
-    let load_any_copy = || {
-        let original = config.prover_key.canonicalize()?;
-        load_copy(&key, &original, &original.with_file_name(""))
-            .or_else(|_| load_copy(&key, &original, &config.data_dir))
-    };
-    load_any_copy()
+    load_copy(&key, &config.prover_key)
         .inspect_err(
             |error| tracing::warn!(%error, "cannot copy prover_key; replace it only by a rename"),
         )
         .unwrap_or(key)
 }
 
-fn load_copy(key: &ProverKey, original: &Path, directory: &Path) -> anyhow::Result<ProverKey> {
+fn load_copy(key: &ProverKey, original: &Path) -> anyhow::Result<ProverKey> {
+    let original = original.canonicalize()?;
     let name = original.file_name().context("prover_key is not a file")?;
     // Each line is the `/proc` path of one node's descriptor for its copy.
-    let list_path = directory.join(format!(".{}.copies", name.display()));
+    let list_path = original.with_file_name(format!(".{}.copies", name.display()));
     // Nodes that start together write one copy. Without locks, each writes its own.
     let mut source = File::open(original)?;
     _ = source.lock();
@@ -51,14 +47,33 @@ fn load_copy(key: &ProverKey, original: &Path, directory: &Path) -> anyhow::Resu
     let paths = Vec::from_iter(list.lines().filter(is_copy));
     let shared_copy =
         (paths.iter()).find_map(|path| map_open_file(key, File::open(path).ok()?).ok());
-    let (copy, own_path) = shared_copy.context("no node has a copy").or_else(|_| {
-        let mut file = tempfile::tempfile_in(directory)?;
-        io::copy(&mut source, &mut file)?;
-        map_open_file(key, file)
-    })?;
+    let (copy, own_path) = match shared_copy {
+        Some(copy) => copy,
+        None => map_open_file(key, create_sealed_copy(&mut source)?)?,
+    };
     // If this fails, later nodes write their own copy.
     _ = fs::write(list_path, [&paths[..], &[&own_path]].concat().join("\n"));
     Ok(copy)
+}
+
+/// Returns a file in memory with the content of `source`, which no process can change.
+#[cfg(target_os = "linux")]
+fn create_sealed_copy(source: &mut File) -> io::Result<File> {
+    use rustix::fs::{MemfdFlags, SealFlags, fcntl_add_seals, memfd_create};
+
+    let flags = MemfdFlags::CLOEXEC | MemfdFlags::ALLOW_SEALING;
+    let mut file = File::from(memfd_create("prover-key", flags)?);
+    io::copy(source, &mut file)?;
+    fcntl_add_seals(
+        &file,
+        SealFlags::SHRINK | SealFlags::GROW | SealFlags::WRITE,
+    )?;
+    Ok(file)
+}
+
+#[cfg(not(target_os = "linux"))]
+fn create_sealed_copy(_: &mut File) -> io::Result<File> {
+    Err(io::ErrorKind::Unsupported.into())
 }
 
 /// Maps `file` if it has the content of `key`, and keeps it open for other nodes. Also returns its path.
