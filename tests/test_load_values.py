@@ -57,8 +57,20 @@ def test_null_flag_applies_to_numbers(owner: User, tmp_path: Path, suffix: str) 
     assert "release 0.2" in result.stderr
 
 
-def test_null_code_does_not_match_a_number(owner: User, tmp_path: Path) -> None:
-    path = write_numbers(tmp_path / "rows.parquet", [0, 99, 1000])
+@pytest.mark.parametrize("suffix", ["jsonl", "parquet"])
+@pytest.mark.parametrize("null_text", ["-999", "-999.00"])
+def test_null_flag_matches_numbers_by_value(
+    owner: User, tmp_path: Path, suffix: str, null_text: str
+) -> None:
+    path = write_numbers(tmp_path / f"rows.{suffix}", [-999, -999.0, -999.5])
+    table = f"null_by_value_{suffix}_{len(null_text)}"
+    owner.run_command("load", "--create", f"--null={null_text}", table, path)
+    assert owner.query_rows(f"SELECT x FROM {table} ORDER BY 1") == [["-999.5"], [None], [None]]
+
+
+@pytest.mark.parametrize("suffix", ["jsonl", "parquet"])
+def test_null_code_does_not_match_a_number(owner: User, tmp_path: Path, suffix: str) -> None:
+    path, table = write_numbers(tmp_path / f"rows.{suffix}", [0, 99, 1000]), f"null_codes_{suffix}"
     flags = [f"--null={text}" for text in ("00000000", "0.0", "-0", "099", "+99", "1E3")]
-    owner.run_command("load", "--create", *flags, "null_codes", path)
-    assert owner.query_rows("SELECT x FROM null_codes ORDER BY 1") == [[0], [99], [1000]]
+    owner.run_command("load", "--create", *flags, table, path)
+    assert owner.query_rows(f"SELECT x FROM {table} ORDER BY 1") == [[0], [99], [1000]]

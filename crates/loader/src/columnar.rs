@@ -12,6 +12,7 @@ use tallyhouse_schema::{DataType, MICROSECONDS_PER_DAY, Value};
 use crate::{
     InputError, ReadOptions, ReaderVersion,
     datetime::{convert_microseconds, round_to_microseconds},
+    null_numbers::NullNumbers,
     number::{Decimal, NumberError, convert_float},
     text::ValueParser,
 };
@@ -34,32 +35,13 @@ pub(crate) fn mark_nans(array: &ArrayRef) -> Option<BooleanArray> {
 
 /// Returns which numbers of `array` equal one of the `null_texts` of `options`, if any does.
 pub(crate) fn mark_null_numbers(array: &ArrayRef, options: &ReadOptions) -> Option<BooleanArray> {
-    let parse_value = |text: &str| {
-        Decimal::parse(text)
-            .ok()
-            .map(Decimal::remove_trailing_zeros)
-    };
-    // A code such as `00000` or `1E3` is no spelling of a number, and `0.0` none of an integer.
-    let is_spelling = |text: &&String| match text.parse::<i128>() {
-        Ok(integer) => integer.to_string() == **text,
-        Err(_) => {
-            !array.data_type().is_integer()
-                && text.contains(['.', '+', '-'])
-                && text.parse::<serde_json::Number>().is_ok()
-        }
-    };
-    let numbers = Vec::from_iter(
-        (options.null_texts.iter().filter(is_spelling)).filter_map(|text| parse_value(text)),
-    );
-    if numbers.is_empty()
-        || !array.data_type().is_numeric()
-        || options.version != ReaderVersion::Current
-    {
+    let numbers = NullNumbers::new(options);
+    if numbers.is_empty() || !array.data_type().is_numeric() {
         return None;
     }
     let texts = cast(array, &ArrowType::Utf8View).ok()?;
     let is_null = BooleanArray::from_unary(texts.as_string_view(), |text| {
-        parse_value(text).is_some_and(|number| numbers.contains(&number))
+        numbers.contains(text, array.data_type().is_integer())
     });
     (is_null.true_count() > 0).then_some(is_null)
 }

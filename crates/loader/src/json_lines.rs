@@ -13,6 +13,7 @@ use crate::{
     InputError, ReadOptions, ReaderVersion,
     blocks::{Block, LineCounter},
     columns::{find_column, report_extra_column},
+    null_numbers::NullNumbers,
     number::{convert_json_number, format_written_number},
     pipeline::{ParsedRows, RowNotes},
     records::MAX_FIELDS,
@@ -75,6 +76,7 @@ pub(crate) struct JsonParser {
     schema: TableSchema,
     parsers: Vec<ValueParser>,
     options: ReadOptions,
+    null_numbers: NullNumbers,
     pass: Pass,
 }
 
@@ -84,6 +86,7 @@ impl JsonParser {
             schema: schema.clone(),
             parsers: ValueParser::build_for_schema(schema),
             options: options.clone(),
+            null_numbers: NullNumbers::new(options),
             pass,
         }
     }
@@ -138,6 +141,17 @@ impl JsonParser {
         rows.end_row(&self.parsers)
     }
 
+    /// Returns whether `--null` applies to the number `json` in the column of `parser`.
+    fn is_null_number(&self, json: &str, parser: &ValueParser) -> bool {
+        let texts = &self.options.null_texts;
+        if texts.is_empty() || self.options.version != ReaderVersion::Current {
+            return false;
+        }
+        // Some writers print the float -999.0 as `-999`.
+        let has_integer_type = parser.scale == 0 && !json.contains(['.', 'e', 'E']);
+        texts.iter().any(|text| text == json) || self.null_numbers.contains(json, has_integer_type)
+    }
+
     fn parse_value(
         &self,
         json: &str,
@@ -154,13 +168,11 @@ impl JsonParser {
             [b'{' | b'[', ..] if !parser.is_text() => {
                 Err(parser.build_error("the value is an object or an array"))
             }
+            [b'-' | b'0'..=b'9', ..] if self.is_null_number(json, parser) => {
+                notes.depends_on_version = true;
+                parser.validate_value(Value::Null)
+            }
             [b'-' | b'0'..=b'9', ..] if parser.column.data_type.is_numeric() => {
-                if self.options.version == ReaderVersion::Current
-                    && self.options.null_texts.iter().any(|text| text == json)
-                {
-                    notes.depends_on_version = true;
-                    return parser.validate_value(Value::Null);
-                }
                 let integer = convert_json_number(json, parser.scale, self.options.rounds_numbers);
                 let report = |error| parser.build_error(format!("{json:.60} {error}"));
                 parser.validate_value(Value::Integer(integer.map_err(report)?))

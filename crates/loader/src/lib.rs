@@ -13,6 +13,7 @@ mod header_inference;
 mod inference;
 mod json_lines;
 mod load;
+mod null_numbers;
 mod number;
 mod options;
 mod parquet_file;
