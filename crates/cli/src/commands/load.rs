@@ -90,6 +90,8 @@ fn start_progress_bar(
     let bar = bar.with_style(ProgressStyle::with_template(&format!(
         "{{spinner}} {{msg}} {details}"
     ))?);
+    // A short phase can end before the ticker's thread has started.
+    bar.tick();
     bar.enable_steady_tick(Duration::from_millis(200));
     Ok(bar.with_finish(ProgressFinish::AndClear))
 }
