@@ -14,6 +14,11 @@ from network import EXECUTABLE, TIMEOUT_SECONDS, User
 
 PROMPT = "tallyhouse=> "
 ARROW_UP, CONTROL_C, CONTROL_D = "\x1b[A", "\x03", "\x04"
+PASTE_START, PASTE_END = "\x1b[200~", "\x1b[201~"
+# Its output exceeds the terminal's buffer, so it does not end until the test reads that.
+BLOCKING_QUERY = f"SELECT {'x, ' * 199}x FROM (SELECT '{'ab' * 500}' AS x) t;\r"
+# The query is also valid if it is truncated anywhere in its spaces.
+LONG_LINE = f"SELECT 1{' ' * 5_000}+ 20\r"
 
 
 @dataclass
@@ -35,21 +40,29 @@ class Terminal:
 
 
 @contextmanager
-def run_on_terminal(user: User, *arguments: object, has_pipe: bool = False) -> Iterator[Terminal]:
-    """With `has_pipe`, standard input is a pipe. The command must exit with code 0."""
+def run_on_terminal(
+    user: User,
+    *arguments: object,
+    has_pipe: bool = False,
+    terminal_type: str = "xterm",
+    expected_code: int = 0,
+) -> Iterator[Terminal]:
+    """With `has_pipe`, standard input is a pipe."""
     controller, device = pty.openpty()
     termios.tcsetwinsize(device, (24, 200))
+    original_mode = termios.tcgetattr(controller)
     with subprocess.Popen(
         [str(EXECUTABLE), *map(str, arguments), "--profile", str(user.profile)],
         stdin=subprocess.PIPE if has_pipe else device,
         stdout=device,
         stderr=device,
-        env=os.environ | {"TERM": "xterm"},
+        env=os.environ | {"TERM": terminal_type},
     ) as process:
         os.close(device)
         try:
             yield Terminal(controller, process)
-            assert process.wait(TIMEOUT_SECONDS) == 0
+            assert process.wait(TIMEOUT_SECONDS) == expected_code
+            assert termios.tcgetattr(controller) == original_mode
         finally:
             process.kill()
             os.close(controller)
@@ -108,3 +121,43 @@ def test_shell_keeps_tabs(owner: User) -> None:
         assert terminal.wait_for_text("]]").split(b"[[")[-1] == rb'"a\t\tb"'
         terminal.wait_for_text(PROMPT)
         terminal.type_text(CONTROL_D)
+
+
+def test_shell_keeps_a_long_line_that_arrives_during_a_statement(owner: User) -> None:
+    with run_on_terminal(owner, "sql", "--format", "json") as terminal:
+        terminal.wait_for_text(PROMPT)
+        terminal.type_text(BLOCKING_QUERY)
+        terminal.wait_for_text('[["ab')
+        terminal.type_text(f"{LONG_LINE};\r")
+        terminal.wait_for_text("tallyhouse-> ")
+        assert terminal.wait_for_text("]]").split(b"[[")[-1] == b"21"
+        terminal.wait_for_text(PROMPT)
+        terminal.type_text(CONTROL_D)
+
+
+def test_shell_does_not_run_a_line_that_a_dumb_terminal_truncated(owner: User) -> None:
+    with run_on_terminal(owner, "sql", terminal_type="dumb", expected_code=2) as terminal:
+        terminal.wait_for_text(PROMPT)
+        terminal.type_text("SELECT 20 + 1;\r")
+        terminal.wait_for_text(PROMPT)
+        terminal.type_text(f"{LONG_LINE};\r{CONTROL_D}")
+        terminal.wait_for_text("may have truncated a line")
+
+
+def test_shell_runs_a_paste_of_commands_and_statements(owner: User) -> None:
+    lines = [r"\format json", "SELECT 'a", r"\q", "b';", r"\format csv", "SELECT 7 * 1001;", r"\q"]
+    with run_on_terminal(owner, "sql") as terminal:
+        terminal.wait_for_text(PROMPT)
+        terminal.type_text(f"{PASTE_START}SELECT 6 * 1001;\r\\dt\rSELEC 1;{PASTE_END}\r")
+        assert b"6006" not in terminal.wait_for_text("error")
+        terminal.wait_for_text(PROMPT)
+        terminal.type_text(PASTE_START + "\r".join(lines) + f"{PASTE_END}\r")
+        terminal.wait_for_text(r'[["a\n\\q\nb"]]')
+        terminal.wait_for_text("\r\n7007\r\n")
+
+
+def test_shell_ends_at_invalid_utf8(owner: User) -> None:
+    with run_on_terminal(owner, "sql", expected_code=2) as terminal:
+        terminal.wait_for_text(PROMPT)
+        os.write(terminal.descriptor, b"SELECT 'caf\xe9', 7 * 1001;\r")
+        assert b"7007" not in terminal.wait_for_text("not valid UTF-8")

@@ -9,6 +9,7 @@ mod demo;
 mod deploy;
 mod genesis;
 mod keygen;
+mod line_reader;
 mod load;
 mod load_advice;
 mod localnet;

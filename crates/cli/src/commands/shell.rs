@@ -4,42 +4,29 @@ use std::path::Path;
 
 use anyhow::{anyhow, bail};
 use clap::ValueEnum;
-use rustyline::{
-    CompletionType, Config, Context, Editor, Helper, completion::Completer, error::ReadlineError,
-    highlight::Highlighter, hint::Hinter, validate::Validator,
-};
 use tallyhouse_client::sql::{SqlState, parse_statement, split_statements};
 use tokio::task::block_in_place;
 
-use super::sql::StatementRunner;
+use super::{
+    line_reader::{Input, LineReader},
+    sql::StatementRunner,
+};
 use crate::output::{Format, print_error, print_note};
 
-const MAX_HISTORY_ENTRIES: usize = 2_000;
 const HELP: &str = r"End a statement with a semicolon. \dt lists tables, \d TABLE describes one, \dp lists grants, \format table|csv|json sets the output, \q quits.";
 
-/// Completes any text with a tab, because the editor would otherwise drop a pasted one.
-struct TabInserter;
-
-impl Completer for TabInserter {
-    type Candidate = String;
-
-    fn complete(
-        &self,
-        _: &str,
-        position: usize,
-        _: &Context<'_>,
-    ) -> rustyline::Result<(usize, Vec<String>)> {
-        Ok((position, vec!["\t".to_owned()]))
-    }
+enum Action {
+    RunStatement(String),
+    SetFormat(Format),
+    PrintHelp,
+    Quit,
 }
 
-impl Hinter for TabInserter {
-    type Hint = String;
+enum Outcome {
+    Completed,
+    Interrupted,
+    Quit,
 }
-
-impl Highlighter for TabInserter {}
-impl Validator for TabInserter {}
-impl Helper for TabInserter {}
 
 /// Returns whether `script` ends with a semicolon that is outside strings and comments.
 fn is_complete(script: &str) -> bool {
@@ -53,49 +40,72 @@ fn is_complete(script: &str) -> bool {
     }
 }
 
-async fn run_entry(runner: &mut StatementRunner, entry: &str) -> anyhow::Result<()> {
-    let (command, argument) = entry.split_once(' ').unwrap_or((entry, ""));
+fn is_command(line: &str) -> bool {
+    line.starts_with('\\') || matches!(line, "help" | "quit" | "exit")
+}
+
+/// Splits `entry` into commands, each a line between statements, and the SQL around them.
+/// Returns `None` if its last statement is unfinished.
+fn split_entry(entry: &str) -> Option<Vec<&str>> {
+    let (mut parts, mut sql_start, mut line_start) = (Vec::new(), 0, 0);
+    for line in entry.split_inclusive('\n') {
+        let sql = &entry[sql_start..line_start];
+        line_start += line.len();
+        if is_command(line.trim()) && is_complete(sql) {
+            parts.extend([sql.trim(), line.trim()]);
+            sql_start = line_start;
+        }
+    }
+    parts.push(entry[sql_start..].trim());
+    is_complete(&entry[sql_start..]).then_some(parts)
+}
+
+/// `part` is an element of the result of [`split_entry`].
+fn parse_actions(part: &str) -> anyhow::Result<Vec<Action>> {
+    let (command, argument) = part.split_once(' ').unwrap_or((part, ""));
     let script = match (command, argument.trim()) {
         (r"\dt" | r"\d", "") => "SHOW TABLES".to_owned(),
         (r"\d", table) => format!("DESCRIBE {table}"),
         (r"\dp", "") => "SHOW GRANTS".to_owned(),
         (r"\format", name) => {
-            runner.output.format =
+            let format =
                 Format::from_str(name, true).map_err(|_| anyhow!("expected table, csv or json"))?;
-            return Ok(());
+            return Ok(vec![Action::SetFormat(format)]);
         }
-        (r"\?" | "help", "") => {
-            print_note(HELP);
-            return Ok(());
-        }
-        _ if entry.starts_with('\\') => bail!("unknown command {command}. {HELP}"),
-        _ => entry.to_owned(),
+        (r"\?" | "help", "") => return Ok(vec![Action::PrintHelp]),
+        (r"\q" | "quit" | "exit", "") => return Ok(vec![Action::Quit]),
+        _ if part.starts_with('\\') => bail!("unknown command {command}. {HELP}"),
+        _ => part.to_owned(),
     };
-    let statements = split_statements(&script)?;
-    // A syntax error in any statement runs none of them.
-    for statement in &statements {
+    let parse_action = |statement: &str| {
         parse_statement(statement)?;
+        Ok(Action::RunStatement(statement.to_owned()))
+    };
+    (split_statements(&script)?.into_iter().map(parse_action)).collect()
+}
+
+async fn run_entry(runner: &mut StatementRunner, parts: &[&str]) -> anyhow::Result<Outcome> {
+    // A syntax error in any statement runs none of them.
+    let mut actions = Vec::new();
+    for part in parts {
+        actions.extend(parse_actions(part)?);
     }
-    for statement in statements {
-        tokio::select! {
-            response = runner.client.execute(statement, &runner.options) => runner.print_response(&response?)?,
-            _ = tokio::signal::ctrl_c() => bail!("interrupted; a write that was already sent may still take effect"),
+    for action in actions {
+        match action {
+            Action::RunStatement(statement) => tokio::select! {
+                response = runner.client.execute(&statement, &runner.options) => runner.print_response(&response?)?,
+                _ = tokio::signal::ctrl_c() => return Ok(Outcome::Interrupted),
+            },
+            Action::SetFormat(format) => runner.output.format = format,
+            Action::PrintHelp => print_note(HELP),
+            Action::Quit => return Ok(Outcome::Quit),
         }
     }
-    Ok(())
+    Ok(Outcome::Completed)
 }
 
 pub async fn run_shell(runner: &mut StatementRunner, history_path: &Path) -> anyhow::Result<()> {
-    let mut editor = Editor::with_config(
-        Config::builder()
-            .max_history_size(MAX_HISTORY_ENTRIES)?
-            .completion_type(CompletionType::List)
-            .build(),
-    )?;
-    editor.set_helper(Some(TabInserter));
-    if history_path.exists() {
-        editor.load_history(history_path)?;
-    }
+    let mut reader = LineReader::open(history_path)?;
     print_note(HELP);
     let mut entry = String::new();
     loop {
@@ -104,26 +114,29 @@ pub async fn run_shell(runner: &mut StatementRunner, history_path: &Path) -> any
         } else {
             "tallyhouse-> "
         };
-        match block_in_place(|| editor.readline(prompt)) {
-            Ok(line) => entry = format!("{entry}\n{line}").trim_start().to_owned(),
-            Err(ReadlineError::Interrupted) => entry.clear(),
-            Err(ReadlineError::Eof) => return Ok(()),
-            Err(error) => return Err(error.into()),
+        match block_in_place(|| reader.read_input(prompt))? {
+            Input::Text(line) => entry = format!("{entry}\n{line}").trim_start().to_owned(),
+            Input::Interrupt => entry.clear(),
+            Input::End => return Ok(()),
         }
-        match entry.trim_end() {
-            r"\q" | "quit" | "exit" => return Ok(()),
-            text if text.starts_with('\\')
-                || text == "help"
-                || !text.is_empty() && is_complete(text) =>
-            {
-                editor.add_history_entry(text)?;
-                editor.append_history(history_path)?;
-                run_entry(runner, text)
-                    .await
-                    .unwrap_or_else(|error| print_error(&error));
-                entry.clear();
+        let text = entry.trim_end();
+        let Some(parts) = split_entry(text) else {
+            continue;
+        };
+        if !matches!(text, "" | r"\q" | "quit" | "exit") {
+            reader.append_history(text)?;
+        }
+        match run_entry(runner, &parts).await {
+            Ok(Outcome::Completed) => {}
+            Ok(Outcome::Interrupted) => {
+                print_error(&anyhow!(
+                    "interrupted; a write that was already sent may still take effect"
+                ));
+                reader.discard_buffered_input()?;
             }
-            _ => {}
+            Ok(Outcome::Quit) => return Ok(()),
+            Err(error) => print_error(&error),
         }
+        entry.clear();
     }
 }
