@@ -8,7 +8,7 @@ from typing import Any
 import psycopg
 import pytest
 from psycopg import errors
-from psycopg.types.numeric import Float4
+from psycopg.types.numeric import Float4, Float8
 
 from network import TIMEOUT_SECONDS, Network, User, wait_until
 from test_proxy_messages import SYNC, build_execution, exchange_messages
@@ -93,6 +93,12 @@ def test_sql_must_be_utf8(connection: Connection, is_prepared: bool) -> None:
 def test_binary_real_keeps_its_digits(connection: Connection) -> None:
     rows = connection.execute("SELECT %b::numeric(20, 8), %b::text", [Float4(19.99)] * 2).fetchall()
     assert rows == [(Decimal("19.99"), "19.99")]
+
+
+def test_text_real_is_rounded_to_its_precision(connection: Connection) -> None:
+    values = [Float4(19.989999771118164), Float4(0), Float8(19.989999771118164)]
+    rows = connection.execute("SELECT %t::numeric(20, 8), %t, %t::text", values).fetchall()
+    assert rows == [(Decimal("19.99"), 0, "19.989999771118164")]
 
 
 @pytest.mark.parametrize(

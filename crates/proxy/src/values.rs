@@ -195,6 +195,12 @@ pub(crate) fn decode_parameter(
         return Ok(Datum::Null);
     };
     let datum = match (format, to_sql_type(wire_type)?) {
+        (FieldFormat::Text, _)
+            if *wire_type == Type::FLOAT4
+                && let Some(real) = parse_real(bytes) =>
+        {
+            decode_binary(&real.to_be_bytes(), SqlType::Double)
+        }
         (FieldFormat::Text, _) | (_, None | Some(SqlType::Text)) => {
             str::from_utf8(bytes).ok().map(Datum::from)
         }
@@ -204,6 +210,13 @@ pub(crate) fn decode_parameter(
         ClientError::invalid(format!("the value is not a valid, finite {wire_type}"))
             .with_sqlstate("22P03")
     })
+}
+
+/// Some drivers print a `real` with the digits of a double. Zero needs no rounding, and for other
+/// texts the cast reports the error.
+fn parse_real(bytes: &[u8]) -> Option<f32> {
+    let real = str::from_utf8(bytes).ok()?.trim().parse::<f32>().ok()?;
+    (real.is_finite() && real != 0.0).then_some(real)
 }
 
 fn decode_binary(bytes: &[u8], sql_type: SqlType) -> Option<Datum> {
@@ -228,7 +241,7 @@ fn decode_binary(bytes: &[u8], sql_type: SqlType) -> Option<Datum> {
             Some(Datum::Integer(read_integer(bytes)))
         }
         (SqlType::Numeric, _) => Datum::from(decode_numeric(bytes)?).cast(sql_type).ok(),
-        // As in text format, a `real` is its shortest decimal. Widening it would add digits.
+        // A `real` is its shortest decimal. Widening it would add digits.
         (SqlType::Double, 4) => build_double(
             f32::from_be_bytes(bytes.try_into().ok()?)
                 .to_string()
