@@ -27,9 +27,7 @@ def test_text_row_is_not_skipped_or_shifted(owner: User, content: str) -> None:
 
 
 @mark_open_bug("ambiguous-files")
-@pytest.mark.parametrize(
-    ("name", "number"), [("sailing", 45292), ("valid_to_date", 45292), ("cutoff", 35292)]
-)
+@pytest.mark.parametrize(("name", "number"), [("sailing", 45292), ("cutoff", 35292)])
 def test_serial_dates_under_any_name_do_not_become_a_measure(
     owner: User, name: str, number: int
 ) -> None:

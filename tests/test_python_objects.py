@@ -82,3 +82,22 @@ def test_nan_does_not_turn_integers_into_floats(connection: tallyhouse.Connectio
     connection.append("codes", {"x": [123, float("nan")]})
     answer = connection.query("SELECT x FROM codes ORDER BY 1", timeout=TIMEOUT_SECONDS)
     assert answer.rows == [("123",), (None,)]
+
+
+def test_numeric_kinds_may_be_mixed(connection: tallyhouse.Connection) -> None:
+    columns: list[Any] = [
+        [1.5, True, None],
+        [3, np.True_, None],
+        [np.float16(1.5), 2.25, None],
+        [1.5, np.longdouble(2), None],
+        pd.Series([1.5, False, np.nan], dtype=object),
+    ]
+    data = {f"c{index}": column for index, column in enumerate(columns)}
+    definitions = ", ".join(f"{name} DECIMAL(9, 2)" for name in data)
+    connection.query(f"CREATE TABLE mixtures ({definitions})", timeout=TIMEOUT_SECONDS)
+    connection.append("mixtures", data)
+    answer = connection.query("SELECT * FROM mixtures ORDER BY 1", timeout=TIMEOUT_SECONDS)
+    assert answer.rows == [(1, 1, 2.25, 2, 0), (1.5, 3, 1.5, 1.5, 1.5), (None,) * len(data)]
+    for mixture in ({"x": [1.5, True]}, pd.DataFrame({"x": [1.5, True]})):
+        with pytest.raises(tallyhouse.InvalidRequestError, match="numbers and booleans"):
+            connection.append("texts", mixture)

@@ -20,6 +20,10 @@ pub(crate) fn parse_datetime(
         Some(microseconds) => microseconds.into(),
         None => {
             let (date, rest) = split_date(text, options.date_order)?;
+            // `20240105-1030` has a time or a serial number, which would be read as an offset.
+            if rest.starts_with('-') {
+                return Err(SYNTAX_ERROR);
+            }
             let rest =
                 (rest.strip_prefix(['T', 't'])).unwrap_or(rest.trim_start_matches([',', ' ']));
             let twelve_hour_time = ["%I:%M:%S%.f %p", "%I:%M %p"]

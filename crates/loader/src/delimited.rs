@@ -56,6 +56,12 @@ fn is_number_with_comma(text: &str, has_fraction: bool) -> bool {
     })
 }
 
+/// Returns the number of opening brackets in `text` minus that of closing ones.
+fn count_open_brackets(text: &str) -> isize {
+    let count = |brackets: [char; 3]| text.matches(brackets).count() as isize;
+    count(['(', '[', '{']) - count([')', ']', '}'])
+}
+
 impl CsvParser {
     /// Reads up to the first row. Returns `None` for an empty input.
     pub fn open(
@@ -187,6 +193,12 @@ impl CsvParser {
                     .is_ok()
             })
         };
+        let is_missing_value = |index: usize| {
+            let field = &fields[index];
+            field.text.is_empty()
+                && !(field.is_quoted || field.has_leading_space || self.options.keeps_empty_text)
+                && get_parser(index - 1).is_some_and(|parser| !parser.column.is_nullable)
+        };
         // With more extra fields, a later value may be split too.
         let last_misfit = (2..fields.len())
             .rfind(|index| fields.len() == self.targets.len() + 1 && !fits_previous_column(*index));
@@ -209,7 +221,14 @@ impl CsvParser {
                     false => right.has_leading_space && !self.dialect.is_padded,
                 };
             let has_fraction = parser.is_some_and(|parser| parser.scale > 0);
-            (is_split_text || is_number_with_comma(&value, has_fraction)).then_some(value)
+            // Two numbers are also adjacent by chance, so `NOT NULL` outweighs them.
+            let is_split_number = is_number_with_comma(&value, has_fraction)
+                && !(fields.len() == self.targets.len() + 1
+                    && (index + 2..fields.len()).any(is_missing_value));
+            let is_split_group = parser.is_none_or(ValueParser::is_text)
+                && count_open_brackets(&left.text) > 0
+                && count_open_brackets(&value) == 0;
+            (is_split_text || is_split_number || is_split_group).then_some(value)
         })
     }
 

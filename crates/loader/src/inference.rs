@@ -1,6 +1,6 @@
 //! Proposes a schema from every value of the input.
 
-use std::{collections::HashSet, ops::Range, sync::Arc};
+use std::{collections::HashSet, sync::Arc};
 
 use arrow::datatypes::DataType as ArrowType;
 use tallyhouse_schema::{
@@ -17,7 +17,7 @@ use crate::{
     header_inference::{infer_column_names, parse_year},
     json_lines::{parse_members, split_lines},
     number::{Decimal, NumberError, parse_written_number},
-    serial_dates::find_serial_range,
+    serial_dates::may_be_serial_dates,
     source::{Content, Pass},
     text::is_null_spelling,
 };
@@ -212,18 +212,14 @@ impl Profile {
 
     /// Fails if every sampled number of the column `name` may be a spreadsheet's date.
     fn check_serial_dates(&self, name: &str, options: &ReadOptions) -> Result<(), InputError> {
-        let is_serial = |range: &Range<f64>, text: &str| {
-            parse_written_number(text, 3, options).is_ok_and(|number| {
-                range.contains(&(number.digits as f64 / 10f64.powi(number.scale)))
-            })
-        };
-        let mut texts = (self.distinct_texts.iter().map(|text| text.trim()))
+        let parse = |text| parse_written_number(text, 3, options).ok();
+        let texts = (self.distinct_texts.iter().map(|text| text.trim()))
             .filter(|text| !is_null_spelling(text));
         if matches!(self.kind, Kind::Number { .. })
             && !options.keeps_serial_numbers
-            && let Some(range) = find_serial_range(name)
             && let Some(example) = texts.clone().min()
-            && texts.all(|text| is_serial(&range, text))
+            && let Some(numbers) = texts.map(parse).collect::<Option<Vec<_>>>()
+            && may_be_serial_dates(name, &numbers)
         {
             let cause = format!(
                 "{} may be a date that a spreadsheet saved as a serial number; format the column as yyyy-mm-dd and save it again, or use --keep-serial-numbers to load numbers",

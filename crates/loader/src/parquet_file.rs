@@ -86,6 +86,13 @@ impl ParquetFile {
         for (index, target) in map_columns(names, schema, options)?.into_iter().enumerate() {
             let column = &self.columns[index];
             match (target, &column.unsupported_type) {
+                (Some(target), None)
+                    if column.has_converted_booleans
+                        && schema.columns()[target].integer_range().is_none() =>
+                {
+                    let cause = "it mixes numbers and booleans, so True would become the text of 1; convert its values to texts";
+                    return Err(InputError::new(cause).in_column(&column.name));
+                }
                 (Some(target), None) => selection.push((index, target)),
                 (Some(_), Some(description)) => {
                     let cause = format!(

@@ -21,6 +21,8 @@ use crate::{InputError, ReaderVersion, datetime::round_to_microseconds};
 
 /// The column in which pandas stores a data frame's unnamed index.
 const PANDAS_INDEX_COLUMN: &str = "__index_level_0__";
+/// The key of the field metadata that Python's `append` sets for a mixture of numbers and booleans.
+const CONVERTED_BOOLEANS_KEY: &str = "tallyhouse.has_converted_booleans";
 const UNIX_EPOCH_JULIAN_DAY: i128 = 2_440_588;
 /// The length of an INT96 and of an INTERVAL.
 const RAW_LENGTH: i32 = 12;
@@ -45,6 +47,8 @@ pub(crate) struct ParquetColumn {
     pub value_type: ArrowType,
     /// The description of a type that no column can hold.
     pub unsupported_type: Option<String>,
+    /// Whether some of its numbers were booleans, whose text would be lost.
+    pub has_converted_booleans: bool,
     decoder: Decoder,
 }
 
@@ -117,6 +121,7 @@ impl ParquetColumn {
         };
         Self {
             name: declared.name().clone(),
+            has_converted_booleans: hinted.metadata().contains_key(CONVERTED_BOOLEANS_KEY),
             storage_type,
             value_type,
             unsupported_type,

@@ -514,6 +514,9 @@ fn rows_that_are_also_valid_with_joined_fields_need_an_option() {
             "a,b,c\nJan 5, 2024,7,\nJan 6, 2024,8,\n",
         ),
         ("a TEXT, b TEXT NOT NULL", "a,b\nDoe, Jane,\n"),
+        ("a INT, b TEXT", "a,b\n1,200,\n"),
+        ("a TEXT, b TEXT", "a,b\n(53.5,9.9),\n(51.9,4.5),\n"),
+        ("a INT, b TEXT, c TEXT", "a;b;c\n1;tags[x;y];;\n"),
         ("a TEXT, b TEXT, c TEXT", "a,b,c\nred, green, blue,,\n"),
     ] {
         let mut options = ReadOptions::default();
@@ -538,6 +541,10 @@ fn rows_that_are_also_valid_with_joined_fields_need_an_option() {
         ("a TEXT, b TEXT", "a|b\nDoe| Jane|\n"),
         ("a TEXT, b DATE, c INT", "a,b,c\nOslo,2024-01-05,7,\n"),
         ("a INT, b INT", "a,b\n1,2,\n"),
+        ("a INT, b TEXT NOT NULL", "a,b\n1,200,\n"),
+        ("a INT, b TEXT NOT NULL, c TEXT", "a,b,c\n1,200,,\n"),
+        ("a TEXT, b TEXT", "a,b\nAcme (UK),Oslo (NO),\n"),
+        ("a TEXT, b TEXT", "a,b\nAcme (Holdi,Oslo,\n"),
     ] {
         assert_eq!(
             count_rows(columns, content, &ReadOptions::default()),
@@ -581,4 +588,78 @@ fn rows_that_resemble_labels_comments_or_headings_are_not_titles() {
     ] {
         assert_eq!(count(titles), Ok(1), "{titles}");
     }
+}
+
+#[test]
+fn a_label_that_lacks_a_not_null_column_is_a_title() {
+    let count = |columns| {
+        let content = "Report date,2024-02-01\nport,day,teu,note\nOslo,2024-01-05,5,x\n";
+        count_rows(columns, content, &ReadOptions::default())
+    };
+    assert_eq!(
+        count("port TEXT, day DATE, teu INT NOT NULL, note TEXT"),
+        Ok(1)
+    );
+    assert_error(
+        count("port TEXT, day DATE, teu INT, note TEXT"),
+        "--header-line",
+    );
+}
+
+#[test]
+fn serial_dates_are_recognized_by_their_values() {
+    let is_refused = |name: &str, values: &str| {
+        let rows = String::from_iter(values.split(' ').map(|value| format!("A,{value}\n")));
+        let (source, _file) = write_source(format!("port,{name}\n{rows}"));
+        propose_schema(&[source], &ReadOptions::default())
+            .is_err_and(|error| error.to_string().contains("--keep-serial-numbers"))
+    };
+    let join_days = |is_included: fn(&u32) -> bool| {
+        let days = (45_292..45_592).filter(is_included);
+        Vec::from_iter(days.map(|day| day.to_string())).join(" ")
+    };
+    for values in [
+        &join_days(|day| day % 7 >= 2),
+        "45292 45323 45352 45383 45413",
+        "45322 45351 45382 45412 45443",
+        "45292.38542 45292.42014 45293.5 45294.58333 45294.66667",
+        "45292.3854282407 45292.4201388889 45294.5833333333 45294.6666666667",
+    ] {
+        assert!(is_refused("sailing", values), "{values}");
+    }
+    assert!(is_refused("valid_to_date", "45292"));
+    assert!(is_refused("Effective From", "45292"));
+    for values in [
+        &join_days(|_| true),
+        &join_days(|day| day % 7 == 2),
+        "45292 45323 45352 45383 45414",
+        "45292.25 45292.50 45293.75 45294.10 45295.35",
+        "45292.08333 45292.41667 45294.58333 45294.66667",
+        "45292.0002777778 45292.4169444444 45294.5836111111 45294.0166666667",
+        "45292.03125 45292.09375 45294.15625 45294.21875",
+        "45292.38541 45292.42011 45294.58337 45294.66661",
+    ] {
+        assert!(!is_refused("amount", values), "{values}");
+    }
+}
+
+#[test]
+fn digits_after_a_date_and_a_hyphen_are_no_offset() {
+    let options = ReadOptions::default();
+    for value in ["2024-01-05-10:30", "20240105-1030", "2024-01-05-01"] {
+        let content = format!("id,at\n1,{value}\n");
+        for columns in [
+            "id INT, at DATE",
+            "id INT, at TIMESTAMP",
+            "id INT, at TIMESTAMPTZ",
+        ] {
+            assert_error(count_rows(columns, &content, &options), "not a valid date");
+        }
+        let (source, _file) = write_source(content);
+        let proposal = propose_schema(&[source], &options).unwrap();
+        let expected = DataType::Varchar { max_length: None };
+        assert_eq!(proposal.columns[1].data_type, expected);
+    }
+    let content = "at\n2024-01-05 10:30-05\n2024-01-05+01:00\n2024-01-05 -05:00\n";
+    assert_eq!(count_rows("at TIMESTAMPTZ", content, &options), Ok(3));
 }

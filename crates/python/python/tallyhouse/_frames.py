@@ -8,7 +8,16 @@ from typing import Any
 
 import pyarrow as pa
 
-from ._objects import correct_objects, get_loaded_types, prepare_column, read_objects
+from ._objects import (
+    correct_objects,
+    get_loaded_types,
+    has_converted_booleans,
+    prepare_column,
+    read_objects,
+)
+
+# The loader refuses to save a field with this metadata as text, where True would become `1.0`.
+_CONVERTED_BOOLEANS_METADATA = {"tallyhouse.has_converted_booleans": "true"}
 
 
 def convert_to_arrow(data: Any) -> tuple[pa.Table, pa.Table | None]:
@@ -40,6 +49,10 @@ def convert_to_arrow(data: Any) -> tuple[pa.Table, pa.Table | None]:
         ):
             table = table.set_column(index, name, corrected)
             date_columns[index] = column
+    for index, values in enumerate(sources):
+        if values and has_converted_booleans(values):
+            field = table.field(index).with_metadata(_CONVERTED_BOOLEANS_METADATA)
+            table = table.set_column(index, field, table.column(index))
     earlier_columns = [date_columns.get(*entry) for entry in enumerate(table.columns)]
     return table, pa.table(earlier_columns, names=table.column_names) if date_columns else None
 

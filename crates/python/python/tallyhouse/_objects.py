@@ -1,7 +1,8 @@
 """The Python containers and objects that `append` accepts as a column.
 
 pyarrow iterates over any container, infers a type from the first values, and converts the others to
-it without checking for a loss. Therefore only the listed types are accepted, one kind in a column.
+it without checking for a loss. Therefore only the listed types are accepted, one kind in a column,
+except for numeric kinds whose conversion is checked.
 """
 
 from __future__ import annotations
@@ -20,6 +21,7 @@ _TEXT_TYPES = (str, bytes, bytearray, memoryview)
 _ARRAY_PROTOCOLS = ("__array__", "__arrow_array__", "__arrow_c_array__", "__arrow_c_stream__")
 # pyarrow keeps every value of a column that has only one of these types, and None.
 _EXACT_TYPES = {str, bytes, bool, int, float, Decimal, date, datetime, timedelta}
+_NUMERIC_KINDS = {"a number", "a boolean", "a numpy.float16", "a numpy.longdouble"}
 
 
 def get_loaded_types(module: str, *names: str) -> tuple[Any, ...]:
@@ -70,6 +72,7 @@ def _describe_kind(value_type: type) -> str | None:
         # numpy.timedelta64 is a subclass of numpy.integer.
         "a timedelta": (timedelta, get_loaded_types("numpy", "timedelta64")),
         "a numpy.float16": get_loaded_types("numpy", "float16"),
+        "a numpy.longdouble": get_loaded_types("numpy", "longdouble"),
         "a number": (int, float, Decimal, get_loaded_types("numpy", "integer", "float32")),
         "a date or datetime": (date, get_loaded_types("numpy", "datetime64")),
         "a time": time,
@@ -77,7 +80,7 @@ def _describe_kind(value_type: type) -> str | None:
         "a UUID": UUID,
         "an Arrow scalar": pa.Scalar,
         # The loader refuses such a column, unless it skips it.
-        "a collection": (list, tuple, set, dict, get_loaded_types("numpy", "ndarray")),
+        "a collection": (list, tuple, set, dict, ValuesView, get_loaded_types("numpy", "ndarray")),
     }
     return next((kind for kind, types in kinds.items() if issubclass(value_type, types)), None)
 
@@ -94,8 +97,34 @@ def read_objects(name: str, source: Any) -> list[Any] | None:
     if len(types) <= 1 and types <= _EXACT_TYPES:
         return None
     values = _replace_missing_values(values)
-    _check_kinds(name, values)
+    if not _is_exact_numeric_mixture(values):
+        _check_kinds(name, values)
     return values
+
+
+def _list_kinds(values: list[Any]) -> set[str | None]:
+    types: set[type] = set(map(type, values)) - {type(None)}
+    return set(map(_describe_kind, types))
+
+
+def _is_exact_numeric_mixture(values: list[Any]) -> bool:
+    """Return whether `values` have several numeric kinds, and pyarrow keeps each value."""
+    kinds = _list_kinds(values)
+    if len(kinds) < 2 or not kinds <= _NUMERIC_KINDS:
+        return False
+    try:
+        converted = pa.array(values).to_pylist()
+    except (pa.ArrowException, OverflowError):
+        return False
+    # NumPy would compare at the precision of its own scalar.
+    originals = [value.item() if _get_numpy_kind(value) else value for value in values]
+    return _replace_missing_values(converted) == _replace_missing_values(originals)
+
+
+def has_converted_booleans(values: list[Any]) -> bool:
+    """Return whether pyarrow turns booleans among `values` into numbers."""
+    kinds = _list_kinds(values)
+    return len(kinds) > 1 and "a boolean" in kinds
 
 
 def correct_objects(column: pa.ChunkedArray, values: list[Any]) -> pa.Array | None:
