@@ -1,8 +1,10 @@
 """What the command shows and accepts on a terminal."""
 
+import json
 import os
 import pty
 import select
+import signal
 import subprocess
 import termios
 from collections.abc import Iterator
@@ -10,7 +12,7 @@ from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from network import EXECUTABLE, TIMEOUT_SECONDS, User
+from network import EXECUTABLE, TIMEOUT_SECONDS, Network, User, wait_until
 
 PROMPT = "tallyhouse=> "
 ARROW_UP, CONTROL_C, CONTROL_D = "\x1b[A", "\x03", "\x04"
@@ -37,6 +39,14 @@ class Terminal:
             self.unread += os.read(self.descriptor, 4096)
         skipped, self.unread = self.unread.split(text.encode(), 1)
         return skipped
+
+    def interrupt_statement(self) -> bool:
+        """Return whether one was interrupted. A signal before its start has no effect."""
+        if select.select([self.descriptor], [], [], 1)[0]:
+            self.unread += os.read(self.descriptor, 4096)
+        else:
+            self.process.send_signal(signal.SIGINT)
+        return b"interrupted" in self.unread
 
 
 @contextmanager
@@ -161,3 +171,28 @@ def test_shell_ends_at_invalid_utf8(owner: User) -> None:
         terminal.wait_for_text(PROMPT)
         os.write(terminal.descriptor, b"SELECT 'caf\xe9', 7 * 1001;\r")
         assert b"7007" not in terminal.wait_for_text("not valid UTF-8")
+
+
+def test_interrupt_discards_the_lines_after_its_statement(network: Network, buyer: User) -> None:
+    pids = [node["pid"] for node in json.loads((network.directory / "nodes.json").read_text())]
+    with run_on_terminal(network.owner, "sql", "--timeout", TIMEOUT_SECONDS) as terminal:
+        terminal.wait_for_text(PROMPT)
+        # This installs the signal handler.
+        terminal.type_text("SELECT count(*) * 1001 FROM shipments;\r")
+        terminal.wait_for_text("34034")
+        terminal.wait_for_text(PROMPT)
+        try:
+            for pid in pids:
+                os.kill(pid, signal.SIGSTOP)
+            terminal.type_text("SHOW TABLES;\rSELECT 7 * 1001;\r")
+            terminal.wait_for_text("SHOW TABLES;")
+            terminal.wait_for_text("\r\n")
+            wait_until(terminal.interrupt_statement)
+        finally:
+            for pid in pids:
+                os.kill(pid, signal.SIGCONT)
+        terminal.wait_for_text(PROMPT)
+        terminal.type_text("SELECT 8 * 1001;\r")
+        assert b"7007" not in terminal.wait_for_text("8008")
+        terminal.wait_for_text(PROMPT)
+        terminal.type_text(CONTROL_D)
