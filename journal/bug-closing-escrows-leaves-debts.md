@@ -12,4 +12,4 @@
 
 **Cost.** One more read of the state for each table.
 
-**A fault of the first version (N50).** An independent tester of the payment fixes (a model) found that an unreadable account blocked `close`, and that a new field made the accounts of earlier development builds unreadable. The field is now an extension, and `close` goes on without that settlement. The same test and `an_account_without_an_overpayment_keeps_its_encoding` cover them.
+**A fault of the first version (N50).** An independent tester of the payment fixes (a model) found that an unreadable account blocked `close`, and that a new field made the accounts of earlier development builds unreadable. The field is now an extension, and `close` goes on without that settlement. The same test and `an_account_without_an_overpayment_keeps_its_encoding` cover them, and each fails with its part reverted.

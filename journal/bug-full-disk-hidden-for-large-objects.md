@@ -8,6 +8,6 @@ Found by an independent tester of operations (a model).
 
 **Fix.** Those of the temporary file count too, and no further source is asked after one.
 
-**Test.** `test_status_reports_a_disk_that_is_too_full_for_a_large_object`. Before the fix, `status` printed "4 of 4 nodes are ready". The test covers the download. The same change for a replica that builds a block has none.
+**Test.** `test_status_reports_a_disk_that_is_too_full_for_a_large_object`. Before the fix, `status` printed "4 of 4 nodes are ready". That test covers the download. `test_status_reports_a_replica_that_is_too_full_to_build_a_large_block` covers the build: with that part reverted, `status` never shows the full disk.
 
 **Cost.** None.

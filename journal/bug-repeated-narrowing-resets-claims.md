@@ -8,6 +8,6 @@
 
 **Fix.** A statement with options resets claims only if it widens the current grant.
 
-**Test.** `a_grant_that_widens_an_option_resets_claims` in `crates/client/tests/statements/grants.rs` runs each statement twice. Before the fix, that test asserted a reset for a repeated `min_max = true`. The tester's script showed the bug in 3 of 3 cases without the fix, and in none with it.
+**Test.** `a_grant_that_widens_an_option_resets_claims` in `crates/client/tests/statements/grants.rs` runs each statement twice. Before the fix, that test asserted a reset for a repeated `min_max = true`. It now fails there with the fix reverted. The tester's script showed the bug in 3 of 3 cases without the fix, and in none with it.
 
 **Cost.** To reset claims without a change, an owner grants without options.

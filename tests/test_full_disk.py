@@ -117,24 +117,19 @@ def test_load_that_exceeds_all_disks_leaves_the_chain_running(
         network.owner.run_sql("DROP TABLE large")
 
 
-def create_wide_table(network: Network, rows_path: Path) -> None:
-    """Create the table `wide`, and write one block of rows for it, whose object exceeds 32 MiB."""
-    columns = [f"c{index}" for index in range(48)]
+def test_status_reports_a_disk_that_is_too_full_for_a_large_object(tmp_path: Path) -> None:
+    """The table's only object exceeds 32 MiB, so its download goes through a temporary file."""
+    columns, rows_path = [f"c{index}" for index in range(48)], tmp_path / "rows.csv"
     generator = random.Random(0)
     rows = [[str(generator.getrandbits(63))] * len(columns) for _ in range(65_536)]
     rows_path.write_text("".join(",".join(row) + "\n" for row in [columns, *rows]))
-    definitions = ", ".join(f"{name} BIGINT NOT NULL" for name in columns)
-    network.owner.run_sql(f"CREATE TABLE wide ({definitions})")
-
-
-def test_status_reports_a_disk_that_is_too_full_for_a_large_object(tmp_path: Path) -> None:
-    """The table's only object exceeds 32 MiB, so its download goes through a temporary file."""
-    data_directory, log_path, rows_path = tmp_path / "data", tmp_path / "log", tmp_path / "rows.csv"
+    data_directory, log_path = tmp_path / "data", tmp_path / "log"
     with (
         mount_small_file_system(data_directory) as namespace_pid,
         run_network(tmp_path / "network", "--nodes-per-cluster=1") as network,
     ):
-        create_wide_table(network, rows_path)
+        definitions = ", ".join(f"{name} BIGINT NOT NULL" for name in columns)
+        network.owner.run_sql(f"CREATE TABLE wide ({definitions})")
         network.owner.run_command("load", "--timeout", TIMEOUT_SECONDS, "wide", rows_path)
         unit_paths = network.directory.glob("nodes/*/data/units/" + "?" * 64)
         unit_path = max(unit_paths, key=lambda path: path.stat().st_size)
@@ -151,15 +146,16 @@ def test_status_reports_a_disk_that_is_too_full_for_a_large_object(tmp_path: Pat
 
 
 def test_status_reports_a_replica_that_is_too_full_to_build_a_large_block(tmp_path: Path) -> None:
-    rows_path = tmp_path / "rows.csv"
+    """Only the first page has texts. So all pages fit, and the block's temporary file does not."""
+    columns, rows_path = [f"c{index}" for index in range(20)], tmp_path / "rows.csv"
+    rows = [[letter * 27] * len(columns) for letter in "xy"] + [[""] * len(columns)] * 65_534
+    rows_path.write_text("".join(",".join(["id", *row]) + "\n" for row in [columns, *rows]))
     with (
         run_network(tmp_path / "network", "--nodes-per-cluster=1") as network,
-        restart_on_small_disks(network, "size=8m") as mount_paths,
+        restart_on_small_disks(network, "size=32m"),
     ):
-        create_wide_table(network, rows_path)
-        for path in mount_paths:
-            # The remaining 2.5 MiB are within the reserve of a third.
-            (path / "filler").write_bytes(bytes(11 << 19))
+        definitions = ", ".join(f"{name} TEXT" for name in ["id", *columns])
+        network.owner.run_sql(f"CREATE TABLE wide ({definitions})")
         arguments = "load", "--timeout", TIMEOUT_SECONDS, "wide", rows_path
         with network.owner.start_command(*arguments) as load:
             try:
