@@ -27,3 +27,9 @@ A shorter lifetime was rejected: a paused load would lose its capacity sooner, a
 
 - Common values still count twice if the paused write published none: an `INSERT`, a load below that quarter, one that stops while it publishes, or one beyond the table's 8 sets and 524,288 fingerprints. The blocked write proceeds within 120 s.
 - A writer with a modified client can shrink a reservation with which another has declared an overlap. A third write can then take that capacity.
+
+**A failed attempt.** With every load and large `INSERT` publishing its fingerprints, that test passed. The change was undone:
+
+- Eight paused loads of 1,100 values then held all of a table's sets. A paused load of 200,000 could publish none, and blocked a load of the same values, which succeeds today.
+- Those eight loads took 6.4 s of simulated time in place of 4.8 s, and `load_work.rs` failed with 888,223 allocations for one batch, against about 572,584.
+- Every aborted load would let anyone test guesses of values that it never added.

@@ -12,4 +12,4 @@
 
 **Cost.** A rule of format 3. Tables can take 5% more of the budget.
 
-**What remains.** A load still fails halfway if the state grows by more than that 5% beyond its plan, as through a concurrent large load. Counting all reservations would let a paused load, or a free key under a `PUBLIC` grant, block the writes to every table.
+**What remains.** A load still fails halfway if the state grows by more than that 5% beyond its plan, as through a concurrent large load. Counting all reservations would let a paused load, or a free key under a `PUBLIC` grant, block the loads of every table. `of_concurrent_loads_above_the_limit_the_refused_one_adds_no_value` is expected to fail.

@@ -228,7 +228,7 @@ impl State {
         };
         let budget_bytes = get_budget_bytes();
         check_capacity(
-            "sessions and other entries without credits, which limit the use of PUBLIC grants and",
+            "sessions and other entries without credits (a limit on keys that rely on a PUBLIC grant)",
             self.estimate_entry_bytes(EntryCategory::Activity)
                 + self.estimate_entry_bytes(EntryCategory::EmptyAccount),
             compute_share(budget_bytes, percent),

@@ -548,3 +548,77 @@ fn a_load_near_the_limit_adds_all_of_its_values_or_none() {
     let accepted_count = (1_001..2_200).rev().step_by(10).find(&mut load_values);
     assert!((1_500..1_600).contains(&accepted_count.unwrap()));
 }
+
+/// An open bug: journal/bug-state-limit-stops-load-halfway.md.
+#[test]
+#[should_panic(expected = "an accepted load is refused")]
+fn of_concurrent_loads_above_the_limit_the_refused_one_adds_no_value() {
+    let mut chain = TestChain::new(4, 1);
+    let mut tables = Vec::from(["t", "u"].map(|name| create_table(&mut chain, name)));
+    report_budgets(&mut chain, [1; 4]);
+    tables.retain(|table| register_load_batch(&mut chain, *table, 0..10, 1_400).is_ok());
+    for table in tables {
+        register_load_batch(&mut chain, table, 10..1_400, 1_400)
+            .expect("an accepted load is refused");
+    }
+}
+
+/// An open bug: journal/bug-entries-skip-state-limit.md.
+#[test]
+#[should_panic(expected = "other keys have used up the share")]
+fn free_keys_do_not_block_a_new_writer_of_another_table() {
+    let mut chain = TestChain::new(4, 1);
+    let table = create_public_table(&mut chain);
+    fill_with_free_keys(&mut chain, |chain, x| settle_answers(chain, table, x, 1));
+    execute_operations(&mut chain, 0, vec![Operation::DropTable { table }]).unwrap();
+    let table = create_public_table(&mut chain);
+    (chain.state.check_batch(table, &build_first_batch(500, 0)))
+        .expect("other keys have used up the share");
+}
+
+/// An open bug: journal/bug-entries-skip-state-limit.md.
+#[test]
+#[should_panic(expected = "the entries exceed the budget")]
+fn dropped_tables_do_not_outgrow_the_budget() {
+    const ENTRY_BYTES: usize = 768;
+    let mut chain = TestChain::new(4, 1);
+    let column = Column::new("x", DataType::Integer, Role::Dimension);
+    let (name, schema) = (String::from("t"), TableSchema::new(vec![column]).unwrap());
+    for _ in 0..20 {
+        report_budgets(&mut chain, [1; 4]);
+        let first_id = chain.state.get_totals().created_table_count;
+        let operations = (first_id..first_id + 40).map(TableId).flat_map(|table| {
+            let (name, schema) = (name.clone(), schema.clone());
+            [
+                Operation::CreateTable { name, schema },
+                Operation::DropTable { table },
+            ]
+        });
+        _ = execute_operations(&mut chain, 0, operations.collect());
+    }
+    let dropped_tables = (chain.state).list_dropped_tables(derive_user_key(0).identity());
+    let revenues = (dropped_tables.iter()).filter_map(|table| chain.state.get_revenue(*table));
+    let byte_count = (dropped_tables.len() + revenues.count()) * ENTRY_BYTES;
+    assert!(byte_count <= 1 << 20, "the entries exceed the budget");
+}
+
+/// An open bug: journal/bug-metadata-quota-exceeds-small-nodes.md.
+#[test]
+#[should_panic(expected = "the metadata quota is refused")]
+fn the_default_budget_of_one_thread_admits_the_metadata_quota_as_short_texts() {
+    let (mut chain, owner) = (TestChain::new(4, 1), derive_user_key(0));
+    let data_type = DataType::Varchar { max_length: None };
+    let columns = (0..28).map(|index| Column::new(format!("c{index}"), data_type, Role::Dimension));
+    let table = chain.create_table(&owner, "t", TableSchema::new(columns.collect()).unwrap());
+    let operation = Operation::ReserveValues {
+        table,
+        nonce: [0; 16],
+        overlap: None,
+        usage: DictionaryUsage {
+            value_counts: (0..28).map(|index| (index, 260_000)).collect(),
+            byte_count: 125 << 20,
+        },
+    };
+    report_budgets(&mut chain, [1_024; 4]);
+    (chain.execute_operation(&owner, operation)).expect("the metadata quota is refused");
+}

@@ -527,7 +527,11 @@ impl Billing {
                         .get_aggregate_terms(id.table, Grantee::Key(id.buyer)))
                     .is_some()
             };
+            // The ledger refuses a first settlement without an escrow while such keys fill their share.
             let is_active = record.is_some()
+                && (escrow != Escrow::default()
+                    || buyer_count <= MAX_TRACKED_BUYERS / 16
+                    || is_identified())
                 || buyer.last_query_day >= today && buyer_count <= MAX_IDLE_BUYERS
                 || buyer.account.unpaid_count > 0
                     && (buyer_count <= MAX_TRACKED_BUYERS / 16 || is_identified());
