@@ -136,8 +136,11 @@ fn parse_grouped_number(
         );
         let is_leading_group =
             |group: &str| (1..=3).contains(&group.len()) && !group.starts_with('0');
+        let is_digits = |group: &&str| group.bytes().all(|byte| byte.is_ascii_digit());
         if groups.len() > 1
-            && !(is_leading_group(groups[0]) && groups[1..].iter().all(|group| group.len() == 3))
+            && !(groups.iter().all(is_digits)
+                && is_leading_group(groups[0])
+                && groups[1..].iter().all(|group| group.len() == 3))
         {
             return Err(NumberError::Syntax);
         }

@@ -663,3 +663,20 @@ fn digits_after_a_date_and_a_hyphen_are_no_offset() {
     let content = "at\n2024-01-05 10:30-05\n2024-01-05+01:00\n2024-01-05 -05:00\n";
     assert_eq!(count_rows("at TIMESTAMPTZ", content, &options), Ok(3));
 }
+
+#[test]
+fn an_exponent_is_no_group_of_digits() {
+    let count = |number, decimal_separator| {
+        let options = ReadOptions {
+            decimal_separator,
+            ..ReadOptions::default()
+        };
+        let content = format!("x;y\n{number};1\n");
+        count_rows("x DECIMAL(12, 2), y INT", content, &options)
+    };
+    assert_error(count("1.5e2", Some(b',')), "is not a number");
+    assert_error(count("1,5E2", Some(b'.')), "is not a number");
+    assert_error(count("1 5e2", None), "is not a number");
+    assert_eq!(count("1,5e2", Some(b',')), Ok(1));
+    assert_eq!(count("1.234,5e2", Some(b',')), Ok(1));
+}
