@@ -1,19 +1,26 @@
-# N93: A long query never finishes while a stream changes its plan
+# N93: A long query never finished while a stream changed its plan
 
-**Open.**
+**Partly fixed.**
 
 **Found by** an independent tester of the core (a model).
 
-**Symptom.** A query with `vessel LIKE '%1%'` took 30 s on a static table. While a stream added a new vessel every 3 s, it proved the whole table again and again, and timed out. A comparison with a maximum that the stream raises does the same. No wrong or stale answer is returned.
+**Symptom.** A query with `vessel LIKE '%1%'` took 30 s on a static table. While a stream added a new vessel every 3 s, it proved the whole table again and again, and timed out. No wrong or stale answer was returned.
 
-**Cause.** An answer that is over 10 s old is repeated at a newer header, which is fast only if its pieces are cached. A piece's statement has the whole plan, and the plan has the function's value for every dictionary code, or the subquery's result.
+**Cause.** An answer that is over 10 s old is repeated at a newer header, which is fast only if its pieces are cached. A piece's statement had the plan's value for every dictionary code.
 
-**Why it is open.** These fixes were reasoned about, and not built.
+**Fix.** From format 3, a piece may name a code limit for each dimension that the plan looks up. Its statement ignores the plan beyond the limit, and a range check proves that none of its rows has a greater code. The verifier builds that statement from the current plan and header as before, so freshness, the order of answers and what the final proof binds are unchanged, and any limit is sound. Workers name the dictionary's length, which is public.
 
-| Fix | Why not |
+A client asks for such pieces only when a statement's plan differs from its earlier one on new codes alone. It sends the first lengths, by which it picks the coordinator and nodes find cached pieces. Other queries have the same requests and proofs as before.
+
+| Alternative | Why not |
 |---|---|
-| Cut the look-up at the dictionary's length when each unit was sealed | That length is not certified. Each piece would need its own circuit, with outputs that still merge. It does not help the subquery |
+| Certify each unit's dictionary lengths | Units of formats 1 and 2 would have none |
+| Prove that a unit existed at an older header | Saved answers would need a second header, whose state nodes no longer have |
+| Restrict the plan before lowering it | A condition on two columns can fold to one on a single column, which a unit's bounds would then wrongly decide |
 | Group by the dimension, and finish on the client | An aggregate grant denies finer groups than the query's |
-| Keep the first plan | It is wrong for rows with new values |
 
-**Test.** `a_repeated_query_reuses_its_pieces_after_a_new_dimension_value` shows the cause, and is expected to fail.
+**What remains open.** A plan that changes for old rows has no valid old piece. That is a comparison with a subquery whose result the stream changes, a join to a changing small table, and a group key or extreme such as `lower(vessel)`, whose labels are numbered in sorted order. Numbering labels by first use would fix the group keys, but changes the plans of format 3, and was not built.
+
+**Tests.** `a_repeated_query_reuses_its_pieces_after_a_new_dimension_value` failed without the fix. It summed the proved rows, which a hedged job pushed over its limit once, so it now counts the repetitions that prove the table: 3 of 12. `circuit/src/tests/code_limits.rs` has provers that understate a limit, also with a filter that folds to a constant, with forged limbs and over a rollup. `pieces_with_code_limits_give_exact_answers_and_bind_their_limits` changes the limits of a saved answer. Two tests in `warehouse/known_issues.rs` show what remains.
+
+**Cost.** The table is proved twice, since the first attempt has no limits, and once more if the plan changes its form, as when the first value fails a filter. On 7 million rows beside a new value every 2 s, a query whose pieces take 12 s finished in 30 s. Such pieces have one more range check a row for each dimension, and only requests with the same first lengths share them.

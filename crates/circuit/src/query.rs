@@ -86,7 +86,7 @@ impl QueryCircuit {
             return Err(ProgramError::UnsupportedGeometry(geometry).into());
         }
         // Rounded sizes keep piece statements stable while dictionaries grow.
-        let round_up = |column| u32::MAX.unbounded_shr(get_max_code(column).leading_zeros());
+        let round_up = |column| round_code_limit(get_max_code(column));
         let mut bounds = TableBounds::new(schema, round_up, days);
         if plan.validate(&bounds).is_err() {
             bounds = TableBounds::new(schema, &get_max_code, days);
@@ -325,6 +325,11 @@ impl Requirement {
             _ => None,
         }
     }
+}
+
+/// Returns the greatest code with as many bits as `max_code`.
+pub(crate) fn round_code_limit(max_code: u32) -> u32 {
+    u32::MAX.unbounded_shr(max_code.leading_zeros())
 }
 
 /// Returns whether an aggregate grant without opt-ins allows the validated `plan`. Other plans need

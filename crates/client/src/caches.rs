@@ -16,17 +16,18 @@ use parking_lot::Mutex;
 use tallyhouse_circuit::VerifiedPiece;
 use tallyhouse_commit::VerifierKey;
 use tallyhouse_ledger::{Header, Replication, TableId, TableName};
-use tallyhouse_plan::QueryPlan;
+use tallyhouse_plan::{CodeLimits, QueryPlan};
 use tallyhouse_primitives::{Digest, NodeId, codec};
 use tallyhouse_sql::PlanOutput;
 use tallyhouse_verifier::{CompiledQuery, KnownPieces, PieceCache, verify_decoded_answer};
 
-use crate::{ClientError, catalog::PlanAnswer, remote::PurchaseQueue};
+use crate::{ClientError, catalog::PlanAnswer, plan_changes::FirstPlans, remote::PurchaseQueue};
 
 /// Repair replaces a coordinator after 30 s of failed audits, so a cached list misses at most one
 /// round of replacements.
 const COORDINATOR_LIST_LIFETIME: Duration = Duration::from_secs(30);
 const MAX_CACHED_PIECES: u64 = 1_024;
+const MAX_CACHED_STATEMENTS: u64 = 4_096;
 const MAX_CACHED_TABLES: u64 = 1_024;
 const RELEASE_TABLE_TIMEOUT: Duration = Duration::from_secs(3_600);
 const MAX_KNOWN_PIECE_BYTES: u64 = 16 << 20;
@@ -37,8 +38,9 @@ pub(crate) struct PlanRequest {
     pub query: CompiledQuery,
     /// A finer plan of the same statement, whose pieces this one shares.
     pub source_plan: Option<QueryPlan>,
-    /// That of `source_plan`, if there is one.
+    /// That of `source_plan`, if there is one. It ignores the codes above `first_dictionary_lengths`.
     pub plan_id: Digest,
+    pub first_dictionary_lengths: CodeLimits,
     pub known_pieces: Arc<KnownPieces>,
 }
 
@@ -54,6 +56,8 @@ pub(crate) struct QueryCaches {
     pub coordinators: Cache<TableId, (Vec<NodeId>, Replication)>,
     /// The tables that have begun a query under an aggregate grant, which needs a release point.
     pub release_tables: Cache<TableName, ()>,
+    /// By statement and table.
+    pub first_plans: Cache<(Digest, TableId), Arc<Mutex<FirstPlans>>>,
     pub purchase_queues: Mutex<HashMap<NodeId, Arc<PurchaseQueue>>>,
 }
 
@@ -71,6 +75,7 @@ impl QueryCaches {
         let answers = build_lru_cache(MAX_CACHED_ANSWER_BYTES);
         Self {
             verifier_key,
+            first_plans: build_lru_cache(MAX_CACHED_STATEMENTS).build(),
             purchase_queues: Mutex::default(),
             pieces: build_lru_cache(MAX_CACHED_PIECES).build(),
             known_pieces: build_lru_cache(MAX_KNOWN_PIECE_BYTES)

@@ -43,6 +43,7 @@ pub use write::{
     TableWriter, WriteError, WritePart, find_earlier_load, find_invalid_writer, insert_range,
 };
 
+mod plan_changes;
 mod price_limit;
 mod profile;
 

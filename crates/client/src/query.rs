@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use tallyhouse_primitives::Digest;
 use tallyhouse_sql::{Bindings, Catalog, NamedRelation, Query, QueryOutput, TableName};
 use tallyhouse_verifier::check_freshness;
 use tokio::time::Instant;
@@ -29,6 +30,8 @@ pub(crate) struct Attempt {
     pub minimum: HeaderMinimum,
     /// The start of the statement.
     pub start: Instant,
+    /// Of a query's text and parameters.
+    pub statement_digest: Digest,
 }
 
 impl Attempt {
@@ -38,6 +41,7 @@ impl Attempt {
             purchases: Arc::default(),
             slow_downloads: Arc::default(),
             start: Instant::now(),
+            statement_digest: Digest::default(),
             minimum: HeaderMinimum {
                 height: client.session().get_write_height()?,
                 timestamp_ms: 0,
@@ -132,7 +136,13 @@ impl Client {
         deadline: Instant,
     ) -> Result<QueryResponse, ClientError> {
         let session = self.session();
-        let mut attempt = Attempt::new(self)?;
+        let mut attempt = Attempt {
+            statement_digest: Digest::hash_value(
+                "tallyhouse/statement/v1",
+                &(sql, &bindings.parameters),
+            ),
+            ..Attempt::new(self)?
+        };
         let mut stale: Option<(QueryOutput, QueryRecord)> = None;
         loop {
             let stale_record = stale.as_ref().map(|(_, record)| record);

@@ -15,8 +15,8 @@ use std::{
 use bytes::Bytes;
 pub(crate) use purchase::{PurchaseQueue, Purchases};
 use tallyhouse_ledger::{Access, StateProof, StateQuery, TableId, TableName};
-use tallyhouse_plan::{QueryPlan, ViewDefinition};
-use tallyhouse_primitives::NodeId;
+use tallyhouse_plan::{CodeLimits, QueryPlan, ViewDefinition};
+use tallyhouse_primitives::{Digest, NodeId};
 use tallyhouse_rpc::{
     AttemptError, ErrorClass,
     messages::{
@@ -37,6 +37,7 @@ use crate::{
     charge::Charge,
     delivery::Delivery,
     error::NODE_OVERLOADED_SQLSTATE,
+    plan_changes::list_dictionary_lengths,
     price_limit::PriceLimit,
     query::Attempt,
     routing::{SlowDownloads, rank_coordinators},
@@ -78,6 +79,7 @@ pub(crate) struct RemoteSource<'a> {
     slow_downloads: Arc<SlowDownloads>,
     minimum: HeaderMinimum,
     start: Instant,
+    statement_digest: Digest,
     deadline: Instant,
     /// The first table that was read, and the height that it selected.
     header: Mutex<Option<(TableName, u64)>>,
@@ -108,6 +110,7 @@ impl<'a> RemoteSource<'a> {
             slow_downloads,
             minimum,
             start,
+            statement_digest,
         }: Attempt,
         deadline: Instant,
     ) -> Self {
@@ -122,6 +125,7 @@ impl<'a> RemoteSource<'a> {
             minimum,
             deadline,
             start,
+            statement_digest,
             header: Mutex::default(),
             pending_replies: RwLock::default(),
             plans: Default::default(),
@@ -170,6 +174,17 @@ impl<'a> RemoteSource<'a> {
         source
     }
 
+    /// Returns the `first_dictionary_lengths` and the `plan_id` of a request for the pieces of `plan`.
+    fn identify_plan(&self, table: &TableSnapshot, plan: &QueryPlan) -> (CodeLimits, Digest) {
+        let lengths = list_dictionary_lengths(&table.table, plan);
+        let change = (!lengths.is_empty()).then(|| {
+            let key = (self.statement_digest, table.table.id);
+            let first_plans = self.caches.first_plans.get_with(key, Arc::default);
+            first_plans.lock().record_plan(plan, lengths)
+        });
+        (change.flatten()).unwrap_or_else(|| (CodeLimits::new(), compute_plan_id(table, plan)))
+    }
+
     async fn request_answer(
         &self,
         table: &TableSnapshot,
@@ -184,11 +199,13 @@ impl<'a> RemoteSource<'a> {
         {
             return Ok(answer);
         }
-        let plan_id = compute_plan_id(table, source_plan.as_ref().unwrap_or(plan));
+        let (first_dictionary_lengths, plan_id) =
+            self.identify_plan(table, source_plan.as_ref().unwrap_or(plan));
         let query = Arc::new(PlanRequest {
             query: compile_query(self.session.genesis(), table, plan)?,
             source_plan,
             plan_id,
+            first_dictionary_lengths,
             known_pieces: self.caches.get_known_pieces(plan_id),
         });
         let mut claim = self.prepare_claim(table, plan, query.source_plan.as_ref())?;
@@ -404,6 +421,7 @@ impl<'a> RemoteSource<'a> {
         let request = QueryRequest {
             coordinator,
             nonce: rand::random(),
+            first_dictionary_lengths: query.first_dictionary_lengths.clone(),
             height: table.header().height,
             claim_height: claim_height.max(self.wallet.get_funds_height(table_id)),
             table: table_id,

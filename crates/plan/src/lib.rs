@@ -2,6 +2,7 @@
 
 mod allowance;
 mod bounds;
+mod code_limits;
 mod expression;
 mod facts;
 mod policy;
@@ -13,6 +14,7 @@ mod step;
 
 pub use allowance::{DimensionAllowance, DimensionUse, SMALL_TABLE_ROW_LIMIT, allows_breakdown};
 pub use bounds::{Interval, TableBounds};
+pub use code_limits::CodeLimits;
 pub use expression::{Expr, MAX_EXPRESSION_DEPTH, Operand};
 pub use facts::{ColumnDays, FilterOutcome, RowFacts, RowSet};
 pub use policy::{AggregatePolicy, PolicyExtensions, PolicyViolation, format_column_sets};

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use tallyhouse_ledger::{AggregateTerms, Privilege, Rejection, State, StateReader, Table};
-use tallyhouse_plan::DimensionUse;
+use tallyhouse_plan::{CodeLimits, DimensionUse, QueryPlan};
 use tallyhouse_primitives::{Digest, Signed};
 use tallyhouse_rpc::{
     Chain, Finalized, RpcError,
@@ -38,6 +38,8 @@ pub struct AdmittedQuery {
     pub awaited_claim: Option<DimensionUse>,
     /// Names the table, its format and the plan whose partial results the pieces hold.
     pub plan_id: Digest,
+    /// As `plan_id`, but equal for plans that differ only above [`QueryRequest::first_dictionary_lengths`].
+    pub stable_plan_id: Digest,
     /// That of `compiled`.
     pub context: Digest,
     pub ticket: Arc<Ticket>,
@@ -130,11 +132,18 @@ impl QueryService {
             sizes,
             view_ids,
         ));
+        let plan_id = Digest::hash_value(
+            "tallyhouse/plan-id/v3",
+            &(table.id, table.head.get_format_version(), piece_plan),
+        );
         let mut query = AdmittedQuery {
-            plan_id: Digest::hash_value(
-                "tallyhouse/plan-id/v3",
-                &(table.id, table.head.get_format_version(), piece_plan),
-            ),
+            plan_id,
+            stable_plan_id: compute_stable_plan_id(
+                &table,
+                piece_plan,
+                &message.first_dictionary_lengths,
+            )?
+            .unwrap_or(plan_id),
             context: compiled.context(),
             views,
             request,
@@ -173,6 +182,28 @@ impl QueryService {
     }
 }
 
+/// Returns `None` if `first_lengths` is empty.
+fn compute_stable_plan_id(
+    table: &Table,
+    plan: &QueryPlan,
+    first_lengths: &CodeLimits,
+) -> Result<Option<Digest>, RpcError> {
+    if first_lengths.is_empty() {
+        return Ok(None);
+    }
+    let columns = plan.list_lookup_columns(&table.definition.schema);
+    if table.head.get_format_version() < 3 || !first_lengths.keys().eq(&columns) {
+        return Err(RpcError::invalid(format!(
+            "first_dictionary_lengths needs format 3, and must name the columns {columns:?}"
+        )));
+    }
+    let content = (table.id, plan.compute_restricted_digest(first_lengths));
+    Ok(Some(Digest::hash_value(
+        "tallyhouse/stable-plan-id/v3",
+        &content,
+    )))
+}
+
 /// Checks that `block` is fresh, and the request's signer and coordinator against the latest state.
 pub(crate) fn check_access(
     chain: &Chain,
@@ -209,6 +240,20 @@ pub(crate) fn check_access(
 }
 
 impl AdmittedQuery {
+    /// Returns whether the request asks for pieces with code limits.
+    pub fn has_code_limits(&self) -> bool {
+        !self.request.message.first_dictionary_lengths.is_empty()
+    }
+
+    /// Returns the limits of a new piece. They are the lengths of the dictionaries, and so are public.
+    pub fn list_code_limits(&self) -> CodeLimits {
+        let head = &self.compiled.table().head;
+        let columns = self.request.message.first_dictionary_lengths.keys();
+        columns
+            .map(|x| (*x, head.get_dictionary(*x).length))
+            .collect()
+    }
+
     /// Fails if workers would refuse the request's header by now.
     pub fn check_header_age(&self, chain: &Chain) -> Result<(), RpcError> {
         check_freshness(

@@ -67,6 +67,14 @@ impl<T: Send + Sync + 'static> ProofCache<T> {
             .0
     }
 
+    pub fn replace_value(&self, key: Digest, value: Arc<T>, byte_count: usize) {
+        self.values.insert(key, (value, byte_count));
+    }
+
+    pub fn remove_value(&self, key: &Digest) {
+        self.values.invalidate(key);
+    }
+
     /// Returns whether the value of `key` is stored or being computed.
     pub fn has_key(&self, key: &Digest) -> bool {
         self.get_state(key) != JobState::Missing

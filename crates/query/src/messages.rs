@@ -5,7 +5,7 @@ use std::{marker::PhantomData, sync::Arc};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyhouse_circuit::{FinalProof, MergeSecret, MergeStatement, PieceProof, PieceSecret};
 use tallyhouse_ledger::UnitId;
-use tallyhouse_plan::QueryResult;
+use tallyhouse_plan::{CodeLimits, QueryResult};
 use tallyhouse_primitives::codec;
 use tallyhouse_rpc::messages::query::MAX_REPLY_BYTES;
 use tallyhouse_views::Cover;
@@ -23,6 +23,8 @@ pub struct PieceId(pub Vec<UnitId>);
 /// The proof of a piece or a merge, with its hidden partial result.
 #[derive(Serialize, Deserialize)]
 pub struct ProvedPiece {
+    #[serde(with = "codec::Extension::<3>")]
+    pub code_limits: CodeLimits,
     /// One for each unit of the piece.
     pub covers: Vec<Option<Cover>>,
     pub proof: PieceProof,

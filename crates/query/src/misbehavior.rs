@@ -53,6 +53,7 @@ impl QueryService {
                     .ok()?;
             Some(Arc::new(AdmittedQuery {
                 plan_id: query.plan_id,
+                stable_plan_id: query.stable_plan_id,
                 context: compiled.context(),
                 encoded_request: Default::default(),
                 ticket: query.ticket.clone(),

@@ -13,7 +13,7 @@ use tallyhouse_ledger::{Rejection, State, StateReader, Unit, ViewAttestation, Vi
 use tallyhouse_materializer::{
     Demand, Materializer, Selection, UsableView, ViewReader, ViewStore, list_usable_views,
 };
-use tallyhouse_plan::{ColumnDays, RowFacts};
+use tallyhouse_plan::{CodeLimits, ColumnDays, RowFacts};
 use tallyhouse_primitives::{Digest, Geometry, Identity, Level};
 use tallyhouse_rpc::RpcError;
 use tallyhouse_schema::{Dictionaries, VectorIndex};
@@ -136,8 +136,13 @@ impl UsableViews {
     }
 
     /// Returns [`PieceTask::cache_key`](crate::worker::PieceTask), given the digest of the statement
-    /// without views.
-    pub fn compute_cache_key(&self, piece: &PieceUnits, statement_digest: Digest) -> Digest {
+    /// without views. A plan that changes with the dictionaries is named by its `stable_plan_id`.
+    pub fn compute_cache_key(
+        &self,
+        piece: &PieceUnits,
+        statement_digest: Digest,
+        stable_plan_id: Option<Digest>,
+    ) -> Digest {
         let facts = Vec::from_iter(piece.units.iter().map(|x| self.describe_unit(x)));
         let mut candidates = Vec::new();
         for (index, (unit, facts)) in piece.units.iter().zip(&facts).enumerate() {
@@ -148,6 +153,9 @@ impl UsableViews {
         }
         // Parts of any of the units can share a scan, which then spans the days between them.
         let expressions = (!candidates.is_empty()).then(|| {
+            if let Some(id) = stable_plan_id {
+                return (id, id);
+            }
             let union = RowFacts::unite(&facts);
             let terms = self.query.circuit().compute_terms_digest(&union);
             (terms, self.query.filter().compute_digest(&union.days))
@@ -263,6 +271,7 @@ impl QueryService {
         &self,
         query: &AdmittedQuery,
         piece: &PieceUnits,
+        code_limits: &CodeLimits,
     ) -> Result<PieceSources, RpcError> {
         let usable = &query.views;
         let first_sum = usable.query.table().head.vector_count;
@@ -271,7 +280,7 @@ impl QueryService {
         let build_sources = |views: Vec<Option<ChosenView>>| {
             let covers = (views.iter()).map(|x| Some(usable.prove_cover(x.as_ref()?, is_read)));
             let (statement, sources) =
-                query.build_statement(&manifest_units, &Vec::from_iter(covers))?;
+                query.build_statement(&manifest_units, &Vec::from_iter(covers), code_limits)?;
             Ok(PieceSources {
                 statement,
                 sources,

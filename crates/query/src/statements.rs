@@ -7,13 +7,16 @@ use tallyhouse_circuit::{
     TreeStorage,
 };
 use tallyhouse_ledger::ManifestUnit;
+use tallyhouse_plan::CodeLimits;
 use tallyhouse_primitives::Digest;
 use tallyhouse_rpc::RpcError;
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_verifier::{AnswerError, Source, count_result_row_bytes};
 use tallyhouse_views::Cover;
 
-use crate::{admission::AdmittedQuery, scheduler::JobCost, units::PieceUnits};
+use crate::{
+    admission::AdmittedQuery, messages::ProvedPiece, scheduler::JobCost, units::PieceUnits,
+};
 
 /// A prover holds its result as rows, as evaluated cells and as public columns.
 const RESULT_COPY_COUNT: u64 = 3;
@@ -60,29 +63,49 @@ impl AdmittedQuery {
         &self,
         units: &[ManifestUnit],
         covers: &[Option<Cover>],
+        code_limits: &CodeLimits,
     ) -> Result<(PieceStatement, Vec<Source>), AnswerError> {
         let (units, vectors) = (
             Vec::from_iter(units),
             &self.compiled.manifest_query().vectors,
         );
-        (self.compiled).build_covered_statement(&units, vectors, covers, &self.views.bound)
+        (self.compiled).build_covered_statement(
+            &units,
+            vectors,
+            covers,
+            code_limits,
+            &self.views.bound,
+        )
     }
 
-    /// Returns whether this query derives the statement with `statement_digest` from `covers`, as its
+    /// Returns whether this query derives the statement with `statement_digest` for `proved`, as its
     /// verifier will. That is the condition for reusing a proof of that statement.
     pub fn has_statement(
         &self,
         piece: &PieceUnits,
-        covers: &[Option<Cover>],
+        proved: &ProvedPiece,
         statement_digest: Digest,
     ) -> bool {
-        let built = self.build_statement(&piece.project_units(self), covers);
+        let built = self.build_statement(
+            &piece.project_units(self),
+            &proved.covers,
+            &proved.code_limits,
+        );
         built.is_ok_and(|(statement, _)| statement.digest() == statement_digest)
     }
 
     /// Returns the statement that reads no view.
     pub fn build_raw_statement(&self, units: &[ManifestUnit]) -> Result<PieceStatement, RpcError> {
-        let built = self.build_statement(units, &vec![None; units.len()]);
+        self.build_limited_statement(units, &self.list_code_limits())
+    }
+
+    /// As [`Self::build_raw_statement`], with other `code_limits` than those of a new piece.
+    pub fn build_limited_statement(
+        &self,
+        units: &[ManifestUnit],
+        code_limits: &CodeLimits,
+    ) -> Result<PieceStatement, RpcError> {
+        let built = self.build_statement(units, &vec![None; units.len()], code_limits);
         Ok(built.map_err(RpcError::invalid)?.0)
     }
 

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tallyhouse_circuit::{Cut, FinalProof, PieceProof};
 use tallyhouse_ledger_types::{ManifestProof, ViewId};
-use tallyhouse_plan::{Cell, QueryPlan, QueryResult, ResultRow, TableBounds};
+use tallyhouse_plan::{Cell, CodeLimits, QueryPlan, QueryResult, ResultRow, TableBounds};
 use tallyhouse_primitives::{I256, codec};
 use tallyhouse_schema::VectorIndex;
 use tallyhouse_views::{Cover, ViewLayout};
@@ -46,6 +46,9 @@ pub struct Answer<R = QueryResult> {
 /// A proof over some units. A [`PieceProof`] outputs a hidden partial result.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Piece<P = PieceProof> {
+    /// The proof also shows that no row has a greater code, and ignores the plan's values for those.
+    #[serde(with = "codec::Extension::<3>")]
+    pub code_limits: CodeLimits,
     /// Indexes into the manifest's units.
     pub unit_indexes: Vec<u32>,
     /// For each unit, the parts of a view that are read in place of its rows.
@@ -84,6 +87,7 @@ pub struct RangeStep {
 impl From<FinalProof> for FinalStep {
     fn from(proof: FinalProof) -> Self {
         Self::Whole(Piece {
+            code_limits: CodeLimits::new(),
             unit_indexes: Vec::new(),
             covers: Vec::new(),
             proof,

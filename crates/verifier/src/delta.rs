@@ -49,7 +49,11 @@ trait Step: Clone {
 
 impl Step for Piece {
     fn compute_digest(&self) -> Digest {
-        Digest::hash_value("tallyhouse/known-piece/v1", &(&self.covers, &self.proof))
+        let digest = Digest::hash_value("tallyhouse/known-piece/v1", &(&self.covers, &self.proof));
+        match self.code_limits.is_empty() {
+            true => digest,
+            false => Digest::hash_value("tallyhouse/known-piece/v3", &(digest, &self.code_limits)),
+        }
     }
 
     fn get_input_indexes(&mut self) -> &mut Vec<u32> {

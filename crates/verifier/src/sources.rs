@@ -2,9 +2,9 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallyhouse_circuit::{PieceStatement, Rollup};
+use tallyhouse_circuit::{CircuitError, PieceStatement, Rollup};
 use tallyhouse_ledger_types::{ManifestUnit, ViewId};
-use tallyhouse_plan::{ColumnDays, RowFacts, RowSet};
+use tallyhouse_plan::{CodeLimits, ColumnDays, RowFacts, RowSet};
 use tallyhouse_primitives::Digest;
 use tallyhouse_schema::{ColumnIndex, DayRange, UnitInfo, VectorIndex};
 use tallyhouse_views::{Cover, CoverError, PartVectors, SortOrder, ViewLayout, format1};
@@ -100,6 +100,7 @@ impl CompiledQuery {
         units: &[&ManifestUnit],
         vectors: &BTreeSet<VectorIndex>,
         covers: &[Option<Cover>],
+        code_limits: &CodeLimits,
         views: &BTreeMap<ViewId, BoundView>,
     ) -> Result<(PieceStatement, Vec<Source>), AnswerError> {
         if covers.len() != units.len() {
@@ -107,6 +108,9 @@ impl CompiledQuery {
                 expected: units.len(),
                 actual: covers.len(),
             });
+        }
+        if !code_limits.is_empty() && self.table().head.get_format_version() < 3 {
+            return Err(CircuitError::MalformedProof("code limits need format 3").into());
         }
         let is_format1 = self.table().head.get_format_version() == 1;
         let (circuit, geometry) = (self.circuit(), self.circuit().geometry());
@@ -173,7 +177,9 @@ impl CompiledQuery {
         };
         let statement = match is_format1 {
             true => circuit.build_rollup_statement(&infos, get_rollup, get_commitment),
-            false => circuit.build_bounded_statement(&row_sets, get_rollup, get_commitment),
+            false => {
+                circuit.build_limited_statement(&row_sets, code_limits, get_rollup, get_commitment)
+            }
         };
         Ok((
             statement?,

@@ -87,16 +87,26 @@ pub fn verify_decoded_answer(
     if answer.pieces.iter().any(|x| x.unit_indexes.is_empty()) {
         return Err(AnswerError::EmptyPiece);
     }
-    let mut scans = Vec::from_iter(answer.pieces.iter().map(|x| (&x.unit_indexes, &x.covers)));
+    let mut scans = Vec::from_iter(
+        answer
+            .pieces
+            .iter()
+            .map(|x| (&x.unit_indexes, &x.covers, &x.code_limits)),
+    );
     if let FinalStep::Whole(step) = &answer.final_step {
-        scans.push((&step.unit_indexes, &step.covers));
+        scans.push((&step.unit_indexes, &step.covers, &step.code_limits));
     }
     query.retain_covered_units(&mut manifest.units, |unit| unit.info);
-    let cover = resolve_cover(scans.iter().map(|(indexes, _)| *indexes), &manifest.units)?;
+    let cover = resolve_cover(scans.iter().map(|(indexes, ..)| *indexes), &manifest.units)?;
     let mut statements = Vec::new();
-    for ((_, covers), units) in scans.into_iter().zip(cover) {
-        let (statement, _) =
-            query.build_covered_statement(&units, &manifest_query.vectors, covers, &views)?;
+    for ((_, covers, code_limits), units) in scans.into_iter().zip(cover) {
+        let (statement, _) = query.build_covered_statement(
+            &units,
+            &manifest_query.vectors,
+            covers,
+            code_limits,
+            &views,
+        )?;
         statements.push(statement);
     }
     verify_tree(key, query, answer, &statements, cache)?;

@@ -2,6 +2,7 @@
 
 mod audit;
 mod coarsening;
+mod code_check;
 mod code_search;
 mod comparisons;
 mod deferral;

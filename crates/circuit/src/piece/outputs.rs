@@ -46,6 +46,9 @@ pub(crate) fn read_scans<'a>(
         scans, partials, ..
     } = statement;
     builder.set_version(statement.version);
+    for check in &statement.code_checks {
+        check.assert_limit(builder);
+    }
     if scans.is_empty() {
         return Vec::new();
     }

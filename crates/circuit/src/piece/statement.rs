@@ -5,12 +5,13 @@ mod time_column;
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use tallyhouse_commit::Commitment;
-use tallyhouse_plan::{ColumnDays, Expr, RowFacts, RowSet};
+use tallyhouse_plan::{CodeLimits, ColumnDays, Expr, RowFacts, RowSet};
 use tallyhouse_primitives::{Digest, Geometry, I256, Level};
 use tallyhouse_proof::UnitShape;
-use tallyhouse_schema::{ColumnIndex, VectorIndex};
+use tallyhouse_schema::{ColumnIndex, Encoding, VectorIndex};
 
 use super::{
+    code_check::CodeCheck,
     outputs::build_outputs,
     rollup::Rollup,
     scan::{RowTerms, Scan},
@@ -46,7 +47,9 @@ pub struct PieceStatement {
     pub(crate) has_fixed_classes: bool,
     /// Empty if no row can pass the filter.
     pub(crate) scans: Vec<Scan>,
-    /// One for each part of each scan, as are the next two lists.
+    pub(crate) code_checks: Vec<CodeCheck>,
+    /// One for each part of each scan, and then for each part that only `code_checks` read, as are the
+    /// next two lists.
     inputs: Vec<InputId>,
     pub(crate) row_counts: Vec<usize>,
     pub(crate) commitments: Vec<Commitment>,
@@ -66,6 +69,19 @@ impl QueryCircuit {
     pub fn build_bounded_statement<'a>(
         &self,
         units: &[RowSet],
+        get_rollup: impl Fn(usize) -> Option<&'a Rollup>,
+        get_commitment: impl Fn(usize, VectorIndex) -> Option<Commitment>,
+    ) -> Result<PieceStatement, CircuitError> {
+        self.build_limited_statement(units, &CodeLimits::new(), get_rollup, get_commitment)
+    }
+
+    /// As [`Self::build_bounded_statement`], and also claims that no row has a code above `code_limits`.
+    /// The statement does not depend on the plan's values for greater codes, so its proof stays valid
+    /// while dictionaries grow. Any limits are sound.
+    pub fn build_limited_statement<'a>(
+        &self,
+        units: &[RowSet],
+        code_limits: &CodeLimits,
         get_rollup: impl Fn(usize) -> Option<&'a Rollup>,
         get_commitment: impl Fn(usize, VectorIndex) -> Option<Commitment>,
     ) -> Result<PieceStatement, CircuitError> {
@@ -92,7 +108,7 @@ impl QueryCircuit {
         let lower_terms = |facts: &RowFacts, rollup: Option<&Rollup>, lowering: &Lowering| {
             self.lower_folded_terms(facts, rollup, lowering)
         };
-        self.assemble_statement(units, classes, lower_terms, get_commitment)
+        self.assemble_statement(units, classes, code_limits, lower_terms, get_commitment)
     }
 
     /// As [`PieceStatement::estimate_outputs`], for `row_count` rows of any of the table's days.
@@ -117,26 +133,46 @@ impl QueryCircuit {
         &self,
         units: &[RowSet],
         classes: impl IntoIterator<Item = UnitClass<'a>>,
+        code_limits: &CodeLimits,
         lower_terms: impl Fn(&RowFacts, Option<&Rollup>, &Lowering) -> ScanTerms,
         get_commitment: impl Fn(usize, VectorIndex) -> Option<Commitment>,
     ) -> Result<PieceStatement, CircuitError> {
-        let (mut scans, mut inputs) = (Vec::new(), Vec::new());
+        let (mut scans, mut inputs, mut limited_vectors) = (Vec::new(), Vec::new(), Vec::new());
+        let to_shape = |unit: &usize| UnitShape {
+            level: units[*unit].level,
+            row_count: units[*unit].row_count,
+        };
         for (rollup, mut class) in classes {
             class.sort_by_key(|unit| Reverse(units[*unit].level));
             let facts = RowFacts::unite(class.iter().map(|unit| &units[*unit].facts));
-            let lowering = self.lower_for_days(&facts.days);
+            for (column, limit) in code_limits {
+                limited_vectors.push((
+                    class.clone(),
+                    self.get_code_vector(*column, rollup)?,
+                    *limit,
+                ));
+            }
+            let lowering =
+                (self.lower_for_days(&facts.days)).assume_code_limits(code_limits.clone());
             let Some(terms) = lower_terms(&facts, rollup, &lowering)? else {
                 continue;
-            };
-            let to_shape = |unit: &usize| UnitShape {
-                level: units[*unit].level,
-                row_count: units[*unit].row_count,
             };
             let scan = Scan::new(terms, class.iter().map(to_shape).collect(), &lowering);
             for &vector in &scan.vectors {
                 inputs.extend(class.iter().map(|&unit| InputId { unit, vector }));
             }
             scans.push(scan);
+        }
+        let mut code_checks = Vec::new();
+        for (class, vector, limit) in limited_vectors {
+            let parts = Vec::from_iter(class.iter().map(|&unit| InputId { unit, vector }));
+            let scanned_part = inputs.windows(parts.len()).position(|x| x == parts);
+            code_checks.push(CodeCheck {
+                units: class.iter().map(to_shape).collect(),
+                first_part: scanned_part.unwrap_or(inputs.len()),
+                limit,
+            });
+            inputs.extend(parts.into_iter().filter(|_| scanned_part.is_none()));
         }
         let find_commitment = |&InputId { unit, vector }| {
             get_commitment(unit, vector).ok_or(CircuitError::MissingCommitment { unit, vector })
@@ -158,12 +194,42 @@ impl QueryCircuit {
             geometry: self.geometry,
             partials: self.partials.clone(),
             has_fixed_classes: self.has_fixed_classes,
-            digest: Digest::hash_value(namespace, &content),
+            digest: match code_checks.is_empty() {
+                true => Digest::hash_value(namespace, &content),
+                false => Digest::hash_value(
+                    "tallyhouse/circuit/limited-piece/v3",
+                    &(content, &code_checks),
+                ),
+            },
             scans,
+            code_checks,
             row_counts: (inputs.iter().map(|x| units[x.unit].row_count)).collect(),
             inputs,
             commitments,
         })
+    }
+
+    /// Returns the vector that has the code of `column` for every table row of a scan with `rollup`.
+    fn get_code_vector(
+        &self,
+        column: ColumnIndex,
+        rollup: Option<&Rollup>,
+    ) -> Result<VectorIndex, CircuitError> {
+        match self
+            .layout
+            .get_column(column)
+            .map(|layout| &layout.encoding)
+        {
+            Some(Encoding::Code(vector)) => match rollup {
+                Some(rollup) if !rollup.key_vectors.contains(vector) => {
+                    Err(CircuitError::InsufficientRollup)
+                }
+                _ => Ok(*vector),
+            },
+            _ => Err(CircuitError::MalformedProof(
+                "a column with a code limit has no dictionary",
+            )),
+        }
     }
 
     /// Leaves out the conditions that `facts` decide, and reads no dimension of which only one code

@@ -3,14 +3,14 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use tallyhouse_plan::{ColumnDays, Expr, Interval, StepFunction, TableBounds};
+use tallyhouse_plan::{CodeLimits, ColumnDays, Expr, Interval, StepFunction, TableBounds};
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{
     ColumnIndex, ColumnLayout, Digit, Encoding, Layout, TableSchema, VectorIndex,
 };
 
 use super::Term;
-use crate::interval::IntervalExt;
+use crate::{interval::IntervalExt, query::round_code_limit};
 
 /// Each further part lets a proof reveal one more step of its column's magnitude.
 const MAX_DROPPED_DIGITS: usize = 2;
@@ -54,6 +54,7 @@ pub(crate) struct Lowering<'a> {
     times: BTreeMap<ColumnIndex, (Interval, TimeValidity)>,
     /// The dimensions that are assumed to have one code.
     codes: BTreeMap<ColumnIndex, I256>,
+    code_limits: CodeLimits,
 }
 
 impl<'a> Lowering<'a> {
@@ -68,6 +69,7 @@ impl<'a> Lowering<'a> {
             bounds,
             times: BTreeMap::new(),
             codes: BTreeMap::new(),
+            code_limits: CodeLimits::new(),
         };
         for (index, column) in schema.iter_columns().filter(|(_, x)| !x.has_dictionary()) {
             let Some((days, ticks)) = days.get(&index).zip(column.data_type.ticks_per_day()) else {
@@ -105,6 +107,14 @@ impl<'a> Lowering<'a> {
         Self { codes, ..self }
     }
 
+    /// Returns a lowering that is exact only on the rows whose codes are within `code_limits`.
+    pub fn assume_code_limits(self, code_limits: CodeLimits) -> Self {
+        Self {
+            code_limits,
+            ..self
+        }
+    }
+
     pub fn lower_expression(&self, expression: &Expr) -> Term {
         for (column, (_, validity)) in &self.times {
             if *validity == TimeValidity::Unknown
@@ -127,7 +137,10 @@ impl<'a> Lowering<'a> {
             Expr::Subtract(left, right) => lower(left).subtract(lower(right)),
             Expr::Multiply(left, right) => Term::from_product([lower(left), lower(right)]),
             Expr::FloorDivide(left, right) => lower(left).divide(lower(right)),
-            Expr::Step(input, function) => lower(input).apply_step(function),
+            Expr::Step(input, function) => {
+                let restricted = expression.restrict_lookup(&self.code_limits);
+                lower(input).apply_step(restricted.as_ref().unwrap_or(function))
+            }
             Expr::And(operands) => Term::from_product(operands.iter().map(|x| lower(x))),
             Expr::Not(operand) => Term::from_constant(1).subtract(lower(operand)),
         }
@@ -217,7 +230,10 @@ impl<'a> Lowering<'a> {
         let Some(layout) = self.layout.get_column(column).filter(|_| !is_null) else {
             return Term::from_constant(0);
         };
-        let bounds = self.bound_value(column);
+        let mut bounds = self.bound_value(column);
+        if let Some(limit) = self.code_limits.get(&column) {
+            bounds.max = bounds.max.min(round_code_limit((*limit).max(1)).into());
+        }
         let digits = match &layout.encoding {
             Encoding::Code(vector) | Encoding::Text(vector) => {
                 return Term::from_vector(*vector, bounds);

@@ -307,7 +307,7 @@ fn check_circuit(
 }
 
 /// Checks the program that `build` adds, and returns its outputs.
-fn check_outputs(
+pub fn check_outputs(
     query: &QueryCircuit,
     parts: &[IntSlice],
     tamper: Option<Tamper>,

@@ -2,6 +2,7 @@
 
 mod cheating;
 pub(crate) mod claims;
+mod code_limits;
 mod completeness;
 pub(crate) mod fixture;
 mod format3;

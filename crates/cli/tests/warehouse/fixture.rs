@@ -262,6 +262,7 @@ impl Fixture {
         plan: &QueryPlan,
     ) -> AnswerQuery {
         let request = QueryRequest {
+            first_dictionary_lengths: Default::default(),
             coordinator: self.list_coordinators(table)[0],
             nonce: rand::random(),
             height: table.header().height,

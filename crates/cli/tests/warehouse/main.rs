@@ -5,6 +5,7 @@
 
 #[cfg(feature = "byzantine")]
 mod bad_pieces;
+mod changing_plans;
 mod differencing;
 mod differential;
 mod endpoints;

@@ -511,9 +511,14 @@ impl Fixture {
             units.push(manifest_query.project_unit(unit));
             choices.push((unit, choice));
         }
-        let (statement, sources) =
-            (query.build_covered_statement(&Vec::from_iter(&units), vectors, &covers, &views))
-                .unwrap();
+        let (statement, sources) = (query.build_covered_statement(
+            &Vec::from_iter(&units),
+            vectors,
+            &covers,
+            &Default::default(),
+            &views,
+        ))
+        .unwrap();
         let read_input = |&InputId { unit, vector }| {
             let Source { unit, part } = sources[unit];
             let (unit, selection) = &choices[unit];
@@ -550,6 +555,7 @@ impl Fixture {
                 .map(|(id, view)| (*id, view.layout().clone()))
                 .collect(),
             pieces: Vec::from_iter(pieces.first().map(|_| Piece {
+                code_limits: Default::default(),
                 unit_indexes: (0..units.len() as u32).collect(),
                 covers,
                 proof,

@@ -49,6 +49,7 @@ impl FlatTree {
         self.unit_views.extend(views);
         let indexes = scan.units.iter().filter_map(|unit| find_unit(units, unit));
         Piece {
+            code_limits: Default::default(),
             unit_indexes: indexes.map(|index| index as u32).collect(),
             covers,
             proof,
@@ -62,7 +63,11 @@ impl FlatTree {
         if tree.is_leaf() {
             self.vectors.extend(&checked.unit_vectors);
             let piece = self.add_scan(units, &tree.piece, checked.proved.covers.clone(), proof);
-            self.pieces.push(piece);
+            let code_limits = checked.proved.code_limits.clone();
+            self.pieces.push(Piece {
+                code_limits,
+                ..piece
+            });
             return self.pieces.len() as u32 - 1;
         }
         let add_child = |child| self.add_subtree(units, piece_count, child);

@@ -8,6 +8,7 @@ use tallyhouse_circuit::{
     exceeds_row_count,
 };
 use tallyhouse_commit::BatchVerifier;
+use tallyhouse_plan::CodeLimits;
 use tallyhouse_primitives::{Digest, I256};
 use tallyhouse_rpc::{ErrorKind, RpcError, messages::query::MAX_REPLY_BYTES};
 use tallyhouse_schema::VectorIndex;
@@ -47,7 +48,7 @@ pub enum ProvedStep {
 
 enum Strategy {
     /// With the most hidden groups for which the cost holds.
-    Whole(PieceSources, JobCost, usize),
+    Whole(Box<PieceSources>, JobCost, usize),
     Ranges(KeyRanges, Vec<JobCost>),
     /// The step may fit a job once the scan is a piece, or the pieces have been merged.
     TooLarge(JobCost),
@@ -167,7 +168,10 @@ impl TreeProver {
         if exceeds_row_count(circuit, &pieces, &secrets, max_rows).map_err(RpcError::internal)? {
             query.check_result_rows(max_rows + 1)?;
         }
-        let sources = self.service.choose_sources(query, scan)?;
+        let sources = Box::new(
+            self.service
+                .choose_sources(query, scan, &CodeLimits::new())?,
+        );
         let mut whole = MergeStatement::new(pieces.clone());
         if let Some(narrowed) = whole
             .narrow_text_bounds(&secrets)

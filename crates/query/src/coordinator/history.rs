@@ -23,8 +23,9 @@ pub struct Subtree {
 pub struct PlanHistory {
     /// The table's version.
     pub version: u64,
-    /// The [`context`](tallyhouse_verifier::CompiledQuery::context) in which `roots` were valid.
-    pub context: Digest,
+    /// The [`context`](tallyhouse_verifier::CompiledQuery::context) and the `plan_id` for which `roots`
+    /// were valid.
+    pub context: (Digest, Digest),
     /// The inputs of the final step.
     pub roots: Vec<Subtree>,
     /// For the content of each unit that the final step scanned, how many final steps have.
@@ -114,7 +115,7 @@ impl PlanHistory {
     ) -> Option<Arc<PieceUnits>> {
         let current = (piece.units.iter()).map(|unit| Some(units[find_unit(units, unit)?].clone()));
         let current: Vec<_> = current.collect::<Option<_>>()?;
-        if self.context == query.context
+        if self.context == (query.context, query.plan_id)
             && (current.iter().zip(&piece.units)).all(|(new, old)| new.views == old.views)
         {
             return Some(piece.clone());
@@ -123,7 +124,7 @@ impl PlanHistory {
             units: current,
             ..PieceUnits::clone(piece)
         };
-        (query.has_statement(&piece, &checked.proved.covers, checked.statement_digest))
+        (query.has_statement(&piece, &checked.proved, checked.statement_digest))
             .then(|| piece.into())
     }
 }

@@ -108,7 +108,7 @@ impl QueryService {
         parts.append(&mut tail.excess);
         parts.sort_by_key(|part| part.units[0].id);
         let rank_holder = |node| {
-            let rank = (node != self.node, rank_node(query.plan_id, node));
+            let rank = (node != self.node, rank_node(query.stable_plan_id, node));
             (!self.scheduler.failover.is_penalized(node)).then_some(rank)
         };
         let mut pieces = partition_units(parts, max_rows, rank_holder);

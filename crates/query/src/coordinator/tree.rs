@@ -77,7 +77,7 @@ impl QueryService {
         let (ticket, version) = (&query.ticket, query.compiled.table().head.version);
         self.wait_for_tail(&units).await;
         ticket.end_stage("tail");
-        let history_key = (query.plan_id, query.views.compute_digest());
+        let history_key = (query.stable_plan_id, query.views.compute_digest());
         let history = self.histories.get(&history_key).unwrap_or_default();
         let plan = {
             let (service, query) = (self.clone(), query.clone());
@@ -132,7 +132,7 @@ impl QueryService {
             };
             let history = PlanHistory {
                 version,
-                context: query.compiled.context(),
+                context: (query.context, query.plan_id),
                 roots: roots.clone(),
                 scan_counts: plan.scan.units.iter().map(count_scans).collect(),
                 row_cost: Some(plan.row_cost),
@@ -223,17 +223,17 @@ impl TreeProver {
         if let Some(leaves) = shared.await? {
             let compare = move |prover: &Self| {
                 let is_valid = |Subtree { piece, checked, .. }: &Subtree| {
-                    (prover.query).has_statement(
-                        piece,
-                        &checked.proved.covers,
-                        checked.statement_digest,
-                    )
+                    (prover.query).has_statement(piece, &checked.proved, checked.statement_digest)
                 };
                 Ok(leaves.iter().all(is_valid).then_some(leaves))
             };
             if let Some(leaves) = self.run_planning(compare).await? {
                 return Ok(Arc::unwrap_or_clone(leaves));
             }
+        }
+        // The next repetition has another exclusive key, and must find the worker's newer piece.
+        if self.query.has_code_limits() {
+            self.service.checked_pieces.remove_value(&task.cache_key);
         }
         let task = task.with_exclusive_key();
         let leaves = pending.get_or_compute(task.cache_key, rank, obtain_leaves(task));

@@ -86,6 +86,7 @@ impl Step for ProvedPiece {
         let (proof, secret) =
             (input.statement).prove_outputs(&service.prover_key, circuit, &input.secret, limit)?;
         Ok(Self {
+            code_limits: Default::default(),
             covers: Vec::new(),
             proof,
             secret,

@@ -50,9 +50,14 @@ impl PieceTask {
         piece: PieceUnits,
         cost: JobCost,
     ) -> Result<Self, RpcError> {
-        let statement = query.build_raw_statement(&piece.project_units(query))?;
+        // Under these limits the statement does not change with the plan.
+        let code_limits = &query.request.message.first_dictionary_lengths;
+        let statement = query.build_limited_statement(&piece.project_units(query), code_limits)?;
+        let stable_plan_id = query.has_code_limits().then_some(query.stable_plan_id);
         Ok(Self {
-            cache_key: query.views.compute_cache_key(&piece, statement.digest()),
+            cache_key: query
+                .views
+                .compute_cache_key(&piece, statement.digest(), stable_plan_id),
             query: query.clone(),
             piece,
             cost,
@@ -80,7 +85,8 @@ impl PieceTask {
         loop {
             let (task, service) = (self.clone(), service.clone());
             let plan = move || {
-                let sources = service.choose_sources(&task.query, &task.piece)?;
+                let code_limits = task.query.list_code_limits();
+                let sources = service.choose_sources(&task.query, &task.piece, &code_limits)?;
                 let (count, storage, cost) =
                     task.choose_group_limit(&service, &sources, exceeded_count)?;
                 let prove = move || {
@@ -180,6 +186,7 @@ impl PieceTask {
         batch.verify().map_err(RpcError::unavailable)?;
         let views = BTreeSet::from_iter(covers.iter().map(|x| Some(x.as_ref()?.view.0)));
         let proved = ProvedPiece {
+            code_limits: self.query.list_code_limits(),
             covers,
             proof,
             secret,
@@ -215,9 +222,15 @@ impl PieceTask {
         if !(self.query.views).are_candidates(&self.piece, &proved.covers) {
             return Err("it reads a view that its cache key does not name".into());
         }
+        if !(proved.code_limits.keys()).eq(self.query.list_code_limits().keys()) {
+            return Err("its code limits name other columns than the request".into());
+        }
         let mut batch = BatchVerifier::new(service.prover_key.verifier_key());
-        let (statement, sources) =
-            (self.query).build_statement(&self.piece.project_units(&self.query), &proved.covers)?;
+        let (statement, sources) = (self.query).build_statement(
+            &self.piece.project_units(&self.query),
+            &proved.covers,
+            &proved.code_limits,
+        )?;
         let verified = verify_piece(&statement, &proved.proof, &mut batch)?;
         let checked = CheckedPiece {
             statement_digest: statement.digest(),
@@ -282,14 +295,10 @@ impl Job for PieceTask {
         {
             let (task, proved, ticket) = (self.clone(), local.proved.clone(), &self.query.ticket);
             let compare = move || {
-                (task.query).has_statement(
-                    &task.piece,
-                    &local.proved.covers,
-                    local.statement_digest,
-                )
+                (task.query).has_statement(&task.piece, &local.proved, local.statement_digest)
             };
-            // The key has the digest of the statement without covers.
-            if proved.covers.iter().all(Option::is_none)
+            // The key has the digest of the statement without covers and with the first code limits.
+            if proved.covers.iter().all(Option::is_none) && !self.query.has_code_limits()
                 || (service
                     .scheduler
                     .run_task(ticket, TaskKind::Plan, JobCost::SHORT, compare))
@@ -300,9 +309,14 @@ impl Job for PieceTask {
         }
         let (key, proof) = (
             self.with_exclusive_key().cache_key,
-            self.prove_locally(service.clone()),
+            self.clone().prove_locally(service.clone()),
         );
-        Ok(cache.get_or_compute(key, rank, proof).await?.proved.clone())
+        let local = cache.get_or_compute(key, rank, proof).await?;
+        // The exclusive key changes with the plan, so the next repetition finds only the shared one.
+        if self.query.has_code_limits() {
+            cache.replace_value(self.cache_key, local.clone(), local.proved.count_bytes());
+        }
+        Ok(local.proved.clone())
     }
 
     async fn check(

@@ -5,8 +5,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::{TableId, Voucher};
-use tallyhouse_plan::QueryPlan;
-use tallyhouse_primitives::{Digest, NodeId, Signable, Signed};
+use tallyhouse_plan::{CodeLimits, QueryPlan};
+use tallyhouse_primitives::{Digest, NodeId, Signable, Signed, codec::Extension};
 
 use crate::Rpc;
 
@@ -31,6 +31,10 @@ pub struct QueryRequest {
     pub coordinator: NodeId,
     /// A random value. The coordinator accepts it once, so a captured request cannot be replayed.
     pub nonce: [u8; 16],
+    /// Set if the plan has changed with the dictionaries: their lengths when it was first sent. Nodes
+    /// then prove pieces with code limits, and find them by the plan's values up to these lengths.
+    #[serde(with = "Extension::<3>")]
+    pub first_dictionary_lengths: CodeLimits,
     pub height: u64,
     /// A height whose state has the plan's use of a dimension and the buyer's escrows, or 0. Nodes wait
     /// for it before they check the grant.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use tallyhouse_commit::Commitment;
-use tallyhouse_plan::{Expr, RowFacts, RowSet};
+use tallyhouse_plan::{CodeLimits, Expr, RowFacts, RowSet};
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::{DayRange, UnitInfo, VectorIndex};
 
@@ -48,6 +48,7 @@ impl QueryCircuit {
         self.assemble_statement(
             &Vec::from_iter(units.iter().map(to_row_set)),
             classes.flat_map(|class| group_by_rollup(class, &get_rollup)),
+            &CodeLimits::new(),
             |_, rollup, lowering| self.lower_plain_terms(rollup, lowering),
             get_commitment,
         )
