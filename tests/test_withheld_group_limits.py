@@ -3,22 +3,24 @@
 from collections.abc import Iterator
 from datetime import date, timedelta
 from itertools import product
+from pathlib import Path
 
 import pytest
 
 from known_issues import check_promise, mark_open_bug
-from network import TIMEOUT_SECONDS, User, run_network
+from network import TIMEOUT_SECONDS, Network, run_command, run_network
 
-SHOWN_KEYS = ["P0", "2026-01-01", "2026-01-01"]
+SHOWN_KEYS = [["P0", "2026-01-01", "2026-01-01"], ["P299", "2026-03-29", "2026-03-29"]]
+VARIANCE_SQL = "SELECT port, arrived, paid, var_pop(dwell) FROM calls GROUP BY 1, 2, 3 ORDER BY 1"
 
 
 @pytest.fixture(scope="module")
-def calls_buyer(tmp_path_factory: pytest.TempPathFactory) -> Iterator[User]:
-    """The holder of the default grant on `calls`, which has 270,000 groups by all three keys."""
+def network(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Network]:
+    """A network with the default grant on `calls`, which has 270,000 groups by all three keys."""
     directory = tmp_path_factory.mktemp("group_limits")
     days = [date(2026, 1, 1) + timedelta(3 * index) for index in range(30)]
     lines = [f"P{port},{x},{y},7" for port, x, y in product(range(300), days, days)]
-    (directory / "calls.csv").write_text("\n".join(lines + lines[:1] * 9))
+    (directory / "calls.csv").write_text("\n".join(lines + [lines[0], lines[-1]] * 9))
     flags = "--nodes-per-cluster=1", "--threads-per-node=2", "--memory-budget-mib=512"
     with run_network(directory / "network", *flags) as network:
         network.owner.run_sql("""
@@ -26,18 +28,30 @@ def calls_buyer(tmp_path_factory: pytest.TempPathFactory) -> Iterator[User]:
               WITH (dimensions = 'port', time_column = 'arrived', measures = 'dwell');
             GRANT AGGREGATE ON calls TO PUBLIC""")
         network.owner.run_command("load", "calls", directory / "calls.csv", "--no-header")
-        yield network.buyer
+        yield network
 
 
-def test_groups_within_the_second_limit_are_answered(calls_buyer: User) -> None:
-    sql = "SELECT port, arrived, paid, count(*) FROM calls GROUP BY 1, 2, 3"
-    assert calls_buyer.query_rows(sql) == [[*SHOWN_KEYS, 10]]
+def test_groups_within_the_second_limit_are_answered(network: Network) -> None:
+    sql = "SELECT port, arrived, paid, count(*) FROM calls GROUP BY 1, 2, 3 ORDER BY 1"
+    assert network.buyer.query_rows(sql) == [[*keys, 10] for keys in SHOWN_KEYS]
+
+
+def test_groups_beyond_the_second_limit_are_answered(network: Network, tmp_path: Path) -> None:
+    path = tmp_path / "answer"
+    result = network.buyer.run_sql(VARIANCE_SQL, "--format=csv", "--save-answer", path)
+    rows = [line.split(",") for line in result.stdout.splitlines()[1:]]
+    assert [(row[:3], float(row[3])) for row in rows] == [(keys, 0) for keys in SHOWN_KEYS]
+    assert "withheld groups" in result.stderr
+    genesis = network.directory / "genesis.json"
+    verified = run_command("verify", "--genesis", genesis, "--format=csv", path)
+    assert verified.stdout == result.stdout
 
 
 @mark_open_bug("classes-show-withheld-rows", is_deterministic=False)
-def test_groups_beyond_the_second_limit_are_answered(calls_buyer: User) -> None:
-    sql = "SELECT port, arrived, paid, var_pop(dwell) FROM calls GROUP BY 1, 2, 3"
-    with calls_buyer.start_command("sql", "--timeout", TIMEOUT_SECONDS, sql) as process:
+def test_groups_beyond_the_second_limit_are_answered_for_a_price(network: Network) -> None:
+    buyer = network.writer
+    network.owner.run_sql(f"GRANT AGGREGATE ON calls TO '{buyer.get_identity()}' WITH (price = 1)")
+    with buyer.start_command("sql", "--timeout", TIMEOUT_SECONDS, VARIANCE_SQL) as process:
         _, error = process.communicate()
     assert process.returncode == 0 or "memory_budget_mib" in error, error
     check_promise(process.returncode == 0, error)

@@ -1,5 +1,6 @@
 //! The evaluation of one query at one header, from a node's answers or from saved ones.
 
+mod division;
 mod remedy;
 mod time_bounds;
 
@@ -51,7 +52,8 @@ pub(crate) trait AnswerSource: Sync {
         name: &TableName,
     ) -> impl Future<Output = Result<Option<(ViewDefinition, StateProof)>, ClientError>> + Send;
 
-    /// Returns whether [`Self::answer_plan`] can answer the plan with this [`compute_plan_id`].
+    /// Returns whether [`Self::answer_plan`] can answer the plan with this [`compute_plan_id`]. If it
+    /// cannot, it may answer plans over ranges of the group keys.
     fn can_answer_plan(&self, _plan_id: &Digest) -> bool {
         true
     }
@@ -313,8 +315,7 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
             .get(&resolve_name(name, self.default_namespace));
         table.is_some_and(|(table, _)| {
             let rounded = self.round_time_bounds(table, plan);
-            let plan_id = compute_plan_id(table, rounded.as_ref().unwrap_or(plan));
-            let has_answer = self.source.can_answer_plan(&plan_id);
+            let has_answer = self.can_answer_parts(table, rounded.as_ref().unwrap_or(plan));
             if !has_answer {
                 self.source.record_missing_total();
             }
@@ -330,10 +331,10 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
         let (table, _) = self.open_table(name).await?;
         match self.round_time_bounds(&table, plan) {
             Some(rounded) => {
-                let output = self.record_answer(&table, &rounded).await?;
+                let output = self.answer_parts(&table, &rounded).await?;
                 time_bounds::convert_rounded_output(&table, plan, &output)
             }
-            None => self.record_answer(&table, plan).await,
+            None => self.answer_parts(&table, plan).await,
         }
     }
 }

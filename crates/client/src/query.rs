@@ -1,6 +1,8 @@
 //! Queries: attempts at successive headers, until one is verified, fresh and in order.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
+
+use parking_lot::Mutex;
 
 use tallyhouse_primitives::Digest;
 use tallyhouse_sql::{Bindings, Catalog, NamedRelation, Query, QueryOutput, TableName};
@@ -32,6 +34,8 @@ pub(crate) struct Attempt {
     pub start: Instant,
     /// Of a query's text and parameters.
     pub statement_digest: Digest,
+    /// The ids of the plans that nodes have refused for memory, and that may be proved in parts.
+    pub oversized_plans: Arc<Mutex<BTreeSet<Digest>>>,
 }
 
 impl Attempt {
@@ -42,6 +46,7 @@ impl Attempt {
             slow_downloads: Arc::default(),
             start: Instant::now(),
             statement_digest: Digest::default(),
+            oversized_plans: Arc::default(),
             minimum: HeaderMinimum {
                 height: client.session().get_write_height()?,
                 timestamp_ms: 0,

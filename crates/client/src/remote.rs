@@ -4,7 +4,7 @@ mod claim;
 mod purchase;
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     sync::{
         Arc,
         atomic::{AtomicU64, AtomicUsize, Ordering},
@@ -80,6 +80,7 @@ pub(crate) struct RemoteSource<'a> {
     minimum: HeaderMinimum,
     start: Instant,
     statement_digest: Digest,
+    oversized_plans: Arc<parking_lot::Mutex<BTreeSet<Digest>>>,
     deadline: Instant,
     /// The first table that was read, and the height that it selected.
     header: Mutex<Option<(TableName, u64)>>,
@@ -101,6 +102,15 @@ fn check_not_overtaken(newer_height: Option<u64>) -> Result<(), ClientError> {
     })
 }
 
+/// Returns whether `error` refuses a plan for memory that nodes would divide into key ranges if those
+/// did not reveal withheld groups. Each part is an answer, so answers must cost the buyer nothing.
+fn needs_division(table: &TableSnapshot, request: &PlanRequest, error: &ClientError) -> bool {
+    error.kind == ErrorKind::Invalid
+        && error.message.contains("memory_budget_mib")
+        && request.query.circuit().allows_second_group_limit()
+        && (table.get_aggregate_terms()).is_some_and(|x| x.price == 0 && x.query_budget.is_none())
+}
+
 impl<'a> RemoteSource<'a> {
     pub fn new(
         client: &'a Client,
@@ -111,6 +121,7 @@ impl<'a> RemoteSource<'a> {
             minimum,
             start,
             statement_digest,
+            oversized_plans,
         }: Attempt,
         deadline: Instant,
     ) -> Self {
@@ -126,6 +137,7 @@ impl<'a> RemoteSource<'a> {
             deadline,
             start,
             statement_digest,
+            oversized_plans,
             header: Mutex::default(),
             pending_replies: RwLock::default(),
             plans: Default::default(),
@@ -224,6 +236,11 @@ impl<'a> RemoteSource<'a> {
                             .is_ok() =>
                 {
                     tokio::time::sleep(REFUSAL_RETRY_DELAY).await
+                }
+                Err(error) if needs_division(table, &query, &error) => {
+                    let plan_id = compute_plan_id(table, plan);
+                    self.oversized_plans.lock().insert(plan_id);
+                    return Err(error);
                 }
                 result => return result,
             }
@@ -500,6 +517,10 @@ impl AnswerSource for RemoteSource<'_> {
         Ok(read
             .value
             .map(|(_, definition)| (definition, read.evidence.proof)))
+    }
+
+    fn can_answer_plan(&self, plan_id: &Digest) -> bool {
+        !self.oversized_plans.lock().contains(plan_id)
     }
 
     async fn read_claimed_access(&self, table: &TableSnapshot) -> Option<Access> {
