@@ -32,3 +32,4 @@ Release 0.3.0 fixes bugs whose causes are in the ledger's rules, in plans and in
 | A reported holder of a full segment stays lost when it attests again, and is released when the repair ends | The block's version |
 | The calls `ProbeLink` and `CheckPendingChunk`, and the file `chain/owner.v1` | Nothing |
 | The audit of a wide index has further proofs | The version of the request's header |
+| `QueryRequest::first_dictionary_lengths`, and pieces with `code_limits`, which [stay valid while a dictionary grows](bug-changing-plan-starves-query.md) | The head's version |
