@@ -101,3 +101,21 @@ def test_numeric_kinds_may_be_mixed(connection: tallyhouse.Connection) -> None:
     for mixture in ({"x": [1.5, True]}, pd.DataFrame({"x": [1.5, True]})):
         with pytest.raises(tallyhouse.InvalidRequestError, match="numbers and booleans"):
             connection.append("texts", mixture)
+
+
+def test_nanoseconds_are_rounded_in_every_container(connection: tallyhouse.Connection) -> None:
+    values = [pd.Timestamp(text, tz="Europe/Oslo") for text in ("1960-01-01", "2024-01-01")]
+    values = [values[0] + pd.Timedelta(499), values[1] + pd.Timedelta(500)]
+    naive_values = [value.tz_convert(None) for value in values]
+    data = {"a": pd.Series(values), "b": values, "c": naive_values}
+    sql = "CREATE TABLE rounded (a TIMESTAMP, b TIMESTAMP, c TIMESTAMP)"
+    connection.query(sql, timeout=TIMEOUT_SECONDS)
+    connection.append("rounded", data)
+    answer = connection.query("SELECT * FROM rounded ORDER BY 1", timeout=TIMEOUT_SECONDS)
+    expected = [datetime(1959, 12, 31, 23), datetime(2023, 12, 31, 23, microsecond=1)]
+    assert answer.rows == [(value,) * 3 for value in expected]
+
+
+def test_type_that_parquet_lacks_is_an_invalid_request(connection: tallyhouse.Connection) -> None:
+    with pytest.raises(tallyhouse.InvalidRequestError, match="Scale"):
+        connection.append("texts", {"x": pa.array([Decimal(1_200)], pa.decimal128(5, -2))})

@@ -229,7 +229,7 @@ impl Loader {
             for options in list_earlier_options(&file.options, ReaderVersion::Release0_2) {
                 if self.find_earlier_reading(file, options).await?.is_some() {
                     return Err(ClientError::invalid(
-                        "an earlier load had these rows as release 0.2 read them: without rows of only blank fields, with \"\" as NULL, with NaN as a text, without --null for numbers or with a data frame's times as dates; use --allow-duplicates to add all rows again",
+                        "an earlier load had these rows as release 0.2 read them: without rows of only blank fields, with \"\" as NULL, with NaN as a text, without --null for numbers or with a data frame's times truncated; use --allow-duplicates to add all rows again",
                     ));
                 }
             }

@@ -9,7 +9,7 @@ from __future__ import annotations
 
 import sys
 from collections.abc import Iterator, KeysView, Sequence, ValuesView
-from datetime import date, datetime, time, timedelta
+from datetime import date, datetime, time, timedelta, timezone
 from decimal import Decimal
 from functools import lru_cache
 from typing import Any
@@ -131,7 +131,9 @@ def correct_objects(column: pa.ChunkedArray, values: list[Any]) -> pa.Array | No
     """Convert the result `values` of `read_objects`, if pyarrow's own `column` differs."""
     data_type = column.type.value_type if pa.types.is_dictionary(column.type) else column.type
     if pa.types.is_date(data_type) and any(isinstance(value, datetime) for value in values):
-        return pa.array([_convert_to_datetime(value) for value in values])
+        return pa.array([_convert_to_datetime(_round_nanoseconds(value)) for value in values])
+    if pa.types.is_timestamp(data_type) and data_type.unit == "us" and any(map(_rounds_up, values)):
+        return pa.array([_round_nanoseconds(value) for value in values], data_type)
     if sum(value is None for value in values) > column.null_count:
         # pyarrow read NaT as the year 1, or the integers around a NaN as floats.
         return pa.array(values, data_type if pa.types.is_temporal(data_type) else None)
@@ -176,3 +178,16 @@ def _convert_to_datetime(value: object) -> object:
     if isinstance(value, date) and not isinstance(value, datetime):
         return datetime.combine(value, time())
     return value
+
+
+def _rounds_up(value: object) -> bool:
+    return getattr(value, "nanosecond", 0) >= 500
+
+
+def _round_nanoseconds(value: Any) -> Any:
+    """Round a pandas `Timestamp` to microseconds as the loader does, because pyarrow truncates."""
+    if not _rounds_up(value):
+        return value
+    truncated = value.to_pydatetime(warn=False)
+    start = truncated.astimezone(timezone.utc) if truncated.tzinfo else truncated
+    return start + timedelta(microseconds=1)

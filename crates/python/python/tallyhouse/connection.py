@@ -80,7 +80,7 @@ def _write_parquet(data: Any, path: str, allow_duplicates: bool) -> str | None:
         earlier_path = f"{path}.earlier"
         pq.write_table(earlier_table, earlier_path)
         return earlier_path
-    except (pa.ArrowException, OverflowError, TypeError, ValueError) as error:
+    except (pa.ArrowException, OSError, OverflowError, TypeError, ValueError) as error:
         raise InvalidRequestError(f"data cannot be converted to Arrow: {error}") from error
 
 
