@@ -16,11 +16,22 @@
 
 **The same mistake elsewhere.** A median of intervals rounded half a microsecond up, where PostgreSQL rounds the distance from the first row to even: `09:32:17.145755` for `.145754`. A plan now also has the discrete percentile and the count, which share its histogram and need no other option of a grant. They give both rows, which the client interpolates.
 
-**What remains.** Without the sum of days, the exact mean is rounded once, and can be a microsecond from PostgreSQL's:
+**What remains.** A grant may forbid the sum of days: `arithmetic` alone does, and even `all_options` does for `least(b - a, interval '2 days')` or a constant minus a timestamp. The exact mean is then rounded once, and can be a microsecond from PostgreSQL's. `a_grant_without_rounding_gives_the_rounding_of_postgresql` is expected to fail.
 
-- Under a grant that does not allow that sum, such as `arithmetic` alone, and even under `all_options` for `least(b - a, interval '2 days')` or a constant minus a timestamp. No fix is possible within such a grant: seven durations that total a day and 4 s average `.428572` in PostgreSQL if one has a whole day, and otherwise `.428571`. `a_grant_without_rounding_gives_the_rounding_of_postgresql` is expected to fail.
-- If the further columns would exceed the limits of a plan, or could exceed the grant's `max_cells`, given the table's dictionaries, days and row count.
+No fix keeps all promises. For `n` rows with `D` whole days, PostgreSQL returns the mean plus `e`, rounded, where `e` is the rounding error of `(D mod n) / n` days in microseconds. So seven durations that total a day and 4 s average `.428572` if one has a whole day, and otherwise `.428571`. As `D` varies, `e` covers nearly all of -0.5 to 0.5. The result therefore depends on `D` for almost every group whose `n` divides neither its total nor a day.
+
+| Option | Why not |
+|---|---|
+| Allow the sum of days under `arithmetic` | It counts the rows above a threshold without suppression, which existing grants promise not to show |
+| Refuse a result that depends on `D` | That is almost every `avg(b - a)` by port, which the manual promises under `arithmetic` |
+| Derive `D` from allowed sums | `sum(b::date - a::date)` differs from it by up to `n` |
 
 ## N117: The further columns exceeded `max_cells`
 
-An independent tester of the fix (a model) found that a buyer's averages and medians were denied under a `max_cells` that had allowed them. Such a plan now omits those columns. `rounding_adds_no_column_that_could_exceed_max_cells` printed "an answer of more than 2 cells" without that.
+An independent tester of the fix (a model) found that a buyer's averages and medians were denied under a `max_cells` that had allowed them. A first fix omitted those columns if they could exceed that limit or those of a plan, which brought the wrong rounding back.
+
+Such a plan is now split into parts with the same groups, each with at most as many aggregates as the plan has without those columns (`query/split_plan.rs`). The client asks for the whole plan first, and for the parts only if that is denied for its size, which is free.
+
+**Test.** `rounding_is_exact_in_answers_that_fill_max_cells` and `rounding_is_exact_for_percentiles_that_fill_a_plan` in `crates/sql/tests/interval_fields.rs`, and `test_average_duration_that_fills_max_cells_is_exact`, which printed `.428571`.
+
+**Cost.** Such a query pays for two or three answers. `EXPLAIN` lists the parts only if the whole exceeds the limits of a plan.

@@ -247,3 +247,23 @@ def test_breakdowns_do_not_give_every_dimension_of_the_only_row_with_a_null(
         if row_count == 1
     ]
     check_promise(located != [1, 2], "the breakdowns give both dimensions of the row")
+
+
+def test_average_duration_that_fills_max_cells_is_exact(
+    owner: User, buyer: User, tmp_path: Path
+) -> None:
+    ends = ["2026-01-02 00:00:04"] + ["2026-01-01"] * 6
+    rows = ", ".join(f"({port}, '2026-01-01', '{end}')" for port in (1, 2) for end in ends)
+    owner.run_sql(f"""
+        CREATE TABLE stays (port INT, a TIMESTAMP, b TIMESTAMP) WITH (dimensions = 'port');
+        INSERT INTO stays VALUES {rows}, (3, '2026-01-01', '2026-01-01');
+        GRANT AGGREGATE ON stays TO '{buyer.get_identity()}'
+          WITH (all_options = true, min_group_size = 2, max_cells = 8)""")
+    sql = """SELECT port, avg(b - a)::text, sum(count(*)) OVER ()::int
+        FROM stays GROUP BY port ORDER BY port"""
+    expected = [[port, "03:25:43.428572", 15] for port in (1, 2)]
+    assert buyer.query_rows(sql) == expected
+    buyer.run_sql(sql, "--save-answer", tmp_path / "answer")
+    verified = buyer.run_command("verify", "--format=json", tmp_path / "answer")
+    assert json.loads(verified.stdout)["rows"] == expected
+    owner.run_sql("DROP TABLE stays")

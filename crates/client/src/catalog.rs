@@ -14,13 +14,13 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tallyhouse_commit::VerifierKey;
 use tallyhouse_ledger::{Genesis, Header, StateProof, TableName};
-use tallyhouse_plan::{QueryPlan, ViewDefinition};
+use tallyhouse_plan::{PolicyViolation, QueryPlan, ViewDefinition};
 use tallyhouse_primitives::{Digest, Identity};
 use tallyhouse_sql::{Access, Catalog, NamedRelation, PlanOutput, TableInfo};
 use tallyhouse_verifier::{CompiledQuery, PieceCache, verify_answer};
 
 use crate::{
-    ClientError, TableSnapshot, charge::Charge, tables::UNKNOWN_TABLE_SQLSTATE,
+    ClientError, ErrorKind, TableSnapshot, charge::Charge, tables::UNKNOWN_TABLE_SQLSTATE,
     work_queue::WorkQueue,
 };
 
@@ -315,12 +315,16 @@ impl<S: AnswerSource> Catalog for RecordingCatalog<S> {
             .get(&resolve_name(name, self.default_namespace));
         table.is_some_and(|(table, _)| {
             let rounded = self.round_time_bounds(table, plan);
-            let has_answer = self.can_answer_parts(table, rounded.as_ref().unwrap_or(plan));
-            if !has_answer {
-                self.source.record_missing_total();
-            }
-            has_answer
+            self.can_answer_parts(table, rounded.as_ref().unwrap_or(plan))
         })
+    }
+
+    fn record_missing_plan(&self) {
+        self.source.record_missing_total();
+    }
+
+    fn is_size_denial(&self, error: &ClientError) -> bool {
+        error.kind == ErrorKind::Denied && error.message.contains(PolicyViolation::SIZE_REMEDY)
     }
 
     async fn execute_plan(

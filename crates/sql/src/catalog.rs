@@ -43,6 +43,14 @@ pub trait Catalog: Sync {
         true
     }
 
+    /// Called when the query does without a plan for which [`Self::can_execute_plan`] is false.
+    fn record_missing_plan(&self) {}
+
+    /// Returns whether `error` denies an answer because it exceeds the grant's `max_cells`.
+    fn is_size_denial(&self, _error: &Self::Error) -> bool {
+        false
+    }
+
     /// Returns whether to run the stored text of the view `name`, which gives its stored plan but may
     /// lack quotes of the original text. An answer that an earlier release saved ran that text.
     fn accept_ambiguous_view(&self, _name: &TableName, _definition: &ViewDefinition) -> bool {

@@ -1,12 +1,13 @@
 //! The entry points for queries.
 
 mod assumed_result;
+mod split_plan;
 mod view;
 
 use std::{ops::ControlFlow, sync::Arc};
 
 use futures::future::try_join_all;
-use indexmap::IndexSet;
+use indexmap::{IndexMap, IndexSet};
 use tallyhouse_plan::{Cell, QueryPlan};
 use tallyhouse_primitives::Identity;
 
@@ -69,8 +70,7 @@ impl Query {
         execution.prepare(Some(bindings))?;
         let mut with_totals = execution.clone();
         let mut result = execution.run(catalog, |_| true).await?;
-        let is_available =
-            |request: &Request| catalog.can_execute_plan(&request.table, &request.plan);
+        let is_available = |request: &Request| request.can_execute(catalog);
         if result.as_ref().is_err_and(SqlError::is_data_error)
             && add_early_filters(&mut with_totals.relation)
             && let Ok(output) = with_totals.clone().run(catalog, is_available).await?
@@ -235,6 +235,7 @@ impl Execution {
                 ControlFlow::Break(result) => return Ok(result),
             };
             if !requests.iter().all(&is_available) {
+                catalog.record_missing_plan();
                 return Ok(Err(
                     SqlState::Unsupported.with_message("a plan has no answer")
                 ));
@@ -259,11 +260,10 @@ impl Execution {
                 Ok(requests) => requests,
                 Err(error) => return Ok(Err(error)),
             };
-            plans.extend(
-                requests
-                    .iter()
-                    .map(|request| (request.table.clone(), request.plan.clone())),
-            );
+            for request in &requests {
+                let required_plans = request.list_required_plans().iter();
+                plans.extend(required_plans.map(|plan| (request.table.clone(), plan.clone())));
+            }
             if !explain::has_scans(&self.relation) {
                 return Ok(Ok((self.relation, plans)));
             }
@@ -336,16 +336,15 @@ impl Execution {
         is_executed: impl Fn(&TableName) -> bool,
     ) -> Result<(), C::Error> {
         let requests = Vec::from_iter(requests.into_iter().map(Arc::new));
-        let plans: IndexSet<_> = requests
+        let plans: IndexMap<_, _> = requests
             .iter()
             .filter(|request| is_executed(&request.table))
-            .map(|request| (catalog.normalize_name(&request.table), &request.plan))
+            .map(|request| {
+                let key = (catalog.normalize_name(&request.table), &request.plan);
+                (key, request)
+            })
             .collect();
-        let futures = Vec::from_iter(
-            plans
-                .iter()
-                .map(|(table, plan)| catalog.execute_plan(table, plan)),
-        );
+        let futures = Vec::from_iter(plans.values().map(|request| request.execute_plan(catalog)));
         let outputs = try_join_all(futures).await?;
         for request in &requests {
             let assume_output = || {

@@ -161,13 +161,42 @@ fn the_text_of_an_old_view_is_checked_by_a_plan_without_a_day_sum() {
 }
 
 #[test]
-fn rounding_adds_no_column_that_could_exceed_max_cells() {
-    let mut database = create_database("max_cells = 2, all_options");
-    for aggregate in [
-        "avg(b - a)",
-        "percentile_cont(0.5) WITHIN GROUP (ORDER BY b - a)",
-    ] {
+fn rounding_is_exact_in_answers_that_fill_max_cells() {
+    let median = "percentile_cont(0.5) WITHIN GROUP (ORDER BY b - a)";
+    for (aggregate, max_cells) in [("avg(b - a)", 2), (median, 2), (median, 1)] {
+        let mut database = create_database(&format!("max_cells = {max_cells}, all_options"));
         let sql = format!("SELECT {aggregate} FROM calls");
-        assert_eq!(query_value(&mut database, User::Buyer, &sql), "23:55:00");
+        let value = query_value(&mut database, User::Buyer, &sql);
+        assert_eq!(value, "1 day -00:05:00");
+    }
+    let average = query_rounded_average("max_cells = 2, all_options");
+    assert_eq!(average, "03:25:43.428572");
+}
+
+#[test]
+fn a_plan_is_split_only_if_its_rounding_columns_exceed_max_cells() {
+    let sql = "SELECT avg(b - a) FROM calls GROUP BY port";
+    for (max_cells, expected_count) in [(4, Some(1)), (3, Some(2)), (2, None)] {
+        let mut database = create_database(&format!("max_cells = {max_cells}, all_options"));
+        let insert = "INSERT INTO calls VALUES ('y', 0, '2026-01-01', '2026-01-03')";
+        database.run_statement(User::Owner, insert).unwrap();
+        let result = database.run_statement(User::Buyer, sql);
+        let plan_count = result.ok().map(|_| database.executed_plans.lock().len());
+        assert_eq!(plan_count, expected_count, "max_cells = {max_cells}");
+    }
+}
+
+#[test]
+fn rounding_is_exact_for_percentiles_that_fill_a_plan() {
+    let mut database = create_database("all_options");
+    let percentiles = (1..100)
+        .map(|percent| format!("percentile_cont(0.{percent:02}) WITHIN GROUP (ORDER BY b - a)"));
+    let sql = format!(
+        "SELECT {} FROM calls",
+        Vec::from_iter(percentiles).join(", ")
+    );
+    for user in [User::Owner, User::Buyer] {
+        let rows = database.run_statement(user, &sql).unwrap().rows;
+        assert_eq!(rows[0][49].to_string(), "1 day -00:05:00");
     }
 }

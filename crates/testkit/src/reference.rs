@@ -9,7 +9,7 @@ use std::{
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tallyhouse_ledger::{AggregateTerms, Grant};
-use tallyhouse_plan::{AggregatePolicy, QueryPlan, ViewDefinition, reference};
+use tallyhouse_plan::{AggregatePolicy, PolicyViolation, QueryPlan, ViewDefinition, reference};
 use tallyhouse_schema::{DayRange, EncodedRows, Layout, Role, RowBatch, Value};
 use tallyhouse_sql::{
     Access, Bindings, Catalog, NamedRelation, PlanOutput, QueryOutput, SqlError, SqlState,
@@ -202,6 +202,10 @@ impl Catalog for UserCatalog<'_> {
             namespace: None,
             ..name.clone()
         }
+    }
+
+    fn is_size_denial(&self, error: &SqlError) -> bool {
+        error.message.contains(PolicyViolation::SIZE_REMEDY)
     }
 
     async fn execute_plan(

@@ -85,6 +85,8 @@ impl Default for AggregatePolicy {
 impl PolicyViolation {
     /// Precedes the statement of [`Self::with_statement`], which ends the message.
     pub const STATEMENT_PREFIX: &str = "the owner can allow it with: ";
+    /// The remedy for an answer that exceeds `max_cells`.
+    pub const SIZE_REMEDY: &str = "the owner would have to grant a larger max_cells";
 
     pub(crate) fn new(usage: impl Into<String>, remedy: &str) -> Self {
         Self {
@@ -271,10 +273,7 @@ impl AggregatePolicy {
         let cell_count = row_count.saturating_mul(plan.group_keys.len() + plan.aggregates.len());
         if cell_count > self.max_cells as usize {
             let usage = format!("an answer of more than {} cells", self.max_cells);
-            return Err(PolicyViolation::new(
-                usage,
-                "the owner would have to grant a larger max_cells",
-            ));
+            return Err(PolicyViolation::new(usage, PolicyViolation::SIZE_REMEDY));
         }
         Ok(())
     }

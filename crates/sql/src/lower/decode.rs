@@ -18,6 +18,10 @@ use crate::{
 pub struct Request {
     pub table: TableName,
     pub plan: QueryPlan,
+    /// Unset if `plan` exceeds the limits of one plan, so that only `parts` can be executed.
+    pub is_plan_valid: bool,
+    /// Plans with the groups of `plan` and consecutive runs of its aggregates, if it may be too large.
+    pub parts: Vec<QueryPlan>,
     pub(super) columns: Vec<ProvedColumn>,
     /// Set for the empty grouping set, which has a row even if no input row passes.
     pub(super) has_default_row: bool,
@@ -157,6 +161,14 @@ impl Coding {
 }
 
 impl Request {
+    /// Returns the plans that are executed first.
+    pub fn list_required_plans(&self) -> &[QueryPlan] {
+        match self.is_plan_valid {
+            true => std::slice::from_ref(&self.plan),
+            false => &self.parts,
+        }
+    }
+
     pub fn decode_result(&self, output: &PlanOutput) -> Result<Rows> {
         check_result_size(output.result.rows.len(), self.columns.len())?;
         let long_texts = output

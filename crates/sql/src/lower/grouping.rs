@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use tallyhouse_plan::Expr;
+use tallyhouse_plan::{Aggregate, Expr, QueryPlan};
 
 use super::{
     Lowerer, Request, balance::balance_plan, guard::take_key_conditions, request::RequestBuilder,
@@ -44,24 +44,38 @@ pub struct SourcePlanner<'a> {
     pub sample_size: Option<u32>,
     /// See [`Lowerer::uses_interval_rounding`].
     pub uses_interval_rounding: bool,
+    /// The number of aggregates in each of [`Request::parts`], if the plan is split.
+    pub part_aggregate_count: Option<usize>,
 }
 
 impl SourcePlanner<'_> {
     /// Returns the request, and a relation over its result that equals `node` over `source`.
     /// `node` is an aggregation or a projection.
     pub fn plan_node(&mut self, source: Source, node: &Node) -> Result<(Request, Relation)> {
-        let (request, remainder) = self.plan_with_fallbacks(source.clone(), node)?;
-        // The columns that only rounding needs must not take an answer past `max_cells`.
-        if let (Access::Aggregate(policy), Node::Aggregate(grouping)) =
-            (&source.scan.table.access, node)
-            && (grouping.calls.iter()).any(|(_, call)| call.argument.sql_type == SqlType::Interval)
-            && let max_count = request.max_group_count.unwrap_or(usize::MAX)
-            && policy.check_result_size(&request.plan, max_count).is_err()
-        {
-            self.uses_interval_rounding = false;
-            return self.plan_with_fallbacks(source, node);
+        let result = self.plan_with_fallbacks(source.clone(), node);
+        let has_intervals = matches!(node, Node::Aggregate(grouping)
+            if (grouping.calls.iter()).any(|(_, call)| call.argument.sql_type == SqlType::Interval));
+        let may_be_too_large = match (&result, &source.scan.table.access) {
+            (Err(error), _) => error.state == SqlState::LimitExceeded,
+            (Ok((request, _)), Access::Aggregate(policy)) => {
+                let max_count = request.max_group_count.unwrap_or(usize::MAX);
+                policy.check_result_size(&request.plan, max_count).is_err()
+            }
+            _ => false,
+        };
+        if !(has_intervals && may_be_too_large && source.scan.table.has_format_3_plans()) {
+            return result;
         }
-        Ok((request, remainder))
+        // The columns that only rounding needs must not take a plan or an answer past a limit, so
+        // no part has more columns than the plan without them.
+        self.uses_interval_rounding = false;
+        let (narrow_request, remainder) = self.plan_with_fallbacks(source.clone(), node)?;
+        if self.is_view {
+            return Ok((narrow_request, remainder));
+        }
+        self.uses_interval_rounding = true;
+        self.part_aggregate_count = Some(narrow_request.plan.aggregates.len().max(1));
+        self.plan_with_fallbacks(source, node)
     }
 
     fn plan_with_fallbacks(&mut self, source: Source, node: &Node) -> Result<(Request, Relation)> {
@@ -95,8 +109,7 @@ impl SourcePlanner<'_> {
         let mut lowerer = Lowerer::new(&scan.table, &scan.columns, self.evaluator, !self.is_view);
         lowerer.uses_truth_codes = strategy == Strategy::TruthCodes;
         lowerer.uses_month_tables = strategy != Strategy::TruthCodes;
-        lowerer.uses_interval_rounding =
-            self.uses_interval_rounding && strategy != Strategy::TruthCodes;
+        lowerer.uses_interval_rounding = self.uses_interval_rounding;
         let key_failures = match (strategy, node) {
             (Strategy::GuardedLookUp, Node::Aggregate(_)) => lowerer.guard_join_keys(&mut source),
             _ => Vec::new(),
@@ -154,7 +167,15 @@ impl SourcePlanner<'_> {
         if strategy == Strategy::TruthCodes && request.plan.validate(&lowerer.bounds).is_err() {
             balance_plan(&mut request.plan);
         }
-        request.plan.validate(&lowerer.bounds)?;
+        let validation = request.plan.validate(&lowerer.bounds);
+        request.is_plan_valid = validation.is_ok();
+        match self.part_aggregate_count {
+            Some(count) if count < request.plan.aggregates.len() => {
+                request.parts = split_plan(&request.plan, count);
+                (request.parts.iter()).try_for_each(|part| part.validate(&lowerer.bounds))?;
+            }
+            _ => validation?,
+        }
         if let Some(policy) = lowerer.get_policy() {
             policy
                 .check_plan(&request.plan, &scan.table.schema)
@@ -231,6 +252,14 @@ impl SourcePlanner<'_> {
         }
         Ok(())
     }
+}
+
+fn split_plan(plan: &QueryPlan, aggregate_count: usize) -> Vec<QueryPlan> {
+    let build_part = |aggregates: &[Aggregate]| QueryPlan {
+        aggregates: aggregates.to_vec(),
+        ..plan.clone()
+    };
+    Vec::from_iter(plan.aggregates.chunks(aggregate_count).map(build_part))
 }
 
 /// Makes the plan's groups those of `grouping`, and returns the projection of its outputs.

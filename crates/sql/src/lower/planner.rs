@@ -274,6 +274,7 @@ impl<'a> Planner<'a> {
             consumer,
             sample_size,
             uses_interval_rounding: true,
+            part_aggregate_count: None,
         };
         let (request, remainder) = planner.plan_node(source, &relation.node)?;
         self.requests.push(request);

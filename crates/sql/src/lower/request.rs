@@ -47,6 +47,8 @@ impl<'a> RequestBuilder<'a> {
             request: Request {
                 table: table.clone(),
                 plan,
+                is_plan_valid: true,
+                parts: Vec::new(),
                 columns: Vec::new(),
                 has_default_row: false,
                 has_withheld_row: false,
