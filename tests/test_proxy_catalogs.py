@@ -48,6 +48,8 @@ def test_unsupported_syntax_is_not_ignored(connection: psycopg.Connection, claus
         "coalesce(NULL::timestamptz, %s)",
         "CASE WHEN oid = 0 THEN (NULL::timestamptz) ELSE %s END",
         "%s::timestamptz",
+        "coalesce((SELECT now() FROM pg_database WHERE false), %s)",
+        "CASE WHEN oid = 0 THEN (SELECT signed_at FROM tallyhouse.last_answer) ELSE %s END",
     ],
 )
 def test_parameter_takes_the_type_timestamptz(connection: psycopg.Connection, output: str) -> None:
@@ -67,3 +69,5 @@ def test_misspelled_relation_is_an_error(connection: psycopg.Connection, name: s
     assert connection.execute(f"SELECT 1 FROM {name}").fetchall() == []
     with pytest.raises(psycopg.errors.UndefinedTable):
         connection.execute(f"SELECT 1 FROM {name}x")
+    with pytest.raises(psycopg.errors.UndefinedTable):
+        connection.execute(f"SELECT 1 FROM {name} JOIN pg_catalog.pg_clas ON true")

@@ -74,14 +74,6 @@ pub(super) fn call_sql_function(
     Ok(call_function(name, arguments)?)
 }
 
-fn is_timestamptz_cast(mut syntax: &Expr) -> bool {
-    while let Expr::Nested(inner) = syntax {
-        syntax = inner;
-    }
-    matches!(syntax, Expr::Cast { data_type, .. }
-        if bind_type(data_type).is_ok_and(|bound| bound.sql_type == SqlType::TimestampTz))
-}
-
 fn negate_if(is_negated: bool, value: Datum) -> Datum {
     match value {
         Datum::Boolean(truth) => Datum::Boolean(truth != is_negated),
@@ -322,7 +314,12 @@ impl Interpreter<'_> {
                     .map_or(Ok(Datum::Boolean(true)), evaluate)?;
                 let results = conditions.iter().map(|branch| &branch.result);
                 let convert = |value| {
-                    self.convert_to_common_type(value, results.chain(else_result.as_deref()), &[])
+                    self.convert_to_common_type(
+                        value,
+                        results.chain(else_result.as_deref()),
+                        &[],
+                        scope,
+                    )
                 };
                 for branch in conditions {
                     if apply_operator(
@@ -370,20 +367,40 @@ impl Interpreter<'_> {
     }
 
     /// Converts `value`, the result of `CASE`, `coalesce` or `nullif`, to `timestamptz` if one of
-    /// `branches` is a cast to that type, or one of the `evaluated` branches has it.
+    /// `branches` is a cast or subquery of that type, or one of the `evaluated` branches has it.
     fn convert_to_common_type<'e>(
         &self,
         value: Datum,
         mut branches: impl Iterator<Item = &'e Expr>,
         evaluated: &[Datum],
+        scope: &Scope,
     ) -> Result<Datum> {
-        match branches.any(is_timestamptz_cast)
+        match branches.any(|branch| self.has_timestamptz_type(branch, scope))
             || evaluated
                 .iter()
                 .any(|other| matches!(other, Datum::TimestampTz(_)))
         {
             true => self.cast_value(&value, SqlType::TimestampTz),
             false => Ok(value),
+        }
+    }
+
+    fn has_timestamptz_type(&self, syntax: &Expr, scope: &Scope) -> bool {
+        match syntax {
+            Expr::Nested(inner) => self.has_timestamptz_type(inner, scope),
+            Expr::Cast { data_type, .. } => {
+                bind_type(data_type).is_ok_and(|bound| bound.sql_type == SqlType::TimestampTz)
+            }
+            // Over samples, the subquery has a row whatever its conditions.
+            Expr::Subquery(_) => {
+                let sampler = Self {
+                    is_sample: true,
+                    relations: Default::default(),
+                    ..*self
+                };
+                matches!(sampler.evaluate(syntax, scope), Ok(Datum::TimestampTz(_)))
+            }
+            _ => false,
         }
     }
 
@@ -506,7 +523,9 @@ impl Interpreter<'_> {
                 _ => None,
             });
             return match name.as_str() {
-                "coalesce" | "nullif" => self.convert_to_common_type(value, branches, &arguments),
+                "coalesce" | "nullif" => {
+                    self.convert_to_common_type(value, branches, &arguments, scope)
+                }
                 _ => Ok(value),
             };
         };

@@ -127,6 +127,10 @@ impl<'a> Scope<'a> {
     }
 }
 
+fn is_unknown_relation(error: &ClientError) -> bool {
+    error.sqlstate == "42P01" && error.message.starts_with("relation ")
+}
+
 fn find_column(columns: &[Column], table: Option<&str>, name: &str) -> Option<usize> {
     columns
         .iter()
@@ -219,7 +223,9 @@ impl Interpreter<'_> {
         };
         for (source, frame) in sources.iter().zip(frames) {
             let mut frame = match frame {
-                Err(_) if is_empty || self.is_sample => self.build_empty_relation(),
+                Err(error) if self.is_sample || is_empty && !is_unknown_relation(&error) => {
+                    self.build_empty_relation()
+                }
                 frame => frame?,
             };
             let mut key = source

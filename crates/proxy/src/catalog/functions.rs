@@ -79,6 +79,7 @@ impl Interpreter<'_> {
                 env!("CARGO_PKG_VERSION")
             )
             .into(),
+            ("now" | "current_timestamp", []) => Datum::TimestampTz(self.now_microseconds),
             ("current_schema", []) => SCHEMA_NAME.into(),
             ("current_schemas", [Boolean(has_implicit)]) => format_array(
                 has_implicit

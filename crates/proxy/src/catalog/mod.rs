@@ -16,7 +16,7 @@ mod table_references;
 use std::{
     cell::RefCell,
     collections::{HashMap, HashSet},
-    time::Duration,
+    time::{Duration, UNIX_EPOCH},
 };
 
 use sqlparser::{ast, tokenizer::Token};
@@ -73,6 +73,7 @@ struct Interpreter<'a> {
     is_sample: bool,
     /// The relations that have been built, by name.
     relations: RefCell<HashMap<String, Frame>>,
+    now_microseconds: i64,
 }
 
 fn report_unsupported(syntax: impl std::fmt::Display) -> ClientError {
@@ -176,6 +177,7 @@ fn run_statement(syntax: &ast::Query, state: &CatalogState, is_sample: bool) -> 
         state,
         is_sample,
         relations: RefCell::default(),
+        now_microseconds: UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as i64,
     }
     .run_query(syntax, &Scope::default())
 }
