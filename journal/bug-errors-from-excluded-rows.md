@@ -42,4 +42,4 @@
 - **Test:** `rewrites.txt` and `rewrites.slt`. Queries of these forms printed "division by zero" without the fix.
 - **Cost:** Such a query pays for the answers of both runs, and `EXPLAIN` lists only those of the first.
 - **N121:** An independent tester of the fix (a model) found that it skipped conditions with subqueries, and those on the nullable side of a left join. Both are now copied, the second if it rejects NULLs. Three more cases of `rewrites.txt` failed without that.
-- **What remains:** PostgreSQL can also infer `s.teu = 1` from `s.teu = k.teu AND k.teu = 1`. We do not, and raise the errors of the other groups of `s`.
+- **Joins:** PostgreSQL also applies a join's own conditions early, and infers `s.teu = 1` from `s.teu = k.teu AND k.teu = 1`. The second run now does both (`logical/constant_columns.rs`). The last cases of `rewrites.txt` printed "division by zero" without that.

@@ -2,26 +2,56 @@
 //!
 //! A grant may deny the resulting plans, so this is only for a query that has failed without it.
 
-use super::{ColumnSet, JoinKind, Node, Relation, Scalar};
+use super::{
+    ColumnSet, JoinKind, Node, Relation, Scalar,
+    constant_columns::{infer_constants, list_conjuncts},
+};
 use crate::{Datum, local::Evaluator};
 
-/// Copies the conjuncts of each filter below the operators that they commute with. Returns whether
+/// Copies the conjuncts of each filter and join below the operators that they commute with. Returns whether
 /// there was any such conjunct.
 pub fn add_early_filters(relation: &mut Relation) -> bool {
+    copy_conjuncts(relation) | add_implied_filters(relation)
+}
+
+fn copy_conjuncts(relation: &mut Relation) -> bool {
     let mut is_changed = false;
     let subqueries = relation.node.list_subqueries_mut();
     for child in subqueries.into_iter().chain(&mut relation.inputs) {
-        is_changed |= add_early_filters(child);
+        is_changed |= copy_conjuncts(child);
     }
-    if let Node::Filter(conjuncts) = &relation.node {
-        let input = &mut relation.inputs[0];
-        for conjunct in Scalar::all(conjuncts.clone()).into_conjuncts() {
-            if has_columns(input, &conjunct) {
-                is_changed |= filter_inputs(input, conjunct);
-            }
-        }
+    for conjunct in list_conjuncts(&relation.node) {
+        is_changed |= apply_conjunct(relation, conjunct);
     }
     is_changed
+}
+
+/// Copies the equalities that follow from those of each filter or join, and from known constants.
+fn add_implied_filters(relation: &mut Relation) -> bool {
+    let mut is_changed = false;
+    for equality in infer_constants(relation).1 {
+        is_changed |= apply_conjunct(relation, equality);
+    }
+    let subqueries = relation.node.list_subqueries_mut();
+    for child in subqueries.into_iter().chain(&mut relation.inputs) {
+        is_changed |= add_implied_filters(child);
+    }
+    is_changed
+}
+
+/// Copies `conjunct` below `relation`, a filter or join whose condition implies it.
+fn apply_conjunct(relation: &mut Relation, conjunct: Scalar) -> bool {
+    match (&relation.node, relation.inputs.as_mut_slice()) {
+        (Node::Filter(_), [input]) => {
+            has_columns(input, &conjunct) && filter_inputs(input, conjunct)
+        }
+        (Node::Join(JoinKind::Inner, _), _) => filter_inputs(relation, conjunct),
+        (Node::Join(JoinKind::Left, _), [_, right]) if has_columns(right, &conjunct) => {
+            add_filter(right, conjunct);
+            true
+        }
+        _ => false,
+    }
 }
 
 /// Adds `condition`, which reads the output of `relation`, to those inputs that decide it. Returns

@@ -1,5 +1,6 @@
 //! Typed, name-resolved queries.
 
+mod constant_columns;
 pub mod early_filters;
 pub mod empty;
 pub mod fold;
