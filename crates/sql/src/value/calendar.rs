@@ -123,7 +123,8 @@ static TIMESTAMP: LazyLock<Regex> = LazyLock::new(|| {
     Regex::new(
         r"(?x-u) ^ (?<year>\d{4}) - (?<month>\d\d?) - (?<day>\d\d?)
         (?: (?:\s+|[Tt]) (?<hour>\d\d?) : (?<minute>\d\d?) (?: : (?<second>\d\d?) (?<fraction>\.\d+)? )? )?
-        \s* (?: (?<sign>[+-]) (?<zone_hour>\d\d) (?: :? (?<zone_minute>\d\d) )? | (?<zone>[A-Za-z][\w/+-]*) )? $",
+        \s* (?: (?<sign>[+-]) (?<zone_hour>\d\d)
+        (?: (?<zone_colon>:)? (?<zone_minute>\d\d) (?: : (?<zone_second>\d\d) )? )? | (?<zone>[A-Za-z][\w/+-]*) )? $",
     )
     .expect("the pattern is valid")
 });
@@ -148,8 +149,11 @@ pub fn parse_timestamp(text: &str, target: SqlType) -> Option<i64> {
         seconds * MICROSECONDS_PER_SECOND + parse_fraction(get_text("fraction").unwrap_or("0"))?;
     let midnight = to_microseconds(date.into());
     let local = (time <= MICROSECONDS_PER_DAY).then_some(midnight + time)?;
-    let offset = (get_number("zone_hour", 15)? * 60 + get_number("zone_minute", 59)?)
-        * Field::Minute.get_resolution();
+    if get_text("zone_second").is_some() && get_text("zone_colon").is_none() {
+        return None;
+    }
+    let offset_minutes = get_number("zone_hour", 15)? * 60 + get_number("zone_minute", 59)?;
+    let offset = (offset_minutes * 60 + get_number("zone_second", 59)?) * MICROSECONDS_PER_SECOND;
     let utc = match (get_text("sign"), get_text("zone")) {
         // Without a space, this is a fourth field of the date.
         (Some("-"), _) if fields.name("day")?.end() == fields.name("sign")?.start() => return None,
