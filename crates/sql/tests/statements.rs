@@ -371,3 +371,21 @@ fn a_correlated_subquery_is_indexed_for_a_large_dimension() {
         [[Datum::Integer(25_000)]]
     );
 }
+
+#[test]
+fn an_outer_aggregate_in_a_subquery_is_unsupported_and_not_misplaced() {
+    let mut database = ReferenceDatabase::default();
+    let sql = "CREATE TABLE sizes (n INTEGER)";
+    database.run_statement(User::Owner, sql).unwrap();
+    for (clause, argument, expected) in [
+        ("HAVING", "a.n", "0A000"),
+        ("HAVING", "b.n", "42803"),
+        ("WHERE", "a.n", "42803"),
+    ] {
+        let sql = format!(
+            "SELECT count(*) FROM sizes a {clause} EXISTS (SELECT 1 FROM sizes b WHERE b.n = max({argument}))"
+        );
+        let failure = database.run_statement(User::Owner, &sql).unwrap_err();
+        assert_eq!(failure.sqlstate, expected, "{sql}");
+    }
+}

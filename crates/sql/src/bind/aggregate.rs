@@ -4,7 +4,7 @@ use sqlparser::ast;
 
 use super::{Binder, function::Call, intern, query::to_sort_key};
 use crate::{
-    Datum, SqlType,
+    Datum, SqlState, SqlType,
     error::{Result, bail},
     logical::{
         AggregateCall, AggregateKind, ColumnId, ColumnSet, Comparison, Function, IntervalField,
@@ -87,15 +87,9 @@ impl<'a> Binder<'a> {
             .as_ref()
             .map(|window| self.bind_window(window))
             .transpose()?;
+        let can_be_outer = window.is_none() && self.scopes.iter().any(|x| x.allows_aggregates);
         let scope = self.get_scope();
         let allowed = (scope.allows_aggregates, scope.allows_windows);
-        if !allowed.0 {
-            bail!(
-                Grouping,
-                "the aggregate {} is not allowed in WHERE, in a join condition or inside another aggregate",
-                call.name
-            );
-        }
         (scope.allows_aggregates, scope.allows_windows) = (window.is_some(), false);
         let result = match call.syntax.filter.as_deref() {
             Some(filter) if self.inference.is_some() => self
@@ -105,7 +99,16 @@ impl<'a> Binder<'a> {
         };
         let scope = self.get_scope();
         (scope.allows_aggregates, scope.allows_windows) = allowed;
-        result.map(Some)
+        match result {
+            _ if allowed.0 => result.map(Some),
+            // An aggregate of an enclosing query is valid here, and unsupported.
+            Err(error) if can_be_outer && error.state == SqlState::Unsupported => Err(error),
+            _ => bail!(
+                Grouping,
+                "the aggregate {} is not allowed in WHERE, in a join condition or inside another aggregate",
+                call.name
+            ),
+        }
     }
 
     fn bind_formula(
