@@ -6,7 +6,7 @@
 
 **Cause.** The test for a breakdown inspected the arguments of sums, but not the validity tests of counts. A distinct count of a hidden column did not have to exclude NULLs, which read as 0 and so as `false`.
 
-**Fix.** A count that tests two nullable columns is no breakdown, unless one of the grant's `expressions` reads them all. A distinct count may not merge a hidden column's NULLs with a value, whatever its type. A review of the other aggregates found that `distinct_counts` alone compared timestamps to the microsecond, which now needs an option that exposes exact times. The rules are in the check that nodes run, and not in the one that planning depends on, so saved answers still verify.
+**Fix.** A count that tests two nullable columns is no breakdown, unless one of the grant's `expressions` reads them all. A distinct count may not merge a hidden column's NULLs with a value, whatever its type. A review of the other aggregates found that `distinct_counts` alone compared timestamps to the microsecond, which now needs [an option that exposes that](bug-distinct-timestamps-denied.md). The rules are in the check that nodes run, and not in the one that planning depends on, so saved answers still verify.
 
 One case remains, within what the manual allows for a breakdown: if a column is NULL in only one row of the table, `count(*)` minus its count locates that row in each dimension. `test_breakdowns_do_not_give_every_dimension_of_the_only_row_with_a_null` shows it, and is expected to fail. These fixes were reasoned about and not built:
 

@@ -8,7 +8,7 @@
 
 **Cause.** To allow inclusive ends, release 0.2.0 allowed every bound within the second before a multiple of the granularity.
 
-**Fix.** Nodes allow only the bounds that such ends have: that second with no fraction, or with a fraction of only nines. The planner keeps the wider rule, so saved answers verify.
+**Fix.** Nodes allow only the bounds that such ends have: that second with no fraction, or with a fraction of only nines or `.997`. The planner keeps the wider rule, so saved answers verify.
 
 Any other bound in that second lies in a gap between two of those. The client includes the whole gap in the filter, and adds a count of the rows outside it. Nodes allow that plan, so it shows nothing new. If every row of each shown group is outside the gap, the result is exactly that of the query. Otherwise the client denies it. That denial cannot be narrower: exact answers for the bounds on either side of a row in the gap are the search above.
 

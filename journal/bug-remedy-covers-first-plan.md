@@ -6,9 +6,9 @@
 
 **Cause.** Planning stops at the first denial.
 
-**Fix.** The client applies the printed statement to its copy of the grant, plans the query again as `EXPLAIN` does, and appends each further statement that it needs. That buys no answer. A plan that is built from another plan's result is checked for three assumed results: none, one small group and one large group.
+**Fix.** The client applies the printed statement to its copy of the grant, plans the query again as `EXPLAIN` does, and appends each further statement that it needs. That buys no answer. A plan that is built from another plan's result is checked for three assumed results: none, one small group and one large group. Conditions on those groups are ignored, because a tester (a model) got a second denial from `HAVING max(w) = 17`, which neither passed.
 
-**Limit.** The options can depend on the real result, which the grant denies. A subquery whose `HAVING` passes neither assumed group, such as `max(w) = 17`, can still lead to a second denial with its own statement.
+**Limit.** The options can depend on the real result, which the grant denies. A `CASE` on a subquery's value, or a condition that compares two subqueries, can still lead to a second denial with its own statement.
 
 **Test.** `tests/test_grants.py::test_remedy_of_a_denial_allows_every_plan`. With only the empty result, its three cases of dependent plans failed with "it is denied again".
 

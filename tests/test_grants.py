@@ -35,6 +35,10 @@ def test_choice_of_dimension_is_announced_and_its_denial_has_a_remedy(
         "SELECT count(*) FROM plans WHERE weight >= (SELECT min(weight) FROM plans)",
         "SELECT count(*) FROM plans WHERE port IN "
         "(SELECT port FROM plans GROUP BY 1 HAVING max(weight) > 5) GROUP BY firm",
+        "SELECT count(*) FROM plans WHERE port IN "
+        "(SELECT port FROM plans GROUP BY 1 HAVING max(weight) = 6) GROUP BY firm",
+        "SELECT count(*) FROM plans WHERE weight > "
+        "(SELECT low FROM (SELECT min(weight) AS low FROM plans) s WHERE low BETWEEN 4 AND 9)",
         "SELECT count(*) FROM plans WHERE at > (SELECT max(at) FROM plans) - interval '1 day'",
         "SELECT count(*) FROM plans GROUP BY GROUPING SETS ((port, firm), (port, ship))",
         "SELECT max(weight) FROM plans GROUP BY GROUPING SETS (port, firm, ship)",
@@ -159,6 +163,7 @@ def test_any_bound_in_the_last_second_is_answered_unless_it_locates_a_row(
         f"{total} port = 1 AND (at < {bound} OR at IS NULL)",
         f"{total} port = 1 AND at NOT BETWEEN '2026-03-01 23:59:59.2' AND {bound}",
         f"{total} at <= '2026-03-01 23:59:59.997' GROUP BY ROLLUP (port) ORDER BY port",
+        f"{total} at <= '2026-03-01 23:59:59.995' GROUP BY ROLLUP (port) ORDER BY port",
         f"SELECT sum(weight) FILTER (WHERE at >= {bound}) FROM fractions WHERE port = 1",
     ]:
         assert buyer.query_rows(sql) == owner.query_rows(sql), sql
@@ -177,6 +182,18 @@ def test_any_bound_in_the_last_second_is_answered_unless_it_locates_a_row(
         assert "depends on the exact time" in buyer.run_sql(sql, expected_code=3).stderr
 
 
+def test_day_end_of_sql_server_is_answered_beside_rows(owner: User, buyer: User) -> None:
+    rows = ", ".join(f"('2026-03-01 23:59:59.{x}')" for x in (0, 0, 993, 997, 998))
+    owner.run_sql(f"""
+        CREATE TABLE ends (at TIMESTAMP) WITH (time_column = 'at');
+        INSERT INTO ends VALUES {rows};
+        GRANT AGGREGATE ON ends TO '{buyer.get_identity()}' WITH (min_group_size = 2)""")
+    for operator, expected_count in [("<", 3), ("<=", 4)]:
+        sql = f"SELECT count(*) FROM ends WHERE at {operator} '2026-03-01 23:59:59.997'"
+        assert buyer.query_rows(sql) == [[expected_count]]
+    owner.run_sql("DROP TABLE ends")
+
+
 @mark_open_bug("denied-time-bound-is-paid")
 def test_denial_of_a_rounded_time_bound_claims_no_dimension(owner: User, buyer: User) -> None:
     rows = ", ".join(["(1, 1, '2026-03-01 10:00')"] * 10)
@@ -185,7 +202,7 @@ def test_denial_of_a_rounded_time_bound_claims_no_dimension(owner: User, buyer: 
           WITH (dimensions = 'port, firm', time_column = 'at');
         INSERT INTO gap VALUES {rows}, (1, 1, '2026-03-01 23:59:59.993');
         GRANT AGGREGATE ON gap TO '{buyer.get_identity()}'""")
-    sql = "SELECT count(*) FROM gap WHERE at <= '2026-03-01 23:59:59.997' GROUP BY port"
+    sql = "SELECT count(*) FROM gap WHERE at <= '2026-03-01 23:59:59.995' GROUP BY port"
     assert "depends on the exact time" in buyer.run_sql(sql, expected_code=3).stderr
     [grant] = owner.query_rows("SHOW GRANTS ON gap")
     check_promise("port" not in grant, "a denied query took the unlimited dimension")
@@ -267,3 +284,42 @@ def test_average_duration_that_fills_max_cells_is_exact(
     verified = buyer.run_command("verify", "--format=json", tmp_path / "answer")
     assert json.loads(verified.stdout)["rows"] == expected
     owner.run_sql("DROP TABLE stays")
+
+
+@pytest.mark.parametrize(
+    ("option", "allowed_columns"),
+    [
+        ("time_granularity = 'minute'", []),
+        ("time_granularity = 'second'", ["at", "paid_at"]),
+        ("identifier_counts = true", ["paid_at"]),
+    ],
+)
+def test_distinct_count_of_timestamps_follows_the_options(
+    owner: User, buyer: User, option: str, allowed_columns: list[str]
+) -> None:
+    table = f"stamps_{crc32(option.encode())}"
+    rows = ", ".join(f"('2026-03-01 10:00:07.{x}', '2026-03-02 10:00:07.{x}')" for x in (1, 1, 2))
+    owner.run_sql(f"""
+        CREATE TABLE {table} (at TIMESTAMP, paid_at TIMESTAMP) WITH (time_column = 'at');
+        INSERT INTO {table} VALUES {rows};
+        GRANT AGGREGATE ON {table} TO '{buyer.get_identity()}'
+          WITH (min_group_size = 2, distinct_counts = true, {option})""")
+    for column in ("at", "paid_at"):
+        sql = f"SELECT count(DISTINCT {column}) FROM {table}"
+        if column in allowed_columns:
+            assert buyer.query_rows(sql) == [[2]]
+        else:
+            assert "exact values of the timestamp" in buyer.run_sql(sql, expected_code=3).stderr
+    owner.run_sql(f"DROP TABLE {table}")
+
+
+@mark_open_bug("wide-variance-is-refused")
+def test_default_grant_allows_the_variance_of_38_digits(owner: User, buyer: User) -> None:
+    owner.run_sql(f"""
+        CREATE TABLE wide (amount DECIMAL(38, 5)) WITH (measures = 'amount');
+        INSERT INTO wide VALUES (1), (3);
+        GRANT AGGREGATE ON wide TO '{buyer.get_identity()}' WITH (min_group_size = 2)""")
+    with buyer.start_command("sql", "SELECT var_pop(amount) FROM wide") as process:
+        _, error = process.communicate()
+    assert process.returncode == 0 or "more than 30 digits" in error, error
+    check_promise(process.returncode == 0, error)

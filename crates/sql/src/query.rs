@@ -115,6 +115,9 @@ impl Query {
         let mut execution = self.bind(catalog, &bindings.parameter_types).await?;
         execution.assumed_result = assumed_result;
         execution.prepare(Some(bindings))?;
+        if assumed_result != AssumedResult::Empty {
+            assumed_result::remove_group_conditions(&mut execution.relation);
+        }
         let (tables, mut with_totals) = (execution.tables.clone(), execution.clone());
         let has_totals = rewrite_totals(&mut with_totals.relation, &mut with_totals.allocator);
         let (relation, mut plans) = match execution.list_plans(catalog).await? {

@@ -1,4 +1,4 @@
-//! `LIMIT` over the rows of a table that is too large to read in one plan.
+//! Queries that exceed the limits of one plan, such as `LIMIT` over the rows of a large table.
 
 use futures::executor::block_on;
 use tallyhouse_sql::{Catalog, TableName};
@@ -82,4 +82,65 @@ fn only_an_arrow_column_is_limited_to_2_gib_of_text() {
     let result = ReferenceDatabase::default().run_statement(User::Owner, &sql);
     let error = result.unwrap().to_record_batch().unwrap_err();
     assert_eq!(error.state.to_code(), "54000");
+}
+
+#[test]
+fn a_case_that_exceeds_the_limits_of_a_plan_is_evaluated_locally() {
+    let (mut database, mut oracle) = (ReferenceDatabase::default(), Postgres::start().unwrap());
+    let rows = (0..100).map(|index| format!("('p{}', {}, {})", index % 5, index * 7, index % 50));
+    for sql in [
+        "CREATE TABLE loads (port VARCHAR, w INTEGER, v INTEGER) WITH (dimensions = 'port')".into(),
+        format!(
+            "INSERT INTO loads VALUES {}",
+            Vec::from_iter(rows).join(", ")
+        ),
+    ] {
+        database.run_statement(User::Owner, &sql).unwrap();
+        oracle.run_statement(User::Owner, &sql).unwrap();
+    }
+    for branch_count in [45, 65] {
+        let branches = (0..branch_count).map(|index| {
+            format!(
+                "WHEN w < {} AND v > {} THEN {index} ",
+                index * 10,
+                index % 9
+            )
+        });
+        let case = format!("CASE {} ELSE -1 END", String::from_iter(branches));
+        for template in [
+            "SELECT port, sum($), avg(w), count(*) FROM loads GROUP BY 1 ORDER BY 1",
+            "SELECT $, count(DISTINCT port) FROM loads GROUP BY 1 ORDER BY 1",
+            "SELECT max($) FROM loads JOIN (VALUES ('p1'), ('p2')) p (port) USING (port)",
+            "SELECT w FROM loads WHERE $ > 3 AND port = 'p1' ORDER BY 1",
+            "SELECT count(*), sum(w) FROM loads WHERE $ > 100",
+        ] {
+            let sql = template.replace('$', &case);
+            let actual = database.run_statement(User::Owner, &sql).expect(template);
+            let expected = oracle.run_statement(User::Owner, &sql).unwrap();
+            assert_eq!(compare_outputs(&actual, &expected), Ok(()), "{template}");
+        }
+    }
+}
+
+#[test]
+fn a_variance_that_exceeds_the_arithmetic_of_a_plan_is_refused_as_unsupported() {
+    let mut database = ReferenceDatabase::default();
+    for sql in [
+        "CREATE TABLE fees (narrow DECIMAL(30, 5), wide DECIMAL(38, 5)) WITH (measures = 'narrow, wide')",
+        "INSERT INTO fees VALUES (1, 1), (3, 3)",
+        "GRANT AGGREGATE ON fees TO PUBLIC WITH (min_group_size = 2)",
+    ] {
+        database.run_statement(User::Owner, sql).expect(sql);
+    }
+    let mut query_variance = |user, column| {
+        let sql = format!("SELECT var_pop({column})::int FROM fees");
+        let result = database.run_statement(user, &sql);
+        result.map_or_else(
+            |error| error.sqlstate,
+            |output| output.rows[0][0].to_string(),
+        )
+    };
+    assert_eq!(query_variance(User::Owner, "wide"), "1");
+    assert_eq!(query_variance(User::Buyer, "narrow"), "1");
+    assert_eq!(query_variance(User::Buyer, "wide"), "0A000");
 }

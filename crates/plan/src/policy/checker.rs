@@ -249,10 +249,11 @@ impl<'a> PlanChecker<'a> {
         if self.is_measure(&aggregate.argument) {
             return Ok(());
         }
-        if self.is_timestamp(&aggregate.argument)
-            && !policy.allows_min_max
-            && !policy.allows_percentiles
-        {
+        let exposes_equal_times = policy.allows_min_max
+            || policy.allows_percentiles
+            || policy.time_granularity_seconds == 1
+            || policy.extensions.allows_identifier_counts && column.role == Role::Plain;
+        if self.is_timestamp(&aggregate.argument) && !exposes_equal_times {
             self.require_arithmetic(&format!(
                 "counting the exact values of the timestamp {:?}",
                 column.name

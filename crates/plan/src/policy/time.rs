@@ -10,6 +10,8 @@ use crate::{Expr, StepFunction};
 pub(super) const MICROSECONDS_PER_SECOND: i128 = 1_000_000;
 /// The granularities that a denial proposes, in seconds.
 const PROPOSED_GRANULARITIES: [u32; 6] = [3600, 1800, 900, 300, 60, 1];
+/// SQL Server's `datetime` ends a day at `23:59:59.997`, and so do queries that were written for it.
+const SQL_SERVER_END_DISTANCE: i128 = 3_000;
 
 /// `floor(column / divisor)`, or a step function of it.
 pub(super) struct TimeUse<'e> {
@@ -24,8 +26,8 @@ pub(super) struct TimeUse<'e> {
 pub(super) enum TimeBounds {
     /// Multiples of the granularity, with `<` and `>=`.
     Aligned,
-    /// Those multiples, and a period's last second with a fraction of only nines or none, as in
-    /// `23:59:59.999`, with any operator. A granularity of one second allows every time.
+    /// Those multiples, and a period's last second with a fraction of only nines, `.997` or none, as
+    /// in `23:59:59.999`, with any operator. A granularity of one second allows every time.
     Inclusive,
     /// Also every other time in that second, which a binary search turns into exact values. A
     /// client rounds such bounds before it sends a plan.
@@ -34,7 +36,8 @@ pub(super) enum TimeBounds {
 
 /// Returns the distances in µs before the end of a period at which an inclusive bound can lie.
 pub(super) fn iter_inclusive_distances() -> impl Iterator<Item = i128> {
-    (0..=6).flat_map(|exponent| [0, 1].map(|x| 10i128.pow(exponent) - x))
+    let powers = (0..=6).map(|exponent| 10i128.pow(exponent));
+    (powers.chain([SQL_SERVER_END_DISTANCE])).flat_map(|distance| [distance, distance - 1])
 }
 
 impl TimeBounds {

@@ -334,7 +334,15 @@ impl RequestBuilder<'_> {
             };
             (argument, scale, factor) = (argument.clone() * argument, 2 * scale, squared_factor);
         }
-        self.lowerer.bounds.bound_expression(&argument)?;
+        if let Err(error) = self.lowerer.bounds.bound_expression(&argument) {
+            if is_squared && self.lowerer.get_policy().is_some() {
+                bail!(
+                    Unsupported,
+                    "a variance of values whose type and CHECK range allow more than 30 digits cannot be proved"
+                );
+            }
+            return Err(error.into());
+        }
         let aggregate = Aggregate {
             function: AggregateFunction::Sum,
             argument,

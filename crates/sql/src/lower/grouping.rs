@@ -5,8 +5,8 @@ use std::borrow::Cow;
 use tallyhouse_plan::{Aggregate, Expr, QueryPlan};
 
 use super::{
-    Lowerer, Request, balance::balance_plan, guard::take_key_conditions, request::RequestBuilder,
-    source::Source,
+    Lowerer, MAX_LOWERING_STEPS, Request, balance::balance_plan, guard::take_key_conditions,
+    request::RequestBuilder, source::Source,
 };
 use crate::{
     Access, SqlError, SqlState, SqlType,
@@ -18,6 +18,8 @@ use crate::{
 /// The most rows of a table that is read in full.
 pub const MAX_FULL_READ_ROWS: u64 = 1 << 20;
 const MAX_FULL_READ_VALUES: u64 = 1 << 25;
+/// The largest conjunct under [`Strategy::EvaluateLocally`]. It cannot exceed a plan's depth.
+const MAX_SMALL_CONJUNCT_NODES: usize = 48;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Strategy {
@@ -29,6 +31,8 @@ enum Strategy {
     /// Like `LookUp`, with the smallest forms: nested logic is lowered to truth codes, and calendar
     /// functions of distant dates to arithmetic.
     TruthCodes,
+    /// Only small conjuncts are proved, and the plan groups by the columns of everything else.
+    EvaluateLocally,
 }
 
 /// Plans one source, and the aggregation or projection above it.
@@ -52,6 +56,16 @@ impl SourcePlanner<'_> {
     /// Returns the request, and a relation over its result that equals `node` over `source`.
     /// `node` is an aggregation or a projection.
     pub fn plan_node(&mut self, source: Source, node: &Node) -> Result<(Request, Relation)> {
+        let can_read_rows = source.scan.table.access == Access::Select && !self.is_view;
+        match self.plan_with_parts(source.clone(), node) {
+            Err(error) if error.state == SqlState::LimitExceeded && can_read_rows => self
+                .plan_with_options(source, node, Strategy::EvaluateLocally)
+                .or(Err(error)),
+            result => result,
+        }
+    }
+
+    fn plan_with_parts(&mut self, source: Source, node: &Node) -> Result<(Request, Relation)> {
         let result = self.plan_with_fallbacks(source.clone(), node);
         let has_intervals = matches!(node, Node::Aggregate(grouping)
             if (grouping.calls.iter()).any(|(_, call)| call.argument.sql_type == SqlType::Interval));
@@ -114,7 +128,11 @@ impl SourcePlanner<'_> {
             (Strategy::GuardedLookUp, Node::Aggregate(_)) => lowerer.guard_join_keys(&mut source),
             _ => Vec::new(),
         };
-        let join_failure = (strategy != Strategy::JoinLocally)
+        let is_local = strategy == Strategy::EvaluateLocally;
+        if is_local {
+            lowerer.max_expression_nodes = MAX_SMALL_CONJUNCT_NODES;
+        }
+        let join_failure = (strategy != Strategy::JoinLocally && !is_local)
             .then(|| source.attach_sides(&mut lowerer, self.allocator))
             .flatten();
         let (mut node, mut check) = (Cow::Borrowed(node), None);
@@ -130,6 +148,9 @@ impl SourcePlanner<'_> {
         }
         let node = &*node;
         let (filter, filter_failure) = source.take_filter(&lowerer);
+        if is_local {
+            lowerer.step_count.set(MAX_LOWERING_STEPS + 1);
+        }
         let filter = self.sample_size.map_or(filter, Expr::RowSample);
         let mut failure = join_failure.or(filter_failure);
         let mut planned = None;

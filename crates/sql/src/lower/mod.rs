@@ -43,7 +43,8 @@ use tallyhouse_schema::{Column, ColumnIndex, TableSchema};
 
 pub use decode::Request;
 pub use grouping::MAX_FULL_READ_ROWS;
-pub use planner::Planner;
+pub use planner::{Planner, has_aggregate_grant};
+pub use source::is_source;
 pub use totals::rewrite_totals;
 
 use crate::{
@@ -76,6 +77,8 @@ struct Lowerer<'a> {
     /// The domains over time columns, by column and resolution in microseconds.
     time_domains: RefCell<BTreeMap<(ColumnIndex, i64), domain::Domain>>,
     step_count: Cell<usize>,
+    /// Lowering a larger expression fails.
+    max_expression_nodes: usize,
     /// Whether nested logic becomes [`truth_codes`].
     uses_truth_codes: bool,
     /// Whether [`calendar`] functions of distant dates have a step for each month.
@@ -101,6 +104,7 @@ impl<'a> Lowerer<'a> {
             joined_domains: Vec::new(),
             time_domains: RefCell::default(),
             step_count: Cell::new(0),
+            max_expression_nodes: usize::MAX,
             uses_truth_codes: false,
             uses_month_tables: false,
             uses_interval_rounding: false,
@@ -149,8 +153,10 @@ impl<'a> Lowerer<'a> {
 
     /// Accounts for the size of an expression that has just been built.
     fn count_steps(&self, expression: &Expr) -> Result<()> {
-        expression.visit_nodes(&mut |_| self.step_count.set(self.step_count.get() + 1));
-        if self.step_count.get() > MAX_LOWERING_STEPS {
+        let mut node_count = 0;
+        expression.visit_nodes(&mut |_| node_count += 1);
+        self.step_count.set(self.step_count.get() + node_count);
+        if self.step_count.get() > MAX_LOWERING_STEPS || node_count > self.max_expression_nodes {
             bail!(
                 LimitExceeded,
                 "the expressions over one table are too large to be proved"

@@ -313,7 +313,7 @@ fn find_sample_size(relation: &Relation) -> Option<u32> {
     }
 }
 
-pub(super) fn has_aggregate_grant(relation: &Relation) -> bool {
+pub fn has_aggregate_grant(relation: &Relation) -> bool {
     find_min_group_size(relation).is_some()
 }
 

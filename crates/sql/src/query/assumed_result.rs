@@ -4,7 +4,11 @@ use tallyhouse_plan::{Aggregate, AggregateFunction, Cell, Expr, QueryPlan, Resul
 use tallyhouse_primitives::I256;
 use tallyhouse_schema::ColumnIndex;
 
-use crate::{PlanOutput, TableInfo};
+use crate::{
+    PlanOutput, TableInfo,
+    logical::{Node, Relation, Scalar},
+    lower::{has_aggregate_grant, is_source},
+};
 
 /// What a plan under an aggregate grant is taken to return. Later plans are built from it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -63,4 +67,18 @@ impl AssumedResult {
         });
         output
     }
+}
+
+/// Removes the conditions on the groups of an aggregate grant, which an assumed group may fail where
+/// a real one passes. Those with subqueries stay, since they have plans.
+pub(super) fn remove_group_conditions(relation: &mut Relation) {
+    if let Node::Filter(conjuncts) = &mut relation.node
+        && !is_source(&relation.inputs[0])
+        && has_aggregate_grant(&relation.inputs[0])
+    {
+        *conjuncts = Scalar::all(std::mem::take(conjuncts)).into_conjuncts();
+        conjuncts.retain(Scalar::has_subquery);
+    }
+    let subqueries = relation.node.list_subqueries_mut();
+    (subqueries.into_iter().chain(&mut relation.inputs)).for_each(remove_group_conditions);
 }
