@@ -646,7 +646,12 @@ fn serial_dates_are_recognized_by_their_values() {
 #[test]
 fn digits_after_a_date_and_a_hyphen_are_no_offset() {
     let options = ReadOptions::default();
-    for value in ["2024-01-05-10:30", "20240105-1030", "2024-01-05-01"] {
+    for value in [
+        "2024-01-05-10:30",
+        "2024-01-05-10:30:00",
+        "20240105-1030",
+        "2024-01-05-01",
+    ] {
         let content = format!("id,at\n1,{value}\n");
         for columns in [
             "id INT, at DATE",
