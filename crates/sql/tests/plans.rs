@@ -274,3 +274,27 @@ fn time_arithmetic_is_aggregated_below_a_left_join() {
         assert_eq!(keys, [Value(0)], "{call}");
     }
 }
+
+#[test]
+fn moments_of_a_constant_quotient_cancel_in_every_format() {
+    for format_version in [2, 3] {
+        let mut database = ReferenceDatabase::default();
+        database.format_version = Some(format_version);
+        for sql in [
+            "CREATE TABLE t (id INT NOT NULL, fee INT, wide DECIMAL(38,0))",
+            "INSERT INTO t VALUES (1, 40, 40), (2, 40, 40), (3, 40, 40), (4, 40, 40), (5, 40, 40)",
+        ] {
+            database.run_statement(User::Owner, sql).expect(sql);
+        }
+        for sql in [
+            "SELECT corr(fee / 7.0, id) IS NULL FROM t",
+            "SELECT covar_pop(fee / 7.0, id) = 0 FROM t",
+            "SELECT var_pop(wide / 7.0) = 0 FROM t WHERE id < 3",
+            "SELECT var_pop(fee / 7.0) = 0 FROM t",
+        ] {
+            let rows = database.run_statement(User::Owner, sql).expect(sql).rows;
+            let expected = tallyhouse_sql::Datum::Boolean(true);
+            assert_eq!(rows, [[expected]], "{sql} in format {format_version}");
+        }
+    }
+}

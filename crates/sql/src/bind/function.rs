@@ -12,6 +12,7 @@ use crate::{
     local::Evaluator,
     logical::{Comparison, Function, ModifierRule, Operator, Scalar},
     statement::normalize_identifier,
+    value::calendar::Field,
 };
 
 /// The parameter types and the result type.
@@ -62,6 +63,14 @@ impl<'a> Binder<'a> {
                 return self.convert(value, SqlType::Date);
             }
             ("date_part", 2) => {
+                // Unlike `extract`, this takes a date for its midnight.
+                if operands[1].sql_type == SqlType::Date
+                    && self.has_format_3_plans()
+                    && let Some(Datum::Text(name)) = operands[0].as_literal()
+                    && let Ok(Field::Second | Field::Minute | Field::Hour) = Field::parse(name)
+                {
+                    operands[1] = operands[1].clone().cast(SqlType::Timestamp);
+                }
                 return Ok(self
                     .resolve_call("extract", operands)?
                     .cast(SqlType::Double));

@@ -133,6 +133,11 @@ impl<'a> Binder<'a> {
                 let mut sets = Vec::new();
                 for keys in lists {
                     self.get_scope().group_key_count = previous_count;
+                    if let [function @ Expr::Function(_)] = keys.as_slice() {
+                        sets.extend(self.bind_grouping_item(function, outputs)?);
+                        check_set_count(sets.len())?;
+                        continue;
+                    }
                     let keys = keys.iter().map(|key| self.bind_group_key(key, outputs));
                     sets.push(keys.collect::<Result<Vec<_>>>()?);
                 }

@@ -98,6 +98,9 @@ impl Evaluator<'_> {
 
 impl Partition<'_> {
     fn evaluate_call(&self, call: &WindowCall) -> Result<Vec<Datum>> {
+        if call.function == WindowFunction::Tile {
+            return self.assign_tiles(call);
+        }
         let indexes = 0..self.contexts.len();
         let WindowFunction::Aggregate(aggregate) = &call.function else {
             return indexes
@@ -128,6 +131,36 @@ impl Partition<'_> {
         indexes.map(aggregate_frame).collect()
     }
 
+    /// As in PostgreSQL, `ntile` starts at the first row whose argument is not NULL, and the sizes of
+    /// its tiles count the rows before it too.
+    fn assign_tiles(&self, call: &WindowCall) -> Result<Vec<Datum>> {
+        let (row_count, mut tiles) = (self.contexts.len(), Vec::new());
+        for context in &self.contexts {
+            match self.evaluator.evaluate(&call.arguments[0], context)? {
+                Datum::Null => tiles.push(Datum::Null),
+                Datum::Integer(tile_count @ 1..) => {
+                    // The first `excess` tiles have one more row than the others.
+                    let (size, excess) = num_integer::div_rem(row_count, tile_count as usize);
+                    let find_tile = |index: usize| match index < excess * (size + 1) {
+                        true => index / (size + 1),
+                        false => (index - excess) / size,
+                    };
+                    let indexes = 0..row_count - tiles.len();
+                    tiles.extend(indexes.map(|index| Datum::Integer(find_tile(index) as i64 + 1)));
+                }
+                Datum::Integer(_) => bail!(
+                    InvalidParameter,
+                    "the argument of ntile must be greater than zero"
+                ),
+                withheld => tiles.resize(row_count, withheld),
+            }
+            if tiles.len() == row_count {
+                break;
+            }
+        }
+        Ok(tiles)
+    }
+
     fn evaluate_function(&self, call: &WindowCall, index: usize) -> Result<Datum> {
         let (row_count, peer_index) = (self.contexts.len(), self.find_peer_group(index));
         let evaluate_argument = |argument: usize, index: usize| {
@@ -147,25 +180,6 @@ impl Partition<'_> {
             WindowFunction::CumulativeDistribution => {
                 Datum::Double(self.peer_starts[peer_index + 1] as f64 / row_count as f64)
             }
-            WindowFunction::Tile => match evaluate_argument(0, 0)? {
-                Datum::Integer(tile_count @ 1..) => {
-                    // The first `excess` tiles have one more row than the others.
-                    let (size, excess) = (
-                        row_count / tile_count as usize,
-                        row_count % tile_count as usize,
-                    );
-                    to_ordinal(if index < excess * (size + 1) {
-                        index / (size + 1)
-                    } else {
-                        (index - excess) / size
-                    })
-                }
-                Datum::Integer(_) => bail!(
-                    InvalidParameter,
-                    "the argument of ntile must be greater than zero"
-                ),
-                null => null,
-            },
             WindowFunction::Shift(direction) => match evaluate_argument(1, index)? {
                 Datum::Integer(offset) => {
                     match index.checked_add_signed((direction * offset) as isize) {
@@ -186,7 +200,9 @@ impl Partition<'_> {
                 null => null,
             },
             WindowFunction::LastValue => get_value(self.find_frame(index)?.next_back())?,
-            WindowFunction::RowNumber | WindowFunction::Aggregate(_) => to_ordinal(index),
+            WindowFunction::RowNumber | WindowFunction::Tile | WindowFunction::Aggregate(_) => {
+                to_ordinal(index)
+            }
         })
     }
 

@@ -84,7 +84,6 @@ impl Lowerer<'_> {
                 })
         };
         call.precision == Precision::Moment
-            && self.table.has_format_3_plans()
             && results.clone().chain([&call.argument]).any(is_quotient)
             && (call.null_handling == NullHandling::SkipPairs || !results.all(can_square))
     }
@@ -268,21 +267,27 @@ impl RequestBuilder<'_> {
         } else {
             SqlType::Numeric
         };
+        let branches = self.lowerer.list_branches(core)?;
+        let needs_row_quotients = self.lowerer.needs_row_quotients(call, &branches);
+        if needs_row_quotients && self.lowerer.table.has_format_3_plans() {
+            return self.add_sum(&call.argument, filter, is_squared, sql_type);
+        }
+        // Plans of earlier formats cannot change. Beside rounded rows, their quotient is rounded too.
+        let select_function = |function| match needs_row_quotients {
+            true => function,
+            false => call.select_factor_function(function),
+        };
         let apply_factors = |sum: Scalar, factors: &[(Function, Scalar)]| {
             let repeated = factors
                 .iter()
                 .flat_map(|factor| std::iter::repeat_n(factor, 1 + usize::from(is_squared)));
             repeated.fold(sum, |sum, (function, constant)| {
                 sum.combine(
-                    call.select_factor_function(*function),
+                    select_function(*function),
                     constant.clone().cast(sql_type.min(SqlType::Double)),
                 )
             })
         };
-        let branches = self.lowerer.list_branches(core)?;
-        if self.lowerer.needs_row_quotients(call, &branches) {
-            return self.add_sum(&call.argument, filter, is_squared, sql_type);
-        }
         let is_zero = |result: &Scalar| {
             result.sql_type.is_number()
                 && result.as_literal().is_some()

@@ -31,6 +31,7 @@ mod text_key;
 mod totals;
 mod truth_codes;
 mod weights;
+mod zoned_bound;
 
 use std::{
     cell::{Cell, OnceCell, RefCell},

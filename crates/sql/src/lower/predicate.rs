@@ -30,7 +30,8 @@ impl Lowerer<'_> {
                 let lower = |lowerer: &Self, scalar: &Scalar| lowerer.lower_logic(scalar, expected);
                 self.lower_or_tabulate(scalar, lower, |table| {
                     Ok(table.to_predicate(|datum| *datum == Datum::Boolean(expected)))
-                })?
+                })
+                .or_else(|error| self.lower_zoned_bound(scalar, expected).ok_or(error))?
             }
         };
         self.count_steps(&predicate)?;

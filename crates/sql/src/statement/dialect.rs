@@ -4,6 +4,7 @@
 use std::{
     any::TypeId,
     cell::{Cell, LazyCell},
+    collections::BTreeMap,
 };
 
 use sqlparser::{
@@ -383,5 +384,45 @@ pub fn correct_tokens(sql: &str, tokens: Vec<TokenWithSpan>) -> Result<Vec<Token
         }
         corrected.push(next);
     }
-    Ok(corrected)
+    Ok(enclose_grouping_expressions(corrected))
+}
+
+/// Encloses each member of `GROUPING SETS` that only starts with a parenthesis, as `(a + b) * c` does.
+/// The parser takes that parenthesis for the start of a list.
+fn enclose_grouping_expressions(tokens: Vec<TokenWithSpan>) -> Vec<TokenWithSpan> {
+    use Token::{Comma, LParen, RParen};
+    // For each open parenthesis of `GROUPING SETS`, the index at which its current member starts.
+    let mut member_starts = Vec::<Option<usize>>::new();
+    let (mut insertions, mut first_close) = (BTreeMap::new(), BTreeMap::new());
+    for (index, next) in tokens.iter().enumerate() {
+        if matches!(next.token, Comma | RParen)
+            && let Some(Some(start)) = member_starts.last_mut()
+        {
+            if tokens[*start].token == LParen && first_close.get(start) != Some(&(index - 1)) {
+                insertions.extend([(*start, LParen), (index, RParen)]);
+            }
+            *start = index + 1;
+        }
+        match (&next.token, &tokens[..index]) {
+            (LParen, [.., first, second])
+                if is_word(&first.token, "grouping") && is_word(&second.token, "sets") =>
+            {
+                member_starts.push(Some(index + 1))
+            }
+            (LParen | Token::LBracket, _) => member_starts.push(None),
+            (RParen | Token::RBracket, _) => {
+                member_starts.pop();
+                if let Some(Some(start)) = member_starts.last() {
+                    first_close.entry(*start).or_insert(index);
+                }
+            }
+            _ => {}
+        }
+    }
+    let expand = |(index, next): (usize, TokenWithSpan)| {
+        let inserted = insertions.remove(&index);
+        let inserted = inserted.map(|token| TokenWithSpan::new(token, next.span));
+        inserted.into_iter().chain([next])
+    };
+    tokens.into_iter().enumerate().flat_map(expand).collect()
 }

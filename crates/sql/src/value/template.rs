@@ -242,6 +242,8 @@ struct ParsedFields {
     minute: Option<u32>,
     second: Option<u32>,
     microsecond: Option<u32>,
+    /// The value of `MS` in microseconds, which is added to `microsecond`.
+    millisecond_part: Option<u32>,
     /// 1 for AM and 2 for PM.
     meridiem: Option<u32>,
     has_12_hour_clock: bool,
@@ -286,7 +288,10 @@ impl ParsedFields {
             "SS" => (&mut self.second, parse_digits()),
             "AM" | "PM" => (&mut self.meridiem, parse_name(&["AM", "PM"])),
             _ if pattern.count_fraction_digits().is_some() => (
-                &mut self.microsecond,
+                match pattern.keyword {
+                    "MS" => &mut self.millisecond_part,
+                    _ => &mut self.microsecond,
+                },
                 parse_digits().map(|(digits, count)| (digits * 10u32.pow(6 - count as u32), count)),
             ),
             keyword => bail!(
@@ -304,6 +309,7 @@ impl ParsedFields {
             hour @ 1..=12 => hour % 12 + if self.meridiem == Some(2) { 12 } else { 0 },
             _ => return None,
         };
+        let microsecond = self.microsecond.unwrap_or(0) + self.millisecond_part.unwrap_or(0);
         NaiveDate::from_ymd_opt(
             self.year? as i32,
             self.month.unwrap_or(1),
@@ -313,7 +319,7 @@ impl ParsedFields {
             hour,
             self.minute.unwrap_or(0),
             self.second.unwrap_or(0),
-            self.microsecond.unwrap_or(0),
+            (microsecond < 1_000_000).then_some(microsecond)?,
         )
     }
 }
