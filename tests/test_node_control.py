@@ -125,6 +125,41 @@ def test_down_stops_the_nodes_of_concurrent_up_commands(tmp_path: Path) -> None:
             os.kill(pid, signal.SIGKILL)
 
 
+def test_down_stops_a_manually_started_node(tmp_path: Path) -> None:
+    with run_network(tmp_path / "network", *NETWORK_FLAGS) as network:
+        network.kill_clusters([0])
+        command = [str(EXECUTABLE), "node", "--config", "node.toml"]
+        with subprocess.Popen(command, cwd=network.directory / "nodes/0.0") as process:
+            try:
+                wait_until(lambda: process.poll() or read_status(network).returncode == 0)
+                assert process.poll() is None
+                run_command("localnet", "down", "--dir", network.directory)
+                assert Path(f"/proc/{process.pid}/cmdline").read_bytes() == b""
+            finally:
+                process.kill()
+
+
+@pytest.mark.parametrize("change", ["rename_directory", "delete_nodes_file"])
+def test_down_finds_the_nodes_of_its_directory_only(tmp_path: Path, change: str) -> None:
+    directory = current_directory = tmp_path / "network"
+    try:
+        run_command(
+            "localnet", "up", "--dir", directory, "--timeout", TIMEOUT_SECONDS, *NETWORK_FLAGS
+        )
+        shutil.copytree(directory, tmp_path / "copy", ignore=shutil.ignore_patterns("data"))
+        run_command("localnet", "down", "--dir", tmp_path / "copy")
+        assert len(list_node_pids(directory)) == 4
+        if change == "rename_directory":
+            current_directory = directory.rename(tmp_path / "renamed")
+        else:
+            (directory / "nodes.json").unlink()
+        run_command("localnet", "down", "--dir", current_directory)
+        assert list_node_pids(directory) == []
+    finally:
+        for pid in list_node_pids(directory):
+            os.kill(pid, signal.SIGKILL)
+
+
 def test_node_votes_and_stores_rows_while_its_log_cannot_be_written(tmp_path: Path) -> None:
     with run_network(tmp_path / "network", *NETWORK_FLAGS) as network:
         kill_node(network, 0)

@@ -12,7 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, bail, ensure};
-use rustix::process::Signal;
+use rustix::process::{Signal, kill_process};
 use serde::{Deserialize, Serialize};
 use tallyhouse_ledger::Genesis;
 use tallyhouse_node::NodeConfig;
@@ -23,7 +23,10 @@ use crate::{
     bundle::{
         GENESIS_FILE, NetworkOptions, Placement, get_node_directory, write_bundle, write_prover_key,
     },
-    process::{find_free_ports, is_address_free, is_node_process, send_signal, wait_until},
+    process::{
+        find_free_ports, find_node_processes, is_address_free, is_node_process, send_signal,
+        wait_until,
+    },
     query_statuses,
 };
 
@@ -317,13 +320,33 @@ impl LocalNetwork {
         Ok(directories.try_for_each(fs::remove_dir_all)?)
     }
 
-    /// Sends SIGTERM to every node, and SIGKILL to those that do not exit.
+    /// Sends SIGTERM to every node, also if it is not in `nodes.json`, and SIGKILL to those that do
+    /// not exit.
     pub fn stop_nodes(&mut self) -> anyhow::Result<()> {
         let nodes = self.list_nodes();
         self.signal_nodes(&nodes, Signal::TERM);
         self.resume_nodes(&nodes);
         self.wait_for_exit(&nodes);
-        self.kill_nodes(&nodes)
+        self.kill_nodes(&nodes)?;
+        let directories = nodes
+            .iter()
+            .map(|x| get_node_directory(&self.directory, *x));
+        let directories = Vec::from_iter(directories);
+        let stop_remaining_nodes = |signal| {
+            for pid in find_node_processes(&directories) {
+                // The wait reports a failure.
+                _ = kill_process(pid, signal).and_then(|()| kill_process(pid, Signal::CONT));
+            }
+            wait_until(EXIT_TIMEOUT, || {
+                find_node_processes(&directories).is_empty()
+            })
+        };
+        ensure!(
+            stop_remaining_nodes(Signal::TERM) || stop_remaining_nodes(Signal::KILL),
+            "a node of {} has not exited {EXIT_TIMEOUT:?} after SIGKILL",
+            self.directory.display()
+        );
+        Ok(())
     }
 }
 

@@ -1,11 +1,12 @@
 //! Signals and ports of node processes on this machine.
 
 use std::{
+    ffi::OsStr,
     fs,
     io::ErrorKind,
     net::{Ipv4Addr, SocketAddr, TcpStream},
-    os::unix::ffi::OsStrExt,
-    path::Path,
+    os::unix::{ffi::OsStrExt, fs::MetadataExt},
+    path::{Path, PathBuf},
     time::{Duration, Instant},
 };
 
@@ -24,6 +25,44 @@ pub fn is_node_process(pid: u32, config_path: &Path) -> bool {
         let mut arguments = command_line.split(|byte| *byte == 0);
         arguments.any(|argument| argument == config_path.as_os_str().as_bytes())
     })
+}
+
+/// Returns the `node --config` processes whose configuration or log is in one of `directories`.
+/// It compares inodes, because a node may have started through another path, or before a rename.
+pub(crate) fn find_node_processes(directories: &[PathBuf]) -> Vec<Pid> {
+    let read_inode = |path: &Path| fs::metadata(path).ok().map(|x| (x.dev(), x.ino()));
+    let inodes = Vec::from_iter(directories.iter().filter_map(|path| read_inode(path)));
+    let find_process = |entry: fs::DirEntry| {
+        let pid = Pid::from_raw(entry.file_name().to_str()?.parse().ok()?)?;
+        let paths = list_node_files(&entry.path())?;
+        (paths.iter().filter_map(|path| read_inode(path.parent()?)))
+            .any(|inode| inodes.contains(&inode))
+            .then_some(pid)
+    };
+    let entries = fs::read_dir("/proc").into_iter().flatten();
+    entries.flatten().filter_map(find_process).collect()
+}
+
+/// Returns the configuration and log files of `process`, a directory in `/proc`, if it is a node.
+fn list_node_files(process: &Path) -> Option<Vec<PathBuf>> {
+    let command_line = fs::read(process.join("cmdline")).ok()?;
+    let arguments = Vec::from_iter(command_line.split(|byte| *byte == 0));
+    if *arguments.get(1)? != b"node" {
+        return None;
+    }
+    let config_path = arguments.windows(2).find_map(|pair| match pair[0] {
+        b"--config" => Some(pair[1]),
+        argument => argument.strip_prefix(b"--config="),
+    });
+    let config_path = PathBuf::from(OsStr::from_bytes(config_path?));
+    // The link of a pipe or a socket is not an absolute path.
+    let log_path = (fs::read_link(process.join("fd/2")).ok()).filter(|path| path.is_absolute());
+    let resolve_path = |path: PathBuf| match path.strip_prefix("/") {
+        Ok(relative) => process.join("root").join(relative),
+        Err(_) => process.join("cwd").join(path),
+    };
+    let paths = [config_path].into_iter().chain(log_path);
+    Some(paths.map(resolve_path).collect())
 }
 
 /// Returns whether a signal has stopped the process `pid`.
