@@ -53,14 +53,14 @@ Reading the journal and the manual of 0940dcd gave 62 suspected bugs, J1 to J62,
 | J37 | Failed writes leave dictionary values | [Partly fixed](bug-interrupted-load-keeps-values.md) | A killed load leaves some until it is resumed. The fix caused [N70](bug-reservation-blocks-same-values.md), which is partly fixed |
 | J38 | Loads use up sessions, and leave a segment open | Limit | After a killed load, queries and other loads worked, and resuming gave every row once. The number of sessions is documented |
 | J39 | Admitted queries time out, and refusals are late | [Partly fixed](bug-admitted-query-starves.md) | A few queries still time out |
-| J40 | With six faulty clusters of 60, 19 of 20,025 queries missed | Not tried | It needs 60 machines. The [replay below](#tests-that-were-eased), with two of 20, missed none of 454 |
-| J41 | Two fault runs had p99s of 10 to 11 s | Not tried | Those runs were not repeated. The replay had 3.3 s for queries and 2.0 s for writes, at a load average above 100 |
+| J40 | With six faulty clusters of 60, 19 of 20,025 queries missed | Not tried at that size | It needs 60 machines. The [replay below](#tests-that-were-eased), with two of 20, missed none of 454. Nor did 1,584 queries on 7 and 10 clusters under 13 faults |
+| J41 | Two fault runs had p99s of 10 to 11 s | Not reproduced | The runs of J40 did not show it, though the original ones were not repeated. The replay had 3.3 s for queries and 2.0 s for writes, at a load average above 100 |
 | J42 | A repeated query holds its key's other results for 10 s | Limit | Beside two queries of 3 s, `INSERT`s took at most 1.6 s. Up to 10 s is promised, so that a slow query is not starved |
 | J43 | A faulty sequencer delays a bulk batch by 60 s | Limit | Loads beside a censor took 16 s. The 2 s bound is for streams |
 | J44 | A lying coordinator costs a client 2 GiB | Partly fixed; limit | A decoded result is bounded by the ranges of its keys. A query that may have millions of groups keeps the documented bound |
 | J45 | Operators read rows | Limit | The threat model says so, and the brief hides rows only from buyers |
 | J46 | Dictionaries, row counts and days are public | Limit | They are listed as public, and [a rounding of the days](refused-work.md#not-ported) was not ported. What they add to a derived row is J2 |
-| J47 | Proof classes depend on withheld rows | [Fixed](bug-classes-show-withheld-rows.md) | The fix refuses some queries with very many groups, which is open. Options such as `arithmetic` still show classes, as documented |
+| J47 | Proof classes depend on withheld rows | [Fixed](bug-classes-show-withheld-rows.md) | The fix refuses some priced or budgeted queries with very many groups, which is open. Options such as `arithmetic` still show classes, as documented |
 | J48 | The default grant shows times in a day's last second | [Partly fixed](bug-exact-times-in-last-second.md) | Open: two bounds show that a row is in that second |
 | J49 | Separators ignore `min_contributors` and minimums above 256 | [Fixed](bug-separators-ignore-suppression.md) | |
 | J50 | The suppression flag and timing leak | Limit | The flag was seen to tell one row's port and day. It is promised whenever a group is withheld. Timing is outside the threat model, and was not tried |
@@ -126,19 +126,14 @@ A model that had written none of these tests compared each with its earlier form
 
 ## Leads from the tests of 0.3.0
 
-Independent testers (models) saw each of these once, or found it by reading. None has a fix or a test.
+Independent testers (models) saw each of these once, or found it by reading. None has a fix or a test. Leads that were confirmed have their own `bug-*.md` files.
 
-- An unsettled voucher of a free grant may be submitted every 3 s without end after `REVOKE` or `DROP`.
-- On saturated links a buyer paid for answers that became stale just after they arrived. Late deliveries also use up the free discards.
-- A `CASE` with 60 to 70 branches of two conditions exceeds 8,192 plan nodes, while 30 and 100 branches work.
-- An outer aggregate in a subquery's `WHERE` gets `42803`. Four ungrouped sums with `abs`, `%` and `round` over a full segment are refused for memory.
-- JSON `--null=-999` keeps `-999.0`.
-- In the shell, a line of 5,000 bytes that is typed during a statement, a paste that mixes backslash commands with SQL, and a byte that is not UTF-8 each fail.
-- JDBC's `getSQLKeywords` fails, and time offsets with seconds are refused.
-- A node that restarts on a full disk maps the original prover key.
-- A second spike of latency, with one validator down, gave gaps of 17 and 40 s, where it gave 5.8 s before [timeouts fell quickly](bug-timeouts-outlast-spike.md).
-- With a balance of 0 and discards on another machine, a query times out instead of being denied.
-- A buyer's `var_pop` of a `DECIMAL(38,5)` fails with `22003`.
-- After the `GRANT` that a denial prints, an unusual `HAVING` in a subquery can give a second denial.
-- Entries that free keys add under a `PUBLIC` grant do not count toward the limit on the chain's state.
-- At that limit, narrowing a grant or raising its price is refused. A transfer to an empty account and the refill of an empty escrow skip it.
+- On saturated links a buyer paid for answers that became stale just after they arrived. That is part of J27.
+- Four ungrouped sums with `abs`, `%` and `round` over a full segment are refused for memory.
+- JDBC's `getSQLKeywords` fails. The manual does not promise it.
+- An interrupted `GRANT` may execute after a later `REVOKE`.
+- A result that is confirmed again at a newer header may lose its notice of a claimed dimension.
+- `credits show` may clamp amounts above 2^63.
+- A node logged "a rollup lacks a key or a sum". No answer was wrong.
+- Loads took 7.5 to 10.5 s beside a node with a full disk.
+- Of 1,226 answers that 0.1.0 saved, 46 failed verification. They appear to be SQL that 0.1.0 misread, as the changelog of 0.2.0 lists, but were not checked one by one.
