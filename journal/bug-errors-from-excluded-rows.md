@@ -43,3 +43,4 @@
 - **Cost:** Such a query pays for the answers of both runs, and `EXPLAIN` lists only those of the first.
 - **N121:** An independent tester of the fix (a model) found that it skipped conditions with subqueries, and those on the nullable side of a left join. Both are now copied, the second if it rejects NULLs. Three more cases of `rewrites.txt` failed without that.
 - **Joins:** PostgreSQL also applies a join's own conditions early, and infers `s.teu = 1` from `s.teu = k.teu AND k.teu = 1`. The second run now does both (`logical/constant_columns.rs`). The last cases of `rewrites.txt` printed "division by zero" without that.
+- **What remains:** An independent tester (a model) still got `22012` from joins that PostgreSQL answers. In those that it read, PostgreSQL skipped a join with an empty side. This has no test.

@@ -137,3 +137,8 @@ Independent testers (models) saw each of these once, or found it by reading. Non
 - A node logged "a rollup lacks a key or a sum". No answer was wrong.
 - Loads took 7.5 to 10.5 s beside a node with a full disk.
 - Of 1,226 answers that 0.1.0 saved, 46 failed verification. They appear to be SQL that 0.1.0 misread, as the changelog of 0.2.0 lists, but were not checked one by one.
+- In format 2, `stddev` of a `CASE` over constant quotients gave 1.4e-21 in place of 0. It was not rerun after the fix of N155.
+- `load` saves `2024-01-05+10:30:15` as midnight. A text `real` of 2^30 becomes 1073741800 as a `bigint`.
+- In catalog queries, `now()::date` is a text. `GROUP BY DISTINCT` gets `42601`.
+- A node that is paused while it copies `prover.key` may block the start of those that share the file.
+- At the state's limit, a new grant that restricts one key under a `PUBLIC` grant is refused.
