@@ -8,6 +8,6 @@
 
 **Fix.** The client's state needs no lock any more ([H7](bug-paused-client-blocks-key.md)), and the age is checked again after the payment, which is the last step that touches the disk.
 
-**Test.** `test_locks_of_a_paused_process_block_no_statement`, which fails on 0.2.0. The second check of the age has no test of its own: it needs a disk that stalls for seconds in a rename.
+**Test.** `test_locks_of_a_paused_process_block_no_statement`, which fails on 0.2.0. The test of [N157](bug-stalled-payment-is-repeated.md) covers the second check of the age.
 
-**Cost.** An answer that goes stale during its payment is paid, and is bought again only if its table has changed.
+**Cost.** An answer that goes stale during its payment is proved again if its table has changed.

@@ -82,6 +82,18 @@ impl Charge {
         }
         Ok(self.price)
     }
+
+    /// Turns the payment for an answer that was not returned into an advance.
+    pub fn convert_payment_to_advance(&self) -> Result<(), ClientError> {
+        let mut stage = self.stage.lock();
+        if *stage == Stage::Paid && self.price > 0 {
+            (self.wallet).update_account(self.table, self.coordinator.cluster, |account| {
+                account.record_advance(self.price)
+            })?;
+            *stage = Stage::Verified;
+        }
+        Ok(())
+    }
 }
 
 /// An answer that is discarded after it was fetched stays in the coordinator's credit window.

@@ -210,6 +210,9 @@ impl Client {
                     "newer versions of the table overtook every answer".to_owned()
                 }
                 (_, Err(error)) => {
+                    for charge in record.answers.values().flat_map(|answer| &answer.charge) {
+                        charge.convert_payment_to_advance()?;
+                    }
                     attempt.minimum.height = header.height + 1;
                     stale = Some((response.output, record));
                     error.to_string()

@@ -214,6 +214,11 @@ impl Account {
         self.record_payment(payment);
     }
 
+    /// Records that an answer for which [`Self::pay_answer`] has paid was not returned.
+    pub fn record_advance(&mut self, price: u64) {
+        self.advance.add_totals(Totals::new(1, price));
+    }
+
     /// Returns the paid answers of the key, and this account's verified ones that are unpaid.
     pub fn count_verified_answers(&self) -> u64 {
         let counts = [self.signed, self.debt, self.payable].map(|totals| totals.answer_count);
