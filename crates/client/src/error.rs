@@ -124,6 +124,10 @@ impl AttemptError for ClientError {
 impl From<RpcError> for ClientError {
     fn from(error: RpcError) -> Self {
         match error.kind {
+            // Nodes send `Rejection::UnknownTable` with the same kind as bad input.
+            tallyhouse_rpc::ErrorKind::Invalid if error.message.starts_with("no table has id") => {
+                Self::invalid(error).with_sqlstate(crate::UNKNOWN_TABLE_SQLSTATE)
+            }
             tallyhouse_rpc::ErrorKind::Invalid => Self::invalid(error),
             tallyhouse_rpc::ErrorKind::Denied => Self::denied(error),
             tallyhouse_rpc::ErrorKind::Overloaded => {
@@ -190,6 +194,12 @@ impl From<SqlError> for ClientError {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_node_reports_a_dropped_table_as_unknown() {
+        let error = RpcError::from(Rejection::UnknownTable(tallyhouse_ledger::TableId(1)));
+        assert_eq!(ClientError::from(error).sqlstate, "42P01");
+    }
 
     #[test]
     fn only_more_than_f_forgeries_are_a_verification_failure() {
