@@ -55,3 +55,11 @@ def test_groups_beyond_the_second_limit_are_answered_for_a_price(network: Networ
         _, error = process.communicate()
     assert process.returncode == 0 or "memory_budget_mib" in error, error
     check_promise(process.returncode == 0, error)
+
+
+@mark_open_bug("divided-query-is-refused", is_deterministic=False)
+def test_groups_beyond_the_second_limit_have_a_window_total(network: Network) -> None:
+    sql = VARIANCE_SQL.replace(" FROM", ", sum(count(*)) OVER () FROM")
+    with network.buyer.start_command("sql", "--timeout", TIMEOUT_SECONDS, sql) as process:
+        _, error = process.communicate()
+    check_promise(process.returncode == 0, error)
