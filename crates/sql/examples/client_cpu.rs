@@ -1,8 +1,8 @@
 //! Prints the client's CPU time for each freight query: parsing, planning, decoding and the local
 //! remainder. Plan results are cached, so their execution is not included.
 
-#[path = "../tests/common/mod.rs"]
-mod common;
+#[path = "../tests/sql/freight.rs"]
+mod freight;
 
 use std::{
     collections::HashMap,
@@ -48,12 +48,12 @@ impl<C: Catalog<Error = SqlError>> Catalog for CachingCatalog<C> {
 
 fn main() -> Result<(), SqlError> {
     let mut database = ReferenceDatabase::default();
-    common::create_freight_tables(&mut database, 24_000, 10);
+    freight::create_freight_tables(&mut database, 24_000, 10);
     let catalog = CachingCatalog {
         inner: database.get_catalog(User::Buyer),
         outputs: Mutex::default(),
     };
-    for sql in common::FREIGHT_QUERIES {
+    for sql in freight::FREIGHT_QUERIES {
         let mut runs = Vec::new();
         for _ in 0..101 {
             let start = Instant::now();

@@ -1,18 +1,23 @@
-//! Queries, sharing and payment on a network of real node processes.
+//! The command, queries, payment and faults on networks of real node processes.
 
 // The futures of the fixture nest deeper than the default limit of 128.
 #![recursion_limit = "256"]
 
 #[cfg(feature = "byzantine")]
 mod bad_pieces;
+mod bench;
+mod chain_faults;
 mod changing_plans;
+mod decoders;
 mod differencing;
 mod differential;
+mod durability;
 mod endpoints;
 mod fixture;
 mod forgeries;
 mod known_issues;
 mod mutations;
+mod operator_commands;
 mod outages;
 mod partial_results;
 mod payments;

@@ -1,7 +1,10 @@
-//! Statements that the ledger executes, against a simulated network with a simulated clock.
+//! Statements and writes, against a simulated network with a simulated clock.
 
 mod dropped_tables;
 mod fixture;
 mod grants;
+mod load_work;
 mod outages;
+mod recovery;
 mod registrations;
+mod writes;

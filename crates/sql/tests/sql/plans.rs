@@ -1,7 +1,5 @@
 //! The plans that queries are lowered to.
 
-mod common;
-
 use futures::executor::block_on;
 use tallyhouse_plan::{
     Aggregate, AggregateFunction, Expr,
@@ -12,6 +10,8 @@ use tallyhouse_schema::{DayRange, MICROSECONDS_PER_DAY};
 use tallyhouse_sql::{Catalog, Datum, Explanation, Query, Statement, parse_statement};
 use tallyhouse_testkit::{Postgres, ReferenceDatabase, SqlSystem, User, compare_outputs};
 
+use crate::freight;
+
 const PORT: u16 = 4;
 const TIME: u16 = 8;
 const DWELL: u16 = 9;
@@ -21,7 +21,7 @@ const NEW_YEAR_DAY: i32 = 20_454;
 
 fn create_database() -> ReferenceDatabase {
     let mut database = ReferenceDatabase::default();
-    common::create_freight_tables(&mut database, 3000, 10);
+    freight::create_freight_tables(&mut database, 3000, 10);
     database
 }
 
@@ -43,9 +43,9 @@ fn get_plan(database: &ReferenceDatabase, sql: &str) -> QueryPlan {
 #[test]
 fn freight_queries_match_postgresql_under_an_aggregate_grant() {
     let (mut database, mut oracle) = (ReferenceDatabase::default(), Postgres::start().unwrap());
-    common::create_freight_tables(&mut database, 6000, 1);
-    common::create_freight_tables(&mut oracle, 6000, 1);
-    for sql in common::FREIGHT_QUERIES {
+    freight::create_freight_tables(&mut database, 6000, 1);
+    freight::create_freight_tables(&mut oracle, 6000, 1);
+    for sql in freight::FREIGHT_QUERIES {
         let expected = oracle.run_statement(User::Owner, sql).unwrap();
         assert!(!expected.rows.is_empty(), "{sql}");
         assert_eq!(
@@ -62,7 +62,7 @@ fn freight_queries_match_postgresql_under_an_aggregate_grant() {
 #[test]
 fn each_freight_query_is_one_paid_plan_that_select_access_shares() {
     let database = create_database();
-    for sql in common::FREIGHT_QUERIES {
+    for sql in freight::FREIGHT_QUERIES {
         let [owner_plans, buyer_plans] =
             [User::Owner, User::Buyer].map(|user| explain(&database, user, sql).plans);
         assert_eq!(

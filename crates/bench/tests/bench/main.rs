@@ -1,0 +1,5 @@
+//! The benchmark's generator, oracle and history checker.
+
+mod checker;
+mod oracle;
+mod workload;

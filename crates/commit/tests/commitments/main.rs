@@ -1,0 +1,4 @@
+//! Key files and openings.
+
+mod key_files;
+mod openings;

@@ -1,0 +1,4 @@
+//! Reading of input files.
+
+mod formats;
+mod misreads;

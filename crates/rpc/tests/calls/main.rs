@@ -1,0 +1,4 @@
+//! Calls over real connections.
+
+mod slow_responses;
+mod transport;

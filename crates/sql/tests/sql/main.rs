@@ -1,0 +1,20 @@
+//! SQL against PostgreSQL, plan shapes and limits.
+
+mod cancellation;
+mod differential;
+mod distant_dates;
+mod freight;
+mod grant_options;
+mod interval_fields;
+mod limits;
+mod nesting;
+mod parameters;
+mod plans;
+mod prices;
+mod qualified_columns;
+mod sqllogictest;
+mod statements;
+mod tpch;
+mod views;
+mod withheld;
+mod zoned_bounds;

@@ -1,0 +1,4 @@
+//! Stored units.
+
+mod units;
+mod wide_blocks;
