@@ -53,10 +53,7 @@ pub use state::{
     },
 };
 pub use tallyhouse_curve::CompressedPoint;
-
-/// The newest format that this release reads and executes. A network starts in the format of its
-/// genesis file, and each header names the format of its block.
-pub const FORMAT_VERSION: u16 = 3;
+pub use tallyhouse_primitives::{FORMAT_VERSION, FormatRules};
 
 /// The structure of the state and of proofs, for `tallyhouse-ledger` only.
 #[doc(hidden)]

@@ -2,6 +2,7 @@
 
 pub mod codec;
 mod digest;
+mod format;
 mod geometry;
 mod identity;
 mod node_id;
@@ -9,6 +10,7 @@ mod vector;
 
 pub use digest::Digest;
 pub use ethnum::I256;
+pub use format::{FORMAT_VERSION, FormatRules};
 pub use geometry::{Geometry, Level};
 pub use identity::{Identity, Signable, Signature, SignatureError, Signed, SigningKey};
 pub use node_id::{ClusterId, NodeId};
